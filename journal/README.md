@@ -57,6 +57,9 @@ In the order of their writing: the later ones revise the earlier.
 | [receipt-storm](receipt-storm.md) | Why did a backlog bury the nodes in requests for receipts? |
 | [old-receipts](old-receipts.md) | How do thousands of gauges get receipts from the disk at once? |
 | [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
+| [declared-input](declared-input.md) | How does a gauge read what real loggers write, and sign nothing that it has guessed? |
+| [mqtt-sessions](mqtt-sessions.md) | What does a gauge do about bridges, lost sessions, old brokers and topics that cannot be left? |
+| [many-gauges](many-gauges.md) | How does one process serve a thousand gauges? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |

@@ -5,6 +5,7 @@
 
 mod ed25519;
 mod files;
+mod gauge;
 mod node;
 mod store;
 mod wire;
@@ -25,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "datagram", run: wire::datagram, seeds: wire::datagram_seeds },
     Target { name: "entries", run: wire::entries, seeds: wire::entries_seeds },
@@ -34,7 +35,9 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "store", run: store::run, seeds: store::seeds },
     Target { name: "roster", run: files::roster, seeds: files::roster_seeds },
     Target { name: "settings", run: files::settings, seeds: files::settings_seeds },
-    Target { name: "values", run: files::values, seeds: files::values_seeds },
+    Target { name: "values", run: gauge::values, seeds: gauge::values_seeds },
+    Target { name: "declared", run: gauge::declared, seeds: gauge::declared_seeds },
+    Target { name: "broker", run: gauge::broker, seeds: gauge::broker_seeds },
     Target { name: "record", run: files::record, seeds: files::record_seeds },
     Target { name: "signatures", run: ed25519::signatures, seeds: ed25519::signatures_seeds },
     Target { name: "sums", run: ed25519::sums, seeds: ed25519::sums_seeds },

@@ -71,6 +71,8 @@ pub(crate) struct Saved {
     pub(crate) decoder: Vec<u8>,
     /// What the broker's session holds.
     pub(crate) session: Vec<u8>,
+    /// The digest of each stored message that the broker may send again, by its packet identifier.
+    pub(crate) marks: BTreeMap<u16, u64>,
 }
 
 impl Delivery {

@@ -4,13 +4,16 @@
 //! two, so a row and its number are on disk before it is signed, and a backlog leaves in the order that it came.
 
 mod annex;
+mod config;
 pub mod decode;
 mod delivery;
+mod dry_run;
 mod hand_in;
 mod migrate;
 mod mqtt;
 mod notice;
 mod run;
+mod settings;
 mod source;
 mod spool;
 
@@ -31,11 +34,14 @@ use tidewatch_disk::FolderDisk;
 use tidewatch_proof::{Hash, SensorId, SensorSecret};
 use tokio::time::Instant;
 
+pub use self::config::Config;
 use self::decode::digest;
 pub use self::decode::{BadInput, Columns, Declaration, Sample};
+pub use self::dry_run::dry_run;
 use self::hand_in::Outcome;
 pub use self::mqtt::Subscription;
 pub use self::notice::Notice;
+pub use self::settings::Settings;
 pub use self::source::Source;
 pub use self::spool::Backlog;
 use self::spool::{Counts, Spool, is_unreadable};

@@ -18,7 +18,13 @@ pub enum Notice {
     Listening(String),
     /// The broker cannot be reached, for this reason. The gauge keeps trying.
     BrokerLost(String),
-    /// A line or message was skipped.
+    /// The broker does this, which is less than it was asked for.
+    Broker(String),
+    /// The broker has done this, so messages may be missing, and a gap is signed.
+    Missed(&'static str),
+    /// The broker's session still holds these earlier topics.
+    Leaving(String),
+    /// A line, message or value was skipped.
     Skipped {
         /// Which one.
         place: String,
@@ -79,6 +85,11 @@ impl fmt::Display for Notice {
             }
             Self::Listening(topic) => write!(f, "listening to {topic}"),
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
+            Self::Broker(what) => write!(f, "the broker {what}"),
+            Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
+            Self::Leaving(topics) => {
+                write!(f, "leaving {topics}: until then, a message that fits the new topic too comes twice")
+            }
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
             Self::NotKept(path) => {

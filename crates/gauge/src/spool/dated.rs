@@ -22,7 +22,8 @@ const PRESENT_MS: u64 = 3_600_000;
 type Key = (u8, usize, i32, i16);
 
 /// What the spool has for the times of some rows.
-pub(super) struct Known {
+#[derive(Default)]
+pub(crate) struct Known {
     values: BTreeMap<u64, BTreeSet<Key>>,
     /// The times of rows that are forgotten, or cannot be read.
     unsure: Vec<Span>,
@@ -79,6 +80,17 @@ impl Known {
             stored.extend(keys(&all));
             Verdict::New(row)
         }
+    }
+
+    /// What is new of any row, for a dry run. With no pages to read, that remembers a million times.
+    pub(crate) fn admit_and_remember(&mut self, row: Row) -> Option<Row> {
+        if self.values.len() >= 1_000_000 {
+            self.values.pop_first();
+        }
+        if row.is_dated {
+            self.values.entry(row.sample.time_ms).or_default();
+        }
+        if let Verdict::New(row) = self.admit(row) { Some(row) } else { None }
     }
 
     fn note(&mut self, rows: &[Stored]) {

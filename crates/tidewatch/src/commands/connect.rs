@@ -32,18 +32,24 @@ impl Connect {
         Ok(Arc::new(Roster::load_remembering(&self.roster, memo)?))
     }
 
-    /// A reader whose home is the node asked for, or else the nearest to `km`, or else any.
-    pub(crate) fn reader(&self, roster: Arc<Roster>, km: Option<f64>) -> anyhow::Result<Reader> {
+    /// The node asked for, or else the nearest to `km`, or else any.
+    pub(crate) fn home(&self, roster: &Roster, km: Option<f64>) -> anyhow::Result<NodeId> {
         let nodes = roster.nodes();
         let distance = |node: usize, km: f64| (nodes[node].km - km).abs();
         let nearest = |km| (0..nodes.len()).min_by(|a, b| distance(*a, km).total_cmp(&distance(*b, km)));
         let chosen = self.node.map(usize::from).or_else(|| km.and_then(nearest));
         let home = chosen.unwrap_or_else(|| rand::random_range(0..nodes.len()));
         ensure!(home < nodes.len(), "the roster has no node {home}: its nodes are 0 to {}", nodes.len() - 1);
+        Ok(NodeId(home as u16))
+    }
+
+    /// A reader with that home.
+    pub(crate) fn reader(&self, roster: Arc<Roster>, km: Option<f64>) -> anyhow::Result<Reader> {
+        let home = self.home(&roster, km)?;
         // There is a connection to each witness.
         tidewatch_node::allow_all_descriptors();
         let seals = Arc::new(SealCache::new(roster.clone()));
-        let reader = Reader::new(Http::new(roster), seals, NodeId(home as u16));
+        let reader = Reader::new(Http::new(roster), seals, home);
         Ok(match self.witnesses {
             Some(witnesses) => reader.with_witnesses(witnesses),
             None => reader,

@@ -251,31 +251,66 @@ fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
 }
 
-/// As rumqttd 0.20 does, this broker ignores a request to leave a topic that was not asked for on the same connection.
+/// As rumqttd 0.20 does, this broker ignores a request to leave a topic of a resumed session.
 #[test]
-#[should_panic(expected = "the earlier topic still doubles messages")]
-fn known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_logged_twice() {
+fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind_a_gap() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     take_topic(&site, "+");
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // All that the gauge asks before its first acknowledgement is done long before the tip.
-    broker.publish(1, false, "# no reading");
-    let (mut is_asked_again, mut is_left) = (false, false);
-    loop {
-        match broker.packet() {
-            (SUBSCRIBE, request) => is_asked_again |= request[2..].contains(&b'+'),
-            (UNSUBSCRIBE, request) => is_left |= is_asked_again && request[2..].contains(&b'+'),
-            (PINGREQ, _) => broker.send(0xd0, &[]),
-            _ => break,
-        }
+    // While a message comes before the answer to each ping, the session is not empty.
+    for id in 1..=3 {
+        broker.expect(PINGREQ);
+        broker.publish(id, false, &id.to_string());
+        broker.send(0xd0, &[]);
+        broker.expect(PUBACK);
     }
-    broker.deliver(2, false, TIP);
-    if !is_left {
-        broker.deliver(3, false, TIP);
-    }
-    let logged = logged_in_all(&site, &mut broker, &mut gauge);
-    assert_eq!(logged, ["1"], "the earlier topic still doubles messages");
+    broker.expect(PINGREQ);
+    broker.send(0xd0, &[]);
+    let [_, mut broker] = [true, false].map(|is_clean| {
+        let mut broker = Scripted(listener.accept().unwrap().0);
+        assert_eq!(broker.packet().1[7] & 2 != 0, is_clean);
+        broker.send(0x20, &[0, 0, 0]);
+        broker
+    });
+    let id = broker.expect(SUBSCRIBE);
+    broker.send(0x90, &[id[0], id[1], 0, 1]);
+    gauge.wait_for("listening to t");
+    broker.deliver(1, false, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "2", "3", "gap 4-4", "1"]);
+}
+
+#[test]
+fn a_brokers_own_words_are_passed_on() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let reason = |text: &str| [&[text.len() as u8 + 3, 0x1f, 0, text.len() as u8], text.as_bytes()].concat();
+    let mut gauge = site.spawn(&command);
+    Scripted::accept(&listener).send(0xe0, &[vec![0x97], reason("pay\nup")].concat());
+    gauge.wait_for(r#"it says QuotaExceeded, "pay\nup""#);
+    let mut broker = Scripted(listener.accept().unwrap().0);
+    broker.packet();
+    broker.send(0x20, &[1, 0, 5, 0x11, 0, 0, 0, 60]);
+    let id = broker.expect(SUBSCRIBE);
+    broker.send(0x90, &[&id[..2], &reason("not your weir"), &[0x87]].concat());
+    assert_eq!(gauge.exit_code(), Some(1));
+    gauge.wait_for("for only 60 s");
+    gauge.wait_for(r#"refuses the topic t: it says NotAuthorized, "not your weir""#);
+}
+
+#[test]
+fn totals_that_come_again_do_not_move_a_counter() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let command = format!("{command} --declare rain={{counter=true,resets=true}}");
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, "rain=2");
+    broker.deliver(2, false, "rain=9");
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, true, "rain=2");
+    broker.deliver(3, false, "rain=10");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["7", "1"]);
 }
 
 /// To ask for the earlier topic again makes rumqttd drop what it has kept for it. And a copy at QoS 0 may be the only one.

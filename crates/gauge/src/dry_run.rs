@@ -1,0 +1,42 @@
+//! What a gauge with a new spool would sign. It reads through the very same sources, and keeps nothing.
+
+use std::ops::ControlFlow;
+use std::pin::pin;
+
+use crate::delivery::{Delivery, Saved};
+use crate::source::{Outlet, Start};
+use crate::spool::Known;
+use crate::{Declaration, Error, Notice, Sample, Source};
+
+/// Shows each reading until the source has ended, until `stop`, or until `show` has had enough.
+pub async fn dry_run(
+    source: Source,
+    declaration: Declaration,
+    stop: impl Future<Output = ()>,
+    mut show: impl FnMut(Sample) -> ControlFlow<()>,
+    mut tell: impl FnMut(Notice),
+) -> Result<(), Error> {
+    // A pipe or a port is read through a file.
+    let scratch = tempfile::tempdir()?;
+    let saved = Saved { spool: rand::random(), ..Saved::default() };
+    let (outlet, mut deliveries, _stops_when_dropped) = Outlet::new();
+    tokio::spawn(source.run(Start { declaration, saved, folder: scratch.path().into() }, outlet));
+    let (mut stop, mut known) = (pin!(stop), Known::default());
+    loop {
+        let delivery = tokio::select! { () = &mut stop => None, delivery = deliveries.recv() => delivery };
+        match delivery {
+            None => return Ok(()),
+            Some(Delivery::Message(message)) => {
+                (message.stored)();
+                let mut new = message.rows.rows.into_iter().filter_map(|row| known.admit_and_remember(row));
+                if new.try_for_each(|row| show(row.sample)).is_break() {
+                    return Ok(());
+                }
+                message.rows.skipped.into_iter().for_each(&mut tell);
+            }
+            Some(Delivery::Notice(notice)) => tell(notice),
+            Some(Delivery::Failed(why)) => return Err(Error::Source(why)),
+            Some(Delivery::OnceSaved(_) | Delivery::Forget(_)) => {}
+        }
+    }
+}

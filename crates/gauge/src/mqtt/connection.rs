@@ -1,0 +1,244 @@
+//! One connection to the broker: what is asked of it, and what its answers mean.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use tidewatch_mqtt::link::{Answer, Event, Link, Message, Request, Welcome};
+use tokio::time::{Instant, sleep_until};
+
+use super::change::Change;
+use super::identifiers::Identifiers;
+use super::inbox::Stored;
+use super::{End, Session};
+use crate::Notice;
+
+/// The identifiers of requests. No more than one of each is ever unanswered.
+const TAKE: u16 = 1;
+const LEAVE: u16 = 2;
+const CONFIRM: u16 = 3;
+/// From this one on, they ask for [retained messages](super::retention).
+const TAKE_AGAIN: u16 = 4;
+
+/// How long after giving the new topic a broker has to end the others.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) struct Connection<'a> {
+    session: &'a mut Session,
+    link: Link,
+    identifiers: Identifiers,
+    /// While the session may hold other topics than the gauge's.
+    change: Option<Change>,
+    /// Whether the gauge has listened before, and so may have missed something since.
+    is_return: bool,
+    is_version_5: bool,
+    topic: Topic,
+    is_stopping: bool,
+}
+
+/// How far the gauge's own topic has come.
+#[derive(PartialEq)]
+enum Topic {
+    Unasked,
+    Asked,
+    Taken,
+}
+
+impl<'a> Connection<'a> {
+    /// After a stop it takes no more messages, and ends once the broker has confirmed the acknowledgements of the rest.
+    pub(super) async fn serve(
+        session: &'a mut Session,
+        link: Link,
+        welcome: &Welcome,
+    ) -> Result<Infallible, End> {
+        let (identifiers, is_return) = (Identifiers::default(), !session.noted.is_empty());
+        let mut this = Self {
+            session,
+            link,
+            identifiers,
+            change: None,
+            is_return,
+            is_version_5: welcome.is_version_5,
+            topic: Topic::Unasked,
+            is_stopping: false,
+        };
+        this.begin(welcome).await?;
+        while !(this.is_stopping && this.identifiers.are_confirmed()) {
+            let probe_at =
+                this.change.as_ref().and_then(Change::probe_at).filter(|_| this.session.inbox.is_idle());
+            let has_room = this.session.inbox.has_room();
+            // The connection is served while messages wait for the disk, or the broker would hang up on a slow one.
+            tokio::select! {
+                biased;
+                _ = this.session.stop.changed(), if !this.is_stopping => this.is_stopping = true,
+                stored = this.session.inbox.stored() => this.on_stored(stored.ok_or(End::Stopped)?)?,
+                event = this.link.next(has_room) => this.on_event(event?).await?,
+                Some(()) = OptionFuture::from(probe_at.map(sleep_until)) => {
+                    this.link.send(Request::Ping)?;
+                    this.on_change(Change::probe);
+                }
+            }
+            if this.identifiers.start_confirming() {
+                let topic = format!("{}/acknowledged", this.session.hello.client_id);
+                this.link.send(Request::Unsubscribe(CONFIRM, topic))?;
+            }
+        }
+        Err(End::Stopped)
+    }
+
+    async fn begin(&mut self, welcome: &Welcome) -> Result<(), End> {
+        let session = &mut *self.session;
+        session.inbox.reconnect();
+        if !welcome.is_version_5 {
+            session.warn("speaks only MQTT 3.1.1".into()).await;
+        }
+        if let Some(seconds) = welcome.expiry_s.filter(|&seconds| seconds < session.hello.expiry_s) {
+            session.warn(format!("keeps messages for only {seconds} s while the gauge is away")).await;
+        }
+        if !welcome.has_session {
+            session.inbox.forget(|_| true).await;
+            if !std::mem::take(&mut session.noted).is_empty() {
+                session.inbox.miss("has kept no session for the gauge").await;
+            }
+        }
+        let earlier = Vec::from_iter(session.noted.iter().filter(|topic| **topic != session.topic).cloned());
+        if !earlier.is_empty() {
+            session.inbox.tell(Notice::Leaving(earlier.join(" and "))).await;
+            self.change = Some(Change::new(earlier));
+        }
+        if !session.noted.contains(&session.topic) {
+            session.noted.push(session.topic.clone());
+            session.inbox.note_topics(&session.noted).await;
+        }
+        // A topic is on disk before the broker is asked for it, or a kill could leave it in the session for ever.
+        if session.inbox.has_noted_topics() { self.subscribe() } else { Ok(()) }
+    }
+
+    /// A message that fits both an earlier topic and this one comes twice. To leave that first would lose what is
+    /// published in between.
+    fn subscribe(&mut self) -> Result<(), End> {
+        self.link.send(Request::Subscribe(TAKE, self.session.topic.clone()))?;
+        self.topic = Topic::Asked;
+        self.leave_next()
+    }
+
+    fn leave_next(&mut self) -> Result<(), End> {
+        if let Some(topic) = self.change.as_ref().and_then(|change| change.earlier.last()) {
+            self.link.send(Request::Unsubscribe(LEAVE, topic.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn on_stored(&mut self, stored: Stored) -> Result<(), End> {
+        match stored {
+            Stored::Topics if self.topic == Topic::Unasked && self.session.inbox.has_noted_topics() => {
+                self.subscribe()?
+            }
+            Stored::Message(id) => {
+                self.link.send(Request::Acknowledge(id))?;
+                self.identifiers.acknowledge(id);
+            }
+            Stored::Topics | Stored::Other => {}
+        }
+        Ok(())
+    }
+
+    async fn on_event(&mut self, event: Event) -> Result<(), End> {
+        match event {
+            Event::Message(message) => {
+                self.on_change(Change::hear_message);
+                self.on_message(&message).await?;
+            }
+            Event::Answer(TAKE, answer) => self.on_taken(answer).await?,
+            Event::Answer(LEAVE, answer) => self.on_left(answer).await?,
+            Event::Answer(CONFIRM, _) => {
+                let confirmed = self.identifiers.confirm();
+                self.session.inbox.forget(move |id| confirmed.contains(&id)).await;
+            }
+            Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
+                self.session
+                    .warn("does not let the earlier topic be left, so its session is begun anew".into())
+                    .await;
+                return Err(End::Stuck);
+            }
+            Event::Answer(..) | Event::Pong => {}
+        }
+        Ok(())
+    }
+
+    async fn on_message(&mut self, message: &Message) -> Result<(), End> {
+        let inbox = &mut self.session.inbox;
+        let is_repeat = message.is_repeat;
+        match message.id {
+            Some(id) if self.is_stopping => {
+                self.identifiers.pass_over(id);
+                inbox.forget(move |other| other == id && !is_repeat).await;
+                return Ok(());
+            }
+            Some(id) => {
+                if let Some(open) = self.identifiers.take(id, is_repeat) {
+                    inbox.forget(move |id| !open.contains(&id)).await;
+                }
+            }
+            None => {}
+        }
+        let new_topic = inbox.take(message, self.is_version_5).await;
+        if let Some(nth) = new_topic.filter(|_| self.topic != Topic::Unasked) {
+            self.link.send(Request::Subscribe(TAKE_AGAIN + nth, self.session.topic.clone()))?;
+        }
+        Ok(())
+    }
+
+    async fn on_taken(&mut self, answer: Answer) -> Result<(), End> {
+        let topic = self.session.topic.clone();
+        match answer {
+            Answer::Granted => {}
+            Answer::AtMostOnce => {
+                self.session
+                    .warn(format!("grants {topic} at QoS 0 only, so it repeats no message that is lost"))
+                    .await;
+                if self.is_return {
+                    self.session.inbox.miss("keeps nothing at QoS 0").await;
+                }
+            }
+            Answer::Refused(words) => {
+                return Err(End::Failed(format!("the broker refuses the topic {topic}: it says {words}")));
+            }
+        }
+        self.topic = Topic::Taken;
+        self.on_change(|change| change.give_up_at(Instant::now() + LEAVE_PATIENCE));
+        self.tell_if_listening().await;
+        Ok(())
+    }
+
+    async fn on_left(&mut self, answer: Answer) -> Result<(), End> {
+        let Some(change) = &mut self.change else { return Ok(()) };
+        if let Answer::Refused(words) = answer {
+            change.give_up_at(Instant::now());
+            self.session.warn(format!("refuses to end the earlier topic: it says {words}")).await;
+            return Ok(());
+        }
+        change.earlier.pop();
+        if !change.earlier.is_empty() {
+            return self.leave_next();
+        }
+        self.change = None;
+        self.session.noted = vec![self.session.topic.clone()];
+        self.session.inbox.note_topics(&self.session.noted).await;
+        self.tell_if_listening().await;
+        Ok(())
+    }
+
+    async fn tell_if_listening(&mut self) {
+        if self.topic == Topic::Taken && self.change.is_none() {
+            self.session.complaint = None;
+            self.session.inbox.tell(Notice::Listening(self.session.topic.clone())).await;
+        }
+    }
+
+    fn on_change(&mut self, act: impl FnOnce(&mut Change)) {
+        if let Some(change) = &mut self.change {
+            act(change);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! From the broker's messages to the gauge's deliveries, and back with the word that each is on disk.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewatch_mqtt::link::{self, PAYLOAD_BYTES_MAX};
+use tokio::sync::{mpsc, oneshot};
+
+use super::identifiers::UNACKNOWLEDGED_MAX;
+use super::retention::Retention;
+use crate::decode::{Decoder, Record, digest};
+use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
+use crate::{BadInput, Declaration, Notice, now_ms};
+
+/// So many bytes of what is set aside weigh as much as a row.
+const ROW_BYTES: usize = 256;
+
+pub(super) struct Inbox {
+    filter: String,
+    decoder: Decoder,
+    retention: Retention,
+    gauge: mpsc::Sender<Delivery>,
+    /// The spool's marks, as they will be once all is stored. A repeat must not move the decoder's counters either.
+    marks: BTreeMap<u16, u64>,
+    /// The identifiers and digests of the last few messages, on whichever connection.
+    recent: VecDeque<(u16, u64)>,
+    storing: VecDeque<Storing>,
+    /// The weight of all those.
+    ahead: usize,
+    /// Whether no row has come since the last gap.
+    is_behind_gap: bool,
+}
+
+struct Storing {
+    what: Stored,
+    weight: usize,
+    on_disk: oneshot::Receiver<()>,
+}
+
+/// What has reached the disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stored {
+    /// The message that has this identifier on the present connection.
+    Message(u16),
+    Topics,
+    Other,
+}
+
+impl Inbox {
+    pub(super) fn new(
+        filter: String,
+        declaration: Declaration,
+        saved: Saved,
+        gauge: mpsc::Sender<Delivery>,
+    ) -> Self {
+        Self {
+            filter,
+            decoder: Decoder::new(declaration, &saved.decoder),
+            retention: Retention::default(),
+            gauge,
+            marks: saved.marks,
+            recent: VecDeque::new(),
+            storing: VecDeque::new(),
+            ahead: 0,
+            is_behind_gap: false,
+        }
+    }
+
+    /// Delivers a message. If the broker must be asked whether its topic is retained, it gives a number for that question.
+    pub(super) async fn take(&mut self, message: &link::Message, is_version_5: bool) -> Option<u16> {
+        let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
+        let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
+        let is_known =
+            message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
+        let rows = if is_known { Rows::default() } else { self.decode(message, topic, digest) };
+        let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
+        self.is_behind_gap &= rows.rows.is_empty();
+        let progress = Progress { decoder: Some(self.decoder.state()), ..Progress::default() };
+        let mut delivery = Message { origin, ..Message::new(rows, progress) };
+        // If the connection broke before the broker confirmed its acknowledgement, the next twin would be taken for
+        // a repeat. So a twin is forgotten before it is acknowledged, and a doubt doubles it instead.
+        if let Some(Origin { id, .. }) = origin.filter(|origin| self.note_twin(origin)) {
+            self.store(std::mem::replace(&mut delivery, nothing()), Stored::Other).await;
+            self.forget(move |other| other == id).await;
+        }
+        self.store(delivery, message.id.map_or(Stored::Other, Stored::Message)).await;
+        if is_in_doubt { self.retention.hear_live(topic, digest) } else { None }
+    }
+
+    fn decode(&mut self, message: &link::Message, topic: u64, digest: u64) -> Rows {
+        let name = String::from_utf8_lossy(&message.topic);
+        let record = Record {
+            topic: Some(&name),
+            is_topic_open: self.filter.ends_with(['+', '#']),
+            is_retained: message.is_retained || message.is_old || self.retention.is_retained(topic),
+            ..Record::line(&message.payload, now_ms())
+        };
+        let (mut rows, place) =
+            (Rows::default(), || format!("a message on {:.200}", name.escape_debug().to_string()));
+        if message.is_old {
+            if self.retention.hear_old(topic, digest) {
+                self.decoder.note_retained(&record);
+            }
+        } else if message.payload.len() > PAYLOAD_BYTES_MAX {
+            rows.skip(&place(), BadInput::TooLong, record.bytes, record.now_ms);
+        } else if tidewatch_mqtt::matches(&name, &self.filter) {
+            rows.add(place, self.decoder.decode(record));
+        } else {
+            rows.skip(&place(), BadInput::OtherTopic, record.bytes, record.now_ms);
+        }
+        rows
+    }
+
+    /// Whether a message just like this one has lately come under its identifier. A twin's first sending has no DUP flag.
+    fn note_twin(&mut self, origin: &Origin) -> bool {
+        let is_twin = !origin.is_repeat && self.recent.contains(&(origin.id, origin.digest));
+        self.recent.truncate(usize::from(UNACKNOWLEDGED_MAX));
+        self.recent.push_front((origin.id, origin.digest));
+        is_twin
+    }
+
+    /// Has a gap signed, unless the last thing that was signed is one.
+    pub(super) async fn miss(&mut self, why: &'static str) {
+        if !std::mem::replace(&mut self.is_behind_gap, true) {
+            self.store(Message { has_gap: true, ..nothing() }, Stored::Other).await;
+            self.tell(Notice::Missed(why)).await;
+        }
+    }
+
+    pub(super) async fn note_topics(&mut self, topics: &[String]) {
+        let progress = Progress { session: Some(topics.join("\0").into()), ..Progress::default() };
+        self.store(Message::new(Rows::default(), progress), Stored::Topics).await;
+    }
+
+    pub(super) fn has_noted_topics(&self) -> bool {
+        self.storing.iter().all(|storing| storing.what != Stored::Topics)
+    }
+
+    /// On a new connection, the identifiers of earlier messages may come to mean others.
+    pub(super) fn reconnect(&mut self) {
+        for storing in self.storing.iter_mut().filter(|storing| matches!(storing.what, Stored::Message(_))) {
+            storing.what = Stored::Other;
+        }
+    }
+
+    /// The next thing to reach the disk, or `None` if the gauge has let it go. It is safe to cancel.
+    pub(super) async fn stored(&mut self) -> Option<Stored> {
+        let Some(first) = self.storing.front_mut() else { return std::future::pending().await };
+        (&mut first.on_disk).await.ok()?;
+        let Storing { what, weight, .. } = self.storing.pop_front()?;
+        self.ahead -= weight;
+        Some(what)
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.ahead < AHEAD_MAX
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.storing.is_empty()
+    }
+
+    pub(super) async fn forget(&mut self, is_past: impl Fn(u16) -> bool + Send + 'static) {
+        self.marks.retain(|&id, _| !is_past(id));
+        self.send(Delivery::Forget(Box::new(is_past))).await;
+    }
+
+    pub(super) async fn tell(&self, notice: Notice) {
+        self.send(Delivery::Notice(notice)).await;
+    }
+
+    /// A gauge that is gone has stopped its source too.
+    pub(super) async fn send(&self, delivery: Delivery) {
+        self.gauge.send(delivery).await.ok();
+    }
+
+    async fn store(&mut self, message: Message, what: Stored) {
+        let (report, on_disk) = oneshot::channel();
+        let weight = message.rows.weight() + message.rows.kept.len() / ROW_BYTES;
+        self.ahead += weight;
+        self.storing.push_back(Storing { what, weight, on_disk });
+        self.send(Delivery::Message(Message { stored: Box::new(|| _ = report.send(())), ..message })).await;
+    }
+}
+
+fn nothing() -> Message {
+    Message::new(Rows::default(), Progress::default())
+}

@@ -1,0 +1,144 @@
+//! Runs gauges side by side. They share their connections to the valley, and one that fails stops no other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::future::{BoxFuture, Shared};
+use tidewatch_client::Reader;
+use tidewatch_gauge::{Declaration, Error, Gauge, Settings, dry_run};
+use tidewatch_proof::{SensorSecret, secret_file};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, timeout};
+
+use super::output::Voice;
+use crate::commands::connect::Connect;
+
+/// The first and the longest pause before a gauge of a config is started again.
+const RESTART_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+
+pub(super) type Stop = Shared<BoxFuture<'static, ()>>;
+
+/// All that it takes to start a gauge, as often as need be.
+struct Job {
+    voice: Voice,
+    settings: Settings,
+    declaration: Declaration,
+    seed: [u8; 32],
+    reader: Reader,
+}
+
+pub(super) async fn sign_all(
+    gauges: Vec<(Voice, Settings)>,
+    connect: &Connect,
+    stop: &Stop,
+) -> anyhow::Result<()> {
+    let seeds = Vec::from_iter(
+        gauges.iter().map(|(_, it)| Ok(secret_file::read(it.key.as_ref().context("it has no key")?)?)),
+    );
+    let mut owners = BTreeMap::new();
+    for ((voice, _), seed) in gauges.iter().zip(&seeds) {
+        if let anyhow::Result::Ok(seed) = seed
+            && let Some(other) = owners.insert(seed, voice)
+        {
+            bail!("the gauges {} and {} have the same key", other.name(), voice.name());
+        }
+    }
+    let roster = match &gauges[..] {
+        [(_, Settings { spool: Some(spool), .. })] => {
+            connect.roster_remembering(&spool.join("roster-checked"))?
+        }
+        _ => connect.roster()?,
+    };
+    let (reader, mut running) = (connect.reader(roster.clone(), None)?, JoinSet::new());
+    for ((voice, settings), seed) in gauges.into_iter().zip(seeds) {
+        let job = seed.and_then(|seed: [u8; 32]| {
+            let sensor =
+                roster.find_sensor(&SensorSecret::from_seed(seed).public()).ok_or(Error::UnknownKey)?;
+            let home = connect.home(&roster, roster.sensor(sensor).map(|sensor| sensor.km))?;
+            let declaration = settings.declaration().map_err(|why| anyhow!(why))?;
+            anyhow::Ok(Job {
+                voice: voice.clone(),
+                settings,
+                declaration,
+                seed,
+                reader: reader.asking_first(home),
+            })
+        });
+        let stop = stop.clone();
+        running.spawn(async move { voice.conclude(async { job?.serve(stop).await }.await) });
+    }
+    wait_for(running).await
+}
+
+pub(super) async fn show_all(gauges: Vec<(Voice, Settings)>, stop: &Stop) -> anyhow::Result<()> {
+    let mut running = JoinSet::new();
+    for (voice, settings) in gauges {
+        let stop = stop.clone();
+        running.spawn(async move { voice.conclude(show(&voice, &settings, stop).await) });
+    }
+    wait_for(running).await
+}
+
+async fn show(voice: &Voice, settings: &Settings, stop: Stop) -> anyhow::Result<()> {
+    let declaration = settings.declaration().map_err(|why| anyhow!(why))?;
+    let mut printed = None;
+    let print = |sample| match printed.insert(voice.show(&sample)) {
+        Ok(()) => std::ops::ControlFlow::Continue(()),
+        Err(_) => std::ops::ControlFlow::Break(()),
+    };
+    dry_run(settings.source(None)?, declaration, stop, print, |notice| voice.tell(&notice)).await?;
+    match printed {
+        None => voice.warn("nothing would be signed"),
+        // A reader that has had enough, as `head` does, is no failure.
+        Some(Err(error)) if error.kind() != std::io::ErrorKind::BrokenPipe => return Err(error.into()),
+        Some(_) => {}
+    }
+    Ok(())
+}
+
+async fn wait_for(running: JoinSet<anyhow::Result<bool>>) -> anyhow::Result<()> {
+    let outcomes = running.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+    let failed = outcomes.iter().filter(|&&is_well| !is_well).count();
+    ensure!(failed == 0, "{failed} of the {} gauges failed", outcomes.len());
+    Ok(())
+}
+
+impl Job {
+    /// A gauge that runs alone is started again by its service manager. One of a config has only this.
+    async fn serve(self, stop: Stop) -> anyhow::Result<()> {
+        let mut pause = RESTART_PAUSES.0;
+        loop {
+            let start = Instant::now();
+            let error = match self.run(stop.clone()).await {
+                Err(error)
+                    if self.voice.is_named() && self.settings.is_endless() && stop.peek().is_none() =>
+                {
+                    error
+                }
+                outcome => return outcome,
+            };
+            if start.elapsed() > RESTART_PAUSES.1 {
+                pause = RESTART_PAUSES.0;
+            }
+            self.voice.warn(format!("it has failed, and starts again in {} s: {error:#}", pause.as_secs()));
+            if timeout(pause, stop.clone()).await.is_ok() {
+                return Err(error);
+            }
+            pause = RESTART_PAUSES.1.min(2 * pause);
+        }
+    }
+
+    async fn run(&self, stop: Stop) -> anyhow::Result<()> {
+        let (reader, secret, voice) =
+            (self.reader.clone(), SensorSecret::from_seed(self.seed), self.voice.clone());
+        let spool = self.settings.spool.clone().context("it has no spool")?;
+        let open = move || {
+            let opened = Gauge::open(reader, secret, &spool, move |notice| voice.tell(&notice));
+            opened.with_context(|| format!("cannot start on {}", spool.display()))
+        };
+        let gauge = spawn_blocking(open).await??;
+        let source = self.settings.source(Some(gauge.client_id()))?;
+        Ok(gauge.run(source, self.declaration.clone(), stop).await?)
+    }
+}

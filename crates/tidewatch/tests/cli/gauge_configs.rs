@@ -1,0 +1,91 @@
+//! One process serves all the gauges of a config.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::gauge_inputs::readings;
+use crate::harness::{Program, Site, eventually};
+use crate::mosquitto::Mosquitto;
+
+fn wait_for_all(gauges: &Program, text: &str, count: usize) {
+    let said = || gauges.lines().iter().filter(|line| line.contains(text)).count();
+    eventually(
+        || format!("{count} times `{text}` in {:#?}", gauges.lines()),
+        || (said() >= count).then_some(()),
+    );
+}
+
+#[test]
+fn each_of_many_gauges_logs_its_own_rows_once_through_a_kill() {
+    const COUNT: usize = 200;
+    let mut site = Site::with_sensors(4, COUNT + 1);
+    site.start_all();
+    let broker = Mosquitto::start(&site);
+    site.write("cm.toml", "level.unit = 'cm'");
+    let gauge = |nth: usize| {
+        let input = ["topic", "follow"][nth % 2];
+        format!(
+            "g{nth} = {{ key = 'sensors/{nth}.key', {input} = 'in{nth}', declare.level.offset = {nth} }}\n"
+        )
+    };
+    site.write(
+        "all.toml",
+        &format!(
+            "spools = 'spools'\ndeclaration = 'cm.toml'\n[gauge]\n{}",
+            String::from_iter((0..COUNT).map(gauge))
+        ),
+    );
+    let feed = |message: &str, file: &str| {
+        (0..COUNT).step_by(2).for_each(|nth| broker.publish(&format!("in{nth}"), message, &[]));
+        (1..COUNT).step_by(2).for_each(|nth| site.write(&format!("in{nth}"), file));
+    };
+    let command = format!("gauge --config all.toml --mqtt {}", broker.address);
+    let gauges = site.spawn(&command);
+    wait_for_all(&gauges, "listening", COUNT / 2);
+    feed("25", "25\n");
+    wait_for_all(&gauges, "saved number 1 ", COUNT);
+    assert!(fs::read_dir(format!("/proc/{}/task", gauges.pid().as_raw_nonzero())).unwrap().count() < 50);
+    drop(gauges);
+
+    feed("75", "25\n75\n");
+    let mut gauges = site.spawn(&command);
+    wait_for_all(&gauges, "saved number 2 ", COUNT);
+    gauges.stop();
+    let mut logged = vec![Vec::new(); COUNT];
+    readings(&site).iter().for_each(|it| logged[it.sensor.0 as usize].push(it.measurements[0].decimal()));
+    assert_eq!(logged, Vec::from_iter((0..COUNT).map(|nth| [format!("{nth}.25"), format!("{nth}.75")])));
+}
+
+#[test]
+fn a_gauge_that_fails_stops_no_other_and_is_started_again() {
+    let site = Site::start();
+    let secret = site.read("sensors/3.key");
+    let gauge =
+        |name, key: &str| format!("{name} = {{ key = '{key}', spool = '{name}', follow = 'rows' }}\n");
+    let gauges = [gauge("a", "sensors/0.key"), gauge("b", "sensors/1.key"), gauge("c", secret.trim())];
+    site.write("all.toml", &format!("[gauge]\n{}", gauges.concat()));
+    site.write("rows", "1\n");
+    site.write("b", "a file is in the way");
+    let mut gauges = site.spawn("gauge --config all.toml");
+    for text in ["a: saved number 1 ", "b: it has failed", "c: error"] {
+        wait_for_all(&gauges, text, 1);
+    }
+    fs::remove_file(site.path("b")).unwrap();
+    gauges.wait_for("b: saved number 1 ");
+    gauges.signal(Signal::TERM);
+    assert!(
+        gauges.exit_code() == Some(1) && gauges.has_said("1 of the 3 gauges failed"),
+        "{:#?}",
+        gauges.lines()
+    );
+    assert!(!gauges.has_said(secret.trim()));
+}
+
+#[test]
+fn two_gauges_with_one_key_are_refused() {
+    let site = Site::laid_out();
+    fs::copy(site.path("sensors/0.key"), site.path("copy.key")).unwrap();
+    site.write("all.toml", "spools = 's'\ngauge.a = { key = 'sensors/0.key', file = 'a' }\ngauge.b = { key = 'copy.key', file = 'b' }");
+    assert!(site.fail("gauge --config all.toml", "").contains("a and b have the same key"));
+}

@@ -1,0 +1,159 @@
+//! `tidewatch gauge` at real brokers that bridge, forget, refuse and downgrade.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::thread;
+
+use rustix::process::Signal;
+
+use crate::gauges::{GAUGE, listening, logged};
+use crate::harness::Site;
+use crate::mosquitto::Mosquitto;
+
+/// A way to the broker on which MQTT 5 gets this answer, and then no more.
+fn without_version_5(broker: &Mosquitto, refusal: &'static [u8]) -> SocketAddr {
+    let (listener, broker) = (TcpListener::bind("127.0.0.1:0").expect("a free port"), broker.address);
+    let address = listener.local_addr().expect("it is bound");
+    let pass = |mut from: TcpStream, mut to: TcpStream| {
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)))
+    };
+    let serve = move |mut gauge: TcpStream| {
+        let mut hello = [0; 512];
+        let length = gauge.read(&mut hello)?;
+        if hello[2..].starts_with(b"\0\x04MQTT\x05") {
+            return gauge.write_all(refusal);
+        }
+        let mut broker = TcpStream::connect(broker)?;
+        broker.write_all(&hello[..length])?;
+        pass(gauge.try_clone()?, broker.try_clone()?);
+        pass(broker, gauge);
+        Ok(())
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|gauge| _ = serve(gauge)));
+    address
+}
+
+#[test]
+fn a_retained_message_that_a_bridge_sends_again_is_not_signed_again() {
+    for is_version_5 in [true, false] {
+        let site = Site::start();
+        let near = Mosquitto::start(&site);
+        let bridge = format!("connection up\naddress {}\ntopic weir out 1\ncleansession false", near.address);
+        let mut far = Mosquitto::with_settings(
+            &site,
+            "far",
+            &format!("allow_anonymous true\npersistence true\n{bridge}"),
+        );
+        let address = if is_version_5 { near.address } else { without_version_5(&near, &[0x20, 2, 0, 1]) };
+        let command = format!("{GAUGE} --mqtt {address} --topic weir");
+        let mut gauge = site.spawn(&command);
+        gauge.wait_for("listening");
+        far.publish("weir", "rain=5", &["--retain"]);
+        gauge.wait_for("saved number 1 ");
+        far.restart();
+        gauge.wait_for("a bridge sent again");
+        drop(gauge);
+        let mut gauge = site.spawn(&command);
+        gauge.wait_for("listening");
+        far.restart();
+        gauge.wait_for("a bridge sent again");
+        far.publish("weir", "rain=6", &["--retain"]);
+        assert_eq!(logged(&site, 2), ["5", "6"]);
+    }
+}
+
+#[test]
+fn a_session_that_the_broker_has_lost_leaves_one_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::with_settings(&site, "forgetful", "allow_anonymous true");
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=1", &[]);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    broker.restart();
+    broker.publish("weir", "rain=20", &[]);
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.restart();
+    gauge.wait_for("listening");
+    broker.publish("weir", "rain=2", &[]);
+    assert_eq!(logged(&site, 3), ["1", "gap 2-2", "2"]);
+    gauge.signal(Signal::TERM);
+    assert!(gauge.exit_code() == Some(1) && gauge.has_said("has kept no session"), "{:#?}", gauge.lines());
+}
+
+#[test]
+fn a_first_start_that_never_reached_its_broker_leaves_no_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    broker.stop();
+    site.spawn(&format!("{GAUGE} --mqtt {} --topic weir", broker.address)).wait_for("cannot be reached");
+    broker.resume();
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "1", &[]);
+    assert_eq!(logged(&site, 1), ["1"]);
+    gauge.stop();
+}
+
+#[test]
+fn a_counters_steps_from_a_broker_of_version_3_are_logged_once_through_kills() {
+    // Some brokers refuse a version by hanging up.
+    for refusal in [&[0x20, 2, 0, 1][..], &[]] {
+        let site = Site::start();
+        let broker = Mosquitto::start(&site);
+        broker.publish("tips", "7", &["--retain"]);
+        let address = without_version_5(&broker, refusal);
+        let command =
+            format!("{GAUGE} --mqtt {address} --topic tips --columns rain --declare rain.counter=true");
+        site.spawn(&command).wait_for("listening");
+        for first in [10, 110, 210] {
+            site.write("totals", &String::from_iter((first..first + 100).map(|total| format!("{total}\n"))));
+            broker.publish_lines("tips", &site.path("totals"));
+            site.spawn(&command).wait_for("speaks only MQTT 3.1.1");
+        }
+        let mut gauge = site.spawn(&command);
+        broker.publish("tips", "314", &[]);
+        assert_eq!(logged(&site, 300), [vec!["1"; 299], vec!["5"]].concat());
+        gauge.stop();
+    }
+}
+
+#[test]
+fn a_refused_login_is_told_in_the_brokers_words() {
+    let site = Site::laid_out();
+    let broker = Mosquitto::with_settings(&site, "closed", "allow_anonymous false");
+    for address in [broker.address, without_version_5(&broker, &[0x20, 2, 0, 1])] {
+        let said = site
+            .spawn(&format!("{GAUGE} --mqtt weir:hush@{address} --topic weir"))
+            .wait_for("turns the gauge away");
+        assert!(said.ends_with("it says NotAuthorized") && !said.contains("hush"), "{said}");
+    }
+}
+
+#[test]
+fn a_broker_that_grants_only_qos_0_is_named_and_an_absence_leaves_a_gap() {
+    let site = Site::start();
+    let broker = Mosquitto::with_settings(&site, "lossy", "allow_anonymous true\nmax_qos 0");
+    let mut gauge = listening(&site, &broker, "weir");
+    assert!(gauge.has_said("grants weir at QoS 0 only"), "{:#?}", gauge.lines());
+    broker.publish("weir", "1", &["-q", "0"]);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    let _gauge = listening(&site, &broker, "weir");
+    assert_eq!(logged(&site, 2), ["1", "gap 2-2"]);
+}
+
+#[test]
+fn a_dry_run_takes_no_message_from_a_running_gauge() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let mut gauge = listening(&site, &broker, "$share/g/weir");
+    let mut dry = site.spawn(&format!("{GAUGE} --dry-run --mqtt {} --topic $share/g/weir", broker.address));
+    dry.wait_for("listening");
+    for value in ["1", "2", "3", "4"] {
+        broker.publish("weir", value, &[]);
+        dry.wait_for(&format!("Z level={value}"));
+    }
+    assert_eq!(logged(&site, 4), ["1", "2", "3", "4"]);
+    dry.stop();
+    gauge.stop();
+}

@@ -1,0 +1,53 @@
+# The input is declared
+
+## The problem
+
+Sixteen formats of real loggers and agencies were given to `c020446c` as their owners would. None was read as it came with exit code 0. The obvious ways round its refusals
+signed false values without a word: feet and centimetres as metres, a rain counter as new rain, -9999 as a level, and `202001010000` as a day in the year 8371.
+Those failures were reduced to 28 small inputs of 14 kinds. It got none right, refused 12, and got 16 wrong, 12 of those with exit code 0.
+
+The gauge could be told only the order of its columns. For the rest it had lists of English words by which to tell a header from a logger's message, and each bug had made them longer.
+
+## The options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Against it |
+|---|---|
+| Guess better | Nothing in `212.4` says that it is a total, or in `03/11` which is the month |
+| Leave it to `sed` and `jq` in a pipe | That is how most of the false values came about. A counter's last total must also commit with its reading, which no filter can do |
+| A driver for each make | Campbell's columns are whatever its owner's program says, so a declaration is needed anyway |
+| One declaration, and six thin readers that only find a row's cells | More code than the old reader |
+
+Times, units, codes, ranges and counters are decided once for all formats, in `decode/row.rs`. The decoder does no I/O, and its state is at most 1 KiB, which commits with its rows.
+
+Smaller choices:
+
+- **A unit in a header is checked, and never obeyed.** `Pressure[cm]` is centimetres of water and air together, and `in` may be a word. So `Stage (ft)` is refused with the key to add. Two of the 28 inputs need a key for that reason alone.
+- **Failure codes are refused before the conversion.** -9999 mm is within a level's range afterwards.
+- **An unknown column or JSON name is refused** unless the owner has listed those that count. It may be the unit or the station.
+- **A dry run uses the real sources** and the spool's own test for repeats. A second reader would have been simpler, but would differ just on half-written lines and overlapping rows.
+- **An SDI-12 row waits for all the values that were announced,** since a lost reply would move the rest to other places.
+
+## The result
+
+All 28 are right on four real nodes, 12 of them with a declaration. So are 54 further inputs in `crates/tidewatch/tests/inputs`, which are model-written after the real formats, with made-up values.
+Whole public files were tried too: Solinst exports from `cgq-qgc/HydroSensorReader`, and a Diver's and a Campbell logger's from `jpshanno/ingestr`.
+
+## What we got wrong
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A CSV reader is cheap to make for each line | A million rows took 20.4 to 20.5 s of processor time in a test build, since each reader builds its own automaton | One for each separator: 2.6 to 3.4 s, in three alternating runs |
+| `skip_lines` can be trusted | By reading: a rotated file or a rejoined pipe has no banner, so its first rows went without a word | A dated row ends the skipping |
+| A line above a header has at most one number | `Offset: 0,000000 cm`, and dozens of such lines in a Diver's file | Settings are passed over too |
+| All rows of a file are equally wide | Older Campbell loggers mix their tables in one file | `only` on the first cell comes before the width |
+| `only` can compare bytes | A spreadsheet's no-break space silently dropped a series' rows | All blanks are alike |
+| A broken JSON document can be tried again from each line | Half a million nested lines were not done after 25 s | It is one record as far as its fault |
+| A row without values is always a fault | One that held only declared codes gave exit code 1 | It is none once codes are declared |
+
+## What is left
+
+A declaration can be wrong, and then so is the log: nothing checks a unit that the input does not state beside its column. An `only` with a slip of the pen matches no row, which only the dry run says.
+Behind its fault or its 16 MiB, a JSON document is read line by line, so each line is named, and one that is a whole row is signed.
+A value that is set aside leaves no gap in the log, so a gate does not learn that a sum of rain lacks it.
