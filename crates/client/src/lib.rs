@@ -4,26 +4,24 @@
 //!   pure state machine, so a simulator can run it too.
 //!   A [`Sensor`] numbers and signs readings on top of that.
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
+//!   A follower's policy for proving its view new is [`Freshness`], which is pure too.
 //! - [`Http`] talks to one node at a time, and checks nothing.
 
 pub mod api;
 pub mod audit;
 mod client;
 mod follower;
+mod freshness;
 mod http;
-mod leads;
-mod panel;
 mod policy;
 mod reader;
 pub mod roster;
 mod sensor;
-mod steady;
 mod verify;
-mod window;
-mod witnesses;
 
 pub use client::{Answers, Client, Pending, State, Transport};
 pub use follower::{Event, FollowOptions, Follower, Stale};
+pub use freshness::{Draw, Freshness};
 pub use http::{Http, HttpError};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
 pub use reader::{ReadError, Reader};

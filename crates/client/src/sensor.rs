@@ -20,7 +20,7 @@ pub struct Sensor {
 }
 
 impl Sensor {
-    /// Asks witnesses for the sensor's last number, and goes on from there.
+    /// Has the log prove the sensor's last number, and goes on from there.
     pub async fn resume(reader: &Reader, id: SensorId, secret: SensorSecret) -> Result<Self, ReadError> {
         let last = reader.last(id).await?.map_or(0, |receipt| receipt.entry.number());
         Ok(Self { id, secret, network: reader.roster().params().network, last, client: reader.client() })

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use tidewatch_proof::{Entry, Hash, Receipt, Roster, Seal, merkle};
+use tidewatch_proof::{Entry, FreshProof, Hash, Receipt, Roster, Seal, SensorId, merkle};
 
-use crate::api::Page;
+use crate::api::{Page, SensorLast};
 
 /// Seals remembered: several seconds' worth at the fastest pace.
 const SEALS_MAX: usize = 256;
@@ -27,6 +27,11 @@ pub trait Verifier: Send + Sync {
     fn receipt(&self, receipt: Receipt) -> Option<Receipt> {
         receipt.verify_path().ok()?;
         Some(Receipt { seal: self.seal(&receipt.seal)?, ..receipt })
+    }
+
+    /// Whether the proof's mark was sealed after this nonce was drawn.
+    fn is_fresh(&self, proof: &FreshProof, nonce: &Hash) -> bool {
+        proof.verify_paths(nonce).is_ok() && self.seal(&proof.mark.seal).is_some()
     }
 }
 
@@ -94,6 +99,20 @@ impl Page {
         let proven =
             leaves.is_empty() || merkle::verify_range(self.from, &leaves, &self.proof, head.size, &head.root);
         proven.then(|| verifier.seal(&self.seal)).flatten()
+    }
+}
+
+impl SensorLast {
+    /// Whether this proves that the sensor had no number above its receipt's saved when `nonce` was drawn. The receipt itself is
+    /// not checked.
+    pub fn is_last(&self, sensor: SensorId, nonce: &Hash, verifier: &dyn Verifier) -> bool {
+        let (Some(state), Some(fresh)) = (&self.state, &self.fresh) else { return false };
+        state.sensor == sensor
+            && state.state.last == self.receipt.as_ref().map_or(0, |receipt| receipt.entry.number())
+            && state.mark.index >= fresh.mark.index
+            && state.verify_paths().is_ok()
+            && verifier.is_fresh(fresh, nonce)
+            && verifier.seal(&state.mark.seal).is_some()
     }
 }
 

@@ -10,6 +10,7 @@
 
 pub mod check;
 pub mod demo;
+mod gate;
 pub mod liars;
 pub mod load;
 pub mod network;

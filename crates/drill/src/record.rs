@@ -15,7 +15,7 @@ pub type Millis = u32;
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 3\n";
+const MAGIC: &[u8] = b"tidewatch record 4\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,10 @@ pub struct Record {
     pub sensors: BTreeMap<SensorId, Vec<Fate>>,
     /// What went over their radio links both ways, with IP and UDP headers, before any was lost.
     pub link_bytes: u64,
+    /// What clients here took for sensors' last numbers.
+    pub lasts: Vec<Last>,
+    /// The age that each view of a gate here had reached when it was replaced.
+    pub view_ages: Vec<Millis>,
     /// The correct nodes that ran here.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// What those nodes used together, by second of the drill.
@@ -74,6 +78,17 @@ pub struct Fate {
     pub saved: Millis,
     /// Its place in the log by that receipt.
     pub index: u32,
+}
+
+/// An answer that says that a sensor had no higher number saved when it was asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Last {
+    /// When it was asked for.
+    pub asked: Millis,
+    /// The sensor.
+    pub sensor: SensorId,
+    /// The number.
+    pub number: u64,
 }
 
 /// What one correct node served, and what it cost.

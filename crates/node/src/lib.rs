@@ -19,6 +19,7 @@ mod keys;
 mod layout;
 mod node;
 mod place;
+mod proofs;
 mod strangers;
 mod syncer;
 mod transport;

@@ -100,6 +100,13 @@ impl FreshProof {
         leads_there.then_some(mark).ok_or(Error::NotFresh)
     }
 
+    /// The proof for a nonce from which these steps lead to the one that this proves.
+    #[must_use]
+    pub fn preceded_by(mut self, steps: impl IntoIterator<Item = NonceStep>) -> Self {
+        self.steps.splice(..0, steps);
+        self
+    }
+
     /// Whether a sealed head takes in the mark, and so all that was saved before the nonce was drawn.
     pub fn is_covered_by(&self, head: &Head) -> bool {
         head.size > self.mark.index

@@ -21,6 +21,7 @@ mod context;
 pub mod election;
 mod engine;
 pub mod epoch;
+mod freshness;
 mod health;
 mod keys;
 mod liveness;

@@ -22,6 +22,7 @@ const LAYERS: [&str; 19] = [
     "clock",
     "broadcast",
     "mempool",
+    "freshness",
     "liveness",
     "sync",
     "health",

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
-use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View, Wire};
+use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View};
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
@@ -41,27 +41,9 @@ pub struct Puppet {
     /// `None` once the disk's fuse has blown.
     node: Option<Machine>,
     votes: BTreeMap<(Stage, Slot), Choice>,
-    /// The newest round that its host knows it to have voted to seal.
-    voted: Round,
     starts: u8,
     /// Up to this round the node keeps the pace, whether or not entries wait.
     busy_until: Round,
-}
-
-/// What a step sends, each with the round that the host would then have given to clients as voted for.
-struct Tap {
-    payloads: Vec<(NodeId, Vec<u8>, Round)>,
-    voted: Round,
-}
-
-impl Wire for Tap {
-    fn send(&mut self, to: NodeId, payload: &[u8]) {
-        self.payloads.push((to, payload.to_vec(), self.voted));
-    }
-
-    fn note_voted(&mut self, round: Round) {
-        self.voted = self.voted.max(round);
-    }
 }
 
 impl Puppet {
@@ -81,7 +63,6 @@ impl Puppet {
             disk: Arc::new(Mutex::new(disk)),
             node: None,
             votes: BTreeMap::new(),
-            voted: 0,
             starts: 0,
             busy_until,
         };
@@ -171,26 +152,9 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").view(self.now)
     }
 
-    /// A follower challenges the node.
+    /// An operator asks for the status.
     pub fn want_seal(&mut self) {
         self.handle(Input::WantSeal);
-    }
-
-    /// A client asks where the log ends.
-    pub fn want_current(&mut self) {
-        self.handle(Input::WantCurrent(self.now));
-    }
-
-    /// A load balancer asks whether the node is ready. Returns the moment from which a poll counts.
-    pub fn want_prompt_poll(&mut self) -> Time {
-        let poll_at = self.view().prompt_poll_at;
-        self.handle(Input::WantCurrent(poll_at));
-        poll_at
-    }
-
-    /// Whether a quorum has answered a poll that began then or later.
-    pub fn has_heard_quorum_since(&self, at: Time) -> bool {
-        self.view().answered_at >= Some(at)
     }
 
     /// Lets time pass with no input.
@@ -213,11 +177,6 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").status(self.now)
     }
 
-    /// How long ago its log was last seen to be level with the valley's.
-    pub fn log_age(&self) -> Time {
-        self.view().current_at.map_or(Time::MAX, |at| self.now - at)
-    }
-
     /// Has it call the roll, and returns whether it still awaits answers.
     pub fn call_roll(&mut self) -> bool {
         self.handle(Input::CallRoll);
@@ -237,12 +196,11 @@ impl Puppet {
     }
 
     fn step(&mut self) {
-        let mut wire = Tap { payloads: Vec::new(), voted: self.voted };
+        let mut wire = Vec::new();
         if let Some(Err(error)) = self.node.as_mut().map(|node| node.step(self.now, &mut wire)) {
             (self.node, self.fork) = (None, error.downcast().ok());
         }
-        self.voted = wire.voted;
-        for (to, payload, voted) in wire.payloads {
+        for (to, payload) in wire {
             assert!(to != self.me && to.index() < PARAMS.nodes, "a datagram for node {to}");
             for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {
                 if let Message::Vote(Statement::Slots { stage, round, choices }, _) = &message {
@@ -250,9 +208,6 @@ impl Puppet {
                         let first = *self.votes.entry((*stage, slot(*round, lane))).or_insert(choice);
                         assert_eq!(first, choice, "two {stage:?} votes in round {round}, lane {lane}");
                     }
-                }
-                if let Message::Vote(Statement::Seal(head), _) = &message {
-                    assert!(head.round <= voted, "a vote for {head:?} left before clients could learn of it");
                 }
                 self.said.push((to, message));
             }

@@ -50,10 +50,8 @@ pub mod path {
     pub const RECENT: &str = "/v1/sensors/{sensor}/readings";
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";
-    /// `GET` with a [`FreshQuery`](super::FreshQuery), for a [`Fresh`](super::Fresh).
-    pub const FRESH: &str = "/v2/fresh";
-    /// The same for clients that know nothing of `voted`, for a [`FreshV1`](super::FreshV1).
-    pub const FRESH_V1: &str = "/v1/fresh";
+    /// `GET` with a [`Nonce`](super::Nonce), for a [`FreshProof`](tidewatch_proof::FreshProof) once a round has sealed it.
+    pub const NONCE: &str = "/v1/nonces/{nonce}";
     /// `GET` a [`RosterStatus`](super::RosterStatus). The four paths below are answered in every condition too.
     pub const ROSTER: &str = "/v1/roster";
     /// `GET` the [`Transition`](tidewatch_proof::Transition) that ended an epoch; 404 if the node knows of none.

@@ -20,7 +20,9 @@ use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, epoch_of, 
 use self::ledger::{Ledger, name};
 use crate::plan::Fault;
 pub use crate::record::Promise;
-use crate::record::{Absence, Cost, Fate, Firing, Millis, NEVER_MS, NodeRecord, Record, Sample, millis};
+use crate::record::{
+    Absence, Cost, Fate, Firing, Last, Millis, NEVER_MS, NodeRecord, Record, Sample, millis,
+};
 use crate::report::percentile;
 use crate::scenario::Scenario;
 
@@ -192,6 +194,16 @@ impl Checker {
     /// So many more bytes went over a gauge's radio link.
     pub fn link_bytes(&mut self, bytes: u64) {
         self.record.link_bytes += bytes;
+    }
+
+    /// A client asked for a sensor's last number, and believed this one.
+    pub fn told_last(&mut self, asked: Duration, sensor: SensorId, number: u64) {
+        self.record.lasts.push(Last { asked: millis(asked), sensor, number });
+    }
+
+    /// A gate's view became this old before a newer one took its place.
+    pub fn view_aged(&mut self, age: Duration) {
+        self.record.view_ages.push(millis(age));
     }
 
     /// A correct node refused an honest reading for good.

@@ -6,12 +6,12 @@ use tidewatch_proof::{NodeId, SensorId};
 
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
-use super::waits::{Waits, percentile};
+use super::waits::{Waits, percentile, percentiles};
 use super::{Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
 use crate::check::identity;
 use crate::plan::Plan;
 use crate::record::{
-    Cost, Fate, Firing, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
+    Cost, Fate, Firing, Last, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
 };
 use crate::scenario::Scenario;
 
@@ -20,6 +20,7 @@ pub fn judge(scenario: &Scenario, records: &[Record]) -> Report {
     let mut drill = Drill::gather(scenario, records);
     drill.check_whole();
     drill.check_logs();
+    drill.check_lasts();
     let mut report = drill.measure();
     drill.check_expectations(&report);
     let violations = drill.violations.0;
@@ -122,6 +123,19 @@ impl<'a> Drill<'a> {
         }
     }
 
+    /// An honest sensor's numbers count from 1, so the reading after a number has that place among its fates.
+    fn check_lasts(&mut self) {
+        for &Last { asked, sensor, number } in self.records.iter().flat_map(|record| &record.lasts) {
+            let next = self.sensors.get(&sensor).and_then(|fates| fates.get(number as usize));
+            if let Some(Fate { saved, .. }) = next.filter(|next| next.saved < asked) {
+                let what = format!(
+                    "sensor {sensor}'s last number was given as {number} at {asked} ms, though the next was saved at {saved} ms"
+                );
+                self.violations.add(Promise::Durable, what);
+            }
+        }
+    }
+
     fn check_expectations(&mut self, report: &Report) {
         let Readings { signed, saved, .. } = report.readings;
         if saved < signed {
@@ -151,6 +165,12 @@ impl<'a> Drill<'a> {
                 expect.drain_ms,
             ),
             (timely, "saved_ms.max", report.saved_ms.max.into(), expect.longest_ms),
+            (
+                None,
+                "view_age_ms.max",
+                report.view_age_ms.map_or(0, |ages| ages.max).into(),
+                expect.view_age_ms,
+            ),
             (timely, "lying_home_ms", report.lying_home_ms.into(), expect.lying_home_ms),
             (
                 None,
@@ -181,6 +201,7 @@ impl<'a> Drill<'a> {
         let catch_ups =
             self.nodes.values().filter_map(|node| self.timeline.longest_catch_up(node, &self.excused));
         let link_bytes: f64 = self.records.iter().map(|record| record.link_bytes as f64).sum();
+        let mut view_ages = Vec::from_iter(self.records.iter().flat_map(|record| &record.view_ages).copied());
         Report {
             name: name.clone(),
             kind: "drill".into(),
@@ -199,6 +220,7 @@ impl<'a> Drill<'a> {
             longest_stall_ms: self.timeline.longest_stall(&self.excused),
             lying_home_ms: saved_ms.p99.saturating_sub(self.p99_at_correct_homes()),
             link_bytes_per_reading: load.link.map(|_| tenths(link_bytes / signed.max(1) as f64)),
+            view_age_ms: (load.gates > 0).then(|| percentiles(&mut view_ages)),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
             node: self.node_cost(),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),

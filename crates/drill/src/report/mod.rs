@@ -61,6 +61,9 @@ pub struct Report {
     /// The bytes on the sensors' radio links for each reading, if they have them: both ways, with headers and retries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub link_bytes_per_reading: Option<f64>,
+    /// The ages that gates' views had reached when newer ones took their place, if there are gates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view_age_ms: Option<Percentiles>,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,
     /// What a correct node costs.

@@ -19,6 +19,9 @@ impl Display for Report {
         writeln!(out, "  readings  {saved} of {signed} saved, {per_s} a second")?;
         writeln!(out, "  saved     {}", self.saved_ms)?;
         writeln!(out, "  seen      {}", self.seen_ms)?;
+        if let Some(ages) = self.view_age_ms {
+            writeln!(out, "  view age  {ages}")?;
+        }
         if let Some(breakdown) = &self.breakdown {
             writeln!(out, "{breakdown}")?;
         }

@@ -72,9 +72,7 @@ impl Waits {
     }
 
     pub(super) fn percentiles(&self) -> Percentiles {
-        let waits = &mut self.promised_by_second.concat();
-        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| percentile(waits, share));
-        Percentiles { p50, p99, p999, max }
+        percentiles(&mut self.promised_by_second.concat())
     }
 
     /// The highest p99 of any window of time, and of any stretch of the valley.
@@ -83,6 +81,11 @@ impl Waits {
         let groups = windows.chain(self.promised_by_stretch.chunks(1));
         groups.map(|group| percentile(&mut group.concat(), 0.99)).max().unwrap_or(0)
     }
+}
+
+pub(super) fn percentiles(waits: &mut [Millis]) -> Percentiles {
+    let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| percentile(waits, share));
+    Percentiles { p50, p99, p999, max }
 }
 
 /// The least wait that this share of the waits do not exceed, or 0 if there are none.

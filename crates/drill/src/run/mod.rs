@@ -8,6 +8,7 @@ mod bulletin;
 mod conductor;
 mod fleet;
 mod folder;
+mod gates;
 mod host;
 mod interrupt;
 mod machines;
@@ -44,6 +45,7 @@ pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Sensors};
 use self::witness::Witness;
 use crate::check::{self, Checker};
+use crate::gate::Gate;
 use crate::load::{Load, Sign};
 use crate::plan::{Faults, Plan};
 use crate::radio::Radios;
@@ -118,6 +120,11 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
             stage.runtime.spawn(readers.clone().follow(node));
         }
     }
+    let (http, verifier) = (Http::new(seals.roster().clone()), seals.clone() as _);
+    for (_, gate) in fleet::ids(machines.here()).flat_map(|home| Gate::at(home, scenario, &verifier)) {
+        stage.runtime.spawn(gates::run(gate, http.clone(), witness.clone()));
+    }
+    stage.runtime.spawn(gates::read_plainly(scenario.clone(), stage.correct.clone(), http, witness.clone()));
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
     let (sign, cues) = (signer(valley), Cues::new(scenario, &plan));
@@ -125,8 +132,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     // One stretch for each thread, so that no single one has all the signing to do.
     for stretch in machines.stretches(stage.runtime.metrics().num_workers()) {
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
-        let (http, network) =
-            (Http::new(seals.roster().clone()).taking_old_answers(), cues.network.subscribe());
+        let (http, network) = (Http::new(seals.roster().clone()), cues.network.subscribe());
         let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
         let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
         stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe()))?);
@@ -173,6 +179,7 @@ impl Stage {
         if options.keep {
             progress.say(&format!("keeping their files in {}", fleet.folder().display()));
         }
+        // This one compares the nodes' logs, which could never rest at one size if each look added a mark.
         let http = Http::new(Arc::new(valley.roster.clone())).taking_old_answers();
         Ok(Self { sensors: Vec::new(), runtime, fleet, bulletin, interrupt, progress, http, correct })
     }

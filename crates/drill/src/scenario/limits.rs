@@ -39,6 +39,7 @@ impl Scenario {
             expect.longest_ms,
             expect.lying_home_ms,
             expect.link_bytes_per_reading,
+            expect.view_age_ms,
         ];
         match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
             (None, Some(_)) => {
@@ -58,6 +59,7 @@ impl Scenario {
         within("sensors", load.sensors as f64, 1.0..=1e6)?;
         within("period_ms", load.period_ms as f64, PERIOD_MS)?;
         within("values", load.values as f64, 1.0..=16.0)?;
+        within("gates", load.gates as f64, f64::from(self.expect.view_age_ms.is_some())..=1e5)?;
         within("lying_sensors", load.lying_sensors as f64, 0.0..=load.sensors as f64)?;
         within(
             "greedy_sensors",

@@ -81,6 +81,9 @@ pub struct Load {
     /// How many others have had their keys stolen, and sign valid readings as fast as a node takes them.
     #[serde(default)]
     pub greedy_sensors: usize,
+    /// How many gates are spread along the valley. Each keeps one sensor's last number proved fresh.
+    #[serde(default)]
+    pub gates: usize,
     /// The honest sensors' radio link. Without one they speak HTTP, and are wired to their own node.
     pub link: Option<Link>,
 }
@@ -140,6 +143,8 @@ pub struct Expect {
     pub longest_ms: Option<f64>,
     /// What sensors whose own node lies add to the 99th percentile of that wait.
     pub lying_home_ms: Option<f64>,
+    /// The greatest age that any gate's view reaches.
+    pub view_age_ms: Option<f64>,
     /// The bytes on the sensors' radio links, for each reading.
     pub link_bytes_per_reading: Option<f64>,
 }

@@ -19,6 +19,7 @@ mod heads;
 mod host;
 mod meter;
 mod post;
+mod questions;
 mod sensors;
 mod signatures;
 mod site;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_client::api::Submitted;
+use tidewatch_client::api::{SensorLast, Submitted};
 use tidewatch_client::{Request, RequestId};
 use tidewatch_proof::{Entry, Head, NodeId, Receipt, Roster, Round, Seal, SensorId};
 use tidewatch_protocol::Rejected;
@@ -14,6 +14,7 @@ use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::message::Message;
 
 use super::breakdown::Event;
+use crate::gate::{self, Question};
 use crate::liars::Band;
 use crate::network::Network;
 use crate::radio;
@@ -21,6 +22,9 @@ use crate::scenario::{Effect, Scenario};
 
 /// Links that are given as faster than this take this long.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(200);
+
+/// When TCP sends a segment, and sends it again while it is lost.
+const TCP_TRIES_MS: [u64; 5] = [0, 200, 600, 1_400, 3_000];
 
 /// Something that reaches a site at a certain time.
 pub(super) struct Letter {
@@ -41,6 +45,10 @@ pub(super) enum Content {
     CoapRequest(SensorId, Box<[u8]>),
     /// For a gauge's radio link: when the node sent a datagram, and the datagram.
     CoapAnswer(SensorId, Box<(Duration, Vec<u8>)>),
+    /// For the node, from a gate.
+    Question(Box<Question>),
+    /// For a gate.
+    Answer(Box<(Question, SensorLast)>),
     /// A sensor's own alarm.
     Wake(SensorId),
 }
@@ -67,6 +75,7 @@ pub(super) enum Evidence {
     Saved(Duration, Receipt),
     Refused(Entry, String),
     Radio(Duration, radio::Evidence),
+    Gate(gate::Evidence),
     Sealed(Duration, Seal),
     Served(u64, Vec<Entry>),
     /// The node has moved on to this roster.
@@ -146,6 +155,15 @@ impl Post {
         let at = now + self.network.client_trip(self.me, to, &mut self.rng)?;
         self.send(now, to, at, content);
         Some(if to == self.me { at } else { at.max(now + self.lookahead) })
+    }
+
+    /// The same for a client that leaves it to TCP to repeat what is lost.
+    pub(super) fn send_by_tcp(&mut self, now: Duration, to: NodeId, content: Content) {
+        let trip =
+            |ms| Some(Duration::from_millis(ms) + self.network.client_trip(self.me, to, &mut self.rng)?);
+        if let Some(took) = TCP_TRIES_MS.into_iter().find_map(trip) {
+            self.send(now, to, now + took, content);
+        }
     }
 
     /// Notes an event for the breakdown of waits.

@@ -1,6 +1,6 @@
-//! One node and the sensors wired to it: the unit that runs alone within a window.
+//! One node and the sensors and gates wired to it: the unit that runs alone within a window.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::iter::once;
 use std::time::Duration;
 
@@ -9,8 +9,9 @@ use tidewatch_protocol::link::OVERHEAD_BYTES;
 use super::coap::Caller;
 use super::desk::Call;
 use super::host::{Host, Input};
-use super::post::{Content, Ends, Letter, Post};
+use super::post::{Content, Ends, Evidence, Letter, Post};
 use super::sensors::Sensors;
+use crate::gate::Gate;
 
 pub(super) struct Site {
     /// The node that clients reach.
@@ -19,14 +20,15 @@ pub(super) struct Site {
     pub(super) other: Option<Host>,
     pub(super) sensors: Sensors,
     pub(super) post: Post,
+    gates: BTreeMap<usize, Gate>,
     agenda: BinaryHeap<Letter>,
     /// The datagrams in the downlink's queue, and when each will be through.
     queued: VecDeque<(Duration, (Ends, Box<[u8]>))>,
 }
 
 impl Site {
-    pub(super) fn new(host: Host, sensors: Sensors, post: Post) -> Self {
-        Self { host, other: None, sensors, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
+    pub(super) fn new(host: Host, sensors: Sensors, gates: BTreeMap<usize, Gate>, post: Post) -> Self {
+        Self { host, other: None, sensors, gates, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
     }
 
     /// Hands each of its nodes what the authority has for it.
@@ -56,7 +58,18 @@ impl Site {
             let signing_at = self.sensors.deadline();
             let datagram_at = self.queued.front().map_or(Duration::MAX, |(at, _)| *at);
             let other_at = self.other.as_ref().map_or(Duration::MAX, Host::deadline);
-            let now = letter_at.min(other_at).min(datagram_at).min(signing_at).min(self.host.deadline());
+            let asking_at = self
+                .gates
+                .values()
+                .filter_map(Gate::deadline)
+                .min()
+                .map_or(Duration::MAX, |at| self.host.origin + at);
+            let now = letter_at
+                .min(asking_at)
+                .min(other_at)
+                .min(datagram_at)
+                .min(signing_at)
+                .min(self.host.deadline());
             if now >= end {
                 return now.min(self.post.earliest);
             } else if let Some((_, (ends, payload))) = self.queued.pop_front_if(|_| now == datagram_at) {
@@ -71,8 +84,20 @@ impl Site {
                 self.sensors.sign(now, &mut self.post);
             } else if let Some(other) = self.other.as_mut().filter(|_| now == other_at) {
                 other.wake(now, &mut self.post);
+            } else if now == asking_at {
+                self.poll_gates(now);
             } else {
                 self.host.wake(now, &mut self.post);
+            }
+        }
+    }
+
+    fn poll_gates(&mut self, now: Duration) {
+        for gate in self.gates.values_mut() {
+            let (questions, evidence) = gate.poll(now - self.host.origin);
+            self.post.evidence.extend(evidence.map(Evidence::Gate));
+            for question in questions {
+                self.post.send_by_tcp(now, question.draw.to, Content::Question(Box::new(question)));
             }
         }
     }
@@ -97,6 +122,12 @@ impl Site {
             }
             Content::CoapAnswer(sensor, answer) => {
                 self.sensors.hear_by_radio(at, sensor, from, *answer, post)
+            }
+            Content::Question(question) => self.host.accept(at, Input::Question(from, question), post),
+            Content::Answer(letter) => {
+                let (question, answer) = &*letter;
+                let gate = self.gates.get_mut(&question.gate).expect("it has asked from here");
+                post.evidence.extend(gate.hear(at - self.host.origin, question, answer).map(Evidence::Gate));
             }
             Content::Wake(sensor) => self.sensors.wake(at, sensor, post),
         }

@@ -21,6 +21,7 @@ use super::signatures::Signatures;
 use super::site::Site;
 use super::{Options, Outcome, SetupError, Traffic};
 use crate::check::{self, Checker, Promise};
+use crate::gate::Gate;
 use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
@@ -105,7 +106,12 @@ impl World {
                 signatures.clone(),
                 radios.clone(),
             );
-            sites.push(Site::new(host, sensors, post));
+            sites.push(Site::new(
+                host,
+                sensors,
+                Gate::at(node, scenario, &(signatures.clone() as _)).collect(),
+                post,
+            ));
         }
         let pool = (options.threads > 1)
             .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.threads).build());
@@ -232,6 +238,7 @@ impl World {
                     Evidence::Greedy(taken) => checker.fault("greedy-sensor", taken),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
+                    Evidence::Gate(evidence) => evidence.tell(checker),
                     Evidence::Radio(at, evidence) => evidence.tell(at, checker),
                     Evidence::Sealed(..) | Evidence::Accused(..) if host.liar.is_some() => {}
                     Evidence::Accused(peer, _) if self.plan.liars()[peer.index()].is_some() => {}

@@ -43,9 +43,13 @@ impl Failure {
 
     pub(super) fn old_log() -> Self {
         Self::unavailable(
-            "this node's log may be old, since too few peers vouch for it: ask another node, or send \
+            "this node's log may be old, since it gets no new seal: ask another node, or send \
              `Cache-Control: max-stale` to take what it has",
         )
+    }
+
+    pub(super) fn unproved() -> Self {
+        Self::unavailable("no round has sealed the nonce: this node is cut off, or the valley has no quorum")
     }
 
     pub(super) fn slow_disk() -> Self {

@@ -1,8 +1,6 @@
 use std::time::Duration;
 
-use tidewatch_client::api::{
-    Consistency, Fresh, FreshV1, Outcome, Page, Problem, Readings, Reason, SensorLast,
-};
+use tidewatch_client::api::{Consistency, Outcome, Page, Problem, Readings, Reason, SensorLast};
 use tidewatch_proof::{Entry, Receipt, merkle};
 use tidewatch_protocol::Phase;
 
@@ -75,11 +73,6 @@ fn sensors_receipts_and_proofs_can_be_looked_up() {
     let (_, Consistency { proof, seal, .. }) = decode(rig.get("/v1/consistency?from=3"));
     let old_root = merkle::root(&entries[..3].iter().map(Entry::leaf).collect::<Vec<_>>());
     assert!(merkle::verify_consistency(3, &old_root, &proof, 9, &seal.head.root));
-    assert!(
-        decode::<Fresh>(rig.get(&format!("/v2/fresh?nonce={}", hex::encode([5; 32]))))
-            .1
-            .answers(roster, &[5; 32])
-    );
 
     for (path, code) in [
         ("/v1/receipts/9", 404),
@@ -87,8 +80,8 @@ fn sensors_receipts_and_proofs_can_be_looked_up() {
         ("/v1/sensors/3", 404),
         ("/v1/consistency?from=10", 404),
         ("/v1/consistency?from=5&to=4", 404),
-        ("/v1/fresh?nonce=00", 400),
-        ("/v2/fresh?nonce=00", 400),
+        ("/v1/nonces/00", 400),
+        ("/v1/sensors/0?nonce=00", 400),
         ("/v1/entries", 405),
         ("/v2", 404),
     ] {
@@ -100,7 +93,7 @@ fn sensors_receipts_and_proofs_can_be_looked_up() {
 fn nothing_from_the_log_is_served_before_the_node_is_level() {
     let rig = Rig::serving();
     let entries = rig.fill(3);
-    let fresh = format!("fresh?nonce={}", hex::encode([0; 32]));
+    let fresh = format!("nonces/{}", hex::encode([0; 32]));
     let paths =
         ["log", "follow", "follow?from=0", "receipts/0", "sensors", "sensors/0", "sensors/0/readings"];
     for phase in [Phase::Asking, Phase::CatchingUp, Phase::Rejoining] {
@@ -111,7 +104,6 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
             assert_eq!(response.headers()["retry-after"], "1", "{path}");
             assert!(matches!(decode(response), (503, Problem { retry: true, .. })), "{path}");
         }
-        assert_eq!(rig.get(&format!("/v2/{fresh}")).status(), 503);
         assert_eq!(rig.submit(&entries[..1], 0).1.outcomes, [Outcome::refused(Reason::NotReady)]);
 
         rig.script().status.phase = Phase::Serving;
@@ -119,10 +111,10 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
     }
 }
 
-/// Stops the seals and the answers to polls. The log was current until this very moment.
+/// Stops the seals and the proofs of nonces. The log was current until this very moment.
 pub(crate) fn cut_off(rig: &Rig) {
     let mut script = rig.script();
-    (script.sealing, script.reminders, script.poll_takes) = (false, 0, None);
+    (script.sealing, script.reminders, script.proof_takes) = (false, 0, None);
 }
 
 #[test]
@@ -132,11 +124,9 @@ fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
     assert!(!rig.get("/v1/log?from=3").headers().contains_key("tidewatch-may-be-old"));
     cut_off(&rig);
     assert!(rig.get("/v1/log").headers().contains_key("tidewatch-may-be-old"));
-    let signed = format!("/v1/sensors/0?nonce={}", hex::encode([0; 32]));
     for (path, code) in [
         ("/v1/sensors/0", 200),
         ("/v1/sensors/1", 200),
-        (&signed, 200),
         ("/v1/sensors", 200),
         ("/v1/sensors/0/readings", 200),
         ("/v1/sensors/0/readings?before=5", 200),
@@ -148,6 +138,10 @@ fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
     ] {
         assert!(matches!(decode(rig.get(path)), (503, Problem { retry: true, .. })), "{path}");
         assert_eq!(rig.get_however_old(path).status(), code, "{path}");
+    }
+    for path in ["/v1/nonces/", "/v1/sensors/0?nonce="] {
+        let answer = rig.get(&format!("{path}{}", hex::encode([1; 32])));
+        assert!(matches!(decode(answer), (503, Problem { retry: true, .. })), "{path}");
     }
     for path in ["log?from=2", "follow", "receipts/2", "consistency?from=3", "sensors/0/readings?before=4"] {
         assert_eq!(rig.get(&format!("/v1/{path}")).status(), 200, "{path}");
@@ -167,14 +161,14 @@ fn a_node_answers_from_what_it_has_logged_while_the_client_waited() {
             rig.script().waiting.push(entry);
             rig.script().sealing = true;
             until(|| decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.size == size);
-            rig.script().poll_takes = Some(Duration::ZERO);
+            rig.script().proof_takes = Some(Duration::ZERO);
             assert_eq!(last.join().unwrap(), number);
         });
     }
 }
 
 #[test]
-fn only_a_client_that_needs_a_current_log_has_the_node_poll_and_its_wait_ends_with_no_new_seal() {
+fn only_a_client_that_needs_a_current_log_has_the_node_draw_a_nonce() {
     let rig = Rig::serving();
     cut_off(&rig);
     assert_eq!(rig.get_however_old("/v1/sensors/0").status(), 200);
@@ -182,12 +176,12 @@ fn only_a_client_that_needs_a_current_log_has_the_node_poll_and_its_wait_ends_wi
     std::thread::scope(|scope| {
         let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
         until(|| rig.script().reminders > 0);
-        rig.script().poll_takes = Some(Duration::ZERO);
+        rig.script().proof_takes = Some(Duration::ZERO);
         assert_eq!(code.join().unwrap(), 200);
     });
 }
 
-/// Seals do not make the log current, so the first client after an outage has to wait for a poll.
+/// Seals do not make the log current, so the first client after an outage has to wait for a nonce.
 #[test]
 fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it() {
     let rig = Rig::serving();
@@ -201,7 +195,7 @@ fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it(
     std::thread::scope(|scope| {
         let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
         until(|| rig.script().reminders > 1);
-        rig.script().poll_takes = Some(Duration::ZERO);
+        rig.script().proof_takes = Some(Duration::ZERO);
         assert_eq!(code.join().unwrap(), 200);
     });
 }
@@ -210,16 +204,16 @@ fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it(
 #[test]
 fn a_node_that_stays_behind_refuses_and_holds_no_reader_for_ever() {
     let rig = Rig::serving();
-    rig.script().poll_takes = Some(2 * PATIENCE);
+    rig.script().proof_takes = Some(2 * PATIENCE);
     assert_eq!(rig.get("/v1/sensors/0").status(), 503);
 }
 
 #[test]
-fn a_client_waits_for_as_long_as_a_poll_takes_on_long_links() {
+fn a_client_waits_for_as_long_as_a_nonce_takes_on_long_links() {
     let rig = Rig::serving();
     let mut script = rig.script();
-    (script.sealing, script.poll_time) = (false, PATIENCE);
-    script.poll_takes = Some(Duration::from_millis(5_500));
+    (script.sealing, script.nonce_time) = (false, PATIENCE);
+    script.proof_takes = Some(Duration::from_millis(5_500));
     drop(script);
     assert_eq!(rig.get("/v1/sensors/0").status(), 200);
 }
@@ -239,39 +233,6 @@ fn a_reader_that_waits_at_the_end_of_an_old_log_gets_an_entry_as_soon_as_it_is_t
             assert_eq!(code.join().unwrap(), 200, "{path}");
         });
     }
-}
-
-/// Liars can complete a seal by themselves, and give receipts under it. A follower from before `voted` must go on
-/// working, and must not be shown an older seal meanwhile.
-#[test]
-fn a_node_tells_of_the_seals_that_it_has_voted_for_or_waits_for_them() {
-    let rig = Rig::serving();
-    let mut script = rig.script();
-    let round = script.status.sealed_round;
-    (script.sealing, script.voted) = (false, round + 3);
-    drop(script);
-    let fresh = |version| rig.get(&format!("/{version}/fresh?nonce={}", hex::encode([5; 32])));
-    until(|| decode::<Fresh>(fresh("v2")).1.voted == round + 3);
-    let (_, last) = decode::<SensorLast>(rig.get("/v1/sensors/0"));
-    assert_eq!((last.round, last.voted, fresh("v1").status().as_u16()), (round, round + 3, 503));
-
-    rig.script().sealing = true;
-    until(|| fresh("v1").status() == 200);
-    let (FreshV1 { node, seal, signature }, params) = (decode(fresh("v1")).1, rig.valley.roster.params());
-    let message = params.message("tidewatch/1/fresh", &[&[5; 32], &seal.head.message(&params)[..]].concat());
-    assert!(seal.head.round >= round + 3 && rig.valley.roster.check_node(node, &message, &signature));
-}
-
-#[test]
-fn a_node_signs_its_time_if_the_nonce_asks_for_that_and_nobody_can_change_it_or_take_it_out() {
-    let rig = Rig::serving();
-    let ask = |nonce: &[u8]| decode::<Fresh>(rig.get(&format!("/v2/fresh?nonce={}", hex::encode(nonce)))).1;
-    assert_eq!(ask(&[5; 32]).time, None);
-    let nonce = b"dated:v1 and 24 random bytes ...";
-    let fresh = ask(nonce);
-    let time = fresh.time.expect("its time");
-    let holds = |time| Fresh { time, ..fresh.clone() }.answers(&rig.valley.roster, nonce);
-    assert_eq!([Some(time), Some(time - 3_600), None].map(holds), [true, false, false]);
 }
 
 #[test]

@@ -9,8 +9,11 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
-use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Valley};
-use tidewatch_protocol::{Engine, Input, Log, Phase, Refusal, Rejected, Status, Time, View, Wire};
+use tidewatch_proof::{
+    Entry, FreshProof, Hash, Head, Kind, LogState, Mark, Measurement, NodeId, NonceTree, Payload, Reading,
+    Receipt, SensorId, Valley,
+};
+use tidewatch_protocol::{Engine, Input, Log, Phase, Proved, Refusal, Rejected, Status, Time, View, Wire};
 use tidewatch_store::{MemoryDisk, Owner, Store};
 use ureq::http::Response;
 
@@ -34,15 +37,17 @@ pub(crate) struct Script {
     pub(crate) sealing: bool,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
-    pub(crate) voted: Round,
-    /// How long its peers take to show the log current, unless they do not answer.
-    pub(crate) poll_takes: Option<Time>,
-    /// What [`View::poll_time`] says.
-    pub(crate) poll_time: Time,
-    current_at: Time,
-    /// Whether the pause after its last poll still lasts.
-    pub(crate) is_between_polls: bool,
-    /// How often the engine has heard that a client asks where the log ends.
+    /// How long a nonce takes to be proved, if any is.
+    pub(crate) proof_takes: Option<Time>,
+    /// What [`View::nonce_time`] says.
+    pub(crate) nonce_time: Time,
+    /// The nonces that wait, with the times at which they came, and how many have ever come.
+    nonces: Vec<(Hash, Time)>,
+    pub(crate) nonces_seen: usize,
+    proved: Option<Arc<Proved>>,
+    /// If the log has marks. Without them it holds just what a test puts there, and the proofs of nonces are made up.
+    marks: Option<LogState>,
+    /// How often the engine has been handed a nonce.
     pub(crate) reminders: usize,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) waiting: Vec<Entry>,
@@ -60,6 +65,12 @@ struct Scripted {
 impl Rig {
     pub(crate) fn serving() -> Self {
         Self::with(Limits::default())
+    }
+
+    pub(crate) fn with_marks() -> Self {
+        let rig = Self::serving();
+        rig.script().marks = Some(LogState::default());
+        rig
     }
 
     pub(crate) fn with(limits: Limits) -> Self {
@@ -85,11 +96,12 @@ impl Rig {
             status: well(),
             sealing: true,
             is_called: false,
-            voted: 0,
-            poll_takes: Some(Time::ZERO),
-            poll_time: Time::ZERO,
-            current_at: Time::ZERO,
-            is_between_polls: false,
+            proof_takes: Some(Time::ZERO),
+            nonce_time: Time::ZERO,
+            nonces: vec![],
+            nonces_seen: 0,
+            proved: None,
+            marks: None,
             reminders: 0,
             refusal: None,
             waiting: vec![],
@@ -237,6 +249,24 @@ pub(crate) fn well() -> Status {
 }
 
 impl Scripted {
+    fn seal(&mut self, script: &mut Script, mark: Mark) -> io::Result<()> {
+        if let Some(marks) = &mut script.marks {
+            let (start, mut entries) = (self.store.frontier().size(), std::mem::take(&mut script.waiting));
+            marks.end_round(start, &mut entries, mark, &self.valley.roster.params().network);
+            self.store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf)))?;
+        }
+        for entry in script.waiting.drain(..) {
+            if entry.follows(self.store.last_number(entry.sensor())) {
+                self.store.append(std::slice::from_ref(&entry), &[entry.leaf()])?;
+            }
+        }
+        let (size, root) = (self.store.frontier().size(), self.store.frontier().root());
+        let Status { sealed_round, sealed_size, log_size, .. } = &mut script.status;
+        (*sealed_round, *sealed_size, *log_size) = (*sealed_round + 1, size, size);
+        self.store.publish(self.valley.seal(Head { round: *sealed_round, size, root }))?;
+        if self.store.poll_checkpoint()? { self.store.begin_checkpoint() } else { Ok(()) }
+    }
+
     fn take(&self, entry: Entry) -> Result<(), Refusal> {
         let mut script = self.script.lock().unwrap();
         script.refusal.map_or(Ok(()), Err)?;
@@ -260,29 +290,37 @@ impl Engine for Scripted {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
-        let mut script = self.script.lock().unwrap();
+        let script = self.script.clone();
+        let mut script = script.lock().unwrap();
         self.stepped_at = now;
         script.echoes.drain(..).for_each(|(to, payload)| wire.send(to, &payload));
-        if !script.sealing {
-            return Ok(());
+        let takes = script.proof_takes.filter(|_| script.sealing || script.marks.is_none());
+        let due = script.nonces.extract_if(.., |(_, came)| takes.is_some_and(|takes| *came + takes <= now));
+        let tree = NonceTree::new(due.map(|(nonce, _)| nonce).collect());
+        let nonces = tree.as_ref().map(NonceTree::root).unwrap_or_default();
+        let mark = Mark { round: script.status.sealed_round + 1, nonces, ..Mark::default() };
+        if script.sealing {
+            self.seal(&mut script, mark.clone())?;
         }
-        for entry in script.waiting.drain(..) {
-            if entry.follows(self.store.last_number(entry.sensor())) {
-                self.store.append(std::slice::from_ref(&entry), &[entry.leaf()])?;
-            }
+        if let Some((tree, seal)) = tree.zip(self.store.seal().cloned()) {
+            let made_up = Receipt { entry: mark.to_entry(), index: 0, path: Vec::new(), seal };
+            let mark = self.store.reader().sealed_states().map_or(made_up, |(mark, _)| mark);
+            script.proved = Some(Arc::new(Proved { tree, proof: FreshProof { steps: Vec::new(), mark } }));
         }
-        let (size, root) = (self.store.frontier().size(), self.store.frontier().root());
-        let Status { sealed_round, sealed_size, log_size, .. } = &mut script.status;
-        (*sealed_round, *sealed_size, *log_size) = (*sealed_round + 1, size, size);
-        self.store.publish(self.valley.seal(Head { round: *sealed_round, size, root }))?;
-        if self.store.poll_checkpoint()? { self.store.begin_checkpoint() } else { Ok(()) }
+        Ok(())
     }
 
-    fn handle(&mut self, _: Time, input: Input) {
+    fn handle(&mut self, now: Time, input: Input) {
         let mut script = self.script.lock().unwrap();
         match input {
             Input::WantSeal => script.is_called = true,
-            Input::WantCurrent(_) => script.reminders += 1,
+            Input::Nonce(nonce) => {
+                script.reminders += 1;
+                if script.nonces.iter().all(|&(held, _)| held != nonce) {
+                    script.nonces.push((nonce, now));
+                    script.nonces_seen += 1;
+                }
+            }
             _ => {}
         }
     }
@@ -291,18 +329,13 @@ impl Engine for Scripted {
         self.stepped_at + Duration::from_millis(10)
     }
 
-    fn view(&self, now: Time) -> View {
-        let mut script = self.script.lock().unwrap();
-        let shown = script.poll_takes.map(|takes| now.saturating_sub(takes));
-        script.current_at = script.current_at.max(shown.unwrap_or_default());
+    fn view(&self, _: Time) -> View {
+        let script = self.script.lock().unwrap();
         View {
             phase: script.status.phase,
             lag: Time::from_millis(250),
-            current_at: Some(script.current_at),
-            answered_at: Some(script.current_at),
-            prompt_poll_at: if script.is_between_polls { script.current_at } else { now },
-            poll_time: script.poll_time,
-            voted: script.voted,
+            proved: script.proved.clone(),
+            nonce_time: script.nonce_time,
             decided: Vec::new(),
             is_roll_open: false,
             is_stopped: true,

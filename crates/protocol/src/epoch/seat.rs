@@ -89,8 +89,4 @@ impl Wire for EpochWire<'_> {
     fn flush(&mut self) {
         self.wire.flush();
     }
-
-    fn note_voted(&mut self, round: Round) {
-        self.wire.note_voted(round);
-    }
 }

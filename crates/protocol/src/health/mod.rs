@@ -1,6 +1,5 @@
 //! What a node can tell operators and clients of its own state, and of its peers'. No vote depends on it.
 
-pub(crate) mod currency;
 mod disk_trial;
 mod roll_call;
 mod seal_age;

@@ -4,6 +4,7 @@
 //!   a flood nothing more need be said.
 //! - **An entry waits.** Its node *calls* the next round, and shows the entry. The call spreads as a certificate does.
 //! - **Someone needs a new seal.** That is a call with no entry. Nobody can check its reason, so it is answered slowly.
+//! - **A nonce waits.** Nobody can check that either, so only a ration of such calls is answered at once.
 //!
 //! This only chooses when a round begins. If every call is lost, it begins after [`HEARTBEAT`] all the same.
 
@@ -13,7 +14,7 @@ use crate::context::{Context, Progress};
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
-use crate::tuning::{HEARTBEAT, unsealed_rounds_max};
+use crate::tuning::{HEARTBEAT, PROMPT_ROUNDS_SAVED, prompt_round_pause, unsealed_rounds_max};
 use crate::wire::message::Message;
 use crate::{Time, aggregation};
 
@@ -24,6 +25,9 @@ pub(crate) struct Demand {
     /// The last round that was called with an entry, and the last that was called with none.
     urgent: Round,
     called: Round,
+    /// The last round that was called for nonces, and the time until which their ration is spent.
+    prompt: Round,
+    spent_until: Time,
     /// When the last call with an entry was made or heard.
     called_at: Time,
     /// What the newest seal signs.
@@ -87,6 +91,27 @@ impl Demand {
             None => self.called = round,
         }
         aggregation::forward(cx, round, &Message::Call(round, entry), from, 0);
+    }
+
+    /// Takes a call for nonces, and passes it on if it is news.
+    pub(crate) fn call_for_nonces(&mut self, cx: &mut Context, from: NodeId, round: Round) {
+        if round > self.prompt && !self.is_urgent(round) {
+            self.prompt = round;
+            self.called = self.called.max(round);
+            aggregation::forward(cx, round, &Message::NonceCall(round), from, 0);
+        }
+    }
+
+    /// When the ration lets a round begin, if nonces wait for it.
+    pub(crate) fn prompt_at(&self, params: &Params, round: Round) -> Option<Time> {
+        let pause = prompt_round_pause(params);
+        (round <= self.prompt)
+            .then(|| (self.spent_until + pause).saturating_sub(PROMPT_ROUNDS_SAVED.max(pause)))
+    }
+
+    /// Notes that nonces have cut a rest short.
+    pub(crate) fn spend_ration(&mut self, params: &Params, now: Time) {
+        self.spent_until = self.spent_until.max(now) + prompt_round_pause(params);
     }
 
     /// Calls the next round, if nobody has and this node has a reason to. It last began a round, or learned of a seal,

@@ -74,6 +74,7 @@ impl Machine {
                     cx.peers.dismissed(author, cx.now);
                 }
                 self.blame.new_term(lane);
+                self.freshness.asker.forgive();
                 self.forwarder.note_dismissal(cx.now);
             }
             Statement::Timeout { .. } | Statement::Tick(_) => {}

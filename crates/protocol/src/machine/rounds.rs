@@ -49,7 +49,7 @@ impl Machine {
         let (entered, window) = (self.pace.entered(), self.window());
         let progress = Progress { dag: &self.dag, ledger: &self.ledger, entered, window };
         self.demand.step(&mut self.cx, &self.mempool, &progress, self.pace.active_at(), self.voter.is_held());
-        self.pace.enter(&mut self.cx, &self.dag, &self.demand)
+        self.pace.enter(&mut self.cx, &self.dag, &mut self.demand)
     }
 
     /// Shows this node's ticket for a lane's new term, if its turn has come. The turns begin with the term's first
@@ -116,7 +116,8 @@ impl Machine {
         let (entered, window) = (self.pace.entered(), self.window());
         let (cx, progress) =
             (&mut self.cx, Progress { dag: &self.dag, ledger: &self.ledger, entered, window });
-        if let Some(body) = self.author.write(cx, &mut self.mempool, &progress, slot, room) {
+        if let Some(mut body) = self.author.write(cx, &mut self.mempool, &progress, slot, room) {
+            body.extras.get_or_insert_default().nonces = self.freshness.carrier.write(slot.round);
             let seat = Seat { slot, term: self.dag.election(slot.lane).term_of(slot.round), author: cx.me };
             // Whatever ended the last term may have spoiled the links too, and all that has waited rides on these vertices.
             let is_first = self.dag.is_new_term(slot.lane) && cx.congestion.has_headroom();

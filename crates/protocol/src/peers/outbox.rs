@@ -43,6 +43,8 @@ pub(crate) struct Outbox {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reply {
     Repair,
+    /// The path of its nonces.
+    Path,
     /// The part of the log that starts at this index.
     History(u64),
 }
@@ -122,7 +124,7 @@ impl Outbox {
 
     /// About how much history waits for the link.
     pub(crate) fn history_bytes(&self) -> usize {
-        let history = self.replies.iter().filter(|((.., kind), _)| *kind != Reply::Repair);
+        let history = self.replies.iter().filter(|((.., kind), _)| matches!(kind, Reply::History(_)));
         history.map(|(_, reply)| reply.len() * PAYLOAD_BYTES_MAX).sum()
     }
 
@@ -169,7 +171,8 @@ impl Outbox {
         }
         let [shard, offer, reply] = LINK_QUEUE_MAX.map(|limit| limit + late);
         self.history_at = self.history_at.max(now.saturating_sub(shard));
-        for (_, queue) in self.replies.iter_mut().filter(|((.., kind), _)| *kind != Reply::Repair) {
+        for (_, queue) in self.replies.iter_mut().filter(|((.., kind), _)| matches!(kind, Reply::History(_)))
+        {
             while let Some(Datagram { to, payload, .. }) =
                 queue.pop_front_if(|_| self.history_at.max(link.clear_at(shard)) <= now)
             {

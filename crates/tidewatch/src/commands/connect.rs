@@ -17,9 +17,6 @@ pub(crate) struct Connect {
     /// The node to try first [default: a sensor's nearest, or else any]
     #[arg(long, value_name = "ID")]
     node: Option<u16>,
-    /// The fewest nodes that must say how far the log has come. Fewer than a quorum can give old news [default: a quorum]
-    #[arg(long, value_name = "COUNT")]
-    witnesses: Option<usize>,
 }
 
 impl Connect {
@@ -46,14 +43,10 @@ impl Connect {
     /// A reader with that home.
     pub(crate) fn reader(&self, roster: Arc<Roster>, km: Option<f64>) -> anyhow::Result<Reader> {
         let home = self.home(&roster, km)?;
-        // There is a connection to each witness.
+        // In an outage a client comes to hold a connection to many nodes.
         tidewatch_node::allow_all_descriptors();
         let seals = Arc::new(SealCache::new(roster.clone()));
-        let reader = Reader::new(Http::new(roster), seals, home);
-        Ok(match self.witnesses {
-            Some(witnesses) => reader.with_witnesses(witnesses),
-            None => reader,
-        })
+        Ok(Reader::new(Http::new(roster), seals, home))
     }
 }
 

@@ -20,8 +20,8 @@ fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
         (Lie::Skips, unproven),
         (Lie::HoldsEntries, lagging),
         (Lie::FeedsOldSeals, lagging),
-        (Lie::VouchesForOldSeals, lagging),
-        (Lie::ReplaysChallenges, lagging),
+        (Lie::DropsNonces, lagging),
+        (Lie::ReplaysProofs, lagging),
     ] {
         let _liars = Liars::start(&site, 1, lie);
         // A false page must be caught by its proof, so there the lag is given no chance to count.
@@ -43,7 +43,7 @@ fn a_liar_can_fill_neither_the_memory_of_a_follower_nor_its_messages() {
     let liars = Liars::start(&site, 1, Lie::Bloats);
     let mut follower = site.spawn(&format!("{FOLLOW} --stale-after 1s"));
     let told = follower.wait_for("left node 0").len();
-    eventually(|| "20 challenges".into(), || (liars.challenges.load(Ordering::Relaxed) > 20).then_some(()));
+    eventually(|| "20 nonces".into(), || (liars.nonces.load(Ordering::Relaxed) > 20).then_some(()));
     let peak = follower.peak_bytes();
     assert!(peak < 64_000_000 && told < 400, "it held {peak} bytes, and wrote a line of {told}");
 }
@@ -64,9 +64,9 @@ fn a_liar_cannot_choose_where_the_end_of_the_log_is() {
 fn a_follower_surrounded_by_liars_says_that_it_is_stale() {
     let site = Site::start();
     for (lie, why) in [
-        (Lie::FeedsOldSeals, "STALE: witnesses hold entries"),
-        (Lie::VouchesForOldSeals, "STALE: no new seal"),
-        (Lie::ReplaysChallenges, "STALE: too few nodes answer"),
+        (Lie::FeedsOldSeals, "STALE: the log holds entries"),
+        (Lie::DropsNonces, "STALE: no new seal"),
+        (Lie::ReplaysProofs, "STALE: too few nodes answer"),
     ] {
         let _liars = Liars::start(&site, 4, lie);
         site.submit(0, "level=1");

@@ -27,6 +27,7 @@ use super::post::{Evidence, Post};
 use super::signatures::Signatures;
 use super::{Options, Traffic};
 use crate::check::Usage;
+use crate::gate::Question;
 use crate::liars::{self, Band, Cue};
 use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar, Newcomer};
@@ -47,6 +48,7 @@ pub(super) enum Input {
     /// From the authority.
     Handle(tidewatch_protocol::Input),
     Order(Entry),
+    Question(NodeId, Box<Question>),
 }
 
 pub(super) struct Host {
@@ -65,7 +67,7 @@ pub(super) struct Host {
     signatures: Arc<Signatures>,
     options: Options,
     /// When the load starts.
-    origin: Duration,
+    pub(super) origin: Duration,
     meter: Arc<Meter>,
     uplink: Uplink,
     pub(super) downlink: Downlink,
@@ -227,6 +229,7 @@ impl Host {
         };
         if self.liar.is_some_and(|liar| now >= self.origin + liar.from) {
             self.cue.begin();
+            process.questions.is_liar = true;
         }
         process.advance_syncs(now, &mut self.sync);
         if now < process.step_at() {

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use tidewatch_proof::{Head, Round};
-use tidewatch_protocol::{Engine, Phase, Rejected, Standing, Wire};
+use tidewatch_protocol::{Engine, Phase, Rejected, Standing, View, Wire};
 use tidewatch_store::Reader;
 
 use super::Input;
@@ -14,6 +14,7 @@ use crate::sim::coap::Coap;
 use crate::sim::desk::Desk;
 use crate::sim::meter::STEP_NS;
 use crate::sim::post::{Evidence, Post};
+use crate::sim::questions::Questions;
 
 /// What a socket's buffer holds. More is dropped.
 const INPUTS_MAX: usize = 2048;
@@ -33,6 +34,7 @@ pub(super) struct Process {
     pub(super) read: u64,
     desk: Desk,
     coap: Coap,
+    pub(super) questions: Questions,
     inputs: Vec<Input>,
     syncers: [Syncer; 4],
     /// When one of them ended a job that the engine has not heard of. That cuts its rest short.
@@ -65,6 +67,7 @@ impl Process {
             free_at: now,
             read: 0,
             desk: Desk::default(),
+            questions: Questions::default(),
             inputs: Vec::new(),
             syncers,
             synced_at: Duration::MAX,
@@ -145,6 +148,9 @@ impl Process {
                 Input::Handle(input) => self.engine.handle(woken, input),
                 Input::Order(order) => _ = self.engine.submit(woken, vec![order]),
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
+                Input::Question(site, question) => {
+                    self.questions.take(woken, site, *question, &mut *self.engine)
+                }
                 Input::Coap(caller, datagram) => {
                     self.coap.take(woken, caller, &datagram, &mut *self.engine, line.post)
                 }
@@ -165,7 +171,10 @@ impl Process {
         stepped?;
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());
-        let decided = self.engine.view(self.free_at).decided;
+        let View { decided, proved, .. } = self.engine.view(self.free_at);
+        if let Some(proved) = proved {
+            self.questions.follow_up(self.free_at, &proved, &self.log, line.post);
+        }
         let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));
         line.post.evidence.extend(new.copied().map(Evidence::Ordered));
         self.decided = decided;

@@ -6,7 +6,7 @@ use coap_lite::{
     CoapOption, ContentFormat, Header, MessageClass, MessageType, Packet, RequestType, ResponseType,
 };
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{Entry, Receipt, SensorId};
+use tidewatch_proof::{Entry, FreshProof, Hash, NonceStep, Receipt, SensorId};
 
 use super::admission::{Echo, Offer};
 use super::query::{Query, Subject};
@@ -82,6 +82,11 @@ pub(super) enum Answer {
     },
     /// What a query asked for.
     Content(Vec<u8>),
+    /// A nonce is sealed.
+    Fresh {
+        proof: Box<FreshProof>,
+        known_index: Option<u64>,
+    },
     /// The sender must show that it can receive at its address. With the sensor's last number in the log, if entries
     /// before the request's are missing there: a gauge that comes from another node then knows what to send again.
     Challenge {
@@ -112,9 +117,25 @@ impl Request {
             }
             MessageType::Acknowledgement | MessageType::Reset => return None,
         };
+        Some((Self::of(packet, datagram.len()), purpose))
+    }
+
+    /// A well-formed request to `/n`, with its nonce and the index of a receipt whose path the sender has kept.
+    pub(super) fn parse_nonce(datagram: &[u8]) -> Option<(Self, Hash, Option<u64>)> {
+        let packet = Packet::from_bytes(datagram).ok()?;
+        let (nonce, known_index) = (packet.payload[..].try_into().ok()?, known_index(&packet));
+        let is_request = packet.header.get_version() == 1
+            && packet.header.code == MessageClass::Request(RequestType::Post)
+            && matches!(packet.header.get_type(), MessageType::Confirmable | MessageType::NonConfirmable)
+            && path(&packet) == [b"n"]
+            && !has_unknown_critical_option(&packet);
+        is_request.then(|| (Self::of(packet, datagram.len()), nonce, known_index))
+    }
+
+    fn of(packet: Packet, bytes: usize) -> Self {
         let echo = packet.get_first_option(ECHO).and_then(|echo| echo.as_slice().try_into().ok());
         let token = packet.get_token().to_vec();
-        Some((Self { header: packet.header, token, echo, bytes: datagram.len() }, purpose))
+        Self { header: packet.header, token, echo, bytes }
     }
 
     pub(super) fn id(&self) -> u16 {
@@ -145,6 +166,9 @@ impl Request {
             Answer::Progress { logged } => (ResponseType::Changed, progress(logged)),
             Answer::Receipt { receipt, is_as_sent, known_index } => {
                 (ResponseType::Changed, encode(&receipt, is_as_sent, known_index))
+            }
+            Answer::Fresh { proof, known_index } => {
+                (ResponseType::Changed, encode_fresh(&proof, known_index))
             }
             Answer::Challenge { logged } => {
                 // An error's payload is taken for text unless it says otherwise.
@@ -223,9 +247,7 @@ fn purpose(
     if has_unknown_critical_option(packet) {
         return error(ResponseType::BadOption, "only Uri-Host, Uri-Port and Uri-Path may be critical");
     }
-    let path =
-        Vec::from_iter(packet.get_option(CoapOption::UriPath).into_iter().flatten().map(Vec::as_slice));
-    let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
+    let (path, known_index) = (path(packet), known_index(packet));
     if let Some(subject) = Subject::at(&path) {
         if packet.header.code != MessageClass::Request(RequestType::Get) {
             return error(ResponseType::MethodNotAllowed, "this path takes GET");
@@ -238,6 +260,7 @@ fn purpose(
         [b"r"] => Resource::Receipt,
         [b"w"] => Resource::SeparateReceipt,
         [b"l"] => Resource::Latest,
+        [b"n"] => return error(ResponseType::BadRequest, "post a nonce of 32 bytes"),
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
     };
     if packet.header.code != MessageClass::Request(RequestType::Post) {
@@ -266,6 +289,14 @@ fn purpose(
     Ok(Purpose::Submit(Submission { entries, has_short_form, resource, known_index, is_patient, is_spare }))
 }
 
+fn path(packet: &Packet) -> Vec<&[u8]> {
+    packet.get_option(CoapOption::UriPath).into_iter().flatten().map(Vec::as_slice).collect()
+}
+
+fn known_index(packet: &Packet) -> Option<u64> {
+    packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag))
+}
+
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
 fn has_unknown_critical_option(packet: &Packet) -> bool {
     let known = [CoapOption::UriHost, CoapOption::UriPort, CoapOption::UriPath];
@@ -274,6 +305,18 @@ fn has_unknown_critical_option(packet: &Packet) -> bool {
 
 fn progress(logged: Option<u64>) -> Vec<u8> {
     logged.map_or_else(Vec::new, |logged| [&[4][..], &logged.to_le_bytes()].concat())
+}
+
+/// The steps, with a bit for each whose sibling is on the left, and then the mark as any other entry with its proof.
+fn encode_fresh(FreshProof { steps, mark }: &FreshProof, known_index: Option<u64>) -> Vec<u8> {
+    let (mut lefts, mut siblings) = (0u64, Vec::new());
+    for (bit, step) in steps.iter().enumerate() {
+        let (NonceStep::Left(sibling) | NonceStep::Right(sibling)) = step;
+        lefts |= u64::from(matches!(step, NonceStep::Left(_))) << bit;
+        siblings.extend(sibling);
+    }
+    [&[6, steps.len() as u8][..], &lefts.to_le_bytes(), &siblings, &encode(mark, false, known_index)[1..]]
+        .concat()
 }
 
 /// The root is left out, since checking the path yields it. So are the hashes that the gauge has.
@@ -299,7 +342,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use tidewatch_firmware::{self as firmware, Verifier};
-    use tidewatch_proof::{Gap, Hash, Head, Payload, Valley, merkle};
+    use tidewatch_proof::{Gap, Head, Payload, Valley, merkle};
 
     use super::*;
 

@@ -1,14 +1,14 @@
 //! Holding the log without voting, and without trusting the node that it comes from.
 //!
 //! Proofs show that entries are right, but not that they are all there is: a liar can feed true seals
-//! of an hour ago at the usual pace. So the follower also challenges witnesses for their newest seal.
-//! Once it has all that they showed, its view is complete **as of the moment that they vouch for**. Only
-//! its own clocks are involved.
+//! of an hour ago at the usual pace. So the follower also has nonces sealed. Once it has read as far as a nonce's
+//! mark, its view is complete **as of the moment at which it drew that nonce**. Only its own clocks are involved.
 //!
 //! A node streams pages of any size, and as fast as it likes, which can choke a thin link. So a follower that is
 //! behind, or that has lately seen a node lag, asks for one page at a time, of a size that arrives in a moment.
 
-use std::collections::VecDeque;
+mod prover;
+
 use std::time::{Duration, SystemTime};
 
 use futures_util::stream::{self, BoxStream};
@@ -17,13 +17,10 @@ use tidewatch_proof::{Entry, Head, NodeId, Round, Seal};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
+use self::prover::Report;
 use crate::api::{PAGE_ENTRIES_MAX, Page};
-use crate::leads::Leads;
-use crate::witnesses::{self, Report};
+use crate::freshness::PERIODS;
 use crate::{HttpError, Reader};
-
-/// Witnesses are challenged this many times in the span after which a view is stale.
-pub(crate) const CHALLENGES: u32 = 5;
 
 /// A node's time to deliver doubles when this many in a row have lagged, in case our own link is slow.
 const LAGS_PER_DOUBLING: u32 = 8;
@@ -43,7 +40,7 @@ const IDLE_PAGES_MAX: u64 = 32;
 /// Where to start, and how much doubt to bear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FollowOptions {
-    /// The first index wanted, or `None` for the log's present end, as the witnesses know it.
+    /// The first index wanted, or `None` for the log's present end.
     pub from: Option<u64>,
     /// How old the view may be before it is called stale.
     pub stale_after: Duration,
@@ -61,7 +58,7 @@ pub enum Event {
         /// A valid seal that covers them.
         seal: Seal,
     },
-    /// The log is moving, and all that witnesses held a moment ago has been reported.
+    /// All that was saved a moment ago has been reported.
     Fresh,
     /// There may be readings that the follower has not seen.
     Stale(Stale),
@@ -77,23 +74,23 @@ pub enum Event {
 /// Why a view is stale.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Stale {
-    /// Nobody can vouch for it.
+    /// Most of the nodes that were asked give no answer that verifies.
     #[error("too few nodes answer to tell how far the log has come")]
-    Unwitnessed,
-    /// Too few nodes answer, and more than could be liars say that they are in another network.
+    Unreachable,
+    /// Most of them say that they are in another network.
     #[error("the nodes hold another roster: compare what `tidewatch roster check` prints there and here")]
     OtherRoster,
-    /// Too few nodes answer, and more than could be liars do not know the question.
+    /// Most of them do not know the question.
     #[error("the nodes run an older version of Tidewatch: upgrade them before their followers")]
     OlderVersion,
     /// It waits for an index that the log has not reached, and passes on nothing until then.
     #[error("the start, index {0}, is past the log's end")]
     PastEnd(u64),
     /// The valley has no quorum, or not one that this follower can see.
-    #[error("no new seal has reached enough nodes, so the valley may have lost its quorum")]
+    #[error("no new seal can be proved, so the valley may have lost its quorum")]
     Halted,
     /// It is catching up, or its node is holding entries back.
-    #[error("witnesses hold entries that have not arrived here")]
+    #[error("the log holds entries that have not arrived here")]
     Behind,
     /// Every node answers, and slowly.
     #[error("this follower's own link is slow: entries or answers are arriving, but too late")]
@@ -111,14 +108,11 @@ pub struct Follower {
     lags: u32,
     paging: Paging,
     reports: watch::Receiver<Report>,
-    report: Report,
-    leads: Leads,
+    /// The newest head in any proof, and when the newest nonce that has a proof was drawn.
+    newest: Option<Head>,
+    proved_at: Option<Instant>,
     /// The largest size under any seal seen.
     sealed_size: u64,
-    /// Sizes that witnesses showed and that are not reached yet, with the moments that they vouch for.
-    targets: VecDeque<(u64, Instant)>,
-    /// The moment of the last one that was reached.
-    complete: Option<Instant>,
     /// A moment by the wall clock and the monotonic one, and when they were last seen to have parted.
     clocks: (SystemTime, Instant),
     woke: Option<Instant>,
@@ -131,8 +125,8 @@ pub struct Follower {
 struct Paging {
     /// The entries to ask for.
     limit: u32,
-    /// The least time that a page, or enough answers to a challenge, have taken.
-    round_trip: Duration,
+    /// The least time that a page has taken.
+    round_trip: Option<Duration>,
     /// Whole pages that came slowly, since the link last kept up.
     slow: u32,
     lagged_at: Option<Instant>,
@@ -155,7 +149,7 @@ struct Source {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Request {
-    /// None yet, since the witnesses have not said where the log ends.
+    /// None yet, since no proof has shown where the log ends.
     None,
     Stream,
     Page(u32),
@@ -170,12 +164,9 @@ impl Default for FollowOptions {
 impl Follower {
     /// Starts at the reader's home node. It must be called on a Tokio runtime.
     pub fn new(reader: Reader, options: FollowOptions) -> Self {
-        let (sender, reports) = watch::channel(Report::default());
-        let (challenger, period) = (reader.clone(), options.stale_after / CHALLENGES);
-        tokio::spawn(async move {
-            tokio::select! { () = witnesses::challenge(challenger, period, &sender) => {}, () = sender.closed() => {} }
-        });
-        let mut ticks = interval(period / 10);
+        let started = Instant::now();
+        let reports = prover::spawn(reader.clone(), started, options.stale_after);
+        let mut ticks = interval(options.stale_after / PERIODS / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             source: Source::new(0),
@@ -184,17 +175,15 @@ impl Follower {
             next: options.from,
             failures: 0,
             lags: 0,
-            paging: Paging { limit: PAGE_ENTRIES_FIRST, round_trip: Duration::MAX, slow: 0, lagged_at: None },
+            paging: Paging { limit: PAGE_ENTRIES_FIRST, round_trip: None, slow: 0, lagged_at: None },
             reports,
-            report: Report::default(),
-            leads: Leads::default(),
+            newest: None,
+            proved_at: None,
             sealed_size: 0,
-            targets: VecDeque::new(),
-            complete: None,
             clocks: (SystemTime::now(), Instant::now()),
             woke: None,
             ticks,
-            started: Instant::now(),
+            started,
             told: None,
         }
     }
@@ -211,61 +200,31 @@ impl Follower {
 
     /// For how much longer the entries reported so far may be taken for the whole log, or why they may not.
     pub fn fresh_for(&mut self) -> Result<Duration, Stale> {
-        while let Some((_, at)) = self.targets.pop_front_if(|(size, _)| self.next >= Some(*size)) {
-            self.complete = Some(at);
-        }
         // The monotonic clock stands still while the machine is suspended, and the wall clock does not.
         let (wall, monotonic) = std::mem::replace(&mut self.clocks, (SystemTime::now(), Instant::now()));
         if self.clocks.0 > wall + (self.clocks.1 - monotonic) + self.period() {
             self.woke = Some(self.clocks.1);
         }
         let next = self.next.unwrap_or(0);
-        let faults = self.reader.roster().params().faults();
-        let is_foreign = self.reader.http.foreign().len() > faults;
-        let heard = self.report.answered.map(|asked| asked + self.report.delay);
-        let is_slow = self.report.delay > self.period() && self.is_recent(heard);
-        let is_slow = is_slow || self.paging.slow >= SLOW_PAGES;
-        let or_link = |why| if is_slow { Stale::SlowLink } else { why };
-        let unanswered = if is_foreign {
-            Stale::OtherRoster
-        } else if self.report.outdated > faults {
-            Stale::OlderVersion
-        } else {
-            or_link(Stale::Unwitnessed)
-        };
-        let needs = [
-            (self.is_recent(self.report.answered), unanswered),
-            (next <= self.sealed_size, Stale::PastEnd(next)),
-            (self.is_recent(self.report.moved), or_link(Stale::Halted)),
-        ];
-        needs.into_iter().try_for_each(|(is_met, why)| is_met.then_some(()).ok_or(why))?;
-        let complete = self.complete.filter(|at| Some(*at) > self.woke);
+        let or_link = |why| if self.paging.slow >= SLOW_PAGES { Stale::SlowLink } else { why };
+        let report = self.reports.borrow();
+        if !self.is_recent(self.proved_at) {
+            return Err(or_link(report.trouble(self.reader.order.len())));
+        }
+        if next > self.sealed_size {
+            return Err(Stale::PastEnd(next));
+        }
+        let complete = report.freshness.complete_at(next).map(|at| self.started + at);
+        let complete = complete.filter(|at| Some(*at) > self.woke);
         complete.and_then(|at| self.stale_after.checked_sub(at.elapsed())).ok_or(or_link(Stale::Behind))
     }
 
-    /// How far this machine's clock is behind those of more witnesses than could be liars.
-    /// Each call also learns which witnesses are ahead of the rest, and allows for that from then on.
-    pub fn clock_lag(&mut self) -> Duration {
-        let (panel, faults) = (&self.reader.witnesses, self.reader.roster().params().faults());
-        let leads = |counts: &dyn Fn(Instant) -> bool| {
-            let (clocks, now) = (self.reader.http.clocks(counts), SystemTime::now());
-            let lead = |node| clocks.get(node).and_then(|clock| clock.duration_since(now).ok());
-            Vec::from_iter(panel.nodes().iter().map(|node| lead(node).unwrap_or_default()))
-        };
-        let recent = leads(&|came| came.elapsed() <= self.stale_after);
-        if let Some(asked) =
-            self.report.answered.filter(|at| self.is_recent(Some(*at)) && Some(*at) > self.woke)
-        {
-            let (earlier, last) = (leads(&|came| came < asked), leads(&|_| true));
-            self.leads.note(&earlier, &last, panel.vouched(&recent, faults));
-        }
-        panel.vouched(&self.leads.corrected(&recent), faults)
-    }
-
-    /// How long the follower has run. No setting of this machine's clock changes that, and it includes the time for
-    /// which the machine was paused, once more witnesses have shown that than could be liars.
-    pub fn steady_time(&self) -> Duration {
-        self.started.elapsed() + self.report.lost
+    /// The latest moment at which this round is proved not to have been sealed.
+    ///
+    /// A mark's `dated` round was sealed within 5 s of its `time`. So the nodes' clocks now show no more than that and what
+    /// has elapsed since this moment.
+    pub fn drawn_before(&self, round: Round) -> Option<Instant> {
+        self.reports.borrow().freshness.drawn_before(round).map(|at| self.started + at)
     }
 
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
@@ -307,6 +266,8 @@ impl Follower {
         self.next = Some(page.from + page.entries.len() as u64);
         self.source.round = self.source.round.max(seal.head.round);
         self.sealed_size = self.sealed_size.max(seal.head.size);
+        let took = self.source.asked_at.elapsed();
+        self.paging.round_trip = Some(self.paging.round_trip.map_or(took, |least| least.min(took)));
         if let Request::Page(limit) = self.source.request {
             self.ask_for_more(page.entries.len() >= limit as usize);
         }
@@ -321,8 +282,7 @@ impl Follower {
     fn ask_for_more(&mut self, was_whole: bool) {
         let (took, period) = (self.source.asked_at.elapsed(), self.period());
         let Paging { limit, round_trip, slow, .. } = &mut self.paging;
-        *round_trip = took.min(*round_trip);
-        let on_the_wire = took - *round_trip;
+        let on_the_wire = took.saturating_sub(round_trip.unwrap_or_default());
         let is_slow = on_the_wire > period / 4;
         let keeps_up = !was_whole || !is_slow && *limit == PAGE_ENTRIES_MAX;
         *slow = if keeps_up { 0 } else { slow.saturating_add(is_slow.into()) };
@@ -344,35 +304,31 @@ impl Follower {
     }
 
     fn take_report(&mut self) {
-        let earlier = std::mem::replace(&mut self.report, *self.reports.borrow_and_update());
-        let Report { newest: Some(newest), answered, moved, .. } = self.report else { return };
+        let report = self.reports.borrow_and_update();
+        let (Some(newest), Some(proved_at)) = (report.newest, report.freshness.proved_at()) else { return };
+        drop(report);
+        self.newest = Some(newest);
         self.sealed_size = self.sealed_size.max(newest.size);
-        if answered.is_some() {
-            self.paging.round_trip = self.paging.round_trip.min(self.report.delay);
-        }
-        if let Some(moved) = moved.filter(|_| moved > earlier.moved) {
-            // What nodes did while nobody could vouch for the log says nothing of our own link.
-            if !self.is_recent(earlier.moved) {
-                (self.failures, self.lags) = (0, 0);
-                self.source.owes =
-                    self.source.owes.map(|(owed, by)| (owed, by.min(Instant::now() + self.grace())));
-            }
-            self.targets.retain(|(_, at)| at.elapsed() < self.stale_after);
-            self.targets.push_back((newest.size, moved));
+        let earlier = self.proved_at.replace(self.started + proved_at);
+        // What nodes did while nothing could be proved says nothing of our own link.
+        if self.proved_at > earlier && !self.is_recent(earlier) {
+            (self.failures, self.lags) = (0, 0);
+            self.source.owes =
+                self.source.owes.map(|(owed, by)| (owed, by.min(Instant::now() + self.grace())));
         }
         // Left to choose where the log ends, a liar would pass old readings off as new.
-        self.next = self.next.or(answered.map(|_| newest.size));
+        self.next = self.next.or(Some(newest.size));
         if self.source.request == Request::None {
             self.ask(Duration::ZERO);
         }
     }
 
-    /// A node owes what witnesses showed a while ago.
+    /// A node owes what a proof showed a while ago.
     fn judge_source(&mut self) -> Option<Event> {
         let (owed, _) = self.source.owes.filter(|(_, by)| Instant::now() >= *by)?;
         if self.has_shown(owed) {
             (self.failures, self.lags) = (0, 0);
-            self.source.owes = Some((self.report.newest?, Instant::now() + self.grace()));
+            self.source.owes = Some((self.newest?, Instant::now() + self.grace()));
             return None;
         }
         let node = self.node();
@@ -387,12 +343,12 @@ impl Follower {
     }
 
     fn period(&self) -> Duration {
-        self.stale_after / CHALLENGES
+        self.stale_after / PERIODS
     }
 
-    /// A node's time to deliver. It is longer while the witnesses' answers show that our link is slow.
+    /// A node's time to deliver. It is longer on a long link.
     fn grace(&self) -> Duration {
-        let round_trip = self.report.delay.min(self.stale_after);
+        let round_trip = self.paging.round_trip.unwrap_or_default().min(self.stale_after);
         self.period() * (1 << (self.lags / LAGS_PER_DOUBLING).min(4)) + round_trip
     }
 
@@ -410,7 +366,7 @@ impl Follower {
 
     /// Asks the source for a stream if we are nearly level and the link has lately kept up, and otherwise for a page.
     fn ask(&mut self, pause: Duration) {
-        let (Some(from), Some(newest)) = (self.next, self.report.newest) else { return };
+        let (Some(from), Some(newest)) = (self.next, self.newest) else { return };
         let (http, node, asked_at) = (self.reader.http.clone(), self.node(), Instant::now() + pause);
         let is_level = self.sealed_size.saturating_sub(from) <= self.paging.limit.into();
         let can_stream = is_level && self.paging.lagged_at.is_none_or(|at| at.elapsed() > PAGING_SPELL);
