@@ -41,6 +41,8 @@ pub struct Puppet {
     /// `None` once the disk's fuse has blown.
     node: Option<Machine>,
     votes: BTreeMap<(Stage, Slot), Choice>,
+    /// When a client last asked for a recount.
+    recount_from: Option<Time>,
     starts: u8,
     /// Up to this round the node keeps the pace, whether or not entries wait.
     busy_until: Round,
@@ -63,6 +65,7 @@ impl Puppet {
             disk: Arc::new(Mutex::new(disk)),
             node: None,
             votes: BTreeMap::new(),
+            recount_from: None,
             starts: 0,
             busy_until,
         };
@@ -177,10 +180,15 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").status(self.now)
     }
 
+    /// From now on the roll calls are for a client that takes no earlier sign of life.
+    pub fn want_recount(&mut self) {
+        self.recount_from = Some(self.now);
+    }
+
     /// Has it call the roll, and returns whether it still awaits answers.
     pub fn call_roll(&mut self) -> bool {
-        self.handle(Input::CallRoll);
-        self.view().is_roll_open
+        self.handle(Input::CallRoll(self.recount_from));
+        self.view().is_roll_open || Some(self.view().counted_at) < self.recount_from
     }
 
     /// The vote that it has sent in a slot, in any of its lives.

@@ -16,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewatch_client::api::Problem;
 
 use super::failure::{Failure, NoQuery};
+use super::recency::Recency;
 use super::{Api, NodeStatus};
 use crate::Condition;
 
@@ -27,8 +28,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
     (status = 400, description = "It takes no parameters", body = Problem),
     (status = 503, description = "The node is stuck, or too busy", body = Problem),
 ))]
-pub(super) async fn metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<impl IntoResponse, Failure> {
-    let status = api.counted_status().await?;
+pub(super) async fn metrics(
+    State(api): State<Arc<Api>>,
+    _: NoQuery,
+    recency: Recency,
+) -> Result<impl IntoResponse, Failure> {
+    let status = api.counted_status(recency).await?;
     let mut registry = Registry::default();
     process(&mut registry);
     let ours = registry.sub_registry_with_prefix("tidewatch");

@@ -37,7 +37,7 @@ pub(crate) struct Script {
     pub(crate) sealing: bool,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
-    /// How long a nonce takes to be proved, if any is.
+    /// How long a nonce takes to be proved, unless no peer answers.
     pub(crate) proof_takes: Option<Time>,
     /// What [`View::nonce_time`] says.
     pub(crate) nonce_time: Time,
@@ -313,6 +313,7 @@ impl Engine for Scripted {
     fn handle(&mut self, now: Time, input: Input) {
         let mut script = self.script.lock().unwrap();
         match input {
+            Input::CallRoll(Some(_)) if script.proof_takes.is_none() => script.status.voters.truncate(1),
             Input::WantSeal => script.is_called = true,
             Input::Nonce(nonce) => {
                 script.reminders += 1;
@@ -338,6 +339,7 @@ impl Engine for Scripted {
             nonce_time: script.nonce_time,
             decided: Vec::new(),
             is_roll_open: false,
+            counted_at: Time::MAX,
             is_stopped: true,
         }
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidewatch_proof::{Entry, NodeId, Round};
+use tidewatch_proof::{Entry, NodeId};
 
 use crate::wire::envelope::Envelope;
 use crate::{Engine, Input, Machine, Refusal, Rejected, Status, Time, View, Wire};

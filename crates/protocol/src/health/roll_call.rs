@@ -4,6 +4,8 @@
 //! has lately cast a new vote, or answered a probe's nonce. A certificate holds only the quickest voters, and a resting
 //! valley has few. So while somebody asks for the status, the node probes the peers that it would otherwise leave out.
 //!
+//! A client may want a count that rests on nothing from before it asked. That is a *recount*, of which there is one at a time.
+//!
 //! A peer that cannot vote answers that with an abstention. This shows that it runs, and leaves the question open.
 
 use rand::Rng;
@@ -13,7 +15,9 @@ use crate::Time;
 use crate::context::Context;
 use crate::election::Election;
 use crate::safety::dag::Dag;
-use crate::tuning::{ROLL_CALL_AFTER, ROLL_CALL_PAUSE, ROLL_CALL_PROBES_MAX, ROLL_CALL_WAIT, TURNOUT_WINDOW};
+use crate::tuning::{
+    ROLL_CALL_AFTER, ROLL_CALL_PAUSE, ROLL_CALL_PROBES_MAX, ROLL_CALL_WAIT, TURNOUT_WINDOW, recount_pause,
+};
 use crate::wire::message::{Message, Probe};
 
 pub(crate) struct RollCall {
@@ -21,6 +25,9 @@ pub(crate) struct RollCall {
     called_at: Time,
     /// Whether an answer was still worth waiting for then.
     is_open: bool,
+    /// When the last recount began, and the last that has ended.
+    recount_at: Time,
+    counted_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,6 +49,10 @@ struct Question {
 }
 
 impl Peer {
+    fn is_fit_since(&self, at: Time) -> bool {
+        self.fit_at.unwrap_or_default() >= at
+    }
+
     fn was_fit(&self, span: Time, at: Time) -> bool {
         self.fit_at.is_some_and(|fit_at| at < fit_at + span)
     }
@@ -49,7 +60,13 @@ impl Peer {
 
 impl RollCall {
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { peers: vec![Peer::default(); nodes], called_at: Time::ZERO, is_open: false }
+        Self {
+            peers: vec![Peer::default(); nodes],
+            called_at: Time::ZERO,
+            is_open: false,
+            recount_at: Time::ZERO,
+            counted_at: Time::ZERO,
+        }
     }
 
     /// When the roll was last called.
@@ -59,6 +76,19 @@ impl RollCall {
 
     pub(crate) fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    pub(crate) fn counted_at(&self) -> Time {
+        self.counted_at
+    }
+
+    /// Begins a recount for a client that asked at this moment, unless one is under way or has just been.
+    pub(crate) fn want_recount(&mut self, cx: &Context, asked_at: Time) {
+        let is_free =
+            self.counted_at == self.recount_at && cx.now >= self.recount_at + recount_pause(&cx.params);
+        if is_free && self.recount_at < asked_at {
+            self.recount_at = cx.now;
+        }
     }
 
     /// Notes that a peer has run at some moment since `at`, by evidence that cannot be replayed.
@@ -90,10 +120,11 @@ impl RollCall {
         question.nonce.take_if(|it| it.0 == nonce).map(|(_, drawn_at)| drawn_at)
     }
 
-    /// Whether a peer has been asked in vain, and has not been free to vote in the `span` before `at`, or since.
+    /// Whether a peer has been asked in vain, and has not been free to vote in the `span` before `at`, or since. Or whether the
+    /// last recount missed it.
     pub(crate) fn doubts(&self, peer: NodeId, span: Time, at: Time) -> bool {
         let peer = &self.peers[peer.index()];
-        peer.question.is_some() && !peer.was_fit(span, at)
+        peer.question.is_some() && !peer.was_fit(span, at) || !peer.is_fit_since(self.counted_at)
     }
 
     /// Whether a peer has been seen in the `span` before `at`, or since.
@@ -106,8 +137,10 @@ impl RollCall {
         let (now, mut room, mut is_awaited) = (cx.now, ROLL_CALL_PROBES_MAX, false);
         let wait = ROLL_CALL_WAIT + cx.timers.round_trip();
         self.called_at = now;
+        let mut is_recounting = false;
         for peer in listed {
-            if peer == cx.me || self.peers[peer.index()].was_fit(ROLL_CALL_AFTER, now) {
+            let is_counted = self.peers[peer.index()].is_fit_since(self.recount_at);
+            if peer == cx.me || is_counted && self.peers[peer.index()].was_fit(ROLL_CALL_AFTER, now) {
                 continue;
             }
             let is_missing = !self.peers[peer.index()].was_fit(TURNOUT_WINDOW, now);
@@ -126,8 +159,13 @@ impl RollCall {
                 let probe = Probe { nonce, sealed: dag.sealed(), offices, from: 0, known: Vec::new() };
                 cx.outbox.send(peer, &Message::RollCall(probe));
             }
-            is_awaited |= is_missing && question.is_none_or(|question| now < question.asked_at + wait);
+            let may_answer = question.is_none_or(|question| now < question.asked_at + wait);
+            is_awaited |= is_missing && may_answer;
+            is_recounting |= !is_counted && may_answer;
         }
         self.is_open = is_awaited || awaits_disk;
+        if !is_recounting {
+            self.counted_at = self.recount_at;
+        }
     }
 }

@@ -3,17 +3,19 @@
 use tidewatch_proof::NodeId;
 
 use super::Machine;
-use crate::Rejected;
 use crate::sync::probe;
 use crate::wire::message::{Message, Probe};
+use crate::{Rejected, Time};
 
 impl Machine {
-    pub(super) fn call_roll(&mut self) {
+    pub(super) fn call_roll(&mut self, asked_at: Option<Time>) {
+        self.health.turnout.roll_call.want_recount(&self.cx, asked_at.unwrap_or_default());
         let now = self.cx.now;
         let is_listed = |&peer: &_| self.seems_live(peer, now) || self.seems_to_vote(peer, now);
         let listed = self.cx.peers.all().filter(is_listed).collect();
-        let awaits_disk =
-            self.is_free_to_vote(now) && self.try_disk() && self.health.disk_trial.is_missing(now);
+        let awaits_disk = self.is_free_to_vote(now)
+            && self.try_disk()
+            && (asked_at.is_some() || self.health.disk_trial.is_missing(now));
         self.health.turnout.roll_call.call(&mut self.cx, &self.dag, listed, awaits_disk);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Round;
+use tidewatch_proof::{Params, Round};
 
 /// The rounds of the DAG in a status, which bounds its size.
 pub(crate) const ROUNDS_SHOWN: Round = 24;
@@ -19,6 +19,11 @@ pub(crate) const ROLL_CALL_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) const ROLL_CALL_WAIT: Duration = Duration::from_secs(1);
 /// The most peers that it asks at once, so that their answers fit the socket.
 pub(crate) const ROLL_CALL_PROBES_MAX: usize = 64;
+/// The least time between two recounts. Strangers so get 100 probes a second from a node, or one for each peer.
+pub(crate) fn recount_pause(params: &Params) -> Duration {
+    (Duration::from_millis(10) * params.nodes as u32).min(Duration::from_secs(1))
+}
+
 /// A node tries its disk for a roll call if no sync has ended for this long. So no caller makes it sync more often.
 pub(crate) const DISK_TRIAL_AFTER: Duration = Duration::from_secs(1);
 
