@@ -86,10 +86,8 @@ pub(crate) struct Logged {
     /// The size of the entries that it added, without its mark.
     pub(crate) bytes: usize,
     /// The roots of nonces that its vertices brought, as the leaves of its mark's tree.
-    #[expect(dead_code, reason = "nothing asks for a proof of freshness yet")]
     pub(crate) nonces: Vec<Hash>,
     /// The log's size after it.
-    #[expect(dead_code, reason = "nothing asks for a proof of freshness yet")]
     pub(crate) size: u64,
 }
 

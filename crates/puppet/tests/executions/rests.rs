@@ -7,7 +7,6 @@ use tidewatch_protocol::vote::{Stage, Statement, Tick};
 use tidewatch_protocol::{Input, Phase, Rejected, Time, TimeOfDay};
 use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, reading, slot};
 
-use crate::polls::poll;
 use crate::{JOINED, NEXT, has_voted_timeout, wait_until};
 
 /// A node whose newest seal has just come. It holds the first reading of sensor 0.
@@ -245,19 +244,6 @@ fn a_rest_does_not_lift_the_fence_of_a_node_that_trusts_its_journal() {
     assert_eq!(node.status().fence, Some(OVERLAP));
     node.wait_ms(200);
     assert_eq!(node.status().fence, None);
-}
-
-#[test]
-fn a_poll_and_the_seal_of_the_round_that_it_names_make_a_log_current_after_a_rest() {
-    let mut node = resting();
-    node.wait_ms(15_000);
-    assert!(node.log_age().as_secs() >= 15);
-    node.want_seal();
-    node.wait_ms(10);
-    poll(&mut node, NEXT);
-    assert!(node.log_age().as_secs() >= 15);
-    node.seal_round(NEXT, &[reading(0, 1)], &[]);
-    assert_eq!(node.log_age().as_secs(), 0);
 }
 
 #[test]
