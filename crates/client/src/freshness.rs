@@ -12,7 +12,7 @@ use tidewatch_proof::{FreshProof, NodeId, Round};
 pub(crate) const PERIODS: u32 = 5;
 /// The further nodes that get a nonce while the last is unproved. That is all that an outage adds to the nodes' work.
 const HELPERS: usize = 2;
-/// The same in the view's last two periods, in which nonces are drawn twice as often. If a third of a large valley lie, all
+/// The same once the view is so old that a resting valley may have only one more round for it. If a third of a large valley lie, all
 /// of so many do once in 6,561 draws.
 const HELPERS_MAX: usize = 8;
 /// The proofs that are remembered. They reach back past the round that a mark's time names.
@@ -80,13 +80,13 @@ impl Freshness {
         }
         let proved_at = self.proved_at();
         let age = proved_at.map(|at| now.saturating_sub(at));
-        let (helpers, pause) = match age {
-            _ if proved_at == self.drawn_at => (0, self.period),
-            Some(age) if (3 * self.period..PERIODS * self.period).contains(&age) => {
-                (HELPERS_MAX, self.period / 2)
-            }
-            _ => (HELPERS, self.period),
+        let is_fresh_past = |least| age.is_some_and(|age| (least..PERIODS * self.period).contains(&age));
+        let helpers = match proved_at == self.drawn_at {
+            _ if is_fresh_past(self.period * 17 / 8) => HELPERS_MAX,
+            true => 0,
+            false => HELPERS,
         };
+        let pause = if is_fresh_past(3 * self.period) { self.period / 2 } else { self.period };
         self.drawn_at = Some(now);
         let last_chance = proved_at.map(|at| at + 3 * self.period).filter(|&at| at > now);
         self.draw_at = last_chance.unwrap_or(Duration::MAX).min(now + pause);

@@ -25,6 +25,9 @@ pub(super) struct Report {
 impl Report {
     /// Why no proof comes, going by most of the nodes that have failed. It only explains, since they may lie.
     pub(super) fn trouble(&self, nodes: usize) -> Stale {
+        if self.newest.is_none() && self.failures.is_empty() {
+            return Stale::Unreachable;
+        }
         let is_most = |why: &Stale| {
             let count = self.failures.values().filter(|&other| other == why).count();
             count >= nodes.min(3) && 3 * count > 2 * self.failures.len()

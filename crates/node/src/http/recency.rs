@@ -20,6 +20,9 @@ use super::Api;
 use super::failure::Failure;
 use crate::condition::{STALE_MS, WAKING_MS};
 
+/// How often a wait is worked out anew, since it follows the round trips to the node's peers.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
 /// What a client asks of the log's age.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Recency {
@@ -66,7 +69,9 @@ impl Api {
                     return proof.map(|_| Recency::Current);
                 }
                 _ = seals.changed(), if !wait.is_zero() => {}
-                () = sleep(wait) => return Err(Failure::old_log()),
+                () = sleep(wait.min(LOOK_EVERY)) => if wait.is_zero() {
+                    return Err(Failure::old_log());
+                },
             }
         }
     }
