@@ -270,6 +270,8 @@ impl Ledger {
         let previous = state.mark.as_ref().map(|(_, mark)| mark);
         if is_open && let Some(mark) = mark_of(params, keys, previous, &vertices, &entries) {
             state.end_round(frontier.size(), &mut entries, mark, &params.network);
+        } else {
+            state.extend(frontier.size(), &entries);
         }
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
         leaves.iter().for_each(|&leaf| frontier.push(leaf));
