@@ -228,7 +228,7 @@ fn the_broker_hears_when_the_view_is_stale_and_keeps_nothing_of_a_follower_that_
     let follower = site.spawn(&format!("follow --mqtt {} --stale-after 3s", broker.address));
     gate.wait_for(r#""stale":null"#);
     (site.nodes[0], site.nodes[1]) = (None, None);
-    gate.wait_for("too few nodes answer");
+    gate.wait_for("may have lost its quorum");
     site.start_node(0);
     gate.wait_for(r#""stale":null"#);
     drop((follower, gate));
