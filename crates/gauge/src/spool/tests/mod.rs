@@ -1,0 +1,164 @@
+mod faults;
+mod repeats;
+mod room;
+
+use std::ops::Range;
+
+use tidewatch_disk::MemoryDisk;
+use tidewatch_proof::{Kind, Measurement};
+
+use super::mirror::{FILES, PAGE_BYTES};
+use super::*;
+use crate::decode::{Row, Sample};
+use crate::delivery::{Delivery, Message, Origin, Progress, Rows};
+
+const PAGE: u64 = PAGE_BYTES as u64;
+
+fn try_open(disk: &MemoryDisk) -> io::Result<Spool> {
+    Spool::open(Arc::new(disk.clone()), [1; 32], SensorId(0))
+}
+
+/// A spool that has heard that the log is empty.
+fn open(disk: &MemoryDisk) -> Spool {
+    let mut spool = try_open(disk).unwrap();
+    spool.learn(0).unwrap();
+    spool
+}
+
+/// The row of this second, which has it for each of its values.
+fn row(second: i32, values: u8, is_dated: bool) -> Row {
+    let measurements =
+        (0..values).map(|kind| Measurement { kind: Kind(kind), exponent: 0, value: second }).collect();
+    Row { sample: Sample { time_ms: 1_600_000_000_000 + 1_000 * second as u64, measurements }, is_dated }
+}
+
+fn message(rows: impl IntoIterator<Item = Row>) -> Message {
+    Message::new(Rows { rows: rows.into_iter().collect(), ..Rows::default() }, Progress::default())
+}
+
+fn give(spool: &mut Spool, message: Message) -> io::Result<()> {
+    spool.take(&[Delivery::Message(message)])
+}
+
+fn take(spool: &mut Spool, seconds: Range<i32>, is_dated: bool) -> io::Result<()> {
+    give(spool, message(seconds.map(|second| row(second, 1, is_dated))))
+}
+
+/// Hands out and settles all that waits, and gives each reading's first value.
+fn drain(spool: &mut Spool) -> Vec<i32> {
+    let mut values = Vec::new();
+    while spool.counts().waiting > 0 {
+        for held in spool.hand_out(2048, false).unwrap() {
+            let Held::Reading { sample, .. } = &held else { panic!("{held:?}") };
+            values.push(sample.measurements[0].value);
+            spool.settle(&held);
+        }
+    }
+    values
+}
+
+fn used_bytes(disk: &MemoryDisk) -> u64 {
+    disk.files().iter().map(|(_, size)| size.next_multiple_of(PAGE)).sum()
+}
+
+fn read(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    let Some(file) = disk.open(name).unwrap() else { return Vec::new() };
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn names_damage(spool: &Spool) -> bool {
+    spool.notices.iter().any(|it| matches!(it, Notice::Skipped { why: BadInput::Damaged, .. }))
+}
+
+#[test]
+fn a_spool_serves_one_gauge_at_a_time_and_one_sensor_ever() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |network, sensor| crate::open_spool(folder.path(), [network; 32], SensorId(sensor));
+    let refusal = |network, sensor| open(network, sensor).err().unwrap().to_string();
+    let first = open(1, 0).unwrap();
+    assert!(refusal(1, 0).contains("another gauge"));
+    drop(first);
+    assert!(refusal(1, 1).contains("another sensor") && refusal(2, 0).contains("another sensor"));
+}
+
+#[test]
+fn an_old_copy_goes_on_from_the_logs_last_number() {
+    let mut spool = open(&MemoryDisk::new());
+    take(&mut spool, 0..1, false).unwrap();
+    spool.learn(7).unwrap();
+    take(&mut spool, 1..2, false).unwrap();
+    let held = spool.hand_out(9, false).unwrap();
+    assert!(matches!(held[..], [Held::Reading { number: 1, .. }, Held::Reading { number: 8, .. }]));
+    assert_eq!(spool.renumber().unwrap(), 9);
+}
+
+#[test]
+fn a_spool_whose_files_are_both_cut_off_or_removed_says_so() {
+    for harm in [MemoryDisk::delete, |disk: &MemoryDisk, name: &str| disk.truncate(name, 0)] {
+        let disk = MemoryDisk::new();
+        take(&mut try_open(&disk).unwrap(), 0..3, false).unwrap();
+        disk.power_cut(0);
+        FILES.iter().for_each(|name| harm(&disk, name));
+        assert!(names_damage(&try_open(&disk).unwrap()));
+        assert!(!names_damage(&try_open(&disk).unwrap()));
+    }
+}
+
+#[test]
+fn a_message_is_known_by_its_mark_alone_until_that_is_forgotten() {
+    let disk = MemoryDisk::new();
+    let origin = Some(Origin { id: 1, digest: 2, is_repeat: true });
+    let again = || {
+        disk.power_cut(0);
+        let mut spool = open(&disk);
+        give(&mut spool, Message { origin, ..message((0..400).map(|second| row(second, 1, false))) })
+            .unwrap();
+        spool
+    };
+    let mut spool = again();
+    spool.hand_out(1, false).unwrap();
+    spool.renumber().unwrap();
+    // Its first rows cannot be read, and are then gone.
+    FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));
+    assert_eq!(again().counts().waiting, 400);
+    disk.allow_reads();
+    FILES.iter().for_each(|name| disk.flip(name, 2 * PAGE));
+    assert_eq!(again().counts().waiting, 400);
+    again().take(&[Delivery::Forget(Box::new(|_| true))]).unwrap();
+    assert_eq!(again().counts().waiting, 800);
+}
+
+#[test]
+fn a_bad_sector_is_given_up_only_while_the_disk_takes_a_write() {
+    let disk = MemoryDisk::new();
+    let mut spool = open(&disk);
+    take(&mut spool, 0..400, false).unwrap();
+    FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));
+    assert!(is_unreadable(&spool.hand_out(400, false).unwrap_err()));
+    disk.fail_after(Some(0));
+    assert!(spool.hand_out(400, true).is_err());
+    disk.fail_after(None);
+    assert_eq!(
+        open(&disk).hand_out(400, true).unwrap()[0],
+        Held::Gap { from: 1, to: 292, loss: Loss::Unread }
+    );
+}
+
+/// A change to this hash is a change of format, which needs a new version and a way to read this one.
+#[test]
+fn the_bytes_of_format_1_stay_as_they_are() {
+    let disk = MemoryDisk::new();
+    let mut spool = open(&disk);
+    spool.state.hot.id = 7;
+    for (input, seconds) in [(1, 0..400), (2, 400..403)] {
+        let mut message = message(seconds.map(|second| row(second, 1 + second as u8 / 100, second % 2 == 0)));
+        message.origin = Some(Origin { id: 3, digest: 4, is_repeat: false });
+        let cursor = Some((input, Some(vec![5])));
+        message.progress =
+            Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]) };
+        give(&mut spool, message).unwrap();
+    }
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [2_386_350_905_820_167_006; 2]);
+}

@@ -1,0 +1,66 @@
+//! Dated rows that come again.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[test]
+fn downloads_that_overlap_in_any_order_give_each_row_once() {
+    let (disk, mut random) = (MemoryDisk::new(), StdRng::seed_from_u64(0));
+    let (mut given, mut logged) = (std::collections::BTreeSet::new(), Vec::new());
+    for _ in 0..100 {
+        let (mut spool, first) = (open(&disk), random.random_range(0..20_000));
+        let seconds = first..first + random.random_range(1..900);
+        given.extend(seconds.clone());
+        take(&mut spool, seconds, true).unwrap();
+        if random.random() {
+            logged.extend(drain(&mut spool));
+            spool.flush().unwrap();
+        }
+    }
+    logged.extend(drain(&mut open(&disk)));
+    logged.sort_unstable();
+    assert!(logged.into_iter().eq(given));
+}
+
+#[test]
+fn only_the_new_values_of_a_row_are_logged_however_the_old_are_written() {
+    let (mut spool, mut wider) = (open(&MemoryDisk::new()), row(5, 2, true));
+    wider.sample.measurements[0] = Measurement { kind: Kind(0), exponent: -2, value: 500 };
+    wider.sample.measurements[1].value = 6;
+    give(&mut spool, message([row(5, 1, true), wider.clone(), wider, row(5, 1, false)])).unwrap();
+    assert_eq!(drain(&mut spool), [5, 6, 5]);
+    assert!(matches!(spool.notices[..], [Notice::Repeated(_)]));
+}
+
+/// A spool that remembers four pages has logged so many dated rows from this second on.
+fn forgetful(disk: &MemoryDisk, first: i32, count: i32) -> Spool {
+    let mut spool = Spool { remembered_pages_max: 4, ..open(disk) };
+    for first in (first..first + count).step_by(100) {
+        take(&mut spool, first..first + 100, true).unwrap();
+        assert_eq!(drain(&mut spool).len(), 100);
+    }
+    spool
+}
+
+#[test]
+fn a_row_from_a_forgotten_time_is_set_aside_and_one_wrong_date_widens_that_by_nothing() {
+    let disk = MemoryDisk::new();
+    let mut spool = open(&disk);
+    take(&mut spool, 900_000..900_001, true).unwrap();
+    drain(&mut spool);
+    spool.flush().unwrap();
+    let mut spool = forgetful(&disk, 100, 5_000);
+    give(&mut spool, message([50, 200, 5_099, 6_000, 900_000].map(|second| row(second, 1, true)))).unwrap();
+    assert_eq!(drain(&mut spool), [50, 6_000]);
+    assert_eq!(read(&disk, skipped::FILE), b"time=2020-09-13T12:30:00.000Z,kind0=200\n");
+}
+
+#[test]
+fn forgotten_rows_from_a_clock_that_was_ahead_do_not_hold_up_the_present() {
+    let now = (crate::now_ms() / 1_000 - 1_600_000_000) as i32;
+    let mut spool = forgetful(&MemoryDisk::new(), now - 500, 5_000);
+    take(&mut spool, now..now + 1, true).unwrap();
+    assert_eq!(drain(&mut spool), [now]);
+}
