@@ -160,6 +160,7 @@ impl Bookmark {
             modified: self.modified.unwrap_or_default(),
             position: old.position,
             hash: old.hash,
+            is_spent: true,
             has_undated: !has_times,
             ..FilePlace::default()
         };

@@ -41,6 +41,8 @@ pub(crate) struct FilePlace {
     pub(crate) start: u64,
     pub(crate) position: u64,
     pub(crate) hash: u64,
+    /// Whether it might do harm to read them again: a row has come of them, or they begin within one.
+    pub(crate) is_spent: bool,
     /// Whether a row in them has no time, so that a new one may look just like it.
     pub(crate) has_undated: bool,
     /// Whether something in them was set aside, which another declaration may be able to read.

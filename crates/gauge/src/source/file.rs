@@ -23,6 +23,8 @@ const HOLE_BYTES_MIN: usize = 4;
 pub(super) struct OpenFile {
     pub(super) file: File,
     pub(super) place: FilePlace,
+    /// It is not read past this.
+    end: u64,
     windows: [Vec<u8>; 2],
     /// What the last read found behind the last whole record.
     pub(super) rest: Vec<u8>,
@@ -45,7 +47,24 @@ impl OpenFile {
         place.identity = Identity::of(&found);
         place.modified = modified(&found);
         place.is_saved = false;
-        Ok(Self { windows: windows(&file, place.position)?, file, place, rest: Vec::new() })
+        Ok(Self { windows: windows(&file, place.position)?, file, place, end: u64::MAX, rest: Vec::new() })
+    }
+
+    /// Goes on at a cursor of an earlier start, which may have had another declaration.
+    pub(super) fn resume(file: File, place: FilePlace, lines: &mut Lines) -> io::Result<Self> {
+        if !place.is_spent {
+            lines.begin();
+            return Self::from(file, place.start);
+        }
+        if std::mem::take(&mut lines.is_declared_anew) {
+            // Only for its header and its counters.
+            let (line, mut again) = (lines.line.clone(), Self::from(file.try_clone()?, place.start)?);
+            again.end = place.position;
+            lines.begin();
+            while let Next::Rows(_) = again.next(lines)? {}
+            lines.line = line;
+        }
+        Self::at(file, place)
     }
 
     /// Reads the next whole records.
@@ -53,6 +72,7 @@ impl OpenFile {
         let (mut rows, mut wanted) = (Rows::default(), READ_BYTES);
         loop {
             let mut bytes = read_at(&self.file, self.place.position, wanted)?;
+            bytes.truncate((self.end - self.place.position).min(wanted as u64) as usize);
             if windows(&self.file, self.place.position)? != self.windows {
                 return Ok(Next::Changed);
             }
@@ -63,7 +83,7 @@ impl OpenFile {
             };
             if length > 0 {
                 self.rest = bytes.split_off(length);
-                self.advance(&bytes, &rows)?;
+                self.advance(&bytes, &rows);
                 self.place.lacks_newline = false;
                 return Ok(Next::Rows(rows));
             } else if bytes.len() < wanted {
@@ -75,13 +95,25 @@ impl OpenFile {
     }
 
     /// Deals with a last row that has no newline.
-    pub(super) fn finish(&mut self, lines: &mut Lines) -> io::Result<Rows> {
+    fn finish(&mut self, lines: &mut Lines) -> io::Result<Rows> {
         let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
         if read_last(lines, &last, &mut rows) {
-            self.advance(&last, &rows)?;
+            self.advance(&last, &rows);
             self.place.lacks_newline |= !last.is_empty();
         }
         Ok(rows)
+    }
+
+    /// The same for a file that its logger has left. The cursor stays before a row that may go on in the next.
+    pub(super) fn leave(&mut self, lines: &mut Lines, is_whole: bool) -> Rows {
+        let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
+        if is_whole {
+            lines.record(&last, now_ms(), &mut rows);
+            self.advance(&last, &rows);
+        } else {
+            lines.cut_short(&last, now_ms(), &mut rows);
+        }
+        rows
     }
 
     /// Whether what it holds now is a beginning of what was read, as it is for a moment while it is written anew.
@@ -94,9 +126,10 @@ impl OpenFile {
         lines.cursor(Place::File(self.place.clone())).progress(input)
     }
 
-    fn advance(&mut self, bytes: &[u8], rows: &Rows) -> io::Result<()> {
+    fn advance(&mut self, bytes: &[u8], rows: &Rows) {
         self.place.advance(bytes);
-        self.place.modified = modified(&self.file.metadata()?);
+        self.place.modified = self.file.metadata().map_or(self.place.modified, |file| modified(&file));
+        self.place.is_spent |= !rows.rows.is_empty();
         self.place.has_undated |= rows.rows.iter().any(|row| !row.is_dated);
         self.place.has_refused |= !rows.skipped.is_empty();
         let [first, last] = &mut self.windows;
@@ -107,13 +140,12 @@ impl OpenFile {
         if self.place.has_undated {
             self.file.sync_data().ok();
         }
-        Ok(())
     }
 }
 
 /// Reads a file that may have been added to or written anew. It goes on from its cursor only if that can lose no row.
 pub(super) async fn read_once(
-    file: File,
+    mut file: File,
     declaration: Declaration,
     saved: Saved,
     outlet: Outlet,
@@ -122,22 +154,27 @@ pub(super) async fn read_once(
     let mut lines = Lines::new(declaration.clone(), &saved.decoder, Line::default());
     lines.begin();
     // A driver's file is a new measurement each time that it is read, and shows that by a false length.
-    if file
-        .metadata()?
-        .len()
-        .checked_sub(1)
-        .map_or(Ok(true), |last| read_at(&file, last, 1).map(|it| it.is_empty()))?
-    {
+    let length = file.metadata()?.len();
+    if length == 0 || read_at(&file, length - 1, 1)?.is_empty() {
         let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
         read_last(&mut lines, &bytes, &mut rows);
         let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
         outlet.send(Delivery::Message(Message::new(rows, progress))).await;
         return Ok(());
     }
-    let (mut open, cursor) = blocking(move || resume(file, Cursor::of(input, &saved))).await?;
-    if let Some(cursor) = cursor {
-        outlet.tell(Notice::Resumed(cursor.line.count)).await;
-        lines = Lines::new(declaration, &cursor.decoder, cursor.line);
+    let (cursor, mut open);
+    (cursor, file) = blocking(move || (cursor_that_holds(&file, Cursor::of(input, &saved)), file)).await;
+    if let Some(Cursor { place: Place::File(place), line, decoder }) = cursor? {
+        let resumed;
+        lines = Lines::new(declaration, &decoder, line);
+        (resumed, lines) = blocking(move || (OpenFile::resume(file, place, &mut lines), lines)).await;
+        open = resumed?;
+    } else {
+        let offset = file.stream_position()?;
+        open = OpenFile::from(file, offset)?;
+    }
+    if lines.line.count > 0 {
+        outlet.tell(Notice::Resumed(lines.line.count)).await;
     }
     while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
         let step;
@@ -163,21 +200,21 @@ pub(super) async fn read_once(
     Ok(())
 }
 
-/// Opens the file at the cursor, and gives that back, if the rows before it are surely those that were read.
-fn resume(file: File, cursor: Option<Cursor>) -> io::Result<(OpenFile, Option<Cursor>)> {
-    let (offset, found) = ((&file).stream_position()?, file.metadata()?);
+/// The cursor, if the rows before it are surely those that were read.
+fn cursor_that_holds(mut file: &File, cursor: Option<Cursor>) -> io::Result<Option<Cursor>> {
+    let (offset, found) = (file.stream_position()?, file.metadata()?);
     if let Some(Cursor { place: Place::File(place), .. }) = &cursor {
         let is_unfinished =
             !place.is_saved && place.identity.is_of(&found) && place.modified == modified(&found);
         let is_shared = offset > place.start && offset <= place.position;
-        let has_longer_row = place.lacks_newline
-            && !matches!(read_at(&file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
+        let has_longer_row =
+            place.lacks_newline && !matches!(read_at(file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
         let is_known = is_unfinished || is_shared || !(place.has_undated || place.has_refused);
-        if is_known && offset <= place.position && !has_longer_row && begins_with(&file, place)? {
-            return Ok((OpenFile::at(file, place.clone())?, cursor));
+        if is_known && offset <= place.position && !has_longer_row && begins_with(file, place)? {
+            return Ok(cursor);
         }
     }
-    Ok((OpenFile::from(file, offset)?, None))
+    Ok(None)
 }
 
 /// Reads the end of a file, and tells whether all of it could be taken.
@@ -203,13 +240,19 @@ pub(super) fn begins_with(file: &File, place: &FilePlace) -> io::Result<bool> {
     Ok((found.position, found.hash) == (place.position, place.hash))
 }
 
+/// Whether `file` begins with all of `copy`, as far as both ends of that show.
+pub(super) fn extends(file: &File, copy: &File) -> io::Result<bool> {
+    let length = copy.metadata()?.len();
+    Ok(windows(file, length)? == windows(copy, length)?)
+}
+
 fn windows(file: &File, position: u64) -> io::Result<[Vec<u8>; 2]> {
     let length = position.min(WINDOW_BYTES);
     Ok([read_at(file, 0, length as usize)?, read_at(file, position - length, length as usize)?])
 }
 
 /// Fewer bytes only at the file's end.
-fn read_at(file: &File, position: u64, length: usize) -> io::Result<Vec<u8>> {
+pub(super) fn read_at(file: &File, position: u64, length: usize) -> io::Result<Vec<u8>> {
     let (mut bytes, mut filled) = (vec![0; length], 0);
     while filled < length
         && let count @ 1.. = file.read_at(&mut bytes[filled..], position + filled as u64)?

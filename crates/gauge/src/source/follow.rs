@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
-use super::file::{BATCH_ROWS, Next, OpenFile};
+use super::file::{BATCH_ROWS, Next, OpenFile, read_at};
 use super::lines::{Doubt, Line, Lines};
 use super::{Outlet, rotation};
 use crate::decode::Declaration;
@@ -28,6 +28,7 @@ pub(super) struct Follower {
     was_cut: bool,
     shorter_since: Option<Instant>,
     has_told_absence: bool,
+    has_told_replacement: bool,
     out: Vec<Delivery>,
 }
 
@@ -54,6 +55,7 @@ impl Follower {
             was_cut: false,
             shorter_since: None,
             has_told_absence: false,
+            has_told_replacement: false,
             out,
         })
     }
@@ -62,7 +64,8 @@ impl Follower {
     pub(super) async fn run(mut self, outlet: Outlet, waits: bool) -> io::Result<()> {
         while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
             let has_more;
-            (has_more, self) = blocking(move || (self.step(), self)).await;
+            (has_more, self) =
+                blocking(move || (if waits { self.patient_step() } else { self.step() }, self)).await;
             for delivery in std::mem::take(&mut self.out) {
                 outlet.send(delivery).await;
             }
@@ -73,6 +76,21 @@ impl Follower {
             }
         }
         Ok(())
+    }
+
+    /// A rotated file may not have its owner yet, and a network's file system may be away.
+    fn patient_step(&mut self) -> io::Result<bool> {
+        match self.step() {
+            Err(error) if error.kind() != io::ErrorKind::InvalidInput => Ok(self.wait(&error.to_string())),
+            result => result,
+        }
+    }
+
+    fn wait(&mut self, why: &str) -> bool {
+        if !std::mem::replace(&mut self.has_told_absence, true) {
+            self.out.push(Delivery::Notice(Notice::Absent(self.path.clone(), why.into())));
+        }
+        false
     }
 
     /// False if there is nothing to do for now.
@@ -104,25 +122,24 @@ impl Follower {
             None => rotation::open(&self.path)?,
             Some(place) => {
                 if let Some(file) = rotation::find(&self.path, place)? {
-                    if place.lacks_newline {
+                    let open = self.open.insert(OpenFile::resume(file, place.clone(), &mut self.lines)?);
+                    if open.place.lacks_newline {
                         self.lines.line.doubt = Doubt::Rest;
                     }
-                    self.open = Some(OpenFile::at(file, place.clone())?);
                     return Ok(true);
                 }
                 rotation::successor(&self.path, place)?
             }
         };
-        let Some(next) = next else {
-            if !std::mem::replace(&mut self.has_told_absence, true) {
-                self.out.push(Delivery::Notice(Notice::Absent(self.path.clone(), "it is not there".into())));
-            }
-            return Ok(false);
-        };
-        if self.lost.is_some() {
+        let Some(next) = next else { return Ok(self.wait("it is not there")) };
+        if self.lost.is_some() && !std::mem::replace(&mut self.has_told_replacement, true) {
             self.out.push(Delivery::Notice(Notice::Replaced(self.path.clone())));
         }
         self.begin(OpenFile::from(next, 0)?);
+        if self.lost.is_none() {
+            // Though it may be empty. From now on, a start looks for what has been rotated away.
+            self.deliver(Rows::default());
+        }
         Ok(true)
     }
 
@@ -138,9 +155,10 @@ impl Follower {
         {
             *open = OpenFile::at(copy, open.place.clone())?;
         } else if let Some(next) = rotation::successor(&self.path, &open.place)? {
-            self.was_cut = !open.rest.is_empty();
-            if self.was_cut {
-                let rows = open.finish(&mut self.lines)?;
+            // Some loggers write each newline together with the row that follows it.
+            self.was_cut = !open.rest.is_empty() && !matches!(read_at(&next, 0, 1)?[..], [b'\n' | b'\r']);
+            if !open.rest.is_empty() {
+                let rows = open.leave(&mut self.lines, !self.was_cut);
                 self.deliver(rows);
             }
             self.begin(OpenFile::from(next, 0)?);
@@ -162,15 +180,17 @@ impl Follower {
     }
 
     fn begin(&mut self, open: OpenFile) {
-        self.open = Some(open);
+        let open = self.open.insert(open);
         self.has_told_absence = false;
         self.lines.begin();
         if std::mem::take(&mut self.was_cut) {
             self.lines.line.doubt = Doubt::Headless;
+            open.place.is_spent = true;
         }
     }
 
     fn deliver(&mut self, rows: Rows) {
+        self.has_told_absence = false;
         if let Some(open) = &self.open {
             self.out.push(Delivery::Message(Message::new(rows, open.progress(self.input, &self.lines))));
         }

@@ -10,6 +10,8 @@ use crate::delivery::Rows;
 pub(crate) struct Lines {
     pub(crate) decoder: Decoder,
     pub(crate) line: Line,
+    /// Whether the saved state was of another declaration, so that the decoder began without it.
+    pub(super) is_declared_anew: bool,
     /// The time of the last row that was set aside.
     refused_ms: u64,
 }
@@ -49,8 +51,9 @@ pub(crate) enum Ending {
 }
 
 impl Lines {
-    pub(crate) fn new(declaration: Declaration, decoder: &[u8], line: Line) -> Self {
-        Self { decoder: Decoder::new(declaration, decoder), line, refused_ms: 0 }
+    pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
+        let decoder = Decoder::new(declaration, saved);
+        Self { is_declared_anew: decoder.state() != saved, decoder, line, refused_ms: 0 }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -60,6 +63,7 @@ impl Lines {
     /// The next byte is the first of a file or pipe.
     pub(super) fn begin(&mut self) {
         self.decoder.begin();
+        self.is_declared_anew = false;
         self.line = Line::default();
     }
 

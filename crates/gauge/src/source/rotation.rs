@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::cursor::{FilePlace, Identity, modified};
-use super::file::begins_with;
+use super::file::{begins_with, extends};
 
 /// A number in the middle of a name may be another logger's, as in `weir-2.csv`, unless it is as long as a date.
 const DATE_DIGITS_MIN: usize = 8;
@@ -20,8 +20,23 @@ pub(super) fn find(path: &Path, place: &FilePlace) -> io::Result<Option<File>> {
     };
     let same =
         own.iter().filter(|(_, file)| place.identity.is_of(file)).chain(others.iter().filter(is_renamed));
-    for (candidate, _) in same.chain(others.iter().filter(is_copy)).chain(&own) {
-        if let Some(file) = open(candidate)?
+    let same = first_with(place, same)?;
+    // A file that was copied and emptied may have come to begin as it did before, since rows may look alike.
+    let later =
+        first_with(place, others.iter().filter(is_copy).filter(|(_, file)| modified(file) > place.modified))?;
+    match (same, later) {
+        (Some(same), Some(copy)) if !extends(&same, &copy)? && is_older(&copy, &same)? => Ok(Some(copy)),
+        (Some(same), _) => Ok(Some(same)),
+        (None, _) => first_with(place, others.iter().filter(is_copy).chain(&own)),
+    }
+}
+
+fn first_with<'a>(
+    place: &FilePlace,
+    all: impl Iterator<Item = &'a (PathBuf, Metadata)>,
+) -> io::Result<Option<File>> {
+    for (path, _) in all {
+        if let Some(file) = open(path)?
             && begins_with(&file, place)?
         {
             return Ok(Some(file));
@@ -30,15 +45,24 @@ pub(super) fn find(path: &Path, place: &FilePlace) -> io::Result<Option<File>> {
     Ok(None)
 }
 
+fn is_older(file: &File, other: &File) -> io::Result<bool> {
+    Ok(modified(&file.metadata()?) <= modified(&other.metadata()?))
+}
+
 /// The file that the logger wrote after that of `place`. It may have been rotated too.
 pub(super) fn successor(path: &Path, place: &FilePlace) -> io::Result<Option<File>> {
-    let is_later =
-        |file: &Metadata| age(file) > (place.modified, place.identity.born) && !place.identity.is_of(file);
+    let is_later = |file: &Metadata| modified(file) > place.modified && !place.identity.is_of(file);
     let rotated = beside(path).into_iter().find(|(other, file)| is_rotated(path, other) && is_later(file));
     open(rotated.as_ref().map_or(path, |(other, _)| other))
 }
 
 pub(super) fn open(path: &Path) -> io::Result<Option<File>> {
+    if path.metadata().is_ok_and(|found| !found.is_file()) {
+        return Err(super::about(path)(io::Error::new(
+            io::ErrorKind::InvalidInput,
+            "it is not a regular file",
+        )));
+    }
     match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(super::about(path)),
@@ -50,12 +74,8 @@ fn beside(path: &Path) -> Vec<(PathBuf, Metadata)> {
     let all = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
     let mut files = Vec::from_iter(all.filter_map(|it| Some((it.path(), it.metadata().ok()?))));
     files.retain(|(other, file)| other != path && file.is_file());
-    files.sort_by_key(|(_, file)| age(file));
+    files.sort_by_key(|(_, file)| modified(file));
     files
-}
-
-fn age(file: &Metadata) -> ((i64, i64), Option<u64>) {
-    (modified(file), Identity::of(file).born)
 }
 
 /// Whether `other` is named as `weir.csv.1`, `weir.csv.old` or `weir-2027-01-15.csv` is after `weir.csv`.
@@ -70,8 +90,7 @@ fn is_rotated(path: &Path, other: &Path) -> bool {
             && digits.len() >= DATE_DIGITS_MIN
             && digits.starts_with("20")
     };
-    let is_count =
-        |text: &str| text.starts_with('.') && is_number(text) || [".old", ".bak", ".backup"].contains(&text);
+    let is_count = |text: &str| text.starts_with('.') && is_number(text) || text == ".old";
     other.strip_prefix(&*own).is_some_and(|end| is_count(end) || is_date(end))
         || other
             .strip_prefix(&*stem)
@@ -90,7 +109,7 @@ mod tests {
             assert!(is("weir.csv", name), "{name}");
         }
         for name in
-            ["weir2.csv", "weir-2.csv", "weir-01646500.csv", "weir.csv.1.gz", "weir.csv.part", "ford.csv.1"]
+            ["weir2.csv", "weir-2.csv", "weir-01646500.csv", "weir.csv.1.gz", "weir.csv.bak", "ford.csv.1"]
         {
             assert!(!is("weir.csv", name), "{name}");
         }

@@ -1,1 +1,329 @@
+//! Sources on real files and pipes, before a spool in memory that is killed when the test says.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_disk::MemoryDisk;
+use tidewatch_proof::SensorId;
+
+use super::*;
+use crate::delivery::{Message, Rows};
+use crate::spool::{Held, Spool};
+
+struct Rig {
+    folder: tempfile::TempDir,
+    spool: Spool,
+    declaration: Declaration,
+    skipped: Vec<String>,
+    /// The files' clock, which ticks at each change.
+    seconds: u64,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut spool = Spool::open(Arc::new(MemoryDisk::new()), [0; 32], SensorId(0)).unwrap();
+        spool.learn(0).unwrap();
+        let (folder, declaration) = (tempfile::tempdir().unwrap(), Declaration::default());
+        Self { folder, spool, declaration, skipped: Vec::new(), seconds: 1_600_000_000 }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn append(&mut self, name: &str, text: &str) {
+        let mut file = File::options().append(true).create(true).open(self.path(name)).unwrap();
+        self.seconds += 1;
+        file.write_all(text.as_bytes()).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(self.seconds)).unwrap();
+    }
+
+    fn write(&mut self, name: &str, text: &str) {
+        fs::write(self.path(name), "").unwrap();
+        self.append(name, text);
+    }
+
+    /// As `logrotate` does.
+    fn rotate(&mut self, copies: bool) {
+        for age in (1..40).rev() {
+            fs::rename(self.path(&format!("rows.{age}")), self.path(&format!("rows.{}", age + 1))).ok();
+        }
+        if copies {
+            self.write("rows.1", &fs::read_to_string(self.path("rows")).unwrap());
+        } else {
+            fs::rename(self.path("rows"), self.path("rows.1")).unwrap();
+        }
+        self.write("rows", "");
+    }
+
+    /// Runs a source until it ends, or until the delivery after so many have been stored.
+    fn run_until(&mut self, source: Source, deliveries_max: usize) {
+        let (declaration, folder) = (self.declaration.clone(), self.path(""));
+        let ((outlet, mut deliveries, _stop), saved) = (Outlet::new(), self.spool.saved());
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            tokio::spawn(source.run(Start { declaration, saved, folder }, outlet));
+            for count in 0.. {
+                let message = match deliveries.recv().await.filter(|_| count < deliveries_max) {
+                    Some(Delivery::Message(message)) => message,
+                    Some(Delivery::OnceSaved(progress)) => Message::new(Rows::default(), progress),
+                    Some(Delivery::Failed(why)) => panic!("{why}"),
+                    Some(_) => continue,
+                    None => break,
+                };
+                self.skipped.extend(message.rows.skipped.iter().map(ToString::to_string));
+                let all = [Delivery::Message(message)];
+                self.spool.take(&all).unwrap();
+                let [Delivery::Message(message)] = all else { unreachable!() };
+                (message.stored)();
+            }
+        });
+    }
+
+    fn read(&mut self, is_growing: bool) {
+        self.run_until(Source::File { path: self.path("rows"), is_growing }, usize::MAX);
+    }
+
+    fn read_pipe(&mut self, pipe: &io::PipeReader, deliveries_max: usize) {
+        self.run_until(Source::Open(OwnedFd::from(pipe.try_clone().unwrap()).into()), deliveries_max);
+    }
+
+    /// The values that have been stored since the last call.
+    fn stored(&mut self) -> Vec<String> {
+        let all = self.spool.hand_out(100_000, false).unwrap();
+        all.iter().for_each(|held| self.spool.settle(held));
+        let values = |held| {
+            if let Held::Reading { sample, .. } = held { sample.measurements } else { panic!("a gap") }
+        };
+        all.into_iter().flat_map(values).map(|it| it.to_string()).collect()
+    }
+}
+
+fn ended_pipe() -> io::PipeReader {
+    io::pipe().unwrap().0
+}
+
+fn levels(values: &[u32]) -> Vec<String> {
+    values.iter().map(|value| format!("level={value}")).collect()
+}
+
+#[test]
+fn a_file_without_times_is_stored_once_through_rotations_kills_and_half_written_lines() {
+    for seed in 0..120 {
+        let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
+        let (copies, are_alike) = (seed % 2 == 0, seed % 4 < 2);
+        let written = Vec::from_iter((1..60).map(|value| if are_alike { 125 } else { 100 + value }));
+        rig.write("rows", "");
+        rig.read(true);
+        for value in &written {
+            let line = format!("{value}\r\n");
+            for part in <[&str; 2]>::from(line.split_at(random.random_range(0..line.len()))) {
+                rig.append("rows", part);
+                if random.random_bool(0.15) {
+                    rig.run_until(
+                        Source::File { path: rig.path("rows"), is_growing: true },
+                        random.random_range(0..4),
+                    );
+                }
+            }
+            if random.random_bool(0.2) {
+                // Without this, it is the known issue below.
+                if copies && are_alike {
+                    rig.append("rows", &format!("# Closed at {}.\n", rig.seconds));
+                }
+                rig.rotate(copies);
+            }
+        }
+        rig.append("rows", "# The logger goes on.\n");
+        rig.read(true);
+        assert_eq!((rig.stored(), rig.skipped), (levels(&written), Vec::new()), "seed {seed}");
+    }
+}
+
+/// To the gauge, this is just what a file is that was copied and not emptied.
+#[test]
+#[should_panic(expected = "equal rows are lost")]
+fn known_issue_a_file_that_is_emptied_and_gets_the_very_same_rows_while_no_gauge_runs_has_them_stored() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n");
+    rig.read(true);
+    rig.rotate(true);
+    rig.append("rows", "1\n1\n");
+    rig.read(true);
+    assert_eq!(rig.stored(), levels(&[1; 3]), "equal rows are lost");
+}
+
+#[test]
+fn neither_half_of_a_row_that_a_rotation_splits_is_signed() {
+    for deliveries in 0..4 {
+        let mut rig = Rig::new();
+        rig.write("rows", "9\n1");
+        rig.read(true);
+        rig.rotate(true);
+        rig.append("rows", "0\n");
+        rig.run_until(Source::File { path: rig.path("rows"), is_growing: true }, deliveries);
+        rig.append("rows", "11\n");
+        rig.read(true);
+        assert_eq!(rig.stored(), levels(&[9, 11]));
+        assert!(rig.skipped.len() >= 2);
+    }
+}
+
+#[test]
+fn a_last_row_whose_newline_begins_the_next_file_is_whole() {
+    let mut rig = Rig::new();
+    rig.write("rows", "\n10\n9");
+    rig.read(true);
+    rig.rotate(false);
+    rig.append("rows", "\n8\n7");
+    rig.read(true);
+    assert_eq!((rig.stored(), rig.skipped), (levels(&[10, 9, 8]), Vec::new()));
+}
+
+#[test]
+fn a_backup_beside_a_followed_file_is_not_taken_for_its_successor() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n2\n");
+    rig.read(true);
+    rig.append("rows", "3\n");
+    rig.write("rows.bak", "1\n2\n3\n");
+    rig.rotate(false);
+    rig.append("rows", "4\n");
+    rig.read(true);
+    assert_eq!(rig.stored(), levels(&[1, 2, 3, 4]));
+}
+
+#[test]
+fn a_logger_that_writes_on_at_its_old_offset_in_an_emptied_file_loses_no_row() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n2\n3\n");
+    rig.read(true);
+    rig.write("rows", "\0\0\0\0\0\x004\n");
+    rig.read(true);
+    assert_eq!((rig.stored(), rig.skipped), (levels(&[1, 2, 3, 4]), Vec::new()));
+}
+
+#[test]
+fn a_file_goes_on_under_its_header_when_the_declaration_changes() {
+    let mut rig = Rig::new();
+    rig.write("rows", "Stage,Volts\n1,12\n");
+    rig.read(true);
+    // Nothing of it could be read, so it is read again.
+    rig.declaration = "time = { format = 'arrival' }\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }"
+        .parse()
+        .unwrap();
+    rig.read(true);
+    rig.declaration =
+        "time = { format = 'arrival' }\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }\nbattery = { from = 'Volts', unit = 'V' }".parse().unwrap();
+    rig.append("rows", "2,11\n");
+    rig.read(true);
+    assert_eq!(rig.stored(), ["level=1", "level=2", "battery=11"]);
+}
+
+#[test]
+fn a_file_without_times_that_is_written_anew_has_each_row_stored_though_the_last_gauge_was_killed() {
+    for deliveries in [1, usize::MAX] {
+        let mut rig = Rig::new();
+        for rows in ["1\n", "1\n", "1\n2\n"] {
+            rig.write("rows", rows);
+            rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, deliveries);
+        }
+        assert_eq!(rig.stored(), levels(&[1, 1, 1, 2]));
+    }
+}
+
+#[test]
+fn an_unfinished_file_is_not_stored_again_for_a_new_link_or_for_another_inode_after_a_boot() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n2\n");
+    rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, 1);
+    fs::hard_link(rig.path("rows"), rig.path("link")).unwrap();
+    rig.read(false);
+    assert_eq!(rig.stored(), levels(&[1, 2]));
+    let file = rig.path("rows").metadata().unwrap();
+    let own = Identity::of(&file);
+    assert!(Identity { boot: 0, inode: 0, ..own }.is_of(&file) && !Identity { inode: 0, ..own }.is_of(&file));
+}
+
+#[test]
+fn a_dated_last_row_is_stored_once_and_whole_wherever_it_was_first_cut() {
+    let rows = "time,level\n1700000000,11.25\n1700000060,12.52\n";
+    for cut in rows.len() - 18..rows.len() {
+        let mut rig = Rig::new();
+        rig.write("rows", &rows[..cut]);
+        rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, 2);
+        rig.append("rows", &rows[cut..]);
+        rig.read(false);
+        assert_eq!(rig.stored(), ["level=11.25", "level=12.52"], "{cut}");
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_through_is_not_taken_for_a_new_one() {
+    let place = FilePlace { position: 1, ..FilePlace::default() };
+    assert!(file::begins_with(&File::create(Rig::new().path("rows")).unwrap(), &place).is_err());
+}
+
+#[test]
+fn each_pipe_goes_on_in_its_own_row_and_under_its_own_header_through_kills_and_other_inputs() {
+    for seed in 0..30 {
+        let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
+        let mut pipes =
+            ["rain", "level"].map(|kind| (io::pipe().unwrap(), format!("{kind}\n{}", "1.25\n".repeat(40))));
+        while pipes.iter().any(|(_, rest)| !rest.is_empty()) {
+            let ((pipe, logger), rest) = &mut pipes[random.random_range(0..2)];
+            if !rest.is_empty() {
+                let part = String::from_iter(rest.drain(..random.random_range(1..20).min(rest.len())));
+                logger.write_all(part.as_bytes()).unwrap();
+                rig.read_pipe(pipe, 0);
+                // A gauge on another input may store what was just left in the intake.
+                if random.random() {
+                    rig.read_pipe(&ended_pipe(), random.random_range(0..3));
+                }
+            }
+        }
+        for ((pipe, logger), _) in pipes {
+            drop(logger);
+            rig.read_pipe(&pipe, usize::MAX);
+        }
+        let mut stored = rig.stored();
+        stored.sort();
+        assert_eq!(
+            stored,
+            [["level=1.25"; 40], ["rain=1.25"; 40]].concat(),
+            "seed {seed}: {:?}",
+            rig.skipped
+        );
+    }
+}
+
+#[test]
+fn new_rows_in_a_named_pipe_are_stored_though_they_equal_those_of_a_read_that_was_not() {
+    let mut rig = Rig::new();
+    rustix::fs::mkfifoat(rustix::fs::CWD, rig.path("rows"), rustix::fs::Mode::RWXU).unwrap();
+    let mut logger = File::options().read(true).write(true).open(rig.path("rows")).unwrap();
+    for deliveries in [0, 1] {
+        logger.write_all(b"1\n1\n1\n").unwrap();
+        rig.run_until(Source::Follow(rig.path("rows")), deliveries);
+    }
+    rig.read_pipe(&ended_pipe(), usize::MAX);
+    assert_eq!(rig.stored(), levels(&[1; 6]));
+}
+
+#[test]
+fn a_read_that_is_damaged_in_the_intake_is_named_and_not_signed() {
+    let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+    logger.write_all(b"1.25\n1.").unwrap();
+    rig.read_pipe(&pipe, 0);
+    let mut intake = fs::read(rig.path("intake")).unwrap();
+    intake[64] = b'7';
+    fs::write(rig.path("intake"), intake).unwrap();
+    logger.write_all(b"26\n2\n").unwrap();
+    drop(logger);
+    rig.read_pipe(&pipe, usize::MAX);
+    assert_eq!(rig.stored(), levels(&[2]));
+    assert!(rig.skipped[0].contains("damaged") && rig.skipped.len() == 2, "{:?}", rig.skipped);
+}

@@ -1,0 +1,106 @@
+//! `tidewatch gauge` on files and ports that it opens itself.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use rustix::termios::{LocalModes, tcgetattr};
+
+use crate::bad_disk::{Fault, on_bad_disk};
+use crate::gauge_lines::{last_reading, serial_port};
+use crate::gauges::{GAUGE, counted, logged};
+use crate::harness::{Program, Site, eventually};
+
+fn append(site: &Site, name: &str, text: &str) {
+    let file = File::options().append(true).create(true).open(site.path(name));
+    file.and_then(|mut file| file.write_all(text.as_bytes())).expect("room on the disk");
+}
+
+fn follow(site: &Site) -> Program {
+    Program::spawn(&mut on_bad_disk(site, &format!("{GAUGE} --follow weir.csv")))
+}
+
+#[test]
+fn a_followed_file_is_logged_once_through_rotation_truncation_a_kill_and_failing_reads() {
+    let site = Site::start();
+    let rename = |from, to| fs::rename(site.path(from), site.path(to)).unwrap();
+    let mut gauge = follow(&site);
+    gauge.wait_for("it is not there");
+    append(&site, "weir.csv", "rain\n1\n0");
+    gauge.wait_for("saved number 1 ");
+    // The logger finishes its row in the file that it has open.
+    rename("weir.csv", "weir.csv.1");
+    site.write("weir.csv", "");
+    append(&site, "weir.csv.1", "2\n");
+    append(&site, "weir.csv", "3\n");
+    gauge.wait_for("saved number 3 ");
+
+    append(&site, "weir.csv", "4\n");
+    site.write("weir-2027-01-15.csv", &site.read("weir.csv"));
+    site.write("weir.csv", "5\n");
+    gauge.wait_for("saved number 5 ");
+    site.write("weir.csv", "6\n");
+    gauge.wait_for("saved number 6 ");
+
+    drop(gauge);
+    append(&site, "weir.csv", "7\n");
+    rename("weir.csv", "weir.csv.1");
+    append(&site, "weir.csv", "8\n");
+    Fault::Unreadable { path: "weir.csv", from: 0, times: 3 }.set(&site);
+    let mut gauge = follow(&site);
+    gauge.wait_for("saved number 8 ");
+    gauge.stop();
+    assert_eq!(logged(&site, 8), counted(8));
+    assert_eq!(last_reading(&site, 8).measurements[0].to_string(), "rain=8");
+}
+
+#[test]
+fn downloads_that_overlap_are_logged_once_however_they_replace_a_followed_file() {
+    let site = Site::start();
+    let mut gauge = follow(&site);
+    for last in 3..=8 {
+        let rows =
+            String::from_iter((last - 2..=last).map(|value| format!("{},{value}\n", 1_700_000_000 + value)));
+        let name = if last % 2 == 0 { "weir.csv" } else { "weir.csv.part" };
+        site.write(name, &format!("time,rain\n{rows}"));
+        fs::rename(site.path(name), site.path("weir.csv")).unwrap();
+        gauge.wait_for(&format!("saved number {last} "));
+    }
+    gauge.stop();
+    // So it is when `tail -F` is started again.
+    site.run(GAUGE, &format!("{}1700000009,9\n", site.read("weir.csv")));
+    assert_eq!(logged(&site, 9), counted(9));
+}
+
+#[test]
+fn a_followed_named_pipe_outlasts_each_of_its_writers() {
+    let site = Site::start();
+    assert!(Command::new("mkfifo").arg(site.path("weir.csv")).status().unwrap().success());
+    let mut gauge = follow(&site);
+    for value in 1..=3 {
+        append(&site, "weir.csv", &format!("{value}\n"));
+        gauge.wait_for(&format!("saved number {value} "));
+    }
+    gauge.stop();
+}
+
+#[test]
+fn a_port_is_set_up_and_keeps_its_header_each_time_that_it_is_plugged_in() {
+    let site = Site::start();
+    let mut gauge = site.spawn(&format!("{GAUGE} --port tty --baud 1200"));
+    for (value, rows) in [(1, "rain\r1\r"), (2, "2\r")] {
+        eventually(|| "the port to be missed".into(), || gauge.has_said("waiting for tty").then_some(()));
+        let (port, mut logger) = serial_port();
+        symlink(fs::read_link(format!("/proc/self/fd/{}", port.as_raw_fd())).unwrap(), site.path("tty"))
+            .unwrap();
+        let raw = || tcgetattr(&port).ok().filter(|it| !it.local_modes.contains(LocalModes::ECHO));
+        assert_eq!(eventually(|| "the port to be opened".into(), raw).input_speed(), 1200);
+        logger.write_all(rows.as_bytes()).unwrap();
+        gauge.wait_for(&format!("saved number {value} "));
+        fs::remove_file(site.path("tty")).unwrap();
+    }
+    gauge.stop();
+    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "rain=2");
+}
