@@ -30,6 +30,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::FalseTrip,
         Act::FalseTime,
         Act::Fickle,
+        Act::Drag,
         Act::Overwork,
         Act::Burst,
         Act::Restless,

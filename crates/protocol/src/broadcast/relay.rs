@@ -115,7 +115,9 @@ fn push(cx: &mut Context, assembly: &mut Assembly, index: u16) {
 }
 
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {
-    if let Some(shard) = assembly.shard(index) {
+    if !cx.is_sync_only
+        && let Some(shard) = assembly.shard(index)
+    {
         cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
     }
 }

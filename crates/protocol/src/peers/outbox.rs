@@ -98,6 +98,12 @@ impl Outbox {
         self.copies.extend(to.into_iter().filter(|&to| to != self.me).map(|to| (to, payload.clone())));
     }
 
+    /// Drops the shards that have yet to leave.
+    pub(crate) fn drop_shards(&mut self) {
+        self.shards.clear();
+        self.replies.retain(|(.., kind), _| *kind != Reply::Repair);
+    }
+
     /// Queues the datagrams of one reply at its place.
     pub(crate) fn reply(&mut self, to: NodeId, place: Time, kind: Reply, payloads: Vec<Vec<u8>>) {
         let datagram = |payload: Vec<u8>| Datagram { to, payload: payload.into(), queued_at: Time::MAX };

@@ -36,8 +36,13 @@ impl PendingSeals {
         self.0.iter_mut().for_each(|(_, since)| *since = now);
     }
 
-    /// Since when the log has been behind a seal. One that can only fetch has nothing to wait for.
+    /// Since when the log has been behind a seal.
+    pub(crate) fn owed_since(&self) -> Option<Time> {
+        self.0.front().map(|&(_, at)| at)
+    }
+
+    /// The same for the wait before a fetch. A log that can only fetch has nothing to wait for.
     pub(crate) fn behind_since(&self, ledger: &Ledger) -> Option<Time> {
-        self.0.front().map(|&(_, at)| if ledger.needs_sync() { Time::ZERO } else { at })
+        self.owed_since().map(|at| if ledger.needs_sync() { Time::ZERO } else { at })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewatch_proof::{NodeId, Round};
-use tidewatch_protocol::message::Message;
+use tidewatch_protocol::message::{Message, Span};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, ticket, timeout_vote};
@@ -171,40 +171,26 @@ fn a_node_that_ran_late_at_its_turn_shows_no_ticket_afterwards() {
     assert_ne!(node.status().authors[0], Some(node.me));
 }
 
-/// Whether the node passes certificates on to a peer, in each of 20 rounds in which it hears such a request from that peer.
-fn is_served_despite(request: impl Fn(Round) -> Message) -> Vec<bool> {
+/// No message asks for that, so no replay can keep a node out of the rounds.
+#[test]
+fn a_peer_that_only_fetches_is_passed_over_unless_it_signs() {
     let mut node = Puppet::serving(JOINED);
-    let peer = node.peers()[3];
-    let is_served = |round| {
-        assert_eq!(node.hear(peer, &request(round - 1)), Ok(()));
+    let (signer, laggard) = (node.peers()[3], node.peers()[PARAMS.quorum()]);
+    let mut served = Vec::new();
+    for round in NEXT..NEXT + 20 {
+        for peer in [signer, laggard] {
+            _ = node.hear(peer, &tidewatch_puppet::probe(round, round - 1, 0..0));
+            _ = node.hear(peer, &Message::Fetch(Span { start: 0, end: 1, size: 1 }, 1));
+        }
         node.said.clear();
         node.seal_round(round, &[], &[]);
         node.wait_ms(100);
-        node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
-    };
-    (NEXT..NEXT + 20).map(is_served).collect()
-}
-
-/// Anyone who had recorded one request could keep a correct node out of the rounds for good.
-#[test]
-fn a_replayed_hush_keeps_no_node_out_of_the_rounds() {
-    assert!(!is_served_despite(Message::Hush).contains(&true));
-    let is_served = is_served_despite(|_| Message::Hush(JOINED));
-    assert!(!is_served[0] && is_served[10..].contains(&true), "a replay is honoured: {is_served:?}");
-}
-
-/// A node that has restarted, or was away, has heard none of a long hush's requests. Each is newer than the one before.
-#[test]
-fn an_old_hush_that_is_replayed_in_order_keeps_no_node_out_of_the_rounds() {
-    let mut node = Puppet::serving(JOINED + 50);
-    let peer = node.peers()[3];
-    let is_served = |&old: &Round| {
-        assert_eq!(node.hear(peer, &Message::Hush(old)), Ok(()));
-        node.said.clear();
-        node.seal_round(JOINED + 50 + old, &[], &[]);
-        node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
-    };
-    assert!((1..=20).filter(is_served).count() >= 10);
+        let is_served =
+            |peer| node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)));
+        served.push([signer, laggard].map(is_served));
+    }
+    assert!(served[10..].iter().any(|&[signer, _]| signer), "{served:?}");
+    assert!(served[10..].iter().all(|&[_, laggard]| !laggard), "{served:?}");
 }
 
 /// It gave the certificate the time of its peers' round trip, and helped to dismiss the authors that had not failed.

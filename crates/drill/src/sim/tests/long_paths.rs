@@ -103,3 +103,33 @@ fn nodes_on_radio_modems_are_usually_timely() {
     assert_misses_of_nine("hamlet", 3);
     assert_misses_of_nine("known-issues/rising-hamlet", 4);
 }
+
+/// The surge of these scenarios ends at 8 s. Every watched node must be within 3 s of the valley 10 s later, and
+/// readings from 12 s on must be seen in 3 s at p99.
+fn assert_level_after_the_surge(scenario: &Scenario, seeds: u64) {
+    for report in reports(scenario, seeds) {
+        assert!(report.series[15].seen_p99_ms <= 3000 && report.passed, "{report}");
+    }
+}
+
+/// They filled their own links with repeated requests, while their peers went on pushing, and never came back.
+#[test]
+fn nodes_behind_deep_queues_are_level_soon_after_a_surge() {
+    assert_level_after_the_surge(&shipped("deep-queue"), 4);
+}
+
+#[test]
+fn nodes_of_a_large_valley_behind_deep_queues_are_level_soon_after_a_surge() {
+    assert_level_after_the_surge(&shipped("large-deep-queue"), 1);
+}
+
+#[test]
+fn liars_that_feign_a_queue_keep_no_laggard_behind() {
+    let mut dragged = shipped("deep-queue");
+    let rest = "load = { sensors = 1 }\nliars = [{ nodes = 'reach:0.87-1', act = ['drag'] }]";
+    dragged.liars = scenario(dragged.nodes, 1, rest).liars;
+    // The parity that makes up for their shards would fill these links without any surge.
+    let Effect::Weather(narrow) = &mut dragged.events[0].effect else { unreachable!() };
+    narrow.downlink_mbit = Some(1.9);
+    assert_level_after_the_surge(&dragged, 2);
+}

@@ -1,0 +1,165 @@
+use tidewatch_proof::{Signers, VoteSignature};
+
+use super::*;
+use crate::PIECE_ENTRIES;
+use crate::tuning::SOURCE_REST;
+
+const TICK: Time = Time::from_millis(100);
+
+fn seal_of(size: u64) -> Seal {
+    let head = Head { round: size, size, root: [0; 32] };
+    Seal { head, signers: Signers::new(7), signature: VoteSignature([0; 48]) }
+}
+
+/// A fetch of one piece on a round trip of 600 ms, at 10 s. All six peers seem to be up.
+fn far_fetch() -> (Context, Fetch) {
+    let (mut cx, mut fetch) = (Context::first_of_seven(Time::from_secs(10)), Fetch::default());
+    for peer in (1..7).map(NodeId) {
+        cx.peers.heard(peer, cx.now);
+        cx.timers.measured(peer, Time::from_millis(600), Time::from_millis(2), cx.now);
+    }
+    fetch.aim(&cx, seal_of(1));
+    fetch.plan(0);
+    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true);
+    (cx, fetch)
+}
+
+/// The peer that has been asked for the first piece.
+fn holder(fetch: &Fetch) -> Option<NodeId> {
+    fetch.pieces[0].transfer().map(|transfer| transfer.peer)
+}
+
+fn decline(cx: &mut Context, fetch: &mut Fetch) {
+    let none = Fragment { span: fetch.pieces[0].span, index: 0, count: 0, bytes: Vec::new() };
+    fetch.on_fragment(cx, holder(fetch).unwrap(), none).unwrap();
+}
+
+fn tick(cx: &mut Context, fetch: &mut Fetch) {
+    cx.now += TICK;
+    (1..7).for_each(|peer| cx.peers.heard(NodeId(peer), cx.now));
+    fetch.ask(cx);
+}
+
+/// Gives these peers the longest rest.
+fn wear_out(cx: &Context, fetch: &mut Fetch, peers: std::ops::Range<u16>) {
+    peers.for_each(|peer| fetch.sources.failed(NodeId(peer), cx.now - *SOURCE_REST.end(), cx.now));
+}
+
+/// All six peers sign certificates, but the links to five of them are cut.
+#[test]
+fn a_piece_is_asked_first_of_a_peer_that_answers() {
+    for peer in (1..7).map(NodeId) {
+        let (mut cx, mut fetch) = far_fetch();
+        cx.inflow.answered(peer, cx.now, &cx.timers, cx.now);
+        fetch.ask(&mut cx);
+        assert_eq!(holder(&fetch), Some(peer));
+    }
+}
+
+/// The round trip rises from 2 ms to 600 ms during a fetch, and the timers learn of that only after 3 s.
+#[test]
+fn a_longer_round_trip_does_not_stretch_an_old_rest() {
+    let (ms, start) = (Time::from_millis, Time::from_secs(10));
+    let (mut cx, mut fetch) = (Context::first_of_seven(start), Fetch::default());
+    fetch.aim(&cx, seal_of(2 * PIECE_ENTRIES));
+    fetch.plan(0);
+    (1..7).for_each(|peer| _ = cx.timers.measured(NodeId(peer), ms(2), ms(2), cx.now));
+    (0..30).for_each(|_| tick(&mut cx, &mut fetch));
+    (1..7).for_each(|peer| _ = cx.timers.measured(NodeId(peer), ms(600), ms(2), cx.now));
+    cx.now += ms(3000);
+    let turns = (1..7).filter_map(|_| fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true));
+    assert_eq!(std::collections::BTreeSet::from_iter(turns).len(), 6);
+}
+
+/// Every peer has the longest rest, and then is busy once more.
+#[test]
+fn a_fetch_does_not_stand_still_while_all_its_peers_rest() {
+    let (mut cx, mut fetch) = far_fetch();
+    wear_out(&cx, &mut fetch, 1..7);
+    for _ in 0..7 {
+        let began_at = cx.now;
+        while holder(&fetch).is_none() {
+            tick(&mut cx, &mut fetch);
+        }
+        assert!(cx.now - began_at < Time::from_secs(3), "nobody was asked for {:?}", cx.now - began_at);
+        decline(&mut cx, &mut fetch);
+    }
+}
+
+/// The target was renewed before a far peer could time out, so a silent one kept its turn, and a late answer was lost.
+#[test]
+fn new_targets_neither_drop_an_answer_on_its_way_nor_excuse_a_silent_peer() {
+    let (mut cx, mut fetch) = far_fetch();
+    fetch.ask(&mut cx);
+    let silent = holder(&fetch);
+    for size in 2..40 {
+        fetch.aim(&cx, seal_of(size));
+        tick(&mut cx, &mut fetch);
+        assert!(size > 10 || holder(&fetch) == silent);
+    }
+    assert!(holder(&fetch) != silent && fetch.pieces[0].span.size > 1);
+}
+
+/// Two liars have let many pieces time out. They got this one as soon as each correct peer had been busy once.
+#[test]
+fn a_piece_waits_for_busy_peers_and_does_not_go_back_to_liars() {
+    let (mut cx, mut fetch) = far_fetch();
+    wear_out(&cx, &mut fetch, 5..7);
+    cx.now += TARGET_EXPIRY;
+    for _ in 1..5 {
+        fetch.ask(&mut cx);
+        decline(&mut cx, &mut fetch);
+    }
+    fetch.ask(&mut cx);
+    while holder(&fetch).is_none() {
+        tick(&mut cx, &mut fetch);
+    }
+    assert!(holder(&fetch) < Some(NodeId(5)));
+}
+
+/// The same liars. Each correct peer lets the piece time out once, as while this node's own link fades.
+#[test]
+fn a_piece_waits_for_peers_that_were_slow_once_and_does_not_go_back_to_liars() {
+    let (mut cx, mut fetch) = far_fetch();
+    wear_out(&cx, &mut fetch, 5..7);
+    while fetch.pieces[0].failures < 4 || holder(&fetch).is_none() {
+        tick(&mut cx, &mut fetch);
+        assert!(holder(&fetch) < Some(NodeId(5)), "a liar has the piece at {:?}", cx.now);
+    }
+}
+
+/// All four correct peers have the longest rest. Two liars each hold the piece for 3 s, and then decline it.
+#[test]
+fn liars_that_take_turns_do_not_put_off_a_fetch() {
+    let (mut cx, mut fetch) = far_fetch();
+    wear_out(&cx, &mut fetch, 1..5);
+    let began_at = cx.now;
+    while holder(&fetch).is_none_or(|peer| peer >= NodeId(5)) {
+        if fetch.pieces[0].transfer().is_some_and(|it| cx.now + TICK >= it.since + Time::from_secs(3)) {
+            decline(&mut cx, &mut fetch);
+        }
+        tick(&mut cx, &mut fetch);
+    }
+    let took = cx.now - began_at;
+    assert!(took < Time::from_secs(10), "liars kept the piece from every correct peer for {took:?}");
+}
+
+/// With many peers on a long path, some answer is on its way whenever the target changes.
+#[test]
+fn a_piece_that_is_declined_moves_to_the_new_target() {
+    let (mut cx, mut fetch) = far_fetch();
+    fetch.ask(&mut cx);
+    fetch.aim(&cx, seal_of(2));
+    decline(&mut cx, &mut fetch);
+    fetch.ask(&mut cx);
+    assert_eq!(fetch.pieces[0].span.size, 2);
+}
+
+#[test]
+fn no_peer_is_blamed_by_a_guess_of_the_round_trip() {
+    let (mut cx, mut fetch) = (Context::first_of_seven(Time::from_secs(10)), Fetch::default());
+    fetch.aim(&cx, seal_of(1));
+    fetch.plan(0);
+    (0..10).for_each(|_| tick(&mut cx, &mut fetch));
+    assert!(holder(&fetch).is_some() && fetch.pieces[0].failures == 0);
+}
