@@ -13,8 +13,8 @@ use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::error::OpenError;
 use crate::files::{File, Files};
 use crate::job::Operations;
+use crate::migrate::{self, FORMAT_MIN};
 use crate::owner::{Name, Owner};
-use crate::upgrade::{self, FORMAT_MIN};
 
 /// The version of all the store's file formats.
 const FORMAT: u16 = 3;
@@ -23,7 +23,7 @@ const LENGTH_BYTES: usize = 4;
 /// What a register can hold.
 pub(crate) trait Value: BorshSerialize + BorshDeserialize {
     /// Reads it as the formats before this one had it.
-    fn upgrade(old: &[u8]) -> Option<Self> {
+    fn migrate(old: &[u8]) -> Option<Self> {
         borsh::from_slice(old).ok()
     }
 
@@ -179,9 +179,9 @@ fn read_copy<T: Value>(file: &File, name: &str, network: &Hash) -> Result<Option
         return Err(OpenError::OtherNetwork);
     }
     let is_old = format < FORMAT;
-    let owner = if is_old { upgrade::name(&mut body)? } else { Name::deserialize(&mut body)? };
+    let owner = if is_old { migrate::name(&mut body)? } else { Name::deserialize(&mut body)? };
     let version = u64::deserialize(&mut body)?;
-    let value = if is_old { T::upgrade(body) } else { borsh::from_slice(body).ok() };
+    let value = if is_old { T::migrate(body) } else { borsh::from_slice(body).ok() };
     Ok(value.filter(T::is_sound).map(|value| Stored { format, owner, value, version }))
 }
 

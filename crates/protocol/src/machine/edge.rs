@@ -12,7 +12,6 @@ use crate::peers::schedule::first_authors;
 use crate::safety::ledger::closing_mark;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Record};
-use crate::wire::message::encode;
 use crate::{Log, Phase, Recovered, Setup, Storage, Time};
 
 /// What a machine is told of the epochs before its own.
@@ -82,7 +81,7 @@ impl Opening {
                 _ => kept.push(bytes),
             }
         }
-        kept.push(encode(&Record::Memory(self.memory(memory, setup.params.base()))));
+        kept.push(Record::Memory(self.memory(memory, setup.params.base())).encode());
         Ok(Recovered::Sound(kept))
     }
 }
@@ -170,7 +169,7 @@ impl Machine {
     pub(crate) fn into_legacy(self) -> Legacy {
         assert!(self.life == Life::Stopped, "a machine ends only once its log is durable");
         Legacy {
-            recovered: Recovered::Sound(vec![encode(&Record::Memory(self.rejoin.restart().memory()))]),
+            recovered: Recovered::Sound(vec![Record::Memory(self.rejoin.restart().memory()).encode()]),
             waiting: self.mempool.runs().flat_map(|(_, run)| run.mine()).cloned().collect(),
             storage: self.storage,
             estimates: Some(Box::new(Estimates { cx: self.cx, clock: self.clock })),
@@ -208,10 +207,10 @@ impl Machine {
 fn round_of(record: &Record) -> Option<Round> {
     match record {
         Record::Vote(_, slot, _) => Some(slot.round),
-        Record::Vertex(vertex) => Some(vertex.header().slot.round),
+        Record::Vertex(vertex) | Record::Inherited(_, vertex) => Some(vertex.header().slot.round),
         Record::Certificate(aggregate) => Some(aggregate.statement.topic().round()),
         Record::Head(head) => Some(head.round),
         Record::Kept(round, _) | Record::Memory(Memory::Above(round)) => Some(*round),
-        Record::Memory(Memory::Lost) | Record::Ticket(_) | Record::Fork(..) => None,
+        Record::Memory(Memory::Lost) | Record::Ticket(_) | Record::Fork(..) | Record::Void => None,
     }
 }

@@ -8,8 +8,8 @@ use tidewatch_proof::{Entry, Hash, Head, LogState, Seal, SensorId, SensorState, 
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use crate::geometry::Geometry;
+use crate::migrate;
 use crate::register::Value;
-use crate::upgrade;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 /// An older checkpoint, from which the log is read again if both copies of the newest are lost.
@@ -85,8 +85,8 @@ impl Checkpoint {
 }
 
 impl Value for Checkpoint {
-    fn upgrade(old: &[u8]) -> Option<Self> {
-        upgrade::checkpoint(old)
+    fn migrate(old: &[u8]) -> Option<Self> {
+        migrate::checkpoint(old)
     }
 
     fn is_sound(&self) -> bool {

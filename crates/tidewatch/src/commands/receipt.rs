@@ -20,7 +20,7 @@ pub(crate) struct Args {
     /// The entry's index, as `submit`, `tail` and the exports give it
     index: u64,
     /// How long to wait for the log's time to pass a new entry
-    #[arg(long, value_name = "TIME", default_value = "70s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     wait: Duration,
 }
 
@@ -39,7 +39,8 @@ impl Args {
                 warn("waiting for the log's time to pass this entry");
             }
             while proof.later.is_none() && started.elapsed() < self.wait {
-                sleep(PAUSE).await;
+                // The question has a resting valley seal a round, which can bring a new time.
+                _ = tokio::join!(reader.newest(), sleep(PAUSE));
                 // A liar may be keeping the later mark back.
                 reader = reader.asking_the_next();
                 proof = ask(&reader).await?;

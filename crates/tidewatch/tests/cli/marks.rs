@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use serde_json::Value;
 use tidewatch_client::{Http, Reader, SealCache};
 use tidewatch_proof::{NodeId, SensorId, SensorState};
 
 use crate::harness::Site;
+use crate::hoarders::reading;
 
 #[test]
 fn a_node_that_fetched_its_log_proves_the_state_that_a_client_works_out() {
@@ -37,4 +40,32 @@ fn a_node_that_fetched_its_log_proves_the_state_that_a_client_works_out() {
         assert!(newest.entry.is_mark() && newest.index + 1 == newest.seal.head.size);
     });
     assert!(site.fail("receipt 1000000", "").contains("cannot prove entry 1000000"));
+}
+
+#[test]
+fn no_backdated_reading_is_verified_without_a_caveat() {
+    let mut site = Site::start();
+    let timely = site.submit(1, "level=1");
+    assert!(site.run("verify", &timely.to_string()).contains("BUT its time is only the gauge's word"));
+    // The log has a time once this ends, so the next entries have both bounds.
+    site.run(&format!("receipt {}", timely["index"]), "");
+    let backdated = site.run(&format!("submit --entry {}", hex::encode(reading(&site, 0, 1).bytes())), "");
+    let receipts = [serde_json::from_str(&backdated).unwrap(), site.submit(1, "level=2")];
+    let [backdated, timely] = receipts.map(|receipt| site.run(&format!("receipt {}", receipt["index"]), ""));
+
+    site.nodes.clear();
+    assert!(site.run("verify", &backdated).contains("before it was logged: it was delayed, or backdated"));
+    let verdict: Value = serde_json::from_str(&site.run("verify --json", &timely)).unwrap();
+    let time = |name: &str| humantime::parse_rfc3339(verdict[name].as_str().unwrap()).unwrap();
+    assert!(time("logged_after") <= SystemTime::now() && time("time") < time("logged_before"), "{verdict}");
+    assert!(verdict["caveat"].is_null(), "{verdict}");
+
+    let [backdated, timely]: [Value; 2] = [backdated, timely].map(|text| text.parse().unwrap());
+    for (field, other) in
+        [("mark", &backdated["mark"]), ("later", &timely["mark"]), ("when", &verdict["time"])]
+    {
+        let mut doctored = timely.clone();
+        doctored[field] = other.clone();
+        site.fail("verify", &doctored.to_string());
+    }
 }

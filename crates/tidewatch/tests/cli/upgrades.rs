@@ -6,8 +6,10 @@ use std::process::Command;
 
 use serde_json::Value;
 use tidewatch_node::Condition;
+use tidewatch_proof::Receipt;
 use tidewatch_proof::Roster;
 
+use crate::gauges::{counted, logged};
 use crate::harness::{Site, eventually};
 
 const OLD_VALLEY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/valley-01c2cc0.tar.gz");
@@ -21,7 +23,7 @@ fn old_site() -> Site {
 pub(crate) fn unpack(archive: &str) -> Site {
     let site = Site::laid_out();
     (0..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}"))).expect("it is there"));
-    let unpacked = Command::new("tar").args(["-xzf", archive]).current_dir(site.path("")).status();
+    let unpacked = Command::new("tar").args(["-xf", archive]).current_dir(site.path("")).status();
     assert!(unpacked.is_ok_and(|status| status.success()));
     let roster = Roster::load(&site.path("roster.toml")).expect("a sound roster");
     let recorded = Vec::from_iter(roster.nodes().iter().map(|node| node.udp));
@@ -68,6 +70,62 @@ fn the_folders_of_01c2cc0_open_with_the_readings_that_only_their_journals_hold()
         }
     }
     assert_eq!(site.submit(0, "level=6")["index"], site.index(15));
+}
+
+#[test]
+fn a_valley_of_d59622b_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("d59622b");
+}
+
+#[test]
+fn a_valley_of_21dd1e9_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("21dd1e9");
+}
+
+#[test]
+fn a_valley_of_01c2cc0_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("01c2cc0");
+}
+
+#[test]
+fn a_valley_of_c020446c_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("c020446c");
+}
+
+/// `fixtures/record-kill` made these. Node 3 has the longest log, and stays away until the others have gone on.
+#[cfg(test)]
+fn go_on_after_a_kill(release: &str) {
+    let mut site = unpack(&format!("{}/tests/fixtures/killed-{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));
+    if release == "d59622b" {
+        for config in (0..4).map(|node| format!("node-{node}/node.toml")) {
+            site.write(&config, site.read(&config).split("[limits]").next().unwrap());
+        }
+    }
+    (0..3).for_each(|node| site.start_node(node));
+    site.run("gauge --key sensors/0.key --spool spool", "0.5\n");
+    site.start_node(3);
+    let last: Value = site.run("tail --once -n 1 --json", "").parse().unwrap();
+    let (number, index) = (last["number"].as_u64().unwrap() as usize, last["index"].as_u64().unwrap());
+    let values = [counted(520), counted(number - 1), vec!["0.5".into()]].concat();
+    assert_eq!(logged(&site, values.len()), values);
+
+    let (receipts, readings) = (site.read("receipts"), site.readings(values.len()));
+    assert!(site.run("verify receipts", "").lines().count() > 600);
+    for receipt in receipts.lines().map(|line| serde_json::from_str::<Receipt>(line).unwrap()) {
+        assert_eq!(readings[receipt.index as usize], (receipt.index, receipt.entry));
+    }
+    for node in 0..4 {
+        let status = site.wait_for_status(node, |it| it.status.serving && it.status.log_size > index);
+        assert!(status.protocol.banned.is_empty() && !status.protocol.journal_lost, "{status:?}");
+        assert_eq!(site.get(node, "/v1/sensors/1/state")["state"]["last"], 520);
+    }
+
+    // Their journals now hold the records of both programs.
+    site.nodes.fill_with(|| None);
+    site.start_all();
+    site.wait_for_status(0, |it| it.status.log_size > index);
+    (0..4).for_each(|node| site.node(node).stop());
+    assert_each_log_holds(&site, values.len());
 }
 
 /// The datagram is one that node 1 sent while it ran `01c2cc0`.
