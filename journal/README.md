@@ -64,6 +64,7 @@ In the order of their writing: the later ones revise the earlier.
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
+| [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
 | [gate-state](gate-state.md) | How is a gate never told that all is well in a flood, and how does a follower keep up on a thin link? |
 | [whole-answers](whole-answers.md) | How is no answer cut short in silence, and no secret printed in an error? |
 
@@ -156,17 +157,17 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 |---|---|---|
 | [A1](bug-a1-late-seals.md) | One liar kept a gate `clear` for a minute after a flood was saved | fixed |
 | [A2](bug-a2-export-on-a-thin-link.md) | An export that catches up chokes a thin link | fixed |
-| [A3, A7, K3](bug-a3-a7-k3-history-sent-again.md) | History that is sent again gives `clear`, or an all-clear, in a flood | partly fixed |
+| [A3, A7, K3](bug-a3-a7-k3-history-sent-again.md) | History that is sent again gives `clear`, or an all-clear, in a flood | [redesigned](rules-on-log-time.md) |
 | [A4](bug-a4-liar-streams-empty-pages.md) | One lying node stops the follower's state | fixed |
 | [A5](bug-a5-state-waits-at-the-broker.md) | Over MQTT the state waits for exports and documents | fixed |
 | [A6](bug-a6-follower-exits-on-a-full-disk.md) | The follower exits at the alert if its disk is full | fixed |
-| [A8](bug-a8-readings-logged-twice.md) | A reading that is logged twice raises a false alert | partly fixed |
+| [A8](bug-a8-readings-logged-twice.md) | A reading that is logged twice raises a false alert | [redesigned](rules-on-log-time.md) |
 | [A9](bug-a9-second-flood-has-no-alert.md) | With `agree`, a second flood gets no alert document | fixed |
 | [A10](bug-a10-page-forgets-a-level.md) | The page forgets a flooded gauge whose newest entry has no level | fixed |
 | [A11](bug-a11-clocks-export-and-python.md) | Clocks that are ahead, an unsynced export, and Python's `follow` | fixed |
-| [A12](bug-a12-followers-with-one-secret.md) | Followers with one secret can speak for each other | partly fixed |
-| [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | partly fixed |
-| [O17](bug-o17-true-alert-after-an-upgrade.md) | `verify` calls a true alert false, if its follower was upgraded shortly before | partly fixed |
+| [A12](bug-a12-followers-with-one-secret.md) | Followers with one secret can speak for each other | [redesigned](rules-on-log-time.md) |
+| [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | [redesigned](rules-on-log-time.md) |
+| [O17](bug-o17-true-alert-after-an-upgrade.md) | `verify` calls a true alert false, if its follower was upgraded shortly before | [redesigned](rules-on-log-time.md) |
 | [O12](bug-o12-inexact-exports.md) | JSON and SenML exports are off in the last digits of extreme values | fixed |
 | [O8](bug-o8-false-rise-after-old-samples.md) | A falling river raised an alert for a rise | fixed |
 

@@ -3,18 +3,20 @@
 //! An alert is not signed, and its receipts prove only the readings that it cites. They cannot show that no
 //! other reading matters: two true receipts from different years would pass for two gauges that agree. So
 //! in general it takes the rules and the log to vouch for an alert.
+//!
+//! A document names the index from which these rules give it, and is then either theirs or false. One that names none
+//! is an earlier release's, or rests on what its follower had told before an edit or an upgrade.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Entry, Roster, SensorId};
+use tidewatch_proof::{Entry, LogTime, Payload, Receipt, Roster, SensorId};
+use tidewatch_rules::{Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
-use crate::cap::{self, Received};
+use crate::cap::{Draft, NAMESPACE, Received};
+use crate::dating::Dater;
 use crate::pages::Pages;
-use crate::rules::{Alert, Earlier, Memory, Moment, Rules, Subject, Take};
-
-/// The most characters of a line that an error quotes.
-const QUOTED_MAX: usize = 200;
+use crate::xml::{self, Element};
 
 /// How an alert departs from what the rules give.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,206 +24,259 @@ pub enum Mismatch {
     /// It names a rule that does not exist.
     #[error("there is no rule called {0:?}")]
     NoRule(String),
+    /// It says that later rules made it.
+    #[error("it names a later version of the rules than this program has")]
+    LaterVersion,
     /// The reading that it cites first tips nothing.
-    #[error("its rule neither raises nor clears an alert at index {0}")]
+    #[error("its rule neither raises nor clears such an alert at index {0}")]
     NotRaised(u64),
     /// It carries the wrong receipts.
     #[error("it should cite the readings at {0:?}")]
     Evidence(Vec<u64>),
-    /// Its text differs.
-    #[error("line {line} is {found:?}, where the rules give {derived:?}")]
+    /// What it says differs.
+    #[error("it has {found:?}, where the rules give {derived:?}")]
     Text {
-        /// The first line that differs, from 1.
-        line: usize,
-        /// What the alert has there.
+        /// The first element that differs.
         found: String,
-        /// What it should have.
+        /// What it should have there.
         derived: String,
     },
 }
 
-/// How far an alert's own receipts bear it out.
+/// How much of a document is found true.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Support {
-    /// All of it follows from the one reading that it cites.
+    /// All of it.
     Whole,
-    /// Its wording is the rule's. Only the log can show whether the rule began or ceased to hold at that
-    /// reading, and whether the description, the references and the choice of receipts are right.
+    /// Its wording is the rule's, and nothing that was looked at belies it.
     Wording,
 }
 
-/// Runs rules over a log, for the documents that a follower can truly have written.
-#[derive(Default)]
-pub struct Deriver {
-    memory: Memory,
-    earlier: Earlier,
-    /// The time of each gauge's last reading.
-    dated_ms: BTreeMap<SensorId, u64>,
-    /// The rules that watch a gauge whose times have stood still or gone back.
-    disordered: BTreeSet<usize>,
-    /// Each subject's last alert.
-    raised: BTreeMap<Subject, Moment>,
+/// A document, and the receipt of the reading that it says tipped its rule. All these receipts must be verified.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    roster: &'a Roster,
+    rules: &'a Rules,
+    rule: &'a Rule,
+    received: &'a Received,
+    tipping: &'a Receipt,
 }
 
-/// The documents of one index.
-#[derive(Debug, Default)]
-pub struct Derived {
-    /// Those that the rules give, and then those of earlier followers that the rules bear out.
-    pub alerts: Vec<Alert>,
-    /// Those that earlier followers gave, where readings that are out of order leave open whether they were right.
-    pub unproved: Vec<Alert>,
-    /// Those that are true of this reading, though the rules gave them at another or had no need to. A follower whose
-    /// memory is not what the log gives can write them, if times have been out of order.
-    pub restated: Vec<Alert>,
-    /// The reading's own figure under each rule of agreement, if it is above the threshold.
-    votes: Vec<Alert>,
-    /// Whose entry it is.
-    sensor: Option<SensorId>,
-}
-
-impl Deriver {
-    /// Takes the log's next entry.
-    pub fn apply(&mut self, rules: &Rules, index: u64, entry: &Entry) -> Derived {
-        let mut derived =
-            Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), ..Derived::default() };
-        (derived.votes, derived.sensor) = (self.memory.votes(index), Some(entry.sensor()));
-        derived.restated = self.restate(rules, index, entry, &derived.alerts);
-        for (alert, is_borne_out) in self.earlier.apply(rules, &self.memory, index, entry) {
-            if !derived.alerts.contains(&alert) && !derived.unproved.contains(&alert) {
-                if is_borne_out { &mut derived.alerts } else { &mut derived.unproved }.push(alert);
-            }
-        }
-        derived
-    }
-
-    fn restate(&mut self, rules: &Rules, index: u64, entry: &Entry, alerts: &[Alert]) -> Vec<Alert> {
-        if let Some(it) = entry.reading()
-            && self.dated_ms.insert(it.sensor, it.time_ms) >= Some(it.time_ms)
-        {
-            let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&it.sensor));
-            self.disordered.extend(watching.map(|(place, _)| place));
-        }
-        let raised = alerts.iter().filter(|it| it.clears.is_none());
-        self.raised.extend(raised.map(|it| ((it.rule, it.gauge), it.at)));
-        let mut restated = self.memory.restate(rules, index);
-        restated.retain(|it| self.disordered.contains(&it.rule));
-        for it in &mut restated {
-            it.clears = it.clears.map(|own| *self.raised.get(&(it.rule, it.gauge)).unwrap_or(&own));
-        }
-        restated
-    }
-}
-
-/// Compares an alert with all that the rules and its receipts determine. The receipts must be verified.
-pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> Result<Support, Mismatch> {
-    let (place, tipping) = (place_of_rule(rules, received)?, received.tipping());
-    let (rule, not_raised) = (&rules.rules[place], Mismatch::NotRaised(tipping.index));
-    if rule.take == Take::Latest && rule.agree.is_none() && received.references.is_none() {
-        // This is what a follower raises if it starts at that very reading.
-        let alerts = rules.apply(&mut Memory::default(), tipping.index, &tipping.entry, 0);
-        return against_derived(roster, rules, received, &alerts).map(|()| Support::Whole);
-    }
-    let Some(reading) = tipping.entry.reading() else { return Err(not_raised) };
-    let is_measured = reading.measurements.iter().any(|measured| measured.kind == rule.kind);
-    if !is_measured || !rule.gauges.contains_key(&reading.sensor) {
-        return Err(not_raised);
-    }
-    let at = Moment { index: tipping.index, time_ms: reading.time_ms };
-    compare(&received.xml, &received.reworded(roster, rules, rule, at)).map(|()| Support::Wording)
-}
-
-/// Compares every byte of an alert with those of its rule among `derived`, the alerts at its index.
-pub fn against_derived(
-    roster: &Roster,
-    rules: &Rules,
-    received: &Received,
-    derived: &[Alert],
-) -> Result<(), Mismatch> {
-    let place = place_of_rule(rules, received)?;
-    let against = |alert: &Alert| {
-        if !received.receipts.iter().map(|receipt| &receipt.index).eq(&alert.evidence) {
-            return Err(Mismatch::Evidence(alert.evidence.clone()));
-        }
-        compare(&received.xml, &cap::message(roster, rules, alert, &received.receipts).xml)
-    };
-    let verdicts = derived.iter().filter(|alert| alert.rule == place).map(against);
-    verdicts.min_by_key(Result::is_err).unwrap_or(Err(Mismatch::NotRaised(received.tipping().index)))
-}
-
-/// The same for [`Derived::restated`], given what was derived at each index that the alert cites or names. An all-clear may
-/// name any earlier alert but another gauge's, and an agreement may rest on any high reading of gauges that are still high.
-pub fn against_restated(
-    roster: &Roster,
-    rules: &Rules,
-    received: &Received,
-    derived: &BTreeMap<u64, Derived>,
-) -> Result<(), Mismatch> {
-    let cited = Vec::from_iter(received.receipts.iter().map(|receipt| receipt.index));
-    against_derived(roster, rules, received, &restated_as(rules, &cited, received.named(), derived))
-}
-
-/// The restated documents of the first index that is `cited`, had they cited the others and `named` that alert.
-pub fn restated_as(
-    rules: &Rules,
-    cited: &[u64],
-    named: Option<Moment>,
-    derived: &BTreeMap<u64, Derived>,
-) -> Vec<Alert> {
-    let earlier = cited.iter().filter(|index| **index <= cited[0]).filter_map(|index| derived.get(index));
-    let fit = |it: &Alert| match (it.clears, it.gauge) {
-        (Some(_), gauge) => {
-            let named = named.filter(|named| named.index < cited[0])?;
-            let is_own = gauge.is_none() || gauge == derived.get(&named.index)?.sensor;
-            is_own.then(|| Alert { clears: Some(named), ..it.clone() })
-        }
-        (None, None) => it.resting_on(rules, earlier.clone().flat_map(|derived| &derived.votes)),
-        (None, Some(_)) => Some(it.clone()),
-    };
-    let own = cited.first().and_then(|index| derived.get(index));
-    own.into_iter().flat_map(|derived| &derived.restated).filter_map(fit).collect()
-}
-
-/// Runs the rules over the log as a follower that starts at `from` does, and gives the alerts at each of
-/// `indices`. Every entry is checked against a seal, so the nodes can withhold an answer but not change it.
-pub async fn derive(
-    reader: &Reader,
-    rules: &Rules,
+/// Runs rules over the log as the followers of some documents did.
+pub struct Replay {
+    dater: Dater,
+    /// Where those began whose documents do not say.
     from: u64,
-    indices: impl IntoIterator<Item = u64>,
-) -> Result<BTreeMap<u64, Derived>, ReadError> {
-    let mut wanted: BTreeMap<_, _> = indices.into_iter().map(|index| (index, Derived::default())).collect();
-    let end = wanted.last_key_value().map_or(0, |(last, _)| last + 1);
-    let (mut deriver, mut next, mut pages) = (Deriver::default(), from, Pages::new(reader.clone()));
-    while next < end {
-        for entry in pages.read(next..end).await? {
-            let alerts = deriver.apply(rules, next, &entry);
-            wanted.entry(next).and_modify(|derived| *derived = alerts);
-            next += 1;
+    /// By the rule's name and its first index.
+    runs: BTreeMap<(String, u64), Run>,
+}
+
+struct Run {
+    watch: Watch,
+    /// The date of each gauge's latest credible reading, and whether every reading so far was credible and in order.
+    latest: BTreeMap<SensorId, u64>,
+    is_orderly: bool,
+    /// By the indices that documents name.
+    found: BTreeMap<u64, Option<Found>>,
+}
+
+/// How a rule stood after one reading.
+struct Found {
+    sensor: SensorId,
+    documents: Vec<Alert>,
+    answer: Answer,
+    is_orderly: bool,
+    is_latest: bool,
+}
+
+impl<'a> Case<'a> {
+    /// It fails if the document's rule is not among these.
+    pub fn new(
+        roster: &'a Roster,
+        rules: &'a Rules,
+        received: &'a Received,
+        tipping: &'a Receipt,
+    ) -> Result<Self, Mismatch> {
+        if received.claim.origin.is_some_and(|(version, _)| version > VERSION) {
+            return Err(Mismatch::LaterVersion);
         }
+        let name = &received.claim.rule;
+        let rule = rules.rules.iter().find(|rule| rule.name == *name);
+        Ok(Self {
+            roster,
+            rules,
+            rule: rule.ok_or_else(|| Mismatch::NoRule(format!("{name:.200}")))?,
+            received,
+            tipping,
+        })
     }
-    Ok(wanted)
-}
 
-fn place_of_rule(rules: &Rules, received: &Received) -> Result<usize, Mismatch> {
-    let place = rules.rules.iter().position(|rule| rule.name == received.rule);
-    place.ok_or_else(|| Mismatch::NoRule(quoted(&received.rule)))
-}
+    /// Compares the document with all that its rule and that one entry determine.
+    pub fn alone(&self) -> Result<Support, Mismatch> {
+        let (rule, claim, index) = (self.rule, &self.received.claim, self.tipping.index);
+        let not_raised = || Mismatch::NotRaised(index);
+        let reading = self
+            .tipping
+            .entry
+            .reading()
+            .filter(|it| rule.gauges.contains_key(&it.sensor))
+            .ok_or_else(not_raised)?;
+        let measured = reading.measurements.iter().find(|it| it.kind == rule.kind).ok_or_else(not_raised)?;
+        if claim.clears.iter().any(|at| at.0 >= index) || claim.origin.is_some_and(|(_, from)| from > index) {
+            return Err(not_raised());
+        }
+        let (at, figure) = (Moment { index, time_ms: reading.time_ms }, Millionths::of(measured));
+        let mut draft = Draft { at: (index, at.time_ms), ..claim.clone() };
+        if rule.take == Take::Latest && !claim.clears.is_empty() {
+            let (clears, gauges, evidence) = (vec![at], vec![(reading.sensor, figure)], vec![index]);
+            let all_clear = (figure <= rule.clear()).then_some(Alert {
+                gauge: None,
+                at,
+                clears,
+                gauges,
+                evidence,
+                from: None,
+            });
+            draft = Draft { clears: draft.clears, ..self.draft(all_clear.ok_or_else(not_raised)?) };
+        } else if rule.take == Take::Latest && rule.agree.is_none() {
+            // This is what a follower raises if it starts at that very reading.
+            let record = Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) };
+            let alert = Watch::new(rule.clone(), 0).take(record).pop().ok_or_else(not_raised)?;
+            return self.compare(&self.draft(alert)).map(|()| Support::Whole);
+        }
+        self.compare(&draft).map(|()| Support::Wording)
+    }
 
-/// The texts are compared, not their parsed forms, so nothing can hide where our parser does not look.
-fn compare(found: &str, derived: &str) -> Result<(), Mismatch> {
-    let (mut found, mut derived, mut line) = (found.trim().lines(), derived.trim().lines(), 1);
-    loop {
-        match (found.next(), derived.next()) {
-            (None, None) => return Ok(()),
-            (found, derived) if found == derived => line += 1,
-            (found, derived) => {
-                let [found, derived] = [found, derived].map(|text| quoted(text.unwrap_or_default()));
-                return Err(Mismatch::Text { line, found, derived });
+    /// The index from which these very rules are said to give it.
+    fn origin(&self) -> Option<u64> {
+        self.received.claim.origin.filter(|(version, _)| *version == VERSION).map(|(_, from)| from)
+    }
+
+    fn draft(&self, alert: Alert) -> Draft {
+        Draft { origin: self.received.claim.origin, ..Draft::new(self.roster, self.rule, alert) }
+    }
+
+    fn compare(&self, draft: &Draft) -> Result<(), Mismatch> {
+        let Received { claim, receipts, elements } = self.received;
+        if !receipts.is_empty() && claim.evidence != draft.evidence {
+            return Err(Mismatch::Evidence(draft.evidence.clone()));
+        }
+        let derived = draft.message(self.roster, self.rules, receipts).xml;
+        let derived = xml::elements(&derived, NAMESPACE).expect("a follower's document is sound");
+        // CAP has a forwarder put a link in the place of the receipts.
+        let counts = |it: &&Element| {
+            !receipts.is_empty() || !["size", "uri", "derefUri", "digest"].contains(&&*it.name)
+        };
+        let (mut found, mut derived) = (elements.iter().filter(counts), derived.iter().filter(counts));
+        let quoted = |it: Option<&Element>| {
+            it.map_or("no more".into(), |it| format!("<{0:.40}>{1:.200}</{0:.40}>", it.name, it.text))
+        };
+        loop {
+            match (found.next(), derived.next()) {
+                (None, None) => return Ok(()),
+                (found, derived) if found == derived => {}
+                (found, derived) => {
+                    return Err(Mismatch::Text { found: quoted(found), derived: quoted(derived) });
+                }
             }
         }
     }
 }
 
-fn quoted(text: &str) -> String {
-    text.trim().chars().take(QUOTED_MAX).collect()
+impl Replay {
+    /// `from` is where the followers began whose documents do not say.
+    pub fn new(cases: &[Case<'_>], from: u64) -> Self {
+        let mut runs = BTreeMap::new();
+        for case in cases {
+            let (start, claim) = (case.origin().unwrap_or(from), &case.received.claim);
+            let run = runs.entry((case.rule.name.clone(), start)).or_insert_with(|| Run {
+                watch: Watch::new(case.rule.clone(), start),
+                latest: BTreeMap::new(),
+                is_orderly: true,
+                found: BTreeMap::new(),
+            });
+            run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.0, None)));
+        }
+        Self { dater: Dater::new(runs.keys().map(|(_, start)| *start).min().unwrap_or(from)), from, runs }
+    }
+
+    /// Reads the log up to `end`, which is a seal's size. Every entry is checked against a seal, so the nodes can
+    /// withhold an answer but not change it.
+    pub async fn read(&mut self, reader: &Reader, end: u64) -> Result<(), ReadError> {
+        let mut pages = Pages::new(reader.clone());
+        while self.dater.end() < end && !self.is_through() {
+            let page = pages.read(self.dater.end()..end).await?;
+            let is_last = self.dater.end() + page.len() as u64 == end;
+            self.take(page, is_last);
+        }
+        Ok(())
+    }
+
+    /// Takes the log's next entries, and whether they are known to end a round.
+    pub fn take(&mut self, entries: Vec<Entry>, ends_round: bool) {
+        for stretch in self.dater.push(entries, ends_round) {
+            for ((_, start), Run { watch, latest, is_orderly, found }) in &mut self.runs {
+                let documents = stretch.run_and_look(watch, *start, |watch, record| {
+                    let Payload::Reading(reading) = record.payload else { return };
+                    let (sensor, latest) = (reading.sensor, latest.entry(reading.sensor).or_default());
+                    let (is_latest, is_credible) =
+                        (reading.time_ms > *latest, watch.rule().is_credible(reading, record.logged));
+                    if is_latest && is_credible {
+                        *latest = reading.time_ms;
+                    } else {
+                        *is_orderly = false;
+                    }
+                    if let Some(found) = found.get_mut(&record.index) {
+                        let (answer, is_orderly) = (watch.answer_for(sensor), *is_orderly);
+                        *found = Some(Found { sensor, documents: Vec::new(), answer, is_orderly, is_latest });
+                    }
+                });
+                for document in documents {
+                    if let Some(Some(found)) = found.get_mut(&document.at.index) {
+                        found.documents.push(document);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether more of the log would change nothing. An all-clear waits for log time to move on.
+    pub fn is_through(&self) -> bool {
+        let is_open =
+            |run: &Run, index: u64| index >= self.dater.dated_until() || run.watch.ending_at(index).is_some();
+        self.runs.values().all(|run| !run.found.keys().any(|index| is_open(run, *index)))
+    }
+
+    /// The index from which it runs a document's rule.
+    pub fn start(&self, case: &Case<'_>) -> u64 {
+        case.origin().unwrap_or(self.from)
+    }
+
+    /// Compares one of its documents with what the log gives.
+    pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
+        let (claim, run) = (&case.received.claim, &self.runs[&(case.rule.name.clone(), self.start(case))]);
+        let (index, is_all_clear) = (claim.at.0, !claim.clears.is_empty());
+        let found = run.found[&index].as_ref().ok_or(Mismatch::NotRaised(index))?;
+        let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
+        let waiting = run.watch.ending_at(index).filter(|_| is_all_clear);
+        let draft = own.or(waiting).map(|it| case.draft(it.clone()));
+        let Err(mismatch) = draft.as_ref().map_or(Err(Mismatch::NotRaised(index)), |it| case.compare(it))
+        else {
+            return Ok(if own.is_some() { Support::Whole } else { Support::Wording });
+        };
+        // Rules that remember other things can differ in where they give a document. Only disorder makes them differ in
+        // its figures, or in whether they hold.
+        let is_possible = match (is_all_clear, found.is_orderly) {
+            (false, true) => found.answer == Answer::Alert && draft.is_none(),
+            (false, false) => found.answer != Answer::Clear,
+            (true, true) => {
+                found.answer != Answer::Alert && draft.is_none_or(|it| it.description == claim.description)
+            }
+            (true, false) => found.answer != Answer::Alert || found.is_latest,
+        };
+        let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;
+        let names_own =
+            claim.clears.iter().all(|at| at.0 < self.from || run.found[&at.0].as_ref().is_some_and(is_own));
+        (case.origin().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
+    }
 }

@@ -1,6 +1,8 @@
 //! Whether a gauge is surely low: its readings are whole for the window and the hold, and would be low even if each
 //! repeat were new. Whatever casts doubt does so as of its log time, since it may have been made that late.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::history::{Class, Judged};
 use crate::window::{Sample, Series};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
@@ -8,7 +10,7 @@ use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
 /// A backlog from a clock that is further ahead than this would not run through the present.
 const BACKLOG_MS_MAX: i64 = 24 * 3_600_000;
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Calm {
     /// The readings since dates last stepped back, and the newest of them.
     ordered: Series,

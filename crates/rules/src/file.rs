@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewatch_proof::{Kind, Measurement, Roster, SensorId};
+use tidewatch_proof::{Kind, LogTime, Measurement, Reading, Roster, SensorId};
 
-use crate::Millionths;
+use crate::{Millionths, SLACK_MS};
 
 const NAME_BYTES_MAX: usize = 64;
 const SECONDS_MAX: u64 = 366 * 86_400;
@@ -167,6 +167,13 @@ impl Rule {
             (Vec::from_iter(self.gauges.keys().map(|id| id.0)), (self.above.0, self.clear().0));
         let times = (self.window_ms, self.hold_ms, self.silent_after_ms);
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
+    }
+
+    /// Whether a reading is neither invalid nor dated after its log time.
+    pub fn is_credible(&self, reading: &Reading, logged: LogTime) -> bool {
+        let measured = reading.measurements.iter().find(|it| it.kind == self.kind);
+        measured.is_none_or(|it| self.is_valid(it))
+            && logged.unix_ms().is_none_or(|ms| reading.time_ms <= ms + SLACK_MS as u64)
     }
 
     /// Whether this can be a measurement. Any other value counts as a reading that was lost.

@@ -4,6 +4,8 @@
 //! When dates step back, either a reading is late or the clock was set back. So the figure is taken in both ways:
 //! with each reading at its date, and with each following the one before.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::history::{Class, Judged};
 use crate::window::{BUCKETS, Sample, Series, Window};
 use crate::{Millionths, Rule, Take, Vote};
@@ -14,17 +16,14 @@ const BUCKETS_MAX: usize = 4 * BUCKETS + 12;
 const FLOODS_MAX: usize = 16;
 
 /// A time for which a gauge's figure was above the threshold. Its readings raise no alert when they are sent again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Flood {
-    /// The date of its first reading.
-    pub from_ms: i64,
-    /// The date of its last.
-    pub to_ms: i64,
-    /// Its highest figure.
-    pub peak: Millionths,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Flood {
+    from_ms: i64,
+    to_ms: i64,
+    peak: Millionths,
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Detector {
     by_date: Series,
     in_turn: Series,
@@ -34,7 +33,7 @@ pub(crate) struct Detector {
     last: Option<(Judged, bool)>,
     has_stepped_back: bool,
     pub(crate) follows_gap: bool,
-    pub(crate) floods: Vec<Flood>,
+    floods: Vec<Flood>,
 }
 
 impl Detector {

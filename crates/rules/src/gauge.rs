@@ -1,5 +1,6 @@
 //! One gauge under one rule: what each of its records shows, and whether it is alive.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{LogTime, Payload};
 
 use crate::calm::Calm;
@@ -19,10 +20,10 @@ pub(crate) enum Shown {
     Low(Vote),
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gauge {
     history: History,
-    pub(crate) detector: Detector,
+    detector: Detector,
     pub(crate) calm: Calm,
     /// Whether the log may hold records before its first.
     is_late: bool,
@@ -32,7 +33,7 @@ pub(crate) struct Gauge {
 }
 
 /// What its newest reading in order shows of when it was last alive.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 enum Life {
     #[default]
     Unheard,
@@ -110,7 +111,7 @@ impl Gauge {
     pub(crate) fn doubt(&self, rule: &Rule, now: LogTime) -> Option<&'static str> {
         match (self.life, millis(now)) {
             (_, None) => {
-                Some("cannot be shown to be alive until the log has the time: are the nodes' clocks set?")
+                Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
             }
             (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
             (Life::Heard { era, at }, Some(ms)) if era == now.era() && ms - at <= rule.silent_after_ms => {

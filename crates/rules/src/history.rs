@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::window::Sample;
 use crate::{LAG_MS, SLACK_MS};
 
 /// The crate's table defines these.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Class {
     /// It `continues` a run if the last reading, a moment ago, repeated the one before its own original.
     Repeat {
@@ -18,7 +20,7 @@ pub(crate) enum Class {
 }
 
 /// A reading, and what its gauge's history makes of it.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Judged {
     pub(crate) sample: Sample,
     pub(crate) class: Class,
@@ -28,7 +30,7 @@ pub(crate) struct Judged {
     pub(crate) may_repeat: bool,
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct History {
     /// The dates and values of the newest readings but for repeats, in the log's order.
     recent: VecDeque<(i64, i64)>,

@@ -5,7 +5,7 @@
 //!
 //! | Class | It is | Counts toward an alert | Counts toward `clear` |
 //! |---|---|---|---|
-//! | repeat | like an earlier reading in date and value | no | against, as if it were new |
+//! | repeat | like an earlier reading in date and value | only if it may be of this moment | against, as if it were new |
 //! | misdated | dated after its log time | at its date | against |
 //! | stray | dated before an earlier sound reading | at its date | against, as a gap |
 //! | sound | none of those | at its date | at its date |
@@ -23,7 +23,6 @@ mod watch;
 mod window;
 
 pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency};
-pub use self::flood::Flood;
 pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Moment, Record, RuleState, Standing, Vote, Watch};
 

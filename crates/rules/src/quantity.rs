@@ -2,17 +2,20 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use tidewatch_proof::Measurement;
 
 /// A quantity in millionths of its unit. Integers add up the same on every machine.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(try_from = "f64")]
 pub struct Millionths(pub i64);
 
 impl Millionths {
     /// Finer digits are dropped, and what is too large becomes the largest that fits.
-    pub(crate) fn of(measured: &Measurement) -> Self {
+    pub fn of(measured: &Measurement) -> Self {
         let power = i32::from(measured.exponent) + 6;
         let (value, scale) = (i64::from(measured.value), 10i64.saturating_pow(power.unsigned_abs()));
         Self(if power < 0 { value / scale } else { value.saturating_mul(scale) })

@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{LogTime, Payload, SensorId};
 
 use crate::gauge::{Gauge, Shown};
-use crate::{Flood, Millionths, Rule};
+use crate::{Millionths, Rule};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
+/// It steps whenever a snapshot's fields change, which a test notices.
+const SNAPSHOT_LAYOUT: u32 = 1;
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -25,7 +28,7 @@ pub struct Record<'a> {
 }
 
 /// A rule has begun to hold, or has ceased to.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Alert {
     /// The gauge whose own alert it is, or `None` if the rule is one of agreement.
     pub gauge: Option<SensorId>,
@@ -37,10 +40,12 @@ pub struct Alert {
     pub gauges: Vec<(SensorId, Millionths)>,
     /// The indices of the readings behind it, that of `at` first.
     pub evidence: Vec<u64>,
+    /// The index from which the log alone gives it. It is `None` if it rests on [what was taken over](Watch::take_over).
+    pub from: Option<u64>,
 }
 
 /// A reading's place in the log, and its date.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Moment {
     /// The index.
     pub index: u64,
@@ -49,7 +54,7 @@ pub struct Moment {
 }
 
 /// The figure with which a gauge went high.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     /// The figure.
     pub figure: Millionths,
@@ -62,14 +67,8 @@ pub struct Vote {
 pub struct Standing {
     /// The gauges that have gone above the threshold, and are not known to have come down.
     pub high: BTreeMap<SensorId, Vote>,
-    /// Those that have come down, and have missed no reading since.
-    pub low: BTreeSet<SensorId>,
     /// The alerts that have had no all-clear, by [`Alert::gauge`].
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
-    /// The all-clears that wait for log time to move on.
-    pub ending: Vec<Alert>,
-    /// The floods that have had their alerts.
-    pub floods: BTreeMap<SensorId, Vec<Flood>>,
     /// The number of alerts and all-clears.
     pub changes: u64,
 }
@@ -103,7 +102,7 @@ pub struct RuleState {
 #[derive(Debug, Clone)]
 pub struct Watch {
     rule: Rule,
-    is_late: bool,
+    start: u64,
     gauges: BTreeMap<SensorId, Gauge>,
     high: BTreeMap<SensorId, Vote>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
@@ -112,6 +111,8 @@ pub struct Watch {
     time: LogTime,
     ending: BTreeMap<Option<SensorId>, Alert>,
     fallen: BTreeMap<SensorId, Vote>,
+    /// The subjects whose documents rest on what was taken over.
+    inherited: BTreeSet<Option<SensorId>>,
 }
 
 impl Alert {
@@ -124,18 +125,23 @@ impl Alert {
 impl Watch {
     /// For the log from the index `start` on. If that is not 0, the readings before it count as a gap.
     pub fn new(rule: Rule, start: u64) -> Self {
-        let (gauges, high, raised, ending, fallen) = Default::default();
-        Self {
-            rule,
-            is_late: start > 0,
-            gauges,
-            high,
-            raised,
-            changes: 0,
-            time: LogTime::NONE,
-            ending,
-            fallen,
-        }
+        let (gauges, high, raised, changes, time, ending, fallen, inherited) = Default::default();
+        Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited }
+    }
+
+    /// Appends all that it knows. This is for a cache, and no later release need read it.
+    pub fn snapshot(&self, out: &mut Vec<u8>) {
+        let Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited } = self;
+        let known = (start, gauges, high, raised, changes, time, ending, fallen, inherited);
+        borsh::to_writer(out, &(snapshot_key(rule), known)).expect("writing to memory cannot fail");
+    }
+
+    /// `None` if the snapshot is of another condition, or of another version.
+    pub fn restore(rule: Rule, snapshot: &[u8]) -> Option<Self> {
+        let known = snapshot.strip_prefix(borsh::to_vec(&snapshot_key(&rule)).ok()?.as_slice())?;
+        let (start, gauges, high, raised, changes, time, ending, fallen, inherited) =
+            borsh::from_slice(known).ok()?;
+        Some(Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited })
     }
 
     /// Its rule.
@@ -154,11 +160,13 @@ impl Watch {
         }
         let mut alerts = self.pass(record.logged);
         let (subject, at) = (self.subject(sensor), Moment { index: record.index, time_ms });
-        let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.is_late));
+        let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.start > 0));
         let present = gauge.present();
         let shown = gauge.take(&self.rule, record);
         let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);
-        if is_belied && self.ending.remove(&subject).is_some() {
+        // What befalls the other gauges of an agreement is weighed when log time moves on.
+        let has_part = subject.is_some() || self.fallen.contains_key(&sensor);
+        if is_belied && has_part && self.ending.remove(&subject).is_some() {
             self.high.extend(self.fallen.remove_entry(&sensor));
         }
         match shown {
@@ -198,45 +206,67 @@ impl Watch {
         let (high, others): (Vec<_>, Vec<_>) =
             rule.gauges.iter().partition(|(id, _)| self.high.contains_key(id));
         let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
-        let answer = match rule.agree.unwrap_or(1) {
-            needed if high.len() >= needed => Answer::Alert,
-            needed if high.len() + doubts.len() >= needed => Answer::Unknown,
-            _ => Answer::Clear,
-        };
+        let answer = self.answer(high.len(), high.len() + doubts.len());
         let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
         let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
         RuleState { answer, high, why, changes: self.changes }
     }
 
-    /// All that reading the log again for [`Rule::reach_ms`] would not bring back.
+    /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
+    pub fn answer_for(&self, sensor: SensorId) -> Answer {
+        let concerned = || self.rule.gauges.keys().filter(|id| self.subject(**id) == self.subject(sensor));
+        let high = concerned().filter(|id| self.high.contains_key(id)).count();
+        self.answer(high, concerned().filter(|id| !self.is_low(**id)).count())
+    }
+
+    /// The all-clear of the reading at this index, if it still waits for log time to move on.
+    pub fn ending_at(&self, index: u64) -> Option<&Alert> {
+        self.ending.values().find(|it| it.at.index == index)
+    }
+
+    /// What it has told.
     pub fn standing(&self) -> Standing {
-        let low = self.gauges.iter().filter(|(_, it)| it.calm.is_low).map(|(id, _)| *id).collect();
-        let floods = self.gauges.iter().map(|(id, it)| (*id, it.detector.floods.clone()));
-        let floods = floods.filter(|(_, floods)| !floods.is_empty()).collect();
-        let ending = self.ending.values().cloned().collect();
-        Standing {
-            high: self.high.clone(),
-            low,
-            raised: self.raised.clone(),
-            ending,
-            floods,
-            changes: self.changes,
+        Standing { high: self.high.clone(), raised: self.raised.clone(), changes: self.changes }
+    }
+
+    /// Takes over from a watch that has `told` this of the log so far. A gauge stays high unless this one knows it to
+    /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
+    pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
+        for (sensor, vote) in told.high {
+            if !self.high.contains_key(&sensor) && !self.is_low(sensor) {
+                self.high.insert(sensor, vote);
+                self.ending.remove(&self.subject(sensor));
+                self.inherited.insert(self.subject(sensor));
+            }
+        }
+        self.raised
+            .retain(|subject, _| told.raised.contains_key(subject) || self.ending.remove(subject).is_none());
+        let news = Vec::from_iter(self.raised.keys().copied().filter(|it| !told.raised.contains_key(it)));
+        for (subject, alerts) in told.raised {
+            if self.raised.get(&subject) != Some(&alerts) {
+                self.ending.entry(subject).and_modify(|it| it.clears.clone_from(&alerts));
+                self.raised.insert(subject, alerts);
+                self.inherited.insert(subject);
+            }
+        }
+        self.changes = told.changes + news.len() as u64;
+        news
+    }
+
+    fn answer(&self, high: usize, may_be_high: usize) -> Answer {
+        match self.rule.agree.unwrap_or(1) {
+            needed if high >= needed => Answer::Alert,
+            needed if may_be_high >= needed => Answer::Unknown,
+            _ => Answer::Clear,
         }
     }
 
-    /// Takes up what stood at this point of the log, once the stretch before it has been read again.
-    pub fn resume(&mut self, mut standing: Standing) {
-        for id in standing.floods.keys() {
-            self.gauges.entry(*id).or_insert_with(|| Gauge::new(self.is_late));
-        }
-        for (id, gauge) in &mut self.gauges {
-            gauge.calm.is_low = standing.low.contains(id);
-            gauge.detector.floods = standing.floods.remove(id).unwrap_or_default();
-        }
-        self.high = standing.high;
-        self.raised = standing.raised;
-        self.ending = standing.ending.into_iter().map(|it| (it.gauge, it)).collect();
-        self.changes = standing.changes;
+    fn is_low(&self, sensor: SensorId) -> bool {
+        self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low)
+    }
+
+    fn origin(&self, subject: Option<SensorId>) -> Option<u64> {
+        (!self.inherited.contains(&subject)).then_some(self.start)
     }
 
     fn subject(&self, sensor: SensorId) -> Option<SensorId> {
@@ -247,7 +277,9 @@ impl Watch {
         let (gauge, is_new) = (self.subject(sensor), !self.high.contains_key(&sensor));
         self.high.entry(sensor).or_insert(vote);
         let surplus = self.rule.agree.map_or(Some(0), |agree| self.high.len().checked_sub(agree));
-        if !is_new || surplus != Some(0) {
+        // Gauges that were taken over can make a rule hold before it has had an alert.
+        let is_untold = surplus.is_some() && !self.raised.contains_key(&gauge);
+        if !(is_new && surplus == Some(0) || is_untold) {
             return Vec::new();
         }
         let ended = self.ending.remove(&gauge).map(|it| self.end(it));
@@ -262,7 +294,10 @@ impl Watch {
         let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
         let evidence = [at.index].into_iter().chain(others).take(EVIDENCE_MAX).collect();
         let gauges = votes.iter().map(|(id, vote)| (**id, vote.figure)).collect();
-        ended.into_iter().chain([Alert { gauge, at, clears: Vec::new(), gauges, evidence }]).collect()
+        ended
+            .into_iter()
+            .chain([Alert { gauge, at, clears: Vec::new(), gauges, evidence, from: self.origin(gauge) }])
+            .collect()
     }
 
     fn come_down(&mut self, sensor: SensorId, at: Moment, Vote { figure, evidence }: Vote) {
@@ -273,7 +308,7 @@ impl Watch {
             && self.are_too_few(at)
         {
             let (clears, gauges) = (raised.clone(), vec![(sensor, figure)]);
-            self.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence });
+            self.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence, from: None });
         }
     }
 
@@ -286,6 +321,14 @@ impl Watch {
     fn end(&mut self, all_clear: Alert) -> Alert {
         self.raised.remove(&all_clear.gauge);
         self.changes += 1;
-        all_clear
+        let from = self.origin(all_clear.gauge);
+        if all_clear.gauge.is_some() || self.high.is_empty() {
+            self.inherited.remove(&all_clear.gauge);
+        }
+        Alert { from, ..all_clear }
     }
+}
+
+fn snapshot_key(rule: &Rule) -> (u32, u32, String) {
+    (crate::VERSION, SNAPSHOT_LAYOUT, rule.condition())
 }

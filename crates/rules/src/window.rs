@@ -2,23 +2,25 @@
 
 use std::collections::VecDeque;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Millionths, Rule, Take};
 
 /// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.
 pub(crate) const BUCKETS: usize = 60;
 
 /// One reading.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sample {
     pub(crate) value: i64,
     pub(crate) index: u64,
     pub(crate) at: i64,
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Series(VecDeque<Bucket>);
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bucket {
     first: Sample,
     last: Sample,

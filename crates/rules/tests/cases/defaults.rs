@@ -1,5 +1,6 @@
 //! Logs that two histories share, and the safe answer to each.
 
+use tidewatch_proof::SensorId;
 use tidewatch_rules::Answer;
 
 use crate::log::*;
@@ -55,8 +56,8 @@ fn the_first_part_of_a_backlog_can_raise_a_rise_that_the_rest_belies() {
 fn a_flood_that_is_dated_within_a_forgotten_one_is_unknown() {
     let mut log = Log::crowded(LEVEL);
     log.minutes(&every_two_minutes(0..3_000, |minute| if (60..100).contains(&minute) { 4.0 } else { 1.0 }));
-    assert_eq!(log.watch.standing().low.len(), 1);
-    assert_eq!((&*log.minutes(&[(81, 3.5)]), log.watch.standing().low.len()), (".", 0));
+    assert_eq!(log.watch.answer_for(SensorId(0)), Answer::Clear);
+    assert_eq!((&*log.minutes(&[(81, 3.5)]), log.watch.answer_for(SensorId(0))), (".", Answer::Unknown));
 }
 
 /// Their dates may be wrong, and the rises of one time.

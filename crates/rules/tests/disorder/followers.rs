@@ -1,10 +1,10 @@
 //! Followers that have seen different parts of one log.
 
 use tidewatch_proof::Valley;
-use tidewatch_rules::{Alert, Answer, Record, Rules, Watch};
+use tidewatch_rules::{Alert, Answer, Record, Rule, Rules, Watch};
 
 use crate::world::Clock::{Coarse, MonthAhead, Right, SetBack, SetRight, Wild};
-use crate::world::{Event, Logger, Truth, world};
+use crate::world::{Event, Logger, Terms, Truth, world};
 use crate::{LOGGERS, seeds};
 
 fn take(watch: &mut Watch, index: usize, event: &Event) -> Vec<Alert> {
@@ -33,32 +33,82 @@ fn a_follower_that_sees_no_marks_writes_the_same_documents() {
     }
 }
 
-#[test]
-fn a_restarted_follower_is_never_clear_in_a_flood_and_with_good_gauges_differs_in_nothing() {
-    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
+fn worlds() -> impl Iterator<Item = (String, Rule, Terms, Vec<Event>)> {
+    let roster = Valley::new([1; 32], 4, 4).expect("a sound valley").roster;
     let kinds =
         [Right, Coarse, SetBack, SetRight, MonthAhead, Wild].map(|it| LOGGERS.map(|logger| (it, logger)));
-    for (seed, (clock, logger)) in
-        seeds().flat_map(|seed| kinds.concat().into_iter().map(move |it| (seed, it)))
-    {
-        let ((terms, log), mut truth) = (world(seed, clock, logger), Truth::default());
-        let rule = Rules::from_toml(&terms.file(), &roster).unwrap().rules.remove(0);
+    let all = seeds().flat_map(move |seed| kinds.concat().into_iter().map(move |it| (seed, it)));
+    all.map(move |(seed, (clock, logger))| {
+        let (terms, mut log) = world(seed, clock, logger);
+        log.truncate(400);
+        let rule = Rules::from_toml(&terms.file(), &roster).expect("a sound rule").rules.remove(0);
+        (format!("{clock:?}, {logger:?}, seed {seed}"), rule, terms, log)
+    })
+}
+
+#[test]
+fn a_watch_that_goes_through_snapshots_differs_in_nothing() {
+    for (name, rule, _, log) in worlds() {
         let [mut steady, mut restarted] = [(); 2].map(|()| Watch::new(rule.clone(), 0));
-        for (index, event) in log.iter().enumerate().take(400) {
+        for (index, event) in log.iter().enumerate() {
             if index % 37 == 11 {
-                let from = log.partition_point(|it| 60_000 * (log[index - 1].now - it.now) > rule.reach_ms());
-                let standing = restarted.standing();
-                restarted = Watch::new(rule.clone(), from as u64);
-                (from..index).for_each(|again| _ = take(&mut restarted, again, &log[again]));
-                restarted.resume(standing);
+                let mut snapshot = Vec::new();
+                restarted.snapshot(&mut snapshot);
+                restarted = Watch::restore(rule.clone(), &snapshot).unwrap();
             }
             let [expected, found] = [&mut steady, &mut restarted]
                 .map(|it| (take(it, index, event), it.state(event.time(0)).answer));
-            let place = format_args!("{clock:?}, {logger:?}, seed {seed}, index {index}");
-            assert!(!truth.take(&terms, event) || found.1 != Answer::Clear, "{place}: clear in a flood");
-            if (clock, logger) == (Right, Logger::Once) {
-                assert_eq!(expected, found, "{place}");
+            assert_eq!(expected, found, "{name}, index {index}");
+        }
+    }
+}
+
+#[test]
+fn a_watch_that_takes_over_is_never_clear_in_a_flood() {
+    let mut faults = Vec::new();
+    for (name, rule, terms, log) in worlds() {
+        // To one that has read nothing, an old reading that a wrong clock has given the present time is a new one.
+        let is_ever_ahead = log.iter().any(|it| it.dated > it.now);
+        for reach_ms in [rule.reach_ms()].into_iter().chain((!is_ever_ahead).then_some(-1)) {
+            let (mut watch, mut truth) = (Watch::new(rule.clone(), 0), Truth::default());
+            for (index, event) in log.iter().enumerate() {
+                if index % 37 == 11 {
+                    let from =
+                        log[..index].partition_point(|it| 60_000 * (log[index - 1].now - it.now) > reach_ms);
+                    let told =
+                        std::mem::replace(&mut watch, Watch::new(rule.clone(), from as u64)).standing();
+                    (from..index).for_each(|again| _ = take(&mut watch, again, &log[again]));
+                    watch.take_over(told);
+                }
+                take(&mut watch, index, event);
+                let (holds, answer) = (truth.take(&terms, event), watch.state(event.time(0)).answer);
+                let least = if reach_ms > 0 && name.starts_with("Right, Once") {
+                    Answer::Alert
+                } else {
+                    Answer::Unknown
+                };
+                faults.extend(
+                    (holds && answer < least)
+                        .then(|| format!("{name}, reach {reach_ms}, index {index}: {answer:?}")),
+                );
             }
         }
     }
+    assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(30)]);
+}
+
+/// If this fails, step `SNAPSHOT_LAYOUT`, so that no follower misreads the cache of the release before.
+#[test]
+fn the_layout_of_a_snapshot_is_as_it_was() {
+    let (roster, mut snapshots) = (Valley::new([1; 32], 4, 4).unwrap().roster, Vec::new());
+    for seed in 0..5 {
+        let (terms, log) = world(seed, Wild, Logger::History);
+        let mut watch = Watch::new(Rules::from_toml(&terms.file(), &roster).unwrap().rules.remove(0), 0);
+        for (index, event) in log.iter().enumerate().take(60) {
+            take(&mut watch, index, event);
+            watch.snapshot(&mut snapshots);
+        }
+    }
+    let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
+    assert_eq!(digest, 2_823_899_557_854_676_595);
 }

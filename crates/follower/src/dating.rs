@@ -1,0 +1,160 @@
+//! Gives entries their log time, which is that of the next mark.
+
+use std::collections::VecDeque;
+
+use tidewatch_proof::{Entry, LogTime, Mark, Round};
+use tidewatch_rules::{Alert, Record, Watch};
+
+/// No round appends so many. So an entry that is further from the next mark is from before the log had marks.
+const ROUND_ENTRIES_MAX: usize = 1 << 16;
+
+/// Holds a round's entries until its mark has come.
+pub(crate) struct Dater {
+    /// The index of the first that is held.
+    next: u64,
+    held: Vec<Entry>,
+    /// The rounds that no time is yet known to follow, each with the index after its mark.
+    undated: VecDeque<(Round, u64)>,
+}
+
+/// Entries of one log time.
+#[derive(Clone)]
+pub(crate) struct Stretch {
+    pub(crate) from: u64,
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) time: LogTime,
+    /// The round that `time` is known to follow, and the index after it if that is news.
+    pub(crate) dated: (Round, Option<u64>),
+}
+
+impl Dater {
+    pub(crate) fn new(next: u64) -> Self {
+        Self { next, held: Vec::new(), undated: VecDeque::new() }
+    }
+
+    /// The first index that it has not passed on.
+    pub(crate) fn dated_until(&self) -> u64 {
+        self.next
+    }
+
+    /// The first index that it has not been given.
+    pub(crate) fn end(&self) -> u64 {
+        self.next + self.held.len() as u64
+    }
+
+    /// Takes the next entries, and whether they are known to end a round.
+    pub(crate) fn push(&mut self, entries: Vec<Entry>, ends_round: bool) -> Vec<Stretch> {
+        let mut stretches = Vec::new();
+        for entry in entries {
+            let mark = entry.mark();
+            self.held.push(entry);
+            stretches.extend(mark.map(|mark| self.date(&mark)));
+        }
+        let timeless = self.held.len().saturating_sub(if ends_round { 0 } else { ROUND_ENTRIES_MAX });
+        stretches.extend((timeless > 0).then(|| self.release(timeless)));
+        stretches
+    }
+
+    fn date(&mut self, mark: &Mark) -> Stretch {
+        // Without log time none ever leaves. A round that is left out is proved with the next that is noted.
+        if self.undated.len() < ROUND_ENTRIES_MAX {
+            self.undated.push_back((mark.round, self.end()));
+        }
+        let count = self.undated.partition_point(|(round, _)| *round <= mark.dated);
+        let dated = (mark.dated, self.undated.drain(..count).next_back().map(|(_, end)| end));
+        Stretch { time: mark.time, dated, ..self.release(self.held.len()) }
+    }
+
+    fn release(&mut self, count: usize) -> Stretch {
+        let (from, entries) = (self.next, self.held.drain(..count).collect());
+        self.next += count as u64;
+        Stretch { from, entries, time: LogTime::NONE, dated: (0, None) }
+    }
+}
+
+impl Stretch {
+    pub(crate) fn end(&self) -> u64 {
+        self.from + self.entries.len() as u64
+    }
+
+    /// Gives a watch its entries from `from` on, and its time.
+    pub(crate) fn run(&self, watch: &mut Watch, from: u64) -> Vec<Alert> {
+        self.run_and_look(watch, from, |_, _| {})
+    }
+
+    /// The same, with a look at the watch after each of its gauges' records.
+    pub(crate) fn run_and_look(
+        &self,
+        watch: &mut Watch,
+        from: u64,
+        mut look: impl FnMut(&Watch, Record<'_>),
+    ) -> Vec<Alert> {
+        let mut alerts = watch.pass(self.time);
+        for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
+            if watch.rule().gauges.contains_key(&entry.sensor())
+                && let Some(payload) = &entry.payload()
+            {
+                let record = Record { index, logged: self.time, payload };
+                alerts.extend(watch.take(record));
+                look(watch, record);
+            }
+        }
+        if let Some(end) = self.dated.1 {
+            watch.logged_by(end, later(self.time, LogTime::PERIOD.as_secs()));
+        }
+        alerts
+    }
+}
+
+/// So many seconds after a time, if it is one.
+pub(crate) fn later(time: LogTime, seconds: u64) -> LogTime {
+    time.seconds().and_then(|then| LogTime::new(time.era(), then + seconds)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Gap, Payload, SensorId};
+
+    use super::*;
+
+    fn entry() -> Entry {
+        Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }), [0; 64]).unwrap()
+    }
+
+    #[test]
+    fn an_entry_has_the_time_of_the_next_mark_wherever_pages_end() {
+        let mark = |round, time, dated| {
+            Mark { round, time: LogTime::from_bits(time), dated, ..Mark::default() }.to_entry()
+        };
+        let log = [
+            entry(),
+            mark(4, 0, 0),
+            entry(),
+            entry(),
+            mark(4, 50, 1),
+            entry(),
+            mark(9, 55, 8),
+            mark(10, 55, 8),
+        ];
+        for page in 1..=log.len() {
+            let mut dater = Dater::new(100);
+            let stretches = log.chunks(page).flat_map(|page| dater.push(page.to_vec(), false));
+            let found =
+                Vec::from_iter(stretches.map(|it| (it.from..it.end(), it.time.to_bits(), it.dated.1)));
+            assert_eq!(
+                found,
+                [(100..102, 0, None), (102..105, 50, None), (105..107, 55, Some(105)), (107..108, 55, None)]
+            );
+        }
+    }
+
+    #[test]
+    fn a_log_from_before_marks_is_held_no_longer_than_a_round_can_last() {
+        let mut dater = Dater::new(0);
+        let mut push = |count, ends_round| {
+            dater.push(vec![entry(); count], ends_round).pop().map(|it| it.end() as usize)
+        };
+        let ends = [push(ROUND_ENTRIES_MAX, false), push(7, false), push(1, true)];
+        assert_eq!(ends, [None, Some(7), Some(ROUND_ENTRIES_MAX + 8)]);
+    }
+}

@@ -1,0 +1,93 @@
+//! When the bookmark and the rules' cache are written. Small computers keep them on flash, which wears out.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::bookmark::{self, Bookmark};
+use super::outputs::with_cause;
+use super::watches::Watches;
+use super::{FollowError, Notify};
+
+const KEEP_EVERY: Duration = Duration::from_secs(5);
+/// Neither file is older than this, though only marks have come, or the cache is very large.
+const AGE_MAX: Duration = Duration::from_secs(600);
+/// A larger cache is written less often.
+const CACHE_BYTES_PER_S: u64 = 20_000;
+
+pub(super) struct Keeper {
+    path: PathBuf,
+    export_file: Option<Arc<File>>,
+    /// When the bookmark was last written, or `None` while it is being written.
+    kept_at: Option<Instant>,
+    /// The first index that it does not call exported.
+    exported: u64,
+    /// The index after the last entry that is no mark.
+    pub(super) news_until: u64,
+    /// Whether documents have come or gone since.
+    pub(super) has_news: bool,
+    /// When the cache may be written again.
+    pub(super) cache_at: Instant,
+}
+
+impl Keeper {
+    pub(super) fn new(path: PathBuf, export_file: Option<File>) -> Self {
+        let (export_file, now) = (export_file.map(Arc::new), Instant::now());
+        let kept_at = now.checked_sub(KEEP_EVERY).or(Some(now));
+        Self { path, export_file, kept_at, exported: 0, news_until: 0, has_news: true, cache_at: now }
+    }
+
+    pub(super) fn read_cache(&self) -> Vec<u8> {
+        bookmark::read(&self.path.with_added_extension("cache")).ok().flatten().unwrap_or_default()
+    }
+
+    pub(super) fn is_writing(&self) -> bool {
+        self.kept_at.is_none()
+    }
+
+    pub(super) fn is_due(&self) -> bool {
+        let every = if self.has_news || self.exported < self.news_until { KEEP_EVERY } else { AGE_MAX };
+        self.kept_at.is_some_and(|at| at.elapsed() >= every)
+    }
+
+    /// Takes copies now, and returns the work of writing them. The outer error is the export's.
+    pub(super) fn start(
+        &mut self,
+        bookmark: &Bookmark,
+        watches: &Watches,
+        notify: Notify,
+    ) -> impl FnOnce() -> Result<Result<(), FollowError>, FollowError> + use<> {
+        let (path, export, body) = (self.path.clone(), self.export_file.clone(), bookmark.to_bytes());
+        let is_due = Instant::now() >= self.cache_at && !watches.all.is_empty();
+        let cache = bookmark.next.filter(|_| is_due).map(|next| watches.cache(bookmark, next));
+        if let Some(cache) = &cache {
+            self.cache_at =
+                Instant::now() + Duration::from_secs(cache.len() as u64 / CACHE_BYTES_PER_S).min(AGE_MAX);
+        }
+        self.exported = bookmark.next.unwrap_or(0) - bookmark.unexported;
+        self.has_news = false;
+        self.kept_at = None;
+        move || {
+            // A power cut must not take entries from the export that the bookmark calls exported.
+            export.map_or(Ok(()), |file| file.sync_data())?;
+            let kept = bookmark::write(&path, body);
+            // A cache that is ahead of its bookmark is of no use.
+            if let Some(cache) = cache.filter(|_| kept.is_ok())
+                && let Err(error) = bookmark::write(&path.with_added_extension("cache"), cache)
+            {
+                // Half of it must not keep a full disk from the bookmark.
+                std::fs::remove_file(path.with_added_extension("cache.part")).ok();
+                notify(format!("the rules' cache is not kept: {}", with_cause(&error)));
+            }
+            Ok(kept)
+        }
+    }
+
+    pub(super) fn finish(&mut self, is_kept: bool) {
+        self.kept_at = Some(Instant::now());
+        self.has_news |= !is_kept;
+    }
+}

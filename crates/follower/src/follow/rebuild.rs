@@ -1,0 +1,101 @@
+//! Rules that read the log again, because they are new or edited, or their cache is behind or lost.
+//!
+//! No flood may wait for that. So a stand-in, which knows only what the bookmark says, serves the log's head meanwhile.
+
+use std::collections::BTreeMap;
+
+use tidewatch_client::Reader;
+use tidewatch_proof::{Entry, SensorId};
+use tidewatch_rules::{Alert, Rule, Watch};
+use tokio::sync::watch::Receiver;
+use tokio::time::sleep;
+
+use super::outputs::{RETRY_AFTER, give_way};
+use crate::dating::{Dater, Stretch};
+use crate::pages::Pages;
+
+/// So many entries are read at the least, for the sake of loggers that send old readings again.
+const ENTRIES_MIN: u64 = 50_000;
+
+pub(super) struct Rebuild {
+    /// The first index that its watches have not seen.
+    pub(super) next: u64,
+    /// Each with its subjects' last documents.
+    pub(super) watches: Vec<(Watch, BTreeMap<Option<SensorId>, Alert>)>,
+    source: Source,
+}
+
+/// The log, and how the follower is getting on with its head.
+pub(super) struct Source {
+    pages: Pages,
+    head: Receiver<u64>,
+    is_at_ease: Receiver<bool>,
+}
+
+impl Rebuild {
+    pub(super) fn new(source: Source, next: u64, watches: Vec<Watch>) -> Box<Self> {
+        Box::new(Self {
+            next,
+            watches: watches.into_iter().map(|it| (it, BTreeMap::new())).collect(),
+            source,
+        })
+    }
+
+    /// Begins as far back as these rules reach, but not before `start`.
+    pub(super) async fn reaching_back(mut source: Source, start: u64, rules: Vec<Rule>) -> Box<Self> {
+        let (end, reach_ms) = (*source.head.borrow(), rules.iter().map(Rule::reach_ms).max().unwrap_or(0));
+        let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
+        if from > start {
+            let since_ms = source.time_before(end).await.saturating_sub(reach_ms as u64);
+            while from > start && source.time_before(from).await > since_ms {
+                from = from.saturating_sub((end - from) / 2).max(start);
+            }
+        }
+        Self::new(source, from, rules.into_iter().map(|rule| Watch::new(rule, from)).collect())
+    }
+
+    /// Reads as far as the follower has by now.
+    pub(super) async fn read_on(mut self: Box<Self>) -> Box<Self> {
+        let (end, mut dater) = (*self.source.head.borrow(), Dater::new(self.next));
+        while dater.end() < end {
+            let page = self.source.read(dater.end(), end).await;
+            let is_last = dater.end() + page.len() as u64 == end;
+            dater.push(page, is_last).iter().for_each(|stretch| self.take(stretch));
+        }
+        self
+    }
+
+    pub(super) fn take(&mut self, stretch: &Stretch) {
+        for (watch, last) in &mut self.watches {
+            last.extend(stretch.run(watch, self.next).into_iter().map(|alert| (alert.gauge, alert)));
+        }
+        self.next = stretch.end();
+    }
+}
+
+impl Source {
+    pub(super) fn new(reader: Reader, head: Receiver<u64>, is_at_ease: Receiver<bool>) -> Self {
+        Self { pages: Pages::new(reader), head, is_at_ease }
+    }
+
+    /// A page, however many tries that takes. The follower itself says when nodes fail.
+    async fn read(&mut self, from: u64, end: u64) -> Vec<Entry> {
+        give_way(&self.pages, &mut self.is_at_ease).await;
+        loop {
+            match self.pages.read(from..end).await {
+                Ok(entries) => return entries,
+                Err(_) => sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+
+    /// About when the entries before `end` were logged. With no time among them, their middle date stands in. A wrong
+    /// guess costs only readings, whose lack the rules allow for.
+    async fn time_before(&mut self, end: u64) -> u64 {
+        let entries = self.read(end.saturating_sub(self.pages.size()), end).await;
+        let mut dates = Vec::from_iter(entries.iter().filter_map(Entry::reading).map(|it| it.time_ms));
+        dates.sort_unstable();
+        let marked = entries.iter().rev().find_map(|entry| entry.mark()?.time.unix_ms());
+        marked.or(dates.get(dates.len() / 2).copied()).unwrap_or(0)
+    }
+}

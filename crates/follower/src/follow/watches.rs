@@ -1,0 +1,133 @@
+//! The rules at the log's head, and their cache.
+//!
+//! The cache, `BOOKMARK.cache`, holds all that they knew at some index. It only saves reading the log again, so one
+//! that is missing, damaged or of another version is passed over.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::BorshDeserialize;
+use tidewatch_rules::{Alert, Rule, Watch};
+
+use super::bookmark::{Bookmark, Told};
+use super::rebuild::Rebuild;
+use crate::dating::Stretch;
+
+/// The newest entries that are kept for a rebuild. Pages alone would always be a step behind a log that grows.
+const RECENT_MAX: u64 = 1 << 15;
+
+#[derive(Default)]
+pub(super) struct Watches {
+    pub(super) all: Vec<Watch>,
+    /// The names of those that stand in for a rebuild.
+    stand_ins: Vec<String>,
+    recent: VecDeque<Stretch>,
+}
+
+/// The rules that must read the log again.
+#[derive(Default)]
+pub(super) struct Behind {
+    /// Those that the cache has, with the index that it had reached.
+    pub(super) cached: (u64, Vec<Watch>),
+    pub(super) unknown: Vec<Rule>,
+}
+
+impl Watches {
+    /// For a follower that goes on at `next`.
+    pub(super) fn open(rules: &[Rule], bookmark: &Bookmark, next: u64, mut cache: &[u8]) -> (Self, Behind) {
+        let (mut watches, mut behind, mut snapshots) = (Self::default(), Behind::default(), BTreeMap::new());
+        if let Ok((id, reached)) = <(u64, u64)>::deserialize(&mut cache)
+            && id == bookmark.id
+            && reached <= next
+        {
+            behind.cached.0 = reached;
+            while let Ok((name, length)) = <(String, usize)>::deserialize(&mut cache) {
+                snapshots.extend(cache.split_off(..length).map(|snapshot| (name, snapshot)));
+            }
+        }
+        for rule in rules {
+            let mut watch = Watch::new(rule.clone(), next);
+            match snapshots.remove(&rule.name).and_then(|it| Watch::restore(rule.clone(), it)) {
+                Some(cached) if behind.cached.0 == next => watch = cached,
+                Some(cached) => behind.cached.1.push(cached),
+                None if bookmark.start < next => behind.unknown.push(rule.clone()),
+                None => {}
+            }
+            watch.take_over(bookmark.told.get(&rule.name).map(|it| it.under(rule)).unwrap_or_default());
+            watches.all.push(watch);
+        }
+        let rebuilt = behind.cached.1.iter().map(Watch::rule).chain(&behind.unknown);
+        watches.stand_ins = rebuilt.map(|rule| rule.name.clone()).collect();
+        (watches, behind)
+    }
+
+    /// The cache for this bookmark, which has reached `next`.
+    pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Vec<u8> {
+        let mut cache = [bookmark.id, next].map(u64::to_le_bytes).concat();
+        for watch in self.all.iter().filter(|it| !self.stand_ins.contains(&it.rule().name)) {
+            // A snapshot can take hundreds of megabytes, so it is written in place, and its length filled in.
+            borsh::to_writer(&mut cache, &(&watch.rule().name, 0u64)).expect("writing to memory cannot fail");
+            let start = cache.len();
+            watch.snapshot(&mut cache);
+            let length = ((cache.len() - start) as u64).to_le_bytes();
+            cache[start - length.len()..start].copy_from_slice(&length);
+        }
+        cache
+    }
+
+    pub(super) fn told(&self) -> impl Iterator<Item = (String, Told)> {
+        self.all.iter().map(|it| (it.rule().name.clone(), Told::new(it.rule(), it.standing())))
+    }
+
+    pub(super) fn is_rebuilding(&self) -> bool {
+        !self.stand_ins.is_empty()
+    }
+
+    pub(super) fn take(&mut self, stretch: &Stretch, mut raise: impl FnMut(&Rule, Alert)) {
+        for watch in &mut self.all {
+            stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
+        }
+        if self.is_rebuilding() {
+            self.recent.push_back(stretch.clone());
+            self.recent.drain(..self.recent.partition_point(|it| it.end() + RECENT_MAX < stretch.end()));
+        }
+    }
+
+    /// Whether a rebuild is near enough to take over.
+    pub(super) fn is_near(&self, rebuild: &Rebuild) -> bool {
+        self.recent.front().is_none_or(|oldest| oldest.from <= rebuild.next)
+    }
+
+    /// The only documents that follow are those that put right which alerts stand.
+    pub(super) fn give_way_to(&mut self, mut rebuild: Rebuild, mut raise: impl FnMut(&Rule, Alert)) {
+        let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
+        self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
+        for (mut watch, mut last) in rebuild.watches {
+            let name = watch.rule().name.clone();
+            let stand_in =
+                self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
+            let mut told = stand_in.standing();
+            for ended in last.values().filter(|it| it.is_all_clear()) {
+                if told.raised.get(&ended.gauge) == Some(&ended.clears) {
+                    told.raised.remove(&ended.gauge);
+                    told.high.retain(|gauge, _| ended.gauge.is_some_and(|own| own != *gauge));
+                    told.changes += 1;
+                    raise(watch.rule(), ended.clone());
+                }
+            }
+            for alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
+                raise(watch.rule(), alert);
+            }
+            *stand_in = watch;
+            self.stand_ins.retain(|it| *it != name);
+        }
+        if !self.is_rebuilding() {
+            self.settle();
+        }
+    }
+
+    /// Lets any stand-ins stay for good.
+    pub(super) fn settle(&mut self) {
+        self.stand_ins.clear();
+        self.recent = VecDeque::new();
+    }
+}

@@ -1,0 +1,244 @@
+//! CAP documents, and what `verify` makes of true ones, rewritten ones and an earlier release's.
+
+#[path = "../../rules/tests/disorder/world.rs"]
+mod world;
+
+use std::sync::LazyLock;
+
+use tidewatch_follower::cap::{Draft, Received};
+use tidewatch_follower::recheck::Support::{Whole, Wording};
+use tidewatch_follower::recheck::{Case, Replay, Support};
+use tidewatch_proof::{Entry, Head, LogTime, Mark, Payload, Reading, Receipt, Seal, SensorId, Valley};
+use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, Watch};
+
+use self::world::{Clock, Logger, Truth};
+
+const LEVEL: &str = "kind = 'level'; above = 3";
+const SUM: &str = "kind = 'rain'; take = 'sum'; window = '1h'; above = 30";
+const START_SECONDS: u64 = 1_800_000_000;
+
+/// The pace is part of the network's id, which the stored alerts show, so it must not follow the default.
+static VALLEY: LazyLock<Valley> =
+    LazyLock::new(|| Valley::with([1; 32], 4, 8, |file| file.pace_ms = 39).expect("a sound valley"));
+static SEAL: LazyLock<Seal> = LazyLock::new(|| VALLEY.seal(Head { round: 1, size: 1, root: [0; 32] }));
+
+/// A log under one rule, and its follower's documents.
+struct Log {
+    rules: Rules,
+    watch: Watch,
+    entries: Vec<Entry>,
+    documents: Vec<Alert>,
+    latest: u64,
+}
+
+impl Log {
+    fn new(keys: &str) -> Self {
+        Self::under(&format!("sender = 'a@b'\n[[rule]]\nname = 'r'\n{}", keys.replace("; ", "\n")))
+    }
+
+    fn under(file: &str) -> Self {
+        let rules = Rules::from_toml(file, &VALLEY.roster).expect("a sound rule");
+        Self {
+            watch: Watch::new(rules.rules[0].clone(), 0),
+            rules,
+            entries: vec![],
+            documents: vec![],
+            latest: 0,
+        }
+    }
+
+    /// Appends a round.
+    fn append(&mut self, logged: LogTime, payload: Option<&Payload>) {
+        self.documents.extend(self.watch.pass(logged));
+        if let Some(payload) = payload {
+            self.documents.extend(self.watch.take(Record {
+                index: self.entries.len() as u64,
+                logged,
+                payload,
+            }));
+            self.entries.push(Entry::new(payload, [0; 64]).expect("an entry"));
+        }
+        self.entries
+            .push(Mark { round: 1 + self.entries.len() as u64, time: logged, ..Mark::default() }.to_entry());
+    }
+
+    /// Appends a gauge's readings, each dated at a minute. The log's reading number `n` has the index `3 n`.
+    fn read(mut self, sensor: u32, readings: &[(u64, f64)]) -> Self {
+        for (minute, value) in readings {
+            let measurements = vec![format!("{}={value}", self.watch.rule().kind).parse().expect("a value")];
+            let (sensor, seconds) = (SensorId(sensor), START_SECONDS + 60 * minute);
+            let reading = Reading { sensor, number: 1, time_ms: 1_000 * seconds, measurements };
+            self.latest = self.latest.max(seconds) + 5;
+            self.append(LogTime::from_bits(self.latest - 5), Some(&Payload::Reading(reading)));
+            self.append(LogTime::from_bits(self.latest), None);
+        }
+        self
+    }
+
+    fn receipt(&self, index: u64) -> Receipt {
+        Receipt { entry: self.entries[index as usize].clone(), index, path: Vec::new(), seal: SEAL.clone() }
+    }
+
+    fn xml(&self, alert: &Alert) -> String {
+        let receipts = Vec::from_iter(alert.evidence.iter().map(|index| self.receipt(*index)));
+        Draft::new(&VALLEY.roster, self.watch.rule(), alert.clone())
+            .message(&VALLEY.roster, &self.rules, &receipts)
+            .xml
+    }
+
+    /// `None` if it is false.
+    fn verdict(&self, xml: &str) -> Option<Support> {
+        let received = Received::parse(xml).ok()?;
+        let tipping = self.receipt(received.claim.at.0);
+        let case = Case::new(&VALLEY.roster, &self.rules, &received, &tipping).ok()?;
+        if case.alone().ok()? == Whole {
+            return Some(Whole);
+        }
+        let mut replay = Replay::new(&[case], 0);
+        replay.take(self.entries[replay.start(&case) as usize..].to_vec(), true);
+        replay.judge(&case).ok()
+    }
+
+    /// The verdicts on a document for one of its readings: if it names no first index, and if it names 0.
+    fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 2] {
+        let reading = |number: u64| self.entries[3 * number as usize].reading().expect("a reading");
+        let moment = |number| Moment { index: 3 * number, time_ms: reading(number).time_ms };
+        [None, Some(0)].map(|from| {
+            let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];
+            let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
+            self.verdict(&self.xml(&Alert {
+                gauge: None,
+                at,
+                clears,
+                gauges,
+                evidence: vec![at.index],
+                from,
+            }))
+        })
+    }
+}
+
+fn ford() -> Log {
+    let keys = "kind = 'level'; above = 2.5; headline = 'Ford <closed> & flooded'; instruction = 'Go round'";
+    Log::new(keys).read(0, &[(0, 2.61), (1, 2.2)])
+}
+
+/// Both files are of 0.1.0, and were checked against the schema that OASIS publishes.
+#[test]
+fn a_document_that_names_no_first_index_is_as_it_was_released() {
+    let log = ford();
+    for (index, xml) in
+        [include_str!("cap/raised.xml"), include_str!("cap/cleared.xml")].into_iter().enumerate()
+    {
+        let mut draft = Draft::new(
+            &VALLEY.roster,
+            log.watch.rule(),
+            Alert { from: None, ..log.documents[index].clone() },
+        );
+        draft.at.0 = index as u64;
+        assert_eq!(
+            draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts).xml,
+            xml
+        );
+    }
+}
+
+#[test]
+fn a_document_is_verified_in_any_layout_and_with_nothing_hidden_in_it() {
+    let log = ford();
+    let signed =
+        |inside| format!("</info><Signature xmlns='http://www.w3.org/2000/09/xmldsig#'>{inside}</Signature>");
+    for xml in log.documents.iter().map(|it| log.xml(it)) {
+        let receipts = &xml[xml.find("<derefUri>").unwrap()..xml.find("</resource>").unwrap()];
+        let prefixed =
+            xml.replace('<', "<c:").replace("<c:/", "</c:").replace("<c:?", "<?").replace("xmlns", "xmlns:c");
+        for same in [
+            xml.lines().map(str::trim).collect(),
+            xml.replace('\n', "\r\n").replace("W3si", "W3\n  si"),
+            xml.replace("&lt;closed&gt; &amp;", "<![CDATA[<closed>]]>&#x20;&#38;"),
+            xml.replace("<info>", "<!-- forwarded --><info>"),
+            xml.replace("</info>", &signed("<SignatureValue Id='a'>AA==</SignatureValue>")),
+            xml.replace(receipts, "<uri>https://aggregator.example/1</uri>"),
+            prefixed,
+        ] {
+            assert_eq!((same != xml, log.verdict(&same)), (true, Some(Whole)), "{same}");
+        }
+        for other in [
+            xml.replace("</info>", "<web>http://elsewhere.example</web></info>"),
+            xml.replace("</info>", &signed("<headline>Run</headline>")),
+            xml.replace("</alert>", "</alert><alert/>"),
+            xml.replace("</alert>", "</alert>Run"),
+            xml.replace("</alert>", ""),
+            xml.replace("<area>", "Run<area>"),
+            xml.replace("<area>", "<area note='Run'>"),
+            xml.replace("<area>", "<area xmlns='urn:other'>"),
+            xml.replace("<size>", "<uri>http://elsewhere.example</uri><size>"),
+            xml.replace("Ford", "Fo<!-- -->rd"),
+            xml.replace("<alert", "<!DOCTYPE alert []><alert"),
+            xml.replace("Ford", &"<a>".repeat(100_000)),
+            xml.replace(receipts, "").replace(" m)", "1 m)"),
+        ] {
+            assert_eq!(log.verdict(&other), None, "{other:.3000}");
+        }
+    }
+}
+
+#[test]
+fn every_document_that_names_its_first_index_is_verified_and_no_true_one_is_refused() {
+    let mut counts = [[0; 3]; 2];
+    for seed in 0..60 {
+        for clock in
+            [Clock::Right, Clock::Coarse, Clock::SetBack, Clock::SetRight, Clock::MonthAhead, Clock::Wild]
+        {
+            let logger = [Logger::Once, Logger::History, Logger::Overlap][seed as usize % 3];
+            let (terms, events) = world::world(seed, clock, logger);
+            let (mut log, mut truth, mut held) = (Log::under(&terms.file()), Truth::default(), Vec::new());
+            for (place, event) in events.iter().enumerate().take(300) {
+                if place % 47 == 23 {
+                    let new = Watch::new(log.rules.rules[0].clone(), log.entries.len() as u64);
+                    let told = std::mem::replace(&mut log.watch, new).standing();
+                    log.watch.take_over(told);
+                }
+                log.append(event.time(0), Some(&event.payload()));
+                held.push(truth.take(&terms, event));
+            }
+            let is_true = |it: &Alert| held[it.at.index as usize / 2] != it.is_all_clear();
+            for document in log.documents.iter().filter(|it| it.from.is_some() || is_true(it)) {
+                let verdict = log.verdict(&log.xml(document));
+                counts[usize::from(document.from.is_some())][verdict.map_or(2, |it| it as usize)] += 1;
+            }
+        }
+    }
+    assert!(
+        matches!(counts, [[(50..), _, 0], [(500..), 0, 0]]),
+        "verified, unverified and false: {counts:?}"
+    );
+}
+
+#[test]
+fn a_false_document_in_an_orderly_log_is_refused_whatever_it_names() {
+    let log = Log::new(LEVEL).read(0, &[(0, 4.0), (1, 5.0), (2, 1.0), (3, 1.0)]).read(1, &[(4, 1.0)]);
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Whole); 2]);
+    assert_eq!(log.verdicts(1, Some(0), 5), [None; 2], "the river is high");
+    assert_eq!(log.verdicts(2, Some(0), 2), [None; 2], "the figure is wrong");
+    assert_eq!(log.verdicts(4, Some(0), 1), [None; 2], "the alert is another gauge's");
+    assert_eq!(log.verdicts(2, Some(3), 1), [None; 2], "the alert is later");
+    assert_eq!(log.verdicts(3, Some(1), 1), [Some(Wording), None], "the rule may have been edited");
+
+    let log = Log::new(&format!("{LEVEL}; hold = '10m'")).read(0, &[(0, 4.0), (1, 1.0)]);
+    assert_eq!(log.verdicts(1, Some(0), 1), [None; 2], "the hold has not passed");
+    let log = Log::new(SUM).read(0, &[(0, 0.0), (1, 31.0)]);
+    assert_eq!([log.verdicts(0, None, 31), log.verdicts(1, None, 36)], [[None; 2]; 2]);
+    assert_eq!(log.verdicts(1, None, 31), [Some(Whole); 2]);
+}
+
+#[test]
+fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
+    let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
+    assert_eq!(log.verdicts(4, None, 36), [Some(Wording), None]);
+    // The low reading is a copy, or else it was held back.
+    for minute in [40, 30] {
+        let log = Log::new(LEVEL).read(0, &[(40, 1.0), (100, 4.0), (minute, 1.0)]);
+        assert_eq!(log.verdicts(2, Some(1), 1), [None; 2]);
+    }
+}
