@@ -1,6 +1,6 @@
 # G19. After a change of topic, MQTT messages were logged twice
 
-Status: partly fixed.
+Status: partly fixed. A session whose topic cannot be left has since come to be [discarded](mqtt-sessions.md#a-topic-that-cannot-be-left).
 
 ## How it showed
 

@@ -34,6 +34,9 @@ Smaller choices:
 All 28 are right on four real nodes, 12 of them with a declaration. So are 54 further inputs in `crates/tidewatch/tests/inputs`, which are model-written after the real formats, with made-up values.
 Whole public files were tried too: Solinst exports from `cgq-qgc/HydroSensorReader`, and a Diver's and a Campbell logger's from `jpshanno/ingestr`.
 
+The new reader costs a backlog nothing, since the valley is the limit. In three alternating runs on four cores with four nodes, 100,000 rows were saved in 19.3, 19.3 and 27.3 s by `c020446c`, and now in 19.5 s each time.
+A dry run takes 0.01 to 0.03 s for one row, 5.7 to 6.3 s for a million, and 1.9 s for a JSON document of 11 MB. That document is held whole, in about 300 MB.
+
 ## What we got wrong
 
 | Guess | What showed it | Now |
@@ -44,6 +47,7 @@ Whole public files were tried too: Solinst exports from `cgq-qgc/HydroSensorRead
 | All rows of a file are equally wide | Older Campbell loggers mix their tables in one file | `only` on the first cell comes before the width |
 | `only` can compare bytes | A spreadsheet's no-break space silently dropped a series' rows | All blanks are alike |
 | A broken JSON document can be tried again from each line | Half a million nested lines were not done after 25 s | It is one record as far as its fault |
+| A header is as wide as its rows, and a line that begins with `[` is JSON | `Stage (ft),Flag` over rows with no flag, and units as `[UTC],[cm]`, were named, but their rows were signed as metres | Both state their unit |
 | A row without values is always a fault | One that held only declared codes gave exit code 1 | It is none once codes are declared |
 
 ## What is left

@@ -160,6 +160,8 @@ impl Pass<'_> {
         }
         let read_line = match self.declaration.format {
             None if !text.trim_start().starts_with(['[', '{']) => table::read,
+            // Units under a header may stand in brackets.
+            None if self.state.table.is_under_names() && !text.contains('{') => table::read,
             Some(Format::Csv | Format::Toa5) => table::read,
             Some(Format::Sdi12) => sdi12::read,
             Some(Format::Labelled) => labelled::read,

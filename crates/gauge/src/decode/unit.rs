@@ -115,7 +115,7 @@ pub(super) fn bare_name(name: &str) -> &str {
     name.split(['(', '[', ',']).next().unwrap_or_default().trim()
 }
 
-/// The unit that a column's name states, as `Stage (ft)` and `level_cm` do. What stands in brackets counts even if
+/// The unit that a column's name states, as `Stage (ft)`, `level_cm` and `TempF` do. What stands in brackets counts even if
 /// it is no known unit, since `Level (0.01 m)` is not in metres.
 pub(super) fn stated_in(name: &str, kind: Kind) -> Option<&str> {
     let mut bracketed = name.split(['(', '[']).skip(1).filter_map(|rest| rest.split([')', ']']).next());
@@ -125,6 +125,10 @@ pub(super) fn stated_in(name: &str, kind: Kind) -> Option<&str> {
         .or_else(|| words.windows(2).find_map(|pair| fitting(&pair.join("/"))))
         .or_else(|| words.iter().rev().find_map(|word| fitting(word)))
         .or_else(|| fitting(name.split_once('/').map_or(name, |(_, unit)| unit)))
+        .or_else(|| {
+            let (word, ending) = name.split_at(name.rfind(char::is_uppercase)?);
+            fitting(ending).filter(|_| word.ends_with(char::is_lowercase) && !name.ends_with("mV"))
+        })
         .or_else(|| {
             words
                 .last()

@@ -159,21 +159,21 @@ fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
     let splits = separators(pass.declaration).into_iter().enumerate();
     let splits = splits.filter(|(nth, separator)| *nth == 0 || line.as_bytes().contains(separator));
     let mut splits = splits.map(|(_, separator)| (separator, split(line, separator)));
-    let Some((separator, names)) = splits.find(|(_, names)| are_names(&columns, names)) else { return false };
+    // A header may name further columns, which its rows leave out.
+    let is_wider_header = |names: &[_]| is_at_head && are_words(&columns, names) && has_unit(&columns, names);
+    let found = splits.find(|(_, names)| are_names(&columns, names) || is_wider_header(names));
+    let Some((separator, names)) = found else { return false };
 
     let mut values =
         columns.read.iter().filter_map(|column| Some((column.role.kind()?, column.cell(&names))));
-    if values.clone().any(|(kind, name)| pass.declaration.is_missing(kind, name)) {
+    if values.any(|(kind, name)| pass.declaration.is_missing(kind, name)) {
         return false;
     }
     // One word alone is what a logger prints for a failed value, unless it names a unit or a kind. But if
     // it stands first and nothing is declared, it may as well say that the rows are not what they are taken for.
-    let has_unit = values.any(|(kind, name)| {
-        stated_in(name, kind).is_some_and(|unit| unit.len() < name.len() && Unit::named(unit).is_some())
-    });
     let kinds = if pass.declaration.fields.is_empty() { columns.check_kinds(&names) } else { Ok(()) };
     if !(are_distinct(&columns, &names)
-        || has_unit
+        || has_unit(&columns, &names)
         || table.stage == Stage::Head && (!is_declared || kinds.is_err()))
     {
         return false;
@@ -200,7 +200,19 @@ fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
 }
 
 fn are_names(columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
-    columns.check_width(cells).is_ok() && columns.read.iter().all(|column| is_word(column.cell(cells)))
+    columns.check_width(cells).is_ok() && are_words(columns, cells)
+}
+
+fn are_words(columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
+    columns.read.iter().all(|column| is_word(column.cell(cells)))
+}
+
+fn has_unit(columns: &Columns, names: &[Cow<'_, str>]) -> bool {
+    columns.read.iter().filter_map(|column| Some((column.role.kind()?, column.cell(names)))).any(
+        |(kind, name)| {
+            stated_in(name, kind).is_some_and(|unit| unit.len() < name.len() && Unit::named(unit).is_some())
+        },
+    )
 }
 
 fn are_distinct(columns: &Columns, cells: &[Cow<'_, str>]) -> bool {

@@ -178,6 +178,10 @@ impl Table {
         self.stage = Stage::Head;
     }
 
+    pub(super) fn is_under_names(&self) -> bool {
+        self.stage == Stage::UnderNames
+    }
+
     /// The input begins with something that is no table.
     pub(super) fn doubt_at_head(&mut self) {
         if self.stage == Stage::Head {
