@@ -19,6 +19,11 @@ def marks():
 
 
 @pytest.fixture(scope="session")
+def published():
+    return lambda name: (VECTORS / name).read_text()
+
+
+@pytest.fixture(scope="session")
 def roster_toml():
     return (VECTORS / "roster.toml").read_text()
 

@@ -3,23 +3,20 @@
 import json
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count, islice
-from threading import Event, Thread, Timer
+from threading import Event, Thread
 
 import pytest
 
 from tidewatch import Client, Entry
-from tidewatch.proofs import Seal
-from tidewatch.witnesses import Window
+from tidewatch.proofs import FreshnessProof, Seal
 
 
 @pytest.fixture
 def answers(roster):
-    """What each node answers to anything, by id, for the test to fill in. All count as signed."""
-    roster.verify_word = lambda *_: None
+    """What each node answers to anything, by id, for the test to fill in."""
     answers = {}
 
     class Handler(BaseHTTPRequestHandler):
@@ -48,8 +45,25 @@ def saved(receipt):
     return {"outcomes": [{"state": "saved", **receipt}], "seal": receipt["seal"]}
 
 
-def last(receipt, voted=0):
-    return {"receipt": receipt, "round": 0, "voted": voted, "signature": "01" * 64}
+@pytest.fixture
+def any_nonce(monkeypatch):
+    """Lets every true mark count as fresh, since the vectors cannot hold a nonce that is drawn now."""
+    monkeypatch.setattr(FreshnessProof, "verify", lambda proof, roster, _: proof.mark.verify(roster))
+
+
+@pytest.fixture
+def state(marks):
+    """The proof of the newest state of a sensor that has entries."""
+    return max(marks["state_proofs"], key=lambda proof: (proof["mark"]["index"], proof["state"]["last"]))
+
+
+def last(state, mark):
+    return {"last": 99, "state": state, "fresh": {"steps": [], "mark": mark}}
+
+
+def end(vectors, start, mark):
+    """Both an empty page and a proof of freshness."""
+    return {**vectors["pages"][0], "from": start, "entries": [], "steps": [], "mark": mark}
 
 
 def test_only_a_receipt_for_the_very_entry_is_believed(roster, vectors, answers):
@@ -155,117 +169,56 @@ def test_following_times_out_on_an_old_seal(roster, vectors, answers):
         next(Client(roster, node=0, patience=0.5, timeout=0).follow(7))
 
 
-def test_the_last_number_is_the_highest_that_is_proven(roster, vectors, answers):
-    receipts = vectors["receipts"]
-    answers.update({node: last(None) for node in range(6)})
-    answers.update({6: last(receipts[1]), 7: last(receipts[4]), 8: last(receipts[3])})
-    assert Client(roster, node=0).last_number(0) == 2
+def test_the_last_number_is_the_sealed_one(roster, marks, answers, state, any_nonce):
+    others = [proof for proof in marks["state_proofs"] if proof != state]
+    raised = {**state, "state": {**state["state"], "last": 99}}
+    for lie in [*others, *(case["proof"] for case in marks["false_state_proofs"]), raised, None]:
+        answers[0] = last(lie, state["mark"])
+        with pytest.raises(TimeoutError):
+            Client(roster, node=0, timeout=0).last_number(state["sensor"])
+    answers[5] = last(state, state["mark"])
+    assert Client(roster, node=0).last_number(state["sensor"]) == state["state"]["last"]
 
 
-def test_liars_cannot_give_the_last_number_by_being_the_only_ones_to_answer(roster, answers):
-    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
-    roster.quorum = 67
-    answers.update({node: last(None) for node in range(1, 100, 3)})
-    with pytest.raises(TimeoutError):
-        Client(roster, timeout=2).last_number(0)
-    answers.update({node: last(None) for node in range(0, 100, 3)})
-    assert Client(roster).last_number(0) == 0
+def test_a_true_state_from_before_the_nonce_is_not_believed(roster, answers, state, monkeypatch):
+    monkeypatch.setattr(FreshnessProof, "verify", lambda *_: None)
+    answers[0] = last(state, {**state["mark"], "index": state["mark"]["index"] + 1})
+    with pytest.raises(TimeoutError, match="older than the question"):
+        Client(roster, node=0, timeout=0).last_number(state["sensor"])
 
 
-def test_liars_and_nodes_that_are_cut_off_cannot_give_the_last_number(roster, answers):
-    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
-    roster.quorum = 67
-    answers.update({node: last(None) for node in range(66)})
-    with pytest.raises(TimeoutError):
-        Client(roster, timeout=0).last_number(0)
+def test_a_last_number_for_another_nonce_is_not_believed_though_all_give_it(roster, answers, state):
+    answers.update(dict.fromkeys(range(len(roster.urls)), last(state, state["mark"])))
+    with pytest.raises(TimeoutError, match="does not hold this nonce"):
+        Client(roster, timeout=2).last_number(state["sensor"])
 
 
-def test_the_last_number_waits_for_the_seals_that_nodes_have_voted_for(roster, vectors, answers):
-    def starved():
-        shown = iter([last(None, voted=5)])
-        return lambda: next(shown, {**last(vectors["receipts"][4], voted=9), "round": 5})
-
-    answers.update({node: starved() for node in range(10)})
-    assert Client(roster).last_number(0) == 2
-
-
-def test_a_last_number_that_is_not_signed_for_this_question_is_not_believed(roster, answers):
-    del roster.verify_word
-    answers.update({node: last(None) for node in range(len(roster.urls))})
-    with pytest.raises(TimeoutError, match="not signed for this question"):
-        Client(roster, timeout=0).last_number(0)
+def test_no_nonce_is_used_twice(roster):
+    client, paths = Client(roster, timeout=0.5), []
+    client._request = lambda _, path: paths.append(path)
+    for attempt in 2 * [lambda: client.last_number(0), client.update_roster]:
+        with pytest.raises(TimeoutError):
+            attempt()
+    assert len({path[-64:] for path in paths}) == len(paths) >= 4
 
 
-def test_a_quorum_is_not_asked_all_at_once_while_answers_are_slow(roster, answers):
-    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
-    roster.quorum = 67
-    asked, link = [], Event()
-
-    def slow():
-        asked.append(link.is_set())
-        link.wait()
-        return last(None)
-
-    answers.update(dict.fromkeys(range(100), slow))
-    Timer(1, link.set).start()
-    assert Client(roster).last_number(0) == 0
-    assert asked.count(False) <= 16
-
-
-def test_the_window_opens_on_a_link_where_no_answer_is_quick():
-    window, under_way, most = Window(quick_s=0.1), set(), []
-
-    def ask(node):
-        with window.place():
-            under_way.add(node)
-            most.append(len(under_way))
-            time.sleep(0.2)
-            under_way.remove(node)
-
-    with ThreadPoolExecutor(150) as pool:
-        list(pool.map(ask, range(150)))
-    assert max(most) > 16
-
-
-def test_the_wait_for_the_first_answers_does_not_flood_a_thin_link():
-    window, asked, answered = Window(quick_s=0.04), [], Event()
-
-    def ask(node):
-        with window.place():
-            asked.append(node)
-            answered.wait()
-
-    with ThreadPoolExecutor(60) as pool:
-        pool.map(ask, range(60))
-        time.sleep(0.5)
-        under_way = len(asked)
-        answered.set()
-    assert under_way <= 16
-
-
-def test_an_end_of_the_log_that_is_not_signed_for_this_question_is_not_believed(roster, vectors, answers):
-    del roster.verify_word
-    answers.update(
-        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None)} for node in range(10)}
-    )
+def test_an_end_of_the_log_for_another_nonce_is_not_believed(roster, vectors, answers, state):
+    answers.update(dict.fromkeys(range(len(roster.urls)), end(vectors, 99, state["mark"])))
     with pytest.raises(TimeoutError):
         next(Client(roster, patience=0.3, timeout=1).follow(99))
 
 
-def test_following_from_past_the_end_is_an_error(roster, vectors, answers):
-    answers.update(
-        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None)} for node in range(10)}
-    )
+def test_following_from_past_the_end_is_an_error(roster, vectors, answers, state, any_nonce):
+    answers.update(dict.fromkeys(range(10), end(vectors, 99, state["mark"])))
     with pytest.raises(IndexError, match="past the log's end"):
         next(Client(roster, patience=1).follow(99))
 
 
-def test_a_start_is_not_called_past_the_end_while_liars_may_hold_a_newer_seal(roster, vectors, answers):
-    answers.update(
-        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None, 2**40)} for node in range(10)}
-    )
-    with pytest.raises(TimeoutError):
-        next(Client(roster, patience=0.3, timeout=1).follow(99))
+def test_following_leaves_a_node_that_proves_more_than_it_gives(roster, vectors, answers, state, any_nonce):
+    true = vectors["pages"][0]
+    empty = {**true["seal"], "head": {**true["seal"]["head"], "size": 0}}
+    answers.update({0: {**end(vectors, 0, state["mark"]), "seal": empty}, 5: true})
+    assert next(Client(roster, node=0, patience=1).follow())[0] == 0
 
 
 def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers, monkeypatch):
@@ -284,7 +237,7 @@ def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers
 
 
 def test_nodes_with_another_roster_are_called_that(roster, answers):
-    answers.update({node: last(None) for node in range(10)} | {"network": "00" * 32})
+    answers.update(network="00" * 32)
     with pytest.raises(TimeoutError, match="another roster"):
         Client(roster, timeout=0).last_number(0)
 

@@ -1,13 +1,17 @@
 """The package against the vectors that the node's code made."""
 
 import tomllib
+from contextlib import nullcontext
+from copy import deepcopy
 from dataclasses import replace
+from json import loads
 
 import pytest
 
 from tidewatch import Entry, Invalid, Kind, Measurement, Page, Receipt, Roster, Seal, Sensor
 from tidewatch.marks import Mark, leaf_from_hex
-from tidewatch.proofs import StateProof, TimeProof, leaf_hash
+from tidewatch.merkle import leaf_hash
+from tidewatch.proofs import FreshnessProof, StateProof, TimeProof
 
 
 def test_the_roster_gives_the_network_and_the_quorum(roster, vectors):
@@ -115,3 +119,51 @@ def test_false_proofs_of_times_and_states_are_refused(roster, marks, kind, key):
         with pytest.raises(Invalid):
             kind.from_json(case["proof"]).verify(roster)
             pytest.fail(case["why"])
+
+
+def test_only_true_proofs_of_freshness_verify(roster, published):
+    nonces = loads(published("nonces.json"))
+    for case in nonces["proofs"]:
+        FreshnessProof.from_json(case["proof"]).verify(roster, bytes.fromhex(case["nonce"]))
+    for case in nonces["false_proofs"]:
+        with pytest.raises(Invalid):
+            FreshnessProof.from_json(case["proof"]).verify(roster, bytes.fromhex(case["nonce"]))
+            pytest.fail(case["why"])
+
+
+def test_receipts_are_judged_across_epochs(published):
+    roster, vectors = Roster(published("rosters.toml")), loads(published("rosters.json"))
+    assert (roster.epoch, roster.hash.hex()) == (vectors["epoch"], vectors["hash"])
+    for case in vectors["receipts"]:
+        json = case["receipt"]
+        page = Page.from_json(
+            {**json, "from": json["index"], "entries": [json["entry"]], "proof": json["path"]}
+        )
+        with nullcontext() if case["valid"] else pytest.raises(Invalid):
+            page.verify(roster)
+
+
+def test_a_false_change_leaves_the_roster_as_it_was(published):
+    toml = published("rosters.toml")
+    first_toml, (true, second, _) = toml.split("[[change]]")[0], tomllib.loads(toml)["change"]
+    roster, closing = Roster(first_toml), true["closing"]
+    order, unsealed = closing["order"], deepcopy(closing)
+    unsealed["mark"]["seal"]["signers"] = "0b"
+    for lie, reason in [
+        (second, "another epoch"),
+        ({**true, "text": true["text"].replace("weir", "wear")}, "another text"),
+        ({**true, "closing": {**closing, "order": order[:180] + "03" + order[182:]}}, "did not sign"),
+        (
+            {**true, "closing": {**closing, "order": order[:-96] + second["closing"]["order"][-96:]}},
+            "did not sign",
+        ),
+        ({**true, "closing": unsealed}, "not signed by a quorum"),
+        ({**true, "text": 7}, "no text"),
+        (None, "malformed"),
+    ]:
+        with pytest.raises(Invalid, match=reason):
+            roster.follow(lie)
+    roster.follow(true)
+    assert (roster.epoch, roster.revoked) == (2, {0})
+    with pytest.raises(Invalid, match="another epoch"):
+        roster.follow(true)

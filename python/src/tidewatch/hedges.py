@@ -51,7 +51,7 @@ class Race:
         self._closed.set()
         self._pool.shutdown(wait=False)
 
-    def run(self, own: int, check: Callable[[Any], T]) -> tuple[int, T]:
+    def run(self, own: int, check: Callable[[int, Any], T]) -> tuple[int, T]:
         """The first node whose answer passes `check`, and what that gives. It fails as soon as `own` does."""
         request = self._pool.submit(self._submit, own)
         self._pending[request] = own
@@ -65,9 +65,9 @@ class Race:
             for answer in answered - {request}:
                 node = self._end(answer)
                 with suppress(HTTPException, Invalid, OSError):
-                    return node, check(answer.result())
+                    return node, check(node, answer.result())
             if request in answered:
-                return self._end(request), check(request.result())
+                return self._end(request), check(own, request.result())
 
     def _end(self, request: Future[Any]) -> int:
         """The request's node. One of the panel gets another, unless it has one, in case this has failed."""

@@ -2,6 +2,7 @@
 
 import struct
 from dataclasses import dataclass, field
+from typing import NamedTuple, Self
 
 from .entry import Entry, LogTime
 from .errors import decoding, require
@@ -9,6 +10,7 @@ from .errors import decoding, require
 _ORDER, _MARK, _FIRST_SKIPPED = 3, 4, 128
 _AUTHORITY, _LEDGER = 2**20, 2**20 + 1
 _START = struct.Struct("<BIQQB")
+_WHOLE_ORDER = struct.Struct("<BIQQB32s36sH48s")
 _MARK_BODY = struct.Struct("<BQQ32s32s32s")
 
 
@@ -34,6 +36,23 @@ class Mark(Opaque):
     roster: bytes
     state: bytes
     nonces: bytes
+
+
+class Order(NamedTuple):
+    """The authority's word that an epoch ends, and which roster comes next."""
+
+    epoch: int
+    roster: bytes
+    text_summary: bytes
+    holders: int
+    signature: bytes
+
+    @classmethod
+    def from_hex(cls, text: str) -> Self:
+        with decoding("order"):
+            kind, _, epoch, _, _, *body = _WHOLE_ORDER.unpack(bytes(leaf_from_hex(text)))
+        require(kind == _ORDER, "the entry is no order")
+        return cls(epoch, *body)
 
 
 Leaf = Entry | Opaque

@@ -1,22 +1,26 @@
 """Seals, and the proofs that rest on them. Each `verify` raises `Invalid` if its proof is false."""
 
+from __future__ import annotations
+
 import hashlib
 import struct
-from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, ClassVar, Generic, Self, TypeVar, cast
+from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar, cast
 
-from py_arkworks_bls12381 import G2Point
-
+from .editions import epoch_of
 from .entry import Entry, LogTime
 from .errors import decoding, require
 from .marks import Leaf, Mark, leaf_from_hex
-from .roster import Roster
-from .signatures import VOTE_SUITE, bls_holds, tag
+from .merkle import leaf_hash, range_root
+from .signatures import enough_signed, tag
+
+if TYPE_CHECKING:
+    from .roster import Roster
 
 L = TypeVar("L", bound=Leaf)
 
 _STATE_TREE_HEIGHT = 20
+_NONCE_STEPS_MAX = 64
 _ZEROS = bytes(32)
 
 
@@ -46,19 +50,16 @@ class Seal:
 
     def message(self, roster: Roster) -> bytes:
         """What each signer voted for."""
-        numbers = struct.pack("<IQQ", roster.epoch, self.round, self.size)
+        numbers = struct.pack("<IQQ", roster.sealers(self).seated_in, self.round, self.size)
         return tag("tidewatch/1/seal") + roster.network + numbers + self.root
 
     def verify(self, roster: Roster) -> None:
-        nodes, bits = len(roster.vote_keys), int.from_bytes(self.signers, "little")
-        require(
-            len(self.signers) == (nodes + 7) // 8 and bits >> nodes == 0, "the signers do not fit this roster"
+        nodes, signers = roster.sealers(self), int.from_bytes(self.signers, "little")
+        is_signed = len(self.signers) == (len(nodes.vote_keys) + 7) // 8 and enough_signed(
+            nodes.vote_keys, nodes.quorum, signers, self.message(roster), self.signature
         )
-        require(bits.bit_count() >= roster.quorum, "the signers are not a quorum")
-        key = sum((key for node, key in enumerate(roster.vote_keys) if bits >> node & 1), G2Point.identity())
-        require(
-            bls_holds(key, self.message(roster), self.signature, VOTE_SUITE), "the seal is not its signers'"
-        )
+        advice = ", which may be out of date" if epoch_of(self.round) > roster.epoch else ""
+        require(is_signed, f"the seal is not signed by a quorum of this roster{advice}")
 
 
 @dataclass(frozen=True)
@@ -169,6 +170,31 @@ class StateProof:
 
 
 @dataclass(frozen=True)
+class FreshnessProof:
+    """Proof that a mark was made after a nonce was drawn. All that was saved before then stands before it."""
+
+    steps: tuple[tuple[bytes, bytes], ...]  # The siblings to the left and right, of which one is empty.
+    mark: MarkReceipt
+
+    @classmethod
+    def from_json(cls, json: Any) -> Self:
+        with decoding("proof of freshness"):
+            steps = (
+                (_hash(it["left"]), b"") if "left" in it else (b"", _hash(it["right"]))
+                for it in json["steps"]
+            )
+            return cls(tuple(steps), MarkReceipt.from_json(json["mark"]))
+
+    def verify(self, roster: Roster, nonce: bytes) -> None:
+        require(len(self.steps) <= _NONCE_STEPS_MAX, "the proof has too many steps")
+        node = nonce
+        for left, right in self.steps:
+            node = hashlib.sha256(b"\x01" + left + node + right).digest()
+        require(node == self.mark.entry.nonces != _ZEROS, "the mark does not hold this nonce")
+        self.mark.verify(roster)
+
+
+@dataclass(frozen=True)
 class Page:
     """Proof that a stretch of the log, which may be empty, is saved."""
 
@@ -186,41 +212,12 @@ class Page:
     def verify(self, roster: Roster) -> None:
         if self.entries:
             leaves = [leaf_hash(entry) for entry in self.entries]
-            root = _range_root(self.start, leaves, self.proof, self.seal.size)
+            root = range_root(self.start, leaves, self.proof, self.seal.size)
             require(root == self.seal.root, "the sealed log does not hold these entries at this index")
         self.seal.verify(roster)
-        for entry in self.entries:
+        for index, entry in enumerate(self.entries, self.start):
             if isinstance(entry, Entry):
-                roster.verify_entry(entry)
-
-
-def leaf_hash(entry: Leaf) -> bytes:
-    return hashlib.sha256(b"\x00" + bytes(entry)).digest()
-
-
-def _range_root(start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size: int) -> bytes:
-    end, unused = start + len(leaves), list(reversed(proof))
-    require(0 <= start < end <= size, "the index is past the end of the sealed log")
-
-    def sibling() -> bytes:
-        require(unused, "the proof is too short")
-        return unused.pop()
-
-    def walk(low: int, high: int) -> bytes:
-        if high - low == 1:
-            return leaves[low - start]
-        middle = low + (1 << (high - low - 1).bit_length() - 1)
-        if end <= middle:
-            left, right = walk(low, middle), sibling()
-        elif start >= middle:
-            right, left = walk(middle, high), sibling()
-        else:
-            left, right = walk(low, middle), walk(middle, high)
-        return hashlib.sha256(b"\x01" + left + right).digest()
-
-    root = walk(0, size)
-    require(not unused, "the proof is too long")
-    return root
+                roster.verify_entry(entry, index)
 
 
 def _u64(number: object) -> int:

@@ -1,89 +1,102 @@
 """Who is in a valley, and a sensor's means to sign in it."""
 
-import hashlib
-import re
 import struct
 import time
 import tomllib
-from contextlib import suppress
-from ipaddress import ip_address
+from bisect import bisect_left
 from pathlib import Path
-from typing import Self
-from urllib.parse import urlsplit
+from threading import Lock
+from typing import Any, Self
 
 from nacl.signing import SigningKey
-from py_arkworks_bls12381 import G2Point
 
+from .editions import Edition, epoch_of, text_summary
 from .entry import Entry, Gap, Measurement, Reading
 from .errors import decoding, require, without_seeds
-from .signatures import POSSESSION_SUITE, bls_holds, ed25519_holds, is_sound_key, tag
+from .marks import Order
+from .proofs import MarkReceipt, Seal
+from .signatures import ed25519_holds, enough_signed, tag
 
 
 class Roster:
-    """A checked list of a valley's nodes and sensors: the one thing that must be trusted."""
+    """A checked list of a valley's nodes and sensors: the one thing that must be trusted.
+
+    It remembers its earlier editions, so old receipts stay valid. Its attributes are the newest edition's.
+    """
 
     def __init__(self, toml: str) -> None:
+        self._closings: list[MarkReceipt] = []
+        self._changing = Lock()
         with decoding("roster"):
             file = tomllib.loads(toml)
-            nodes, sensors = file["node"], file.get("sensor", [])
-            require(4 <= len(nodes) <= 4096 and len(sensors) <= 2**20, "the roster's size is out of range")
-            require(
-                1 <= file["lanes"] <= 16 and 1 <= file["pace_ms"] <= 10_000,
-                "its lanes or pace are out of range",
-            )
-            require(isinstance(file["name"], str) and file["name"], "the roster has no name")
-            require(file["epoch"] == 1, f"its epoch is {file['epoch']}, and this version knows only epoch 1")
-
-            for node in nodes:
-                _check_addresses(node["udp"], node["http"])
-            require(len({node["udp"] for node in nodes}) == len(nodes), "two nodes have one `udp` address")
-            urls = {node["http"].rstrip("/") for node in nodes}
-            require(len(urls) == len(nodes), "two nodes have one `http` address")
-            names = {sensor["name"] for sensor in sensors}
-            require(len(names) == len(sensors), "two sensors have one name")
-            require(all(map(_is_name, names)), "a name has 1 to 255 bytes, and no control characters")
-
+            require(file["epoch"] == 1, f"its epoch is {file['epoch']}, and a file must begin with epoch 1")
             self.name: str = file["name"]
-            self.epoch: int = file["epoch"]
-            self.urls: list[str] = [node["http"] for node in nodes]
-            self.quorum = (len(nodes) + (len(nodes) - 1) // 3) // 2 + 1
-            self.sensor_keys = [bytes.fromhex(sensor["key"]) for sensor in sensors]
-            self.vote_keys = [_possessed(node["vote_key"], node["possession"]) for node in nodes]
-
-            node_keys = [bytes.fromhex(node[field]) for node in nodes for field in ("key", "vote_key")]
-            self.node_keys = node_keys[::2]
-            keys = node_keys + self.sensor_keys
-            require(len(set(keys)) == len(keys), "a key appears twice")
-            require(all(map(is_sound_key, self.node_keys + self.sensor_keys)), "a key is not of prime order")
-            counts = struct.pack("<BIII", file["lanes"], file["pace_ms"], len(nodes), len(sensors))
-            self.network = hashlib.sha256(
-                b"".join([tag("tidewatch/1/network"), tag(self.name), counts, *keys])
-            ).digest()
+            self._editions = [Edition(file)]
+            self._show(self._editions[0])
+            for change in file.get("change", []):
+                self.follow(change)
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
         return cls(_read(path, "roster"))
 
+    def follow(self, change: Any) -> None:
+        """Takes the change that ended the newest epoch, from anyone. Raises `Invalid` if it is false."""
+        with self._changing, decoding("change"):
+            edition, text = self._editions[-1], change["text"]
+            require(isinstance(text, str), "the change has no text")
+            order = Order.from_hex(change["closing"]["order"])
+            closing = MarkReceipt.from_json(change["closing"]["mark"])
+            mark, seal = closing.entry, closing.seal
+            epochs = {order.epoch, epoch_of(mark.round), epoch_of(seal.round)}
+            require(epochs == {self.epoch}, "the change ends another epoch")
+
+            epoch = struct.pack("<I", self.epoch)
+            message = tag("tidewatch/2/order") + self.network + epoch + order.roster + order.text_summary
+            is_ordered = not edition.holder_keys or enough_signed(
+                edition.holder_keys, edition.threshold, order.holders, message, order.signature
+            )
+            require(is_ordered, "the authority did not sign the change")
+            closing.verify(self)
+            require(mark.is_closing and closing.index == seal.size - 1, "the mark does not close the epoch")
+            require(text_summary(text) == order.text_summary, "the order is for another text")
+            following = edition.changed(text)
+            require(following.hash == order.roster == mark.roster, "the change gives another roster")
+            self._editions.append(following)
+            self._closings.append(closing)
+            self._show(following)
+
+    def _show(self, edition: Edition) -> None:
+        self.network = edition.network
+        self.hash = edition.hash
+        self.urls = edition.urls
+        self.quorum = edition.quorum
+        self.sensor_keys = edition.sensor_keys
+        self.revoked = edition.revoked
+        self.epoch = edition.epoch
+
     def message(self, payload: Reading | Gap) -> bytes:
         """What a sensor signs."""
         return tag("tidewatch/1/entry") + self.network + bytes(payload)
 
-    def verify_entry(self, entry: Entry) -> None:
-        """Raises `Invalid` unless the entry bears the signature of its sensor."""
-        require(entry.payload.sensor < len(self.sensor_keys), "the roster has no such sensor")
-        key = self.sensor_keys[entry.payload.sensor]
-        require(
-            ed25519_holds(key, self.message(entry.payload), entry.signature), "the entry is not its sensor's"
-        )
+    def verify_entry(self, entry: Entry, index: int | None = None) -> None:
+        """Raises `Invalid` unless its sensor has signed the entry, with its key of now or of an index."""
+        ended = -1 if index is None else bisect_left(self._closings, index, key=lambda it: it.index)
+        edition, sensor = self._editions[ended], entry.payload.sensor
+        require(sensor < len(edition.sensor_keys), "the roster has no such sensor")
+        require(sensor not in edition.revoked, "the sensor is revoked")
+        is_signed = ed25519_holds(edition.sensor_keys[sensor], self.message(entry.payload), entry.signature)
+        require(is_signed, "the entry is not its sensor's")
 
-    def verify_word(self, node: int, purpose: str, body: bytes, signature: str) -> None:
-        """Raises `Invalid` unless the node has signed this body under this tag."""
-        message = tag(purpose) + self.network + struct.pack("<I", self.epoch) + body
-        signed = bytes.fromhex(signature)
-        require(
-            len(signed) == 64 and ed25519_holds(self.node_keys[node], message, signed),
-            "the answer is not signed for this question",
-        )
+    def sealers(self, seal: Seal) -> Edition:
+        """The edition whose nodes must have signed. Raises `Invalid` if its closing contradicts the seal."""
+        epoch = min(epoch_of(seal.round), self.epoch)
+        if epoch <= len(self._closings):
+            closing = self._closings[epoch - 1]
+            is_same = (seal.size, seal.root) == (closing.seal.size, closing.seal.root)
+            fits = seal.size < closing.seal.size if seal.round < closing.entry.round else is_same
+            require(fits, "the seal contradicts the end of its epoch")
+        return self._editions[epoch - 1]
 
 
 class Sensor:
@@ -96,6 +109,7 @@ class Sensor:
         key = bytes(self._secret.verify_key)
         require(key in roster.sensor_keys, "the roster has no sensor with this key")
         self.id = roster.sensor_keys.index(key)
+        require(self.id not in roster.revoked, "this key is revoked")
 
     @classmethod
     def load(cls, roster: Roster, path: str | Path) -> Self:
@@ -121,29 +135,3 @@ def _read(path: str | Path, what: str) -> str:
             return Path(path).read_text(encoding="utf-8")
     except OSError as error:
         raise OSError(error.errno, error.strerror, without_seeds(str(path))) from None
-
-
-def _is_name(name: str) -> bool:
-    return 1 <= len(name.encode()) <= 255 and not re.search(r"[\x00-\x1f\x7f-\x9f]", name)
-
-
-def _check_addresses(udp: str, http: str) -> None:
-    require(re.fullmatch(r"http://[^@?#\s]+", http), "an `http` address must be http://HOST[:PORT][/PATH]")
-    peer, url = urlsplit(f"//{udp}"), urlsplit(http)
-    require(peer.port and url.port != 0 and url.hostname, "an address lacks its host or its port")
-    addresses = [ip_address(peer.hostname or "")]
-    with suppress(ValueError):  # Only `http` may have a host name.
-        addresses.append(ip_address(url.hostname or ""))
-    for address in addresses:
-        is_many = address.is_unspecified or address.is_multicast or str(address) == "255.255.255.255"
-        require(not is_many, "an address must name one machine")
-
-
-def _possessed(key_hex: str, proof_hex: str) -> G2Point:
-    key = bytes.fromhex(key_hex)
-    point = G2Point.from_compressed_bytes(key)
-    require(
-        bls_holds(point, key, bytes.fromhex(proof_hex), POSSESSION_SUITE),
-        "a node does not prove its vote key",
-    )
-    return point

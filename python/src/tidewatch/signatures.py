@@ -48,3 +48,11 @@ def bls_holds(key: G2Point, message: bytes, signature: bytes, suite: bytes) -> b
     if point == G1Point.identity():
         return False
     return GT.pairing_check([-point, G1Point.hash_to_curve(message, suite)], [G2Point(), key])
+
+
+def enough_signed(keys: list[G2Point], enough: int, signers: int, message: bytes, signature: bytes) -> bool:
+    """Whether this is the sum of so many signatures. Key i is bit i of `signers`."""
+    if signers >> len(keys) or signers.bit_count() < enough:
+        return False
+    key = sum((key for bit, key in enumerate(keys) if signers >> bit & 1), G2Point.identity())
+    return bls_holds(key, message, signature, VOTE_SUITE)
