@@ -18,12 +18,7 @@ func (j *judge) checkList(e *event) {
 	var isWhole bool
 	switch {
 	case limit == 0:
-		var newest []int64
-		for sensor := range j.roster.Sensors {
-			own := j.entriesOf(sensor, a.Size)
-			newest = append(newest, own[max(0, len(own)-1):]...)
-		}
-		isWhole = j.listsJust(a, newest) && a.Next == nil
+		isWhole = j.listsJust(a, j.newestOfEach(a)) && a.Next == nil
 	case before == 0:
 		newest, next := j.newestOf(own, limit)
 		isWhole = j.listsJust(a, newest) && reflect.DeepEqual(a.Next, next)
@@ -35,6 +30,23 @@ func (j *judge) checkList(e *event) {
 	j.expect(TrueLists, isWhole && a.Readings != nil && a.Size <= j.size(), e, "%d readings and %d gaps, or `next`, are not what a log of %d gives", len(a.Readings), len(a.Gaps), a.Size)
 	isClosed := before > 0 && j.lastNumber(sensor, a.Size) >= before-1 // Nothing can be added among the numbers that the log has passed.
 	j.expect(NotOld, a.Size >= j.current(e) || isClosed, e, "a list from a log of %d, where %d had been saved before the request", a.Size, j.current(e))
+}
+
+// newestOfEach gives every sensor's last entry, or the reading that is listed in its place if only backfilled ones follow that.
+func (j *judge) newestOfEach(a *record.Answer) (indices []int64) {
+	listed := map[int]record.ListedReading{}
+	for _, r := range a.Readings {
+		listed[r.Reading.Sensor] = r
+	}
+	for sensor := range j.roster.Sensors {
+		for _, index := range slices.Backward(j.entriesOf(sensor, a.Size)) {
+			if entry := j.log[index]; !entry.IsReading() || entry.TimeMs() >= listed[sensor].Reading.TimeMs {
+				indices = append(indices, index)
+				break
+			}
+		}
+	}
+	return indices
 }
 
 // newestOf gives the end of a sensor's entries that holds so many readings, and the number below which the rest lie.

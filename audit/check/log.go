@@ -111,8 +111,8 @@ func (j *judge) checkEntries() {
 // checkEnds wants all that was shown before the final logs were read to be in every correct node's.
 func (j *judge) checkEnds(shown int64) {
 	j.expect(Durable, shown <= j.size(), nil, "%d entries were sealed, and %d are left", shown, j.size())
-	for node := range j.Size {
-		if _, isLiar := j.twinnedAt[node]; !isLiar {
+	for _, node := range kit.If(j.Changes, j.Processes(), j.Nodes()) {
+		if _, isLiar := j.twinnedAt[node]; !isLiar && j.isMember(node, never) {
 			own := int64(len(j.copies[node]))
 			j.expect(ReachesAll, own >= max(1, shown) && j.nextSigned(own) == j.size(), nil, "node %d ends with %d of %d entries", node, own, j.size())
 		}

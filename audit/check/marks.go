@@ -1,6 +1,10 @@
 package check
 
-import "tidewatch/audit/proof"
+import (
+	"tidewatch/audit/kit"
+	"tidewatch/audit/proof"
+	"tidewatch/audit/record"
+)
 
 // checkMarks derives anew all that a mark says of the log before it.
 func (j *judge) checkMarks() {
@@ -27,4 +31,37 @@ func (j *judge) endsInMark(head proof.Head) bool {
 	}
 	mark, isMark := j.log[head.Size-1].Mark()
 	return isMark && mark.Round <= head.Round
+}
+
+// A mark's rounds that it calls dated were sealed within datedMs of its time. In a busy valley that time is within behindMaxMs of the truth.
+const datedMs, behindMaxMs = 5000, 10000
+
+// checkLogTime holds each mark's two bounds against the audit's own clock, which the nodes share unless theirs are made to jump.
+func (j *judge) checkLogTime() {
+	var signed tide // by round in place of time: when the newest reading up to there was signed
+	var newest float64
+	for index, entry := range kit.If(j.Erratic, nil, j.log) {
+		mark, isMark := entry.Mark()
+		if newest = max(newest, j.signedAt[entry.Payload()]); !isMark {
+			continue
+		}
+		signed = signed.raised(float64(mark.Round), int64(newest))
+		seen, said := j.seenAt(int64(index)), mark.Time.UnixMs()
+		lateMs := float64(signed.before(float64(mark.Dated+1))) - said
+		j.expect(TrueTime, said <= seen, nil, "the mark at %d was sealed %.0f ms before its time", index, said-seen)
+		j.expect(TrueTime, mark.Dated == 0 || lateMs < datedMs, nil, "the mark at %d dates a reading that was signed %.0f ms after its time", index, lateMs)
+		if busy := (span{seen - behindMaxMs, seen}); !j.Setup.Rests() && j.isTimely(busy) {
+			j.expect(KeepsTime, said >= busy.from, nil, "at %.1f s the log time was %.0f ms behind", j.seconds(seen), seen-said)
+		}
+	}
+}
+
+// isTimeProof says whether an answer proves the log time of the entry at an index. Its mark has been verified already.
+func (j *judge) isTimeProof(a *record.Answer, index int64) bool {
+	mark, isMark := a.Entry.Mark()
+	if a.Later != nil {
+		later, _ := a.Later.Entry.Mark()
+		isMark = isMark && later.Dated >= mark.Round && j.roster.Proves(*a.Later)
+	}
+	return isMark && a.Receipt != nil && a.Receipt.Index == index && mark.Previous < index && index <= a.Index && j.roster.Proves(*a.Receipt)
 }

@@ -20,6 +20,8 @@ const (
 	SensorOrder  Check = "sensor-order"
 	NoForgery    Check = "no-forgery"
 	TrueMarks    Check = "true-marks"
+	TrueTime     Check = "true-time"
+	TrueChanges  Check = "true-changes"
 	NeedsQuorum  Check = "needs-quorum"
 	Drains       Check = "drains"
 	NeverBack    Check = "never-back"
@@ -48,7 +50,7 @@ const (
 )
 
 var timeless = []Check{
-	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, TrueMarks, NeedsQuorum, Drains, NeverBack,
+	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, TrueMarks, TrueTime, TrueChanges, NeedsQuorum, Drains, NeverBack,
 	CatchesUp, Fenced, NotStale, TrulyFresh, NoFalseLoss, NoFalseBan, SealSynced, EchoSynced, StaysUp, Bounded, WellFormed,
 	Idempotent, TrueRefusals, TellsOnce, SaysLag, TrueReads, TrueLists, CoapStale, CoapTrimmed, GaugeKeeps, FollowsAll, GateSafe,
 }
@@ -59,6 +61,8 @@ const (
 	Resumes      Check = "resumes"
 	Recovers     Check = "recovers"
 	OldReceipts  Check = "old-receipts"
+	KeepsTime    Check = "keeps-time"
+	QuickChanges Check = "quick-changes"
 	GetsLevel    Check = "gets-level"
 	SaysUnwell   Check = "says-unwell"
 	NotOld       Check = "not-old"

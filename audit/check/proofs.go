@@ -52,6 +52,8 @@ func (j *judge) fitsQuestion(e *event) bool {
 	switch e.Kind {
 	case record.Receipt:
 		return a.Entry != nil && a.Index == subject(e)
+	case record.Time:
+		return j.isTimeProof(a, subject(e))
 	case record.Last:
 		return a.Entry.Last() == a.Last && (a.Last == 0 || a.Entry.Sensor() == int(subject(e)))
 	case record.Consistency:

@@ -12,12 +12,13 @@ import (
 // timeline is what was done to the valley. In its copies of the events, At is the instant that is kindest to the node:
 // just before a fault, and just after a waking.
 type timeline struct {
-	history   map[int][]*event // by process
-	weathers  []*event
-	machine   []*event
-	twinnedAt map[int]float64
-	periods   []period
-	deserts   []span // when too few nodes were up to tell a starting one how far the log had come
+	history     map[int][]*event // by process
+	weathers    []*event
+	machine     []*event
+	memberships []*event
+	twinnedAt   map[int]float64
+	periods     []period
+	deserts     []span // when too few nodes were up to tell a starting one how far the log had come
 }
 
 func (j *judge) readTimeline() {
@@ -28,6 +29,8 @@ func (j *judge) readTimeline() {
 	}
 	for _, e := range j.events {
 		switch e.Kind {
+		case record.Inside, record.Outside:
+			j.memberships = append(j.memberships, e)
 		case record.Twin:
 			j.twinnedAt[e.Process] = e.From
 		case record.NewWeather:
@@ -51,9 +54,9 @@ func (t *timeline) life(p int, at float64) *event {
 	return nil
 }
 
-// isOfCorrectNode says whether an event is a request to a process that was neither a twin nor the earlier program.
+// isOfCorrectNode says whether an event is a request to a member that was neither a twin nor the earlier program.
 func (j *judge) isOfCorrectNode(e *event) bool {
-	if e.Path == "" {
+	if e.Path == "" || !j.isMember(e.Process, e.From) || !j.isMember(e.Process, e.At) {
 		return false
 	}
 	at, isTwin := j.twinnedAt[e.Process%j.Size]
@@ -97,6 +100,11 @@ func (t *timeline) weathersIn(s span) (found []*record.Weather) {
 // anyPeriod says whether one that fits held at some instant of a span.
 func (t *timeline) anyPeriod(s span, fits func(period) bool) bool {
 	return slices.ContainsFunc(t.periods, func(p period) bool { return p.from <= s.to && p.to > s.from && fits(p) })
+}
+
+// isTimely says whether readings were promised within 3 s throughout a span.
+func (t *timeline) isTimely(s span) bool {
+	return len(t.periods) > 0 && s.from >= t.periods[0].from && s.to < never && !t.anyPeriod(s, period.isUntimely)
 }
 
 // delayMs is the longest that the wire was holding a datagram back, in the 20 s before some time.

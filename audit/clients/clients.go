@@ -18,6 +18,7 @@ type Target interface {
 	HTTP(p int) string
 	UDP(p int) string
 	Coap(p int) string // empty if it has none
+	Members() []int
 	IsRunning(p int) bool
 	IsTwin(p int) bool
 	Source(client int) net.IP // nil for the machine's own address
@@ -49,7 +50,7 @@ type Clients struct {
 func New(setup *record.Setup, target Target, network proof.Hex, keys []ed25519.PrivateKey, out *record.Record) *Clients {
 	c := &Clients{Setup: setup, Target: target, record: out, network: network, keys: keys}
 	c.lastSaves, c.newestReceipts = make([]atomic.Int64, len(c.Processes())), make(chan proof.Inclusion)
-	c.watcher, c.loner = c.connect(9003), &gauge{Clients: c, sensor: record.Loner}
+	c.watcher, c.loner = c.connect(9003), &gauge{Clients: c, sensor: record.Loner, key: keys[record.Loner]}
 	return c
 }
 
@@ -61,15 +62,19 @@ func (c *Clients) Start() {
 	go c.litter()
 	go c.askLatest()
 	go kit.Each(c.Processes(), c.poll)
-	go kit.Each(c.Nodes(), c.follow)
+	nodes := kit.If(c.Changes, c.Processes(), c.Nodes())
+	go kit.Each(nodes, c.follow)
 	if !c.Rests() || c.Balanced {
-		go kit.Each(c.Nodes(), c.balance)
+		go kit.Each(nodes, c.balance)
 		go c.survey()
 	}
 	if c.Load == record.Resting {
 		return
 	}
 	go c.chase()
+	if c.Changes {
+		go c.cheat(c.Sensor("stolen")) // Its thief goes on whatever becomes of its key.
+	}
 	for i := range c.Seldom(record.FirstCheat-record.FirstOdd, 2) {
 		go c.beOdd(record.FirstOdd + i)
 	}
@@ -109,7 +114,7 @@ func (c *Clients) Round() int64 { return c.round.Load() }
 
 // anyProcess draws a node, dead or alive, and one of its copies.
 func (c *Clients) anyProcess(dice *rand.Rand) int {
-	node := dice.IntN(c.Size)
+	node := kit.Pick(dice, c.Target.Members()...)
 	if c.Target.IsTwin(node) && dice.IntN(2) == 0 {
 		return c.Size + node
 	}

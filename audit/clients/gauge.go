@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,6 +20,8 @@ const httpRunMax, coapRunMax = 64, 11
 type gauge struct {
 	*Clients
 	sensor  int
+	key     ed25519.PrivateKey
+	before  uint64 // the last number under an earlier key
 	kind    byte
 	measure func() []sample
 	client  *http.Client
@@ -38,7 +42,7 @@ func (c *Clients) startGauges() {
 	gateway := c.Transport(9008)
 	gateway.MaxIdleConns, gateway.MaxIdleConnsPerHost = 0, 256
 	add := func(sensor int, kind byte, measure func() []sample) {
-		g := &gauge{Clients: c, sensor: sensor, kind: kind, measure: measure, client: c.connect(sensor), kicks: make(chan struct{}, 9)}
+		g := &gauge{Clients: c, sensor: sensor, key: c.keys[sensor], kind: kind, measure: measure, client: c.connect(sensor), kicks: make(chan struct{}, 9)}
 		c.gauges = append(c.gauges, g)
 		if c.Load == record.Bulk {
 			g.client.Transport = gateway
@@ -110,7 +114,7 @@ func (g *gauge) report(due float64) {
 func (g *gauge) store(event record.Event, kind byte, s sample) proof.Entry {
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	entry := g.sign(g.sensor, proof.Reading(g.sensor, uint64(len(g.entries)+1), s.timeMs, kind, s.value))
+	entry := proof.Sign(g.key, g.network, proof.Reading(g.sensor, g.before+uint64(len(g.entries)+1), s.timeMs, kind, s.value))
 	event.Kind, event.Sent = record.Due, []proof.Entry{entry}
 	g.record.Add(event)
 	g.lastDue.Store(int64(record.Now()))
@@ -179,6 +183,20 @@ func (c *Clients) Burst() {
 
 // Lone hands one reading to one process only, until that gives its receipt.
 func (c *Clients) Lone(p int) (isSaved bool) { return c.loner.insist(p, c.loner.signLone()) }
+
+// LoneWithKey is Lone for a sensor that has just been given this key.
+func (c *Clients) LoneWithKey(p, sensor int, key ed25519.PrivateKey) {
+	g := &gauge{Clients: c, sensor: sensor, key: key}
+	kit.Await(c.Patience(30_000), 50, func() bool {
+		if sensor >= len(c.keys) {
+			return true
+		}
+		answer, code := c.Ask(p, record.Last, fmt.Sprint("/v1/sensors/", sensor))
+		g.before = answer.Last
+		return code == http.StatusOK
+	})
+	g.insist(p, g.signLone())
+}
 
 // LoneAmongForgeries is Lone for a gauge that is drawn at random. A copy with a false signature goes before the reading, and its
 // signature on the next number after it, in case the node remembers too much of either.

@@ -50,11 +50,12 @@ func (c *Clients) questions(dice *rand.Rand, size int64) []question {
 	}
 	if size > 0 {
 		all = append(all, asking(record.Receipt, "/v1/receipts/%d", kit.Pick(dice, size-1, dice.Int64N(size), newest)),
+			asking(record.Time, "/v1/receipts/%d/time", dice.Int64N(size)),
 			asking(record.Consistency, "/v1/consistency?from=%d%s", 1+dice.Int64N(size), kit.Pick(dice, "", fmt.Sprint("&to=", size))))
 	}
 	if !c.Rests() { // Each of these calls a round.
-		all = append(all, asking(record.Status, "/v1/status"))
-		// NONCES asking(record.Nonce, "/v1/nonces/%x", noise(dice, 32)), asking(record.Last, "/v1/sensors/%d?nonce=%x", sensor, noise(dice, 32))
+		all = append(all, asking(record.Status, "/v1/status"), asking(record.Nonce, "/v1/nonces/%x", noise(dice, 32)),
+			asking(record.Last, "/v1/sensors/%d?nonce=%x", sensor, noise(dice, 32)))
 	}
 	return all
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
@@ -19,6 +20,7 @@ func (r remote) HTTP(p int) string    { return r[p].HTTP }
 func (r remote) UDP(p int) string     { return r[p].UDP }
 func (r remote) Coap(int) string      { return "" }
 func (r remote) IsRunning(p int) bool { return p < len(r) }
+func (r remote) Members() []int       { return kit.Below(len(r)) }
 func (r remote) IsTwin(int) bool      { return false }
 func (r remote) Source(int) net.IP    { return nil }
 

@@ -13,11 +13,12 @@ import (
 
 // lies are listed under the plan that has their cases.
 var lies = map[string][]lie{
-	"short":    slices.Concat(aboutTheLog, aboutWaits, aboutReads, aboutSubmissions, aboutCoap, aboutNodes, aboutPrograms),
+	"short":    slices.Concat(aboutTheLog, aboutMarks, aboutFreshness, aboutWaits, aboutReads, aboutSubmissions, aboutCoap, aboutNodes, aboutPrograms),
 	"outages":  inOutages,
 	"power":    aboutSyncs,
 	"field":    inTheField,
 	"liars":    aboutTools,
+	"rosters":  aboutChanges,
 	"mistakes": aboutMistakes,
 }
 
@@ -48,6 +49,70 @@ var aboutTheLog = []lie{
 		return last(both(served(record.Final), of(0)), func(e *event) { e.Answer.Seal.Head.Size = shown - 1 })(events)
 	}},
 	{check.CatchesUp, "a final log has one entry", last(served(record.Final), func(e *event) { e.Answer.Seal.Head.Size = 1 })},
+}
+
+// marks changes all that the final logs hold.
+func marks(how func(mark proof.Entry)) planting {
+	return every(served(record.Final), func(e *event) {
+		for _, entry := range e.Answer.Entries {
+			if _, isMark := entry.Mark(); isMark {
+				how(entry)
+			}
+		}
+	})
+}
+
+func shiftsTime(seconds int64) planting {
+	return marks(func(mark proof.Entry) {
+		if logged := mark.TimeMs(); logged != 0 {
+			binary.LittleEndian.PutUint64(mark[13:], uint64(logged+seconds))
+		}
+	})
+}
+
+var aboutMarks = []lie{
+	{check.TrueMarks, "marks name others before them", marks(func(mark proof.Entry) { mark[23] ^= 1 })},
+	{check.TrueMarks, "marks name another roster", marks(func(mark proof.Entry) { mark[39] ^= 1 })},
+	{check.TrueMarks, "marks have other states", marks(func(mark proof.Entry) { mark[71] ^= 1 })},
+	{check.TrueMarks, "a seal ends before its mark", last(saved, func(e *event) { e.Answer.Seal.Head.Size = e.Answer.Outcomes[0].Index + 1 })},
+	{check.TrueTime, "the log time is 10 s ahead", shiftsTime(10)},
+	{check.TrueTime, "the log time is 10 s behind", shiftsTime(-10)},
+	{check.KeepsTime, "the log has no time", marks(func(mark proof.Entry) { clear(mark[13:21]) })},
+	{check.TrueReads, "a time is proved for another entry", last(served(record.Time), func(e *event) { e.Path = "/v1/receipts/999999/time" })},
+}
+
+func hasState(e *event) bool {
+	return e.Kind == record.Last && e.Answer != nil && e.Answer.State != nil
+}
+
+var aboutFreshness = []lie{
+	{check.TrulyFresh, "a proof is for another nonce", last(served(record.Nonce), func(e *event) { e.Path = "/v1/nonces/" + strings.Repeat("01", 32) })},
+	{check.TrulyFresh, "marks are older than their nonces", every(served(record.Nonce), takes(-1000))},
+	{check.TrulyFresh, "a state has a lower number", last(hasState, func(e *event) { e.Answer.State.State.Last-- })},
+	{check.TrulyFresh, "a true state is older than its nonce", func(events []event) []event {
+		var old event
+		events = first(hasState, func(e *event) { old = *e })(events)
+		return last(hasState, func(e *event) {
+			e.Path, e.Answer.State = old.Path[:len(old.Path)-64]+e.Path[len(e.Path)-64:], old.Answer.State
+		})(events)
+	}},
+}
+
+// thiefs fits the answers to the stolen gauge.
+func thiefs(events []event, word string) filter {
+	return both(outcome(record.Rival, word), func(e *event) bool { return e.Sent[0].Sensor() == events[0].Setup.Sensor("stolen") })
+}
+
+var aboutChanges = []lie{
+	{check.TrueChanges, "a change fails", last(is(record.Applied), code(1))},
+	{check.QuickChanges, "an enrolment takes 3 s longer", first(is(record.Applied), func(e *event) { e.From -= 3000 })},
+	{check.TrueMarks, "no mark closes an epoch", marks(func(mark proof.Entry) { mark[22] = 0 })},
+	{check.NoForgery, "a revoked key's entry waits", func(events []event) []event { return last(thiefs(events, "refused"), waits)(events) }},
+	{check.NoForgery, "a revoked key's entry is logged", func(events []event) []event {
+		var stolen proof.Entry
+		events = last(thiefs(events, "refused"), func(e *event) { stolen = e.Sent[0] })(events)
+		return last(page(record.Final), func(e *event) { e.Answer.Entries[len(e.Answer.Entries)-1] = stolen })(events)
+	}},
 }
 
 var aboutWaits = []lie{

@@ -41,6 +41,7 @@ var All = map[string]Plan{
 	"field":       {steps: (*Run).field, Setup: record.Setup{Load: record.Busy, Field: true}},
 	"liars":       {steps: (*Run).liars, Setup: record.Setup{Load: record.Busy, Liars: true}},
 	"upgrade":     {steps: (*Run).upgrade, Setup: record.Setup{Load: record.Busy, Field: true, Upgrade: true}},
+	"rosters":     {steps: (*Run).rosters, Setup: record.Setup{Load: record.Busy, Changes: true}},
 	"mistakes":    {steps: (*Run).mistakes, Setup: resting},
 }
 

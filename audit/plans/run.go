@@ -66,11 +66,20 @@ func (r *Run) Through(plan Plan) {
 	if r.Twins() != nil && !r.Forks {
 		r.endTwins()
 	}
-	r.programs.AuditAndVerify(r.Fate, r.some(3, kit.Without(r.Correct(), r.Fronted()...)))
+	r.tryTools()
 	r.Record.End()
 	size := r.load.Shown()
 	kit.Each(r.Correct(), func(p int) { r.load.ReadWhole(p, size, r.mendingMs(p)) })
 	r.Close()
+}
+
+func (r *Run) tryTools() {
+	var ids []int
+	processes := r.some(3, kit.Without(r.Correct(), r.Fronted()...))
+	for _, p := range processes {
+		ids = append(ids, r.Seat(p))
+	}
+	r.programs.AuditAndVerify(r.Fate, ids, processes[0])
 }
 
 // endTwins first asks every correct node for its log, so that the twins' end cannot excuse one that they have kept behind.

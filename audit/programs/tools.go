@@ -87,15 +87,15 @@ func (p *Programs) runPython() {
 	}
 }
 
-// AuditAndVerify has `audit` pass these nodes' logs, and `verify` pass true receipts and alerts but no false receipt.
-func (p *Programs) AuditAndVerify(dice *rand.Rand, nodes []int) {
+// AuditAndVerify has `audit` pass the logs of the nodes with these ids, and `verify` pass true receipts and alerts but no false receipt.
+func (p *Programs) AuditAndVerify(dice *rand.Rand, nodes []int, asked int) {
 	p.Run(record.Checked, "audit", "audit", "--node", strings.Trim(strings.ReplaceAll(fmt.Sprint(nodes), " ", ","), "[]"))
 	for documents, i := p.documents("alerts"), 0; len(documents) > 0 && i < 3; i++ {
 		path := kit.Pick(dice, documents...)
 		p.Run(record.Checked, "verify "+path, "verify", "--node", fmt.Sprint(nodes[0]), "--rules", "valley/rules.toml", path)
 	}
 	for i := range 12 {
-		answer, _ := p.Ask(nodes[0], record.Receipt, fmt.Sprint("/v1/receipts/", 1+dice.IntN(9)))
+		answer, _ := p.Ask(asked, record.Receipt, fmt.Sprint("/v1/receipts/", 1+dice.IntN(9)))
 		if answer.Seal == nil {
 			return
 		}

@@ -13,7 +13,7 @@ import (
 
 const orderBytes, textLeafBytes = 140, 768
 
-// change is a [[change]] table of docs/rosters.md.
+// change is a [[change]] table of docs/epochs.md.
 type change struct {
 	Text    string
 	Closing struct {
@@ -44,7 +44,7 @@ func (r *Roster) follow(c change) error {
 	if next.Hash != mark.Roster || !bytes.Equal(ordered, Pack(next.Hash, text)) {
 		return fmt.Errorf("epoch %d was ended by another change", r.Epoch)
 	}
-	r.closing = &receipt
+	r.Closing = &receipt
 	r.Edition, r.Editions = next, append(r.Editions, next)
 	return nil
 }
@@ -60,7 +60,7 @@ func (d *Edition) apply(text string) (*Edition, []byte, error) {
 	if _, err := toml.Decode(text, &stated); err != nil {
 		return nil, nil, err
 	}
-	next := &Edition{Network: d.Network, Epoch: d.Epoch + 1, seatedIn: d.seatedIn, Sensors: replaced(d.Sensors, stated.Sensor)}
+	next := &Edition{Network: d.Network, Epoch: d.Epoch + 1, SeatedIn: d.SeatedIn, Sensors: replaced(d.Sensors, stated.Sensor)}
 	if next.Authority = cmp.Or(stated.Authority, d.Authority); next.Authority == nil {
 		return nil, nil, errors.New("the first change states no authority")
 	}
@@ -74,11 +74,11 @@ func (d *Edition) apply(text string) (*Edition, []byte, error) {
 		holderKeys = append(holderKeys, holder.Key...)
 	}
 	if !slices.EqualFunc(d.Nodes, next.Nodes, func(a, b Node) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.VoteKey, b.VoteKey) }) {
-		next.seatedIn = next.Epoch
+		next.SeatedIn = next.Epoch
 	}
 	leaves := slices.Collect(slices.Chunk(Entry(text), textLeafBytes))
 	summary := Pack(NewTree(leaves).Root(int64(len(leaves))), uint32(len(text)))
-	next.Hash = digest(tag("tidewatch/2/roster"), d.Network, next.Epoch, d.Hash, next.seatedIn,
+	next.Hash = digest(tag("tidewatch/2/roster"), d.Network, next.Epoch, d.Hash, next.SeatedIn,
 		digest(voteKeys), digest(next.Authority.Threshold, holderKeys), summary)
 	return next, summary, next.readKeys()
 }

@@ -24,10 +24,10 @@ type Edition struct {
 	Nodes     []Node   `toml:"node"`
 	Sensors   []Sensor `toml:"sensor"`
 	Authority *Authority
+	SeatedIn  uint32   `toml:"-"`
+	Closing   *Receipt `toml:"-"` // of the mark that ended the epoch
 
-	seatedIn             uint32
 	voteKeys, holderKeys []bls.G2Affine
-	closing              *Receipt // of the mark that ended the epoch
 }
 
 // Node is one member of the roster.
@@ -72,7 +72,7 @@ func ParseRoster(text string) (*Roster, error) {
 	for _, sensor := range first.Sensors {
 		identity = append(identity, sensor.Key...)
 	}
-	first.Hash, first.seatedIn = digest(identity), 1
+	first.Hash, first.SeatedIn = digest(identity), 1
 	first.Network = Pack(first.Hash)
 	r, err := &Roster{Edition: first, Editions: []*Edition{first}}, first.readKeys()
 	for i := 0; err == nil && i < len(file.Changes); i++ {
@@ -107,7 +107,7 @@ func (r *Roster) OfRound(round int64) *Edition { return r.Editions[min(epochOf(r
 
 // OfIndex is the edition whose sensors may write at an index.
 func (r *Roster) OfIndex(index int64) *Edition {
-	return r.Editions[slices.IndexFunc(r.Editions, func(d *Edition) bool { return d.closing == nil || index <= d.closing.Index })]
+	return r.Editions[slices.IndexFunc(r.Editions, func(d *Edition) bool { return d.Closing == nil || index <= d.Closing.Index })]
 }
 
 func epochOf(round int64) uint32 { return uint32(max(0, round-1)>>40) + 1 }

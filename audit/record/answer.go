@@ -21,6 +21,7 @@ type Answer struct {
 	Fresh   *proof.Freshness  `json:",omitzero"`
 	Steps   []proof.Step      `json:",omitzero"`
 	Mark    *proof.Receipt    `json:",omitzero"`
+	Later   *proof.Receipt    `json:",omitzero"`
 
 	Size     int64           `json:",omitzero"`
 	Readings []ListedReading `json:",omitzero"`

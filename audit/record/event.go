@@ -27,6 +27,7 @@ const (
 	Stream      Kind = "stream" // one line of /v1/follow
 	Final       Kind = "final"  // a page of a node's whole log, after the last fault
 	Receipt     Kind = "receipt"
+	Time        Kind = "time"
 	Consistency Kind = "consistency"
 	Nonce       Kind = "nonce"
 	Last        Kind = "last"
@@ -37,28 +38,31 @@ const (
 
 // What was done to a process, at some instant between From and At.
 const (
-	Start  Kind = "start" // Text is Earlier for the earlier program
-	Kill   Kind = "kill"  // Value is the most kB that it had held
-	Pause  Kind = "pause"
-	Wake   Kind = "wake"
-	Spoil  Kind = "spoil"  // its folder was changed while it was down; Text begins with a Disk
-	Rot    Kind = "rot"    // bytes of its log were changed
-	Trust  Kind = "trust"  // it was told to act as if it had never voted
-	Sound  Kind = "sound"  // it has rejoined, or has its true folder back
-	Fill   Kind = "fill"   // its disk was filled
-	Slow   Kind = "slow"   // its volatile disk syncs slowly
-	Hang   Kind = "hang"   // no sync of its volatile disk ends
-	Quick  Kind = "quick"  // its syncs are as usual again
-	Twin   Kind = "twin"   // a second process was given its key
-	Stuck  Kind = "stuck"  // the plan waited in vain, as Text says
-	Died   Kind = "died"   // it ended by itself with Code, and Text is the last that it said
-	Synced Kind = "synced" // its volatile disk made Bytes durable, in the file Text
+	Start   Kind = "start" // Text is Earlier for the earlier program
+	Kill    Kind = "kill"  // Value is the most kB that it had held
+	Pause   Kind = "pause"
+	Wake    Kind = "wake"
+	Spoil   Kind = "spoil"   // its folder was changed while it was down; Text begins with a Disk
+	Rot     Kind = "rot"     // bytes of its log were changed
+	Trust   Kind = "trust"   // it was told to act as if it had never voted
+	Sound   Kind = "sound"   // it has rejoined, or has its true folder back
+	Fill    Kind = "fill"    // its disk was filled
+	Slow    Kind = "slow"    // its volatile disk syncs slowly
+	Hang    Kind = "hang"    // no sync of its volatile disk ends
+	Quick   Kind = "quick"   // its syncs are as usual again
+	Twin    Kind = "twin"    // a second process was given its key
+	Outside Kind = "outside" // it is not in the roster yet, or is about to leave
+	Inside  Kind = "inside"  // it has joined
+	Stuck   Kind = "stuck"   // the plan waited in vain, as Text says
+	Died    Kind = "died"    // it ended by itself with Code, and Text is the last that it said
+	Synced  Kind = "synced"  // its volatile disk made Bytes durable, in the file Text
 )
 
 // The course of the run.
 const (
 	Began      Kind = "began"      // with Setup
 	Roster     Kind = "roster"     // Text is the roster. A later one must go on from an earlier one
+	Applied    Kind = "applied"    // `roster apply` ended with Code, in the epoch Value
 	NewStage   Kind = "stage"      // with Stage, named by Text
 	NewWeather Kind = "weather"    // with Weather
 	TwinsEnd   Kind = "twins end"  // the twins are about to be killed for good

@@ -47,6 +47,7 @@ type Setup struct {
 	Balanced bool // a load balancer asks /readyz, even though the valley rests
 	Field    bool // there are loggers and brokers
 	Liars    bool // f nodes have fronts that lie to the project's programs
+	Changes  bool // the roster changes
 	Upgrade  bool // the run begins with an earlier program
 	Forks    bool // there are more than f twins, and the log must fork
 	Hangs    bool // the nodes' disks can hang
@@ -93,19 +94,22 @@ func (s *Setup) named() (names []string) {
 		}
 		names = append(names, Subscribers...)
 	}
+	if s.Changes {
+		names = append(names, "stolen")
+	}
 	return append(names, kit.If(s.Liars, Tools, nil)...)
 }
 
 // Sensors is how many the first roster has.
 func (s *Setup) Sensors() int { return FirstHonest + s.Gauges + len(s.named()) }
 
-// Sensor is that of a logger, a subscriber or a tool.
+// Sensor is that of a logger, a subscriber, a tool or the stolen gauge.
 func (s *Setup) Sensor(name string) int {
 	return FirstHonest + s.Gauges + slices.Index(s.named(), name)
 }
 
 // SignsUnseen says whether one of the project's programs signs for the sensor, so that the record lacks its entries.
 func (s *Setup) SignsUnseen(sensor int) bool {
-	first := FirstHonest + s.Gauges + kit.If(s.Field, len(Loggers), 0)
-	return sensor == SpooledSensor || sensor >= first && sensor < s.Sensors()
+	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Liars, len(Tools), 0)
+	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()
 }

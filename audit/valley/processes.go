@@ -146,7 +146,7 @@ func (v *Valley) IsTwin(p int) bool { return v.hosts[p%v.Size].isTwinned.Load() 
 func (v *Valley) Twins() []int { return kit.Filter(v.Processes(), v.IsTwin) }
 
 // Correct are the nodes that have no twin.
-func (v *Valley) Correct() []int { return kit.Without(v.Nodes(), v.Twins()...) }
+func (v *Valley) Correct() []int { return kit.Without(v.Members(), v.Twins()...) }
 
 var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+)`)
 

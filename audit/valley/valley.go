@@ -28,6 +28,7 @@ const nodePort, coapPort = 7700, 5683
 var preloads embed.FS
 
 // Valley is the nodes of one run. Process p < n is node p. Process n + p is its twin: the same key, with its own folder and address.
+// Where the roster changes, those places go to newcomers instead.
 type Valley struct {
 	*record.Setup
 	*Site
@@ -35,6 +36,9 @@ type Valley struct {
 	Fate *rand.Rand           // draws the faults
 
 	hosts    []host
+	members  atomic.Pointer[[]int]
+	keysMade uint64
+	newest   *proof.Roster                  // the authority's
 	delaying atomic.Pointer[record.Weather] // the weather, if it delays datagrams
 }
 
@@ -52,9 +56,8 @@ func Install(setup *record.Setup, site *Site) *Valley {
 	v := &Valley{Setup: setup, Site: site, Fate: setup.Dice(-1), hosts: make([]host, 2*setup.Size)}
 	v.NodesAreEarlier.Store(v.Upgrade)
 	v.ToolsAreEarlier.Store(v.Upgrade)
-	for sensor := range v.Sensors() {
-		v.Keys = append(v.Keys, ed25519.NewKeyFromSeed(proof.Pack(v.Seed, uint64(sensor), [16]byte{})))
-	}
+	v.Keys = v.NewKeys(v.Sensors())
+	v.members.Store(new(v.Nodes()))
 	v.connect()
 	kit.Each(v.Processes(), v.configure)
 	v.assembleRoster()
@@ -123,15 +126,16 @@ func (v *Valley) assembleRoster() {
 		front := kit.If(slices.Contains(v.Fronted(), node), "--http http://"+FrontHTTP(node), "")
 		kit.Sh(`'%s' keygen node --key %s/node.key --udp %s --km %d %s > %s/%[4]d.toml`, program, v.Home(node), v.UDP(node), node, front, parts)
 	}
-	var gauges []byte
-	for sensor, key := range v.Keys {
-		gauges = fmt.Appendf(gauges, "[[sensor]]\nkey = \"%x\"\nname = \"g%d\"\nkm = %[2]d.0\n", key.Public(), sensor)
+	v.GaugesPart("parts/gauges.toml", 0, v.Keys...)
+	if v.Changes {
+		v.appointHolders(parts)
+		defer kit.Sh("cp %s/roster.toml %s", v.Folder, v.office())
 	}
-	kit.Check(os.WriteFile(parts+"/gauges.toml", gauges, 0o644))
 	kit.Sh(`cd %s; '%s' roster assemble %s/*.toml --name audit-%d --out roster.toml %s
 		'%[2]s' roster check --remember roster.toml`, v.Folder, program, parts, v.Seed, v.Settings)
 	text := string(kit.Must(os.ReadFile(v.Folder + "/roster.toml")))
 	v.Roster = kit.Must(proof.ParseRoster(text))
+	v.newest = v.Roster
 	v.Record.Add(record.Event{Kind: record.Roster, Text: text})
 }
 

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 L = TypeVar("L", bound=Leaf)
 
 _STATE_TREE_HEIGHT = 20
+_DATED_S = 5
 _NONCE_STEPS_MAX = 64
 _ZEROS = bytes(32)
 
@@ -109,23 +110,34 @@ class TimeProof:
 
     receipt: Receipt | MarkReceipt
     mark: MarkReceipt
+    later: MarkReceipt | None = None
 
     @classmethod
     def from_json(cls, json: Any) -> Self:
         with decoding("time proof"):
+            later = MarkReceipt.from_json(json["later"]) if dict(json).get("later") else None
             kind = MarkReceipt if isinstance(leaf_from_hex(json["receipt"]["entry"]), Mark) else Receipt
-            return cls(kind.from_json(json["receipt"]), MarkReceipt.from_json(json["mark"]))
+            return cls(kind.from_json(json["receipt"]), MarkReceipt.from_json(json["mark"]), later)
 
     def to_json(self) -> dict[str, Any]:
-        return {"receipt": self.receipt.to_json(), "mark": self.mark.to_json()}
+        return {name: receipt.to_json() for name, receipt in vars(self).items() if receipt}
+
+    @property
+    def sealed_before(self) -> LogTime | None:
+        """A time by which the entry was surely saved, if a later mark gives one."""
+        time = self.later.entry.time if self.later else None
+        return LogTime(time.era, time.seconds + _DATED_S) if time else None
 
     def verify(self, roster: Roster) -> LogTime | None:
-        """Returns the entry's log time, or None if it was logged before the nodes had agreed on one."""
+        """Returns the log time, after which the entry was sealed, or None if the nodes had agreed on none."""
         self.receipt.verify(roster)
         self.mark.verify(roster)
         previous, index = self.mark.entry.previous, self.receipt.index
         require(index <= self.mark.index, "the mark stands before the entry")
         require(previous is None or previous < index, "an earlier mark dates the entry")
+        if self.later:
+            require(self.later.entry.dated >= self.mark.entry.round, "the later mark does not date this round")
+            self.later.verify(roster)
         return None if previous is None else self.mark.entry.time
 
 

@@ -1,0 +1,95 @@
+package valley
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/proof"
+	"tidewatch/audit/record"
+)
+
+// The authority works on a copy of the roster. Nodes and programs keep the first, and must find the changes for themselves.
+func (v *Valley) office() string { return v.File("office") }
+
+// appointHolders makes three, of whom two must sign.
+func (v *Valley) appointHolders(parts string) {
+	kit.Sh(`mkdir %[1]s; cd %[1]s; for name in a b c; do '%s' keygen holder --key $name.key --name $name > %s/holder-$name.toml; done`, v.office(), v.Program, parts)
+}
+
+// Members are the processes of the present roster.
+func (v *Valley) Members() []int { return *v.members.Load() }
+
+// Recruit starts a process under a key of its own, and gives the part that adds it to a roster.
+func (v *Valley) Recruit(p int) (part string) {
+	part = v.Home(p) + "/part.toml"
+	kit.Sh(`cd %s; cp %s/roster.toml .; sed -i 's|^roster = .*|roster = "roster.toml"|' node.toml
+		'%s' keygen node --key node.key --udp %s --km %d > part.toml; '%[3]s' init --config node.toml`, v.Home(p), v.office(), v.Program, v.UDP(p), p)
+	v.Note(record.Outside, "", p)
+	v.Start(p)
+	return part
+}
+
+// Seat is the id that the present roster gives a process.
+func (v *Valley) Seat(p int) int {
+	return slices.IndexFunc(v.newest.Nodes, func(node proof.Node) bool { return node.UDP == v.UDP(p) })
+}
+
+// Propose runs these commands of `tidewatch roster`, and has two holders sign the change.
+func (v *Valley) Propose(commands ...string) {
+	kit.Sh("rm -f %s/change.toml", v.office())
+	for _, command := range append(commands, "sign --key a.key --yes", "sign --key c.key --yes") {
+		kit.Sh("cd %s; '%s' roster %s", v.office(), v.Program, command)
+	}
+}
+
+// TryToApply runs `roster apply`, and gives an event that says how it went.
+func (v *Valley) TryToApply() record.Event {
+	event, command := record.Event{Kind: record.Applied, From: record.Now()}, exec.Command(v.Program, "roster", "apply")
+	command.Dir = v.office()
+	said, _ := command.CombinedOutput()
+	event.Code, event.Failure = command.ProcessState.ExitCode(), string(said)
+	return event
+}
+
+// Apply puts the change in force, and says whether that worked.
+func (v *Valley) Apply(joiners, leavers []int) bool {
+	v.Note(record.Outside, "", leavers...)
+	event := v.TryToApply()
+	text := string(kit.Must(os.ReadFile(v.office() + "/roster.toml")))
+	v.newest = kit.Must(proof.ParseRoster(text))
+	event.Value = int64(v.newest.Epoch)
+	v.Record.Add(event)
+	v.Record.Add(record.Event{Kind: record.Roster, Text: text})
+	v.Note(record.Inside, "", joiners...)
+	members := kit.Without(slices.Concat(v.Members(), joiners), leavers...)
+	v.members.Store(&members)
+	return event.Code == 0
+}
+
+// HandOutRoster replaces the programs' copy with the newest.
+func (v *Valley) HandOutRoster() {
+	kit.Sh("cp %s/roster.toml %s/new; mv %[2]s/new %[2]s/roster.toml", v.office(), v.Folder)
+}
+
+// GaugesPart writes the public part of some gauges, which are named by their ids from `first` on.
+func (v *Valley) GaugesPart(path string, first int, keys ...ed25519.PrivateKey) string {
+	var text []byte
+	for i, key := range keys {
+		text = fmt.Appendf(text, "[[sensor]]\nkey = \"%x\"\nname = \"g%d\"\nkm = %[2]d.0\n", key.Public(), first+i)
+	}
+	kit.Check(os.WriteFile(v.File(path), text, 0o644))
+	return v.File(path)
+}
+
+// NewKeys makes so many sensors' keys that the run has not had yet.
+func (v *Valley) NewKeys(count int) (keys []ed25519.PrivateKey) {
+	for range count {
+		keys = append(keys, ed25519.NewKeyFromSeed(proof.Pack(v.Seed, v.keysMade, [16]byte{})))
+		v.keysMade++
+	}
+	return keys
+}
