@@ -15,5 +15,7 @@ static void hang(int fd, const char *kind) {
 #define NEXT(name) ((typeof(&name))dlsym(RTLD_NEXT, #name))
 ssize_t pread64(int fd, void *to, size_t count, off64_t at) { hang(fd, "reads"); return NEXT(pread64)(fd, to, count, at); }
 ssize_t pwrite64(int fd, const void *from, size_t count, off64_t at) { hang(fd, "writes"); return NEXT(pwrite64)(fd, from, count, at); }
+// The node's messages go to a file, which is taken to be on the same disk.
+ssize_t write(int fd, const void *from, size_t count) { if (fd == STDERR_FILENO) hang(fd, "writes"); return NEXT(write)(fd, from, count); }
 int fsync(int fd) { hang(fd, "syncs"); return NEXT(fsync)(fd); }
 int fdatasync(int fd) { hang(fd, "syncs"); return NEXT(fdatasync)(fd); }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewatch_protocol::{Engine, Phase, Time};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::Condition;
 use crate::condition::STALE_MS;
@@ -18,19 +19,27 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_WHILE_WELL_EVERY: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const REMINDER_EVERY: Duration = Duration::from_secs(60);
+/// While so many wait for standard error, further ones are dropped.
+const UNWRITTEN_LINES_MAX: usize = 256;
 
 /// Sends the diary to standard error, as text or as JSON lines. `TIDEWATCH_LOG` sets the least level that
 /// is written: `info` unless it says `warn`, `error` or `off`.
-pub fn init_logging(json: bool) {
+///
+/// A thread of its own does the writing, since standard error may lead to the very disk whose hang is being reported.
+/// Drop the result last: that waits a moment for the lines that are left.
+pub fn init_logging(json: bool) -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(UNWRITTEN_LINES_MAX).lossy(true);
+    let (writer, flush) = queue.thread_name("diary").finish(std::io::stderr());
     let level = std::env::var("TIDEWATCH_LOG").ok().and_then(|level| level.parse().ok());
     let format = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .with_max_level(level.unwrap_or(LevelFilter::INFO))
         // Otherwise a full disk under standard error would be reported there, with a panic.
         .log_internal_errors(false)
         .with_target(false);
     // It fails only if the program has chosen a subscriber already, and then that one stands.
     let _ = if json { format.json().flatten_event(true).try_init() } else { format.try_init() };
+    flush
 }
 
 pub(crate) struct Diary {

@@ -15,7 +15,7 @@ pub(crate) struct Args {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        tidewatch_node::init_logging(self.json);
+        let _flush = tidewatch_node::init_logging(self.json);
         let node = Node::load(&self.config)?;
         let (engine, log) = node.start(node.disk()?)?;
         let transport = node.bind()?;

@@ -5,7 +5,7 @@ use std::io;
 
 use tidewatch_node::Condition;
 
-use crate::harness::Site;
+use crate::harness::{Program, Site};
 
 const SCENARIO: &str = "name = 'short'\nnodes = 4\nseconds = 1\nload.sensors = 8\n";
 
@@ -69,4 +69,16 @@ fn output_that_is_lost_to_a_full_disk_is_an_error() {
     let output = site.command("keygen sensor --name weir").stdout(full).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("No space left"));
+}
+
+/// A full pipe stands for a file on a disk that hangs, or a system journal that has stopped reading.
+#[test]
+fn a_node_whose_messages_cannot_be_written_votes_and_answers_all_the_same() {
+    let mut site = Site::laid_out();
+    let mut blocked = site.first_node_after("mkfifo full; exec 2<>full; timeout 1 yes >&2");
+    site.nodes[0] = Some(Program::spawn(&mut blocked));
+    (1..3).for_each(|node| site.start_node(node));
+    site.submit(0, "level=1");
+    assert_eq!(site.get(0, "/v1/sensors/0")["last"], 1);
+    site.node(0).stop();
 }

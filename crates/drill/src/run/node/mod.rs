@@ -84,7 +84,7 @@ struct Levers {
 pub fn main() -> Result<()> {
     // The end of its input tells a running node that the drill is gone. This reaches a frozen one too.
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    tidewatch_node::init_logging(false);
+    let _flush = tidewatch_node::init_logging(false);
     let (meter, mark) = (Arc::new(Meter::default()), Mark::start());
     let part: Part = read_line()?;
     let mut node = Node::load(&part.config)?;
