@@ -1,7 +1,6 @@
 package check
 
 import (
-	"math"
 	"slices"
 
 	"tidewatch/audit/kit"
@@ -40,35 +39,24 @@ func (j *judge) isCalm(e *event) bool {
 		!slices.ContainsFunc(j.weathersIn(s), func(w *record.Weather) bool { return !w.IsFair() })
 }
 
-// lastLimitMs is how long a request to /l may wait: the pause between two polls and two round trips, or 5 s more if the node may doubt.
-// One that is given time for lost datagrams also counts in checkSlowLasts.
+// What docs/api.md gives a request that waits for a round: as a rule, and before the node gives up.
+const roundMs, doubtMs = 2000, 7000
+
+// lastLimitMs is how long a request to /l may wait. One that is given time for lost datagrams also counts in checkSlowLasts.
 func (j *judge) lastLimitMs(e *event) float64 {
-	pause, trip := min(2000, 50*float64(j.Size-1)), 2*j.delayMs(e.From)
-	if j.mayBeOld(e) {
-		return pause + 5000 + 4*trip
+	trips := 4 * 2 * j.delayMs(e.From)
+	isLossy := slices.ContainsFunc(j.weathersIn(span{e.From, e.At}), func(w *record.Weather) bool { return w.Loss > 0 })
+	switch {
+	case j.mayBeOld(e):
+		return doubtMs + trips
+	case isLossy && j.isUndisturbed(e, waitMaxMs+trips+slackMs):
+		j.slowLasts = append(j.slowLasts, e.At-e.From > roundMs+trips+slackMs)
+		return waitMaxMs + trips
 	}
-	limit, resends := pause+2*trip, j.resendsMs(e)
-	if resends == 0 || !j.isUndisturbed(e, limit+resends+slackMs) {
-		return limit
-	}
-	j.slowLasts = append(j.slowLasts, e.At-e.From > limit+slackMs)
-	return limit + resends
+	return roundMs + trips
 }
 
-// resendsMs is what loss may add to that. A silent peer is asked again every 100 ms, and one poll in a million may need longer.
-func (j *judge) resendsMs(e *event) float64 {
-	percent := 0
-	for _, w := range j.weathersIn(span{e.From, e.At}) {
-		percent = max(percent, w.Loss)
-	}
-	if percent == 0 {
-		return 0
-	}
-	fails := 1 - math.Pow(1-float64(percent)/100, 2) // the question, or its answer
-	return min(3000, 100*math.Ceil(math.Log(1e-6/float64(j.Quorum()-1))/math.Log(fails)))
-}
-
-// checkSlowLasts holds all but one in twenty of those to the limit without loss. One slow poll may have kept three of them waiting.
+// checkSlowLasts holds all but one in twenty of those to the limit without loss. One slow round may have kept three of them waiting.
 func (j *judge) checkSlowLasts() {
 	if slow := len(kit.Filter(j.slowLasts, func(isSlow bool) bool { return isSlow })); j.slowLasts != nil {
 		j.expect(CoapInTime, slow <= max(3, len(j.slowLasts)/20), nil, "%d of %d requests to /l needed time for lost datagrams", slow, len(j.slowLasts))

@@ -167,7 +167,7 @@ func TestLossExcusesOnlyAFewSlowLasts(t *testing.T) {
 		loss, slow int // of 100 requests
 		tookMs     float64
 		isBroken   bool
-	}{{0, 1, 676, true}, {20, 1, 676, false}, {20, 5, 2100, false}, {20, 1, 2200, true}, {20, 6, 676, true}, {60, 1, 3700, true}} {
+	}{{0, 1, 2526, true}, {20, 1, 2526, false}, {20, 5, 3500, false}, {20, 1, 3600, true}, {20, 6, 2526, true}, {60, 1, 3700, true}} {
 		j := trial(weatherAt(10000, record.Weather{Loss: h.loss}))
 		j.rounds = steadyRounds
 		for i := range 100 {

@@ -70,7 +70,7 @@ func (j *judge) fitsQuestion(e *event) bool {
 // subject is the index or the sensor that a request's path names.
 func subject(e *event) int64 {
 	bare, _, _ := strings.Cut(e.Path, "?")
-	number, _ := strconv.ParseInt(path.Base(strings.TrimSuffix(bare, "/readings")), 10, 64)
+	number, _ := strconv.ParseInt(path.Base(strings.TrimSuffix(strings.TrimSuffix(bare, "/readings"), "/time")), 10, 64)
 	return number
 }
 

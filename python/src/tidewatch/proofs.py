@@ -136,7 +136,7 @@ class TimeProof:
         require(index <= self.mark.index, "the mark stands before the entry")
         require(previous is None or previous < index, "an earlier mark dates the entry")
         if self.later:
-            require(self.later.entry.dated >= self.mark.entry.round, "the later mark does not date this round")
+            require(self.later.entry.dated >= self.mark.entry.round, "`later` does not date this round")
             self.later.verify(roster)
         return None if previous is None else self.mark.entry.time
 
