@@ -282,16 +282,16 @@ fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind
 
 #[test]
 #[should_panic(expected = "the lost session left no gap")]
-fn known_issue_a_kill_just_as_a_lost_session_shows_leaves_no_gap() {
+fn known_issue_a_gauge_that_ends_before_it_has_stored_a_lost_sessions_gap_signs_none() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     take_topic(&site, "t");
     let mut gauge = Program::spawn(&mut on_bad_disk(&site, &command));
     let mut broker = Scripted(listener.accept().unwrap().0);
     broker.packet();
-    Fault::Kill("spool/pages", 0).set(&site);
+    Fault::Refuse("spool/pages").set(&site);
     broker.send(0x20, &[0, 0, 0]);
-    assert_eq!(gauge.exit_code(), KILLED);
+    assert_eq!(gauge.exit_code(), Some(1));
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["gap 1-1"], "the lost session left no gap");
 }
