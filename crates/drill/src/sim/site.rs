@@ -23,7 +23,7 @@ pub(super) struct Site {
     gates: BTreeMap<usize, Gate>,
     agenda: BinaryHeap<Letter>,
     /// The datagrams in the downlink's queue, and when each will be through.
-    queued: VecDeque<(Duration, (Ends, Box<[u8]>))>,
+    queued: VecDeque<(Duration, Ends, Box<[u8]>)>,
 }
 
 impl Site {
@@ -56,7 +56,7 @@ impl Site {
             self.post.collect_local(&mut self.agenda);
             let letter_at = self.agenda.peek().map_or(Duration::MAX, |letter| letter.at);
             let signing_at = self.sensors.deadline();
-            let datagram_at = self.queued.front().map_or(Duration::MAX, |(at, _)| *at);
+            let datagram_at = self.queued.front().map_or(Duration::MAX, |(at, ..)| *at);
             let other_at = self.other.as_ref().map_or(Duration::MAX, Host::deadline);
             let asking_at = self
                 .gates
@@ -72,7 +72,7 @@ impl Site {
                 .min(self.host.deadline());
             if now >= end {
                 return now.min(self.post.earliest);
-            } else if let Some((_, (ends, payload))) = self.queued.pop_front_if(|_| now == datagram_at) {
+            } else if let Some((_, ends, payload)) = self.queued.pop_front_if(|_| now == datagram_at) {
                 if let Some(host) =
                     once(&mut self.host).chain(&mut self.other).find(|host| host.number == ends.to)
                 {
@@ -110,8 +110,8 @@ impl Site {
                 let through =
                     self.host.downlink.receive(&post.network, at, from, payload.len() + OVERHEAD_BYTES);
                 // If the cap has just been lifted, it must still not pass those that are queued.
-                let last = self.queued.back().map_or(at, |(last, _)| *last);
-                self.queued.extend(through.map(|at| (at.max(last), (ends, payload))));
+                let last = self.queued.back().map_or(at, |(last, ..)| *last);
+                self.queued.extend(through.map(|at| (at.max(last), ends, payload)));
             }
             Content::Request(sensor, request) => {
                 self.host.accept(at, Input::Call(Call { site: from, sensor, request }), post);

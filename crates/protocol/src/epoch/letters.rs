@@ -58,7 +58,10 @@ impl Member {
             Letter::Ask(Subject::Piece { .. }, _) if seat.is_none() && !is_awaited => {
                 return Err(Rejected::OverBudget);
             }
-            Letter::Ask(subject, wanted) => self.uploads.on_ask(Request { from, subject, wanted })?,
+            Letter::Ask(subject, wanted) => {
+                let log_size = self.with_log(|log| Some(log.frontier().size())).unwrap_or(0);
+                self.uploads.on_ask(Request { from, subject, wanted, at: now }, log_size)?;
+            }
             Letter::Part(part) => {
                 let subject = part.subject;
                 if self
@@ -104,7 +107,6 @@ impl Member {
     pub(super) fn correspond(&mut self, post: &mut Post) -> io::Result<()> {
         let seat = self.running();
         let height = seat.and_then(|seat| seat.machine().height());
-        let rate = seat.map_or(IDLE_UPLOAD_RATE, |seat| seat.machine().send_rate() * UPLOAD_SHARE);
         let mut wanted = Vec::from_iter(self.chain.missing_text());
         if seat.is_none() {
             let (directory, me) = (self.chain.directory(), self.me);
@@ -129,7 +131,7 @@ impl Member {
             Subject::Seal | Subject::Piece { .. } => self.survey.reached(now, log_epoch),
         });
         self.survey.answer(post, self.chain.open_epoch(), height);
-        self.upload(post, rate)
+        self.upload(post)
     }
 
     /// Has a learner copy the log up to the last closing. A newcomer then follows it until the next.
@@ -152,8 +154,11 @@ impl Member {
         wanted.extend(learner.missing());
     }
 
-    fn upload(&mut self, post: &mut Post, rate: f64) -> io::Result<()> {
-        while let Some(subject) = self.uploads.step(post, rate, !self.chain.is_saving()) {
+    fn upload(&mut self, post: &mut Post) -> io::Result<()> {
+        for request in self.uploads.take_short() {
+            self.uploads.answer_short(post, request, self.at_hand(request.subject));
+        }
+        while let Some(subject) = self.step_uploads(post) {
             match subject {
                 Subject::Piece { start, size } => {
                     self.disk.begin_read(start..piece_end(start).min(size), size)?;
@@ -161,11 +166,26 @@ impl Member {
                         self.end_read();
                     }
                 }
-                Subject::Seal => self.uploads.answer(self.with_log(|log| log.seal().map(encode))),
-                Subject::Closing(_) | Subject::Text { .. } => self.uploads.answer(self.chain.serve(subject)),
+                _ => self.uploads.answer(self.at_hand(subject)),
             }
         }
         Ok(())
+    }
+
+    fn step_uploads(&mut self, post: &mut Post) -> Option<Subject> {
+        let can_read = !self.chain.is_saving();
+        match &self.role {
+            Some(Role::Seated(seat)) => self.uploads.step(post, seat.machine().link(), can_read),
+            _ => self.uploads.step(post, &mut self.idle_link, can_read),
+        }
+    }
+
+    fn at_hand(&self, subject: Subject) -> Option<Vec<u8>> {
+        if subject == Subject::Seal {
+            self.with_log(|log| log.seal().map(encode))
+        } else {
+            self.chain.serve(subject)
+        }
     }
 
     /// Hands on the piece that was being read, if one was. The disk must be free.

@@ -30,6 +30,7 @@ use self::seat::{EpochWire, Seat};
 use self::survey::Survey;
 use self::upload::Uploads;
 use crate::machine::edge::Legacy;
+use crate::peers::congestion::Congestion;
 use crate::safety::ledger::closing_mark;
 use crate::tuning::CROSSING_SERVES_FOR;
 use crate::wire::envelope::{Envelope, Letter};
@@ -102,6 +103,8 @@ pub struct Member {
     survey: Survey,
     downloads: Downloads,
     uploads: Uploads,
+    /// Paces the uploads while there is no machine. With no probes, it keeps to its first rate.
+    idle_link: Congestion,
     /// What has come for an epoch whose machine is about to start, by the sender's key.
     early: BTreeMap<[u8; 32], Vec<(u32, Vec<u8>)>>,
     /// When a learner next asks how far the log has come.
@@ -159,6 +162,7 @@ impl Member {
             survey: Survey::new(rng.random(), rng.random::<u16>().into()),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            idle_link: Congestion::new(),
             early: BTreeMap::new(),
             follow_at: now,
             announced: None,

@@ -1,23 +1,26 @@
-//! Serving subjects to peers, one after another, within a share of the link.
+//! Serving subjects to peers. Closings and seals are short, and leave at once. The rest go one after another, in the room
+//! that the rounds leave on the link.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::NodeId;
 
 use super::Post;
-use crate::tuning::{PEER_UPLOADS_MAX, UPLOAD_BURST};
+use crate::peers::congestion::Congestion;
+use crate::tuning::*;
 use crate::wire::envelope::{Letter, PART_BYTES, Part, Subject};
 use crate::{Rejected, Time};
 
 #[derive(Default)]
 pub(super) struct Uploads {
     queue: VecDeque<Request>,
-    /// The request whose subject is being read.
+    /// The request whose subject is being read, and the earliest time for the next.
     taken: Option<Request>,
+    take_at: Time,
     /// What is left to send of the last one.
     parts: VecDeque<(NodeId, Part)>,
-    /// When all that was sent so far will have been paid for.
-    paid_at: Time,
+    /// The bytes that each peer has had since the node's start.
+    served: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -25,18 +28,25 @@ pub(super) struct Request {
     pub(super) from: NodeId,
     pub(super) subject: Subject,
     pub(super) wanted: u128,
+    pub(super) at: Time,
 }
 
 impl Uploads {
-    pub(super) fn on_ask(&mut self, request: Request) -> Result<(), Rejected> {
+    /// Queues a request, unless the peer has had all that it could need of a log of this size.
+    pub(super) fn on_ask(&mut self, request: Request, log_size: u64) -> Result<(), Rejected> {
         let key = (request.from, request.subject);
         let sending = self.parts.front().map(|(to, part)| (*to, part.subject));
         if sending.or(self.taken.map(|it| (it.from, it.subject))) == Some(key) {
             return Ok(());
         }
+        let allowance = UPLOAD_COPIES_MAX * log_size * ENTRY_BYTES_USUAL
+            + UPLOAD_BYTES_FIRST
+            + UPLOAD_BYTES_PER_S * request.at.as_secs();
         if let Some(earlier) = self.queue.iter_mut().find(|it| (it.from, it.subject) == key) {
             *earlier = request;
-        } else if self.queue.iter().filter(|it| it.from == request.from).count() < PEER_UPLOADS_MAX {
+        } else if self.queue.iter().filter(|it| it.from == request.from).count() < PEER_UPLOADS_MAX
+            && self.served.get(&request.from).is_none_or(|&served| served < allowance)
+        {
             self.queue.push_back(request);
         } else {
             return Err(Rejected::OverBudget);
@@ -44,19 +54,40 @@ impl Uploads {
         Ok(())
     }
 
-    /// Sends what the rate allows. Once all is out, returns the next subject, which the caller must [`Uploads::answer`].
-    /// Pieces come last, and only if `can_read`.
-    pub(super) fn step(&mut self, post: &mut Post, rate: f64, can_read: bool) -> Option<Subject> {
-        self.paid_at = self.paid_at.max(post.now.saturating_sub(UPLOAD_BURST));
-        while let Some((to, part)) = self.parts.pop_front_if(|_| post.is_due(self.paid_at)) {
-            self.paid_at += Time::from_secs_f64(PART_BYTES as f64 / rate);
+    /// Takes out the requests for closings and seals.
+    pub(super) fn take_short(&mut self) -> Vec<Request> {
+        let is_short = |request: &Request| matches!(request.subject, Subject::Closing(_) | Subject::Seal);
+        let short = self.queue.iter().copied().filter(is_short).collect();
+        self.queue.retain(|request| !is_short(request));
+        short
+    }
+
+    pub(super) fn answer_short(&mut self, post: &mut Post, request: Request, bytes: Option<Vec<u8>>) {
+        for part in self.cut(request, bytes) {
+            post.send(request.from, Letter::Part(part));
+        }
+    }
+
+    /// Sends what the link has room for. Once all is out, returns the next subject, which the caller must
+    /// [`Uploads::answer`]. Pieces come last, and only if `can_read`.
+    pub(super) fn step(&mut self, post: &mut Post, link: &mut Congestion, can_read: bool) -> Option<Subject> {
+        while let Some((to, part)) = self.parts.pop_front_if(|_| post.is_due(link.clear_at(UPLOAD_QUEUE_MAX)))
+        {
+            link.on_sent(part.bytes.len(), post.now);
             post.send(to, Letter::Part(part));
         }
-        if self.taken.is_some() || !self.parts.is_empty() {
+        // A peer repeats its request while it waits. To serve one that has given up would only keep others waiting too long.
+        self.queue.retain(|request| post.now < request.at + UPLOAD_REQUEST_LIFE);
+        if self.taken.is_some()
+            || !self.parts.is_empty()
+            || self.queue.is_empty()
+            || !post.is_due(self.take_at)
+        {
             return None;
         }
         let at_hand = self.queue.iter().position(|it| !matches!(it.subject, Subject::Piece { .. }));
         self.taken = self.queue.remove(at_hand.or(can_read.then_some(0))?);
+        self.take_at = post.now + UPLOAD_PAUSE;
         self.taken.map(|request| request.subject)
     }
 
@@ -66,16 +97,27 @@ impl Uploads {
 
     /// Takes the bytes of the last subject, or `None` to decline it.
     pub(super) fn answer(&mut self, bytes: Option<Vec<u8>>) {
-        let Some(Request { from, subject, wanted }) = self.taken.take() else { return };
+        if let Some(request) = self.taken.take() {
+            self.parts = self.cut(request, bytes).into_iter().map(|part| (request.from, part)).collect();
+        }
+    }
+
+    /// The parts that a request wants, for which its peer is charged.
+    fn cut(&mut self, Request { from, subject, wanted, .. }: Request, bytes: Option<Vec<u8>>) -> Vec<Part> {
         let bytes = bytes.unwrap_or_default();
         let count = bytes.len().div_ceil(PART_BYTES) as u8;
-        let parts =
+        let chunks =
             (0..u128::BITS as u8).zip(bytes.chunks(PART_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1);
-        self.parts.extend(
-            parts.map(|(index, bytes)| (from, Part { subject, index, count, bytes: bytes.to_vec() })),
-        );
-        if self.parts.is_empty() {
-            self.parts.push_back((from, Part { subject, index: 0, count: 0, bytes: Vec::new() }));
+        let mut parts = Vec::from_iter(chunks.map(|(index, bytes)| Part {
+            subject,
+            index,
+            count,
+            bytes: bytes.to_vec(),
+        }));
+        if parts.is_empty() {
+            parts.push(Part { subject, index: 0, count: 0, bytes: Vec::new() });
         }
+        *self.served.entry(from).or_default() += (parts.len() * PART_BYTES) as u64;
+        parts
     }
 }

@@ -8,6 +8,7 @@ use super::{Life, Machine};
 use crate::clock::WallClock;
 use crate::context::Context;
 use crate::liveness::demand::Demand;
+use crate::peers::congestion::Congestion;
 use crate::peers::schedule::first_authors;
 use crate::safety::ledger::closing_mark;
 use crate::safety::order::OVERLAP;
@@ -191,9 +192,9 @@ impl Machine {
         counts.then(|| self.pace.entered().max(self.dag.top()))
     }
 
-    /// The bytes a second that its link is thought to bear.
-    pub(crate) fn send_rate(&self) -> f64 {
-        self.cx.congestion.rate()
+    /// Its congestion controller, for all else that the node sends in bulk.
+    pub(crate) fn link(&mut self) -> &mut Congestion {
+        &mut self.cx.congestion
     }
 
     /// Whether the seal that ended a loss may have come after the close, so that the next epoch finds the node lost.
@@ -212,5 +213,26 @@ fn round_of(record: &Record) -> Option<Round> {
         Record::Head(head) => Some(head.round),
         Record::Kept(round, _) | Record::Memory(Memory::Above(round)) => Some(*round),
         Record::Memory(Memory::Lost) | Record::Ticket(_) | Record::Fork(..) | Record::Void => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_ends_with_its_epoch_only_if_its_fence_was_below_the_closing_round() {
+        let (second, third) = (1 << 40, 2 << 40);
+        let mut opening = Opening { closed_in: vec![10, second + 20], ..Opening::default() };
+        for (fence, is_sound) in
+            [(0, true), (9, true), (10, false), (second + 19, true), (second + 23, false)]
+        {
+            let expected = if is_sound { Memory::Above(third) } else { Memory::Lost };
+            assert_eq!(opening.memory(Memory::Above(fence), third), expected, "{fence}");
+        }
+        assert_eq!(opening.memory(Memory::Lost, third), Memory::Lost);
+        opening.is_witness = true;
+        assert_eq!(opening.memory(Memory::Lost, third), Memory::Above(third));
+        assert_eq!(opening.memory(Memory::Above(third + 5), third), Memory::Above(third + 5));
     }
 }

@@ -42,9 +42,16 @@ pub(crate) const FORGER_REST: Duration = Duration::from_secs(60);
 /// The requests of one peer that a node queues.
 pub(crate) const PEER_UPLOADS_MAX: usize = 4;
 
-/// The part of a voting node's sending rate that its uploads may take, and how far ahead of that they may run.
-pub(crate) const UPLOAD_SHARE: f64 = 0.25;
-pub(crate) const UPLOAD_BURST: Duration = Duration::from_millis(5);
+/// A request that has not been repeated for this long has been given up.
+pub(crate) const UPLOAD_REQUEST_LIFE: Duration = Duration::from_secs(1);
 
-/// The bytes a second that a node uploads while it does not vote, and so has no measure of its link.
-pub(crate) const IDLE_UPLOAD_RATE: f64 = 1e6;
+/// Uploads go only while the link's queue is shorter than this, which leaves all other traffic ahead of them.
+pub(crate) const UPLOAD_QUEUE_MAX: Duration = Duration::from_millis(4);
+
+/// The least time between two reads for uploads.
+pub(crate) const UPLOAD_PAUSE: Duration = Duration::from_millis(2);
+
+/// What one peer can draw from a node: so many copies of the log, enough for the changes' texts, and a trickle.
+pub(crate) const UPLOAD_COPIES_MAX: u64 = 3;
+pub(crate) const UPLOAD_BYTES_FIRST: u64 = 4 << 20;
+pub(crate) const UPLOAD_BYTES_PER_S: u64 = 5_000;

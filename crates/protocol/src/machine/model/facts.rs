@@ -13,6 +13,9 @@ use crate::wire::vote::{Choice, Slot, Stage, Statement};
 /// A set of slots, with one bit for each slot's sensor.
 pub(super) type Slots = u64;
 
+/// Among the slots under a head: the last of them has ended the epoch, so the head says nothing of later ones.
+pub(super) const CLOSED: Slots = 1 << 63;
+
 pub(super) fn only(params: &Params, slot: Slot) -> Slots {
     1 << sensor(params, slot).0
 }
@@ -76,6 +79,8 @@ pub(super) struct Decisions {
     kept: Slots,
     skipped: Slots,
     heads: BTreeMap<Round, Head>,
+    /// The earliest head whose log is closed.
+    end: Option<Head>,
 }
 
 impl Decisions {
@@ -94,12 +99,17 @@ impl Decisions {
     }
 
     pub(super) fn add_head(&mut self, params: &Params, head: Head, kept: Slots) {
-        self.add_slots(kept, up_to(params, head.round) & !kept);
+        let (is_closed, kept) = (kept & CLOSED != 0, kept & !CLOSED);
+        let last =
+            if is_closed { Round::from(kept.ilog2()) / Round::from(params.lanes) + 1 } else { head.round };
+        self.add_slots(kept, up_to(params, last) & !kept);
+        self.end = self.end.into_iter().chain(is_closed.then_some(head)).min();
         self.add_root(head);
     }
 
     pub(super) fn add(&mut self, other: &Self) {
         self.add_slots(other.kept, other.skipped);
+        self.end = self.end.into_iter().chain(other.end).min();
         other.heads.values().for_each(|&head| self.add_root(head));
     }
 
@@ -120,6 +130,12 @@ impl Decisions {
 
     fn add_root(&mut self, head: Head) {
         assert_eq!(*self.heads.entry(head.round).or_insert(head), head, "two heads for one round");
+        if let Some(end) = self.end {
+            assert!(
+                self.heads.range(end.round..).all(|(_, it)| it.root == end.root),
+                "the log goes on after {end:?}"
+            );
+        }
     }
 }
 

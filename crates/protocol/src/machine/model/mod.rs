@@ -15,7 +15,8 @@ mod search;
 mod walk;
 
 use tidewatch_proof::{
-    Entry, Gap, NodeId, NodeSignature, Params, Payload, Round, SensorId, Signers, VoteSignature,
+    Entry, Gap, NodeId, NodeSignature, Order, Params, Payload, Round, SensorId, Signers, Terms, TextId,
+    VoteSignature,
 };
 
 use crate::Keys;
@@ -47,8 +48,19 @@ fn sensor(params: &Params, slot: Slot) -> SensorId {
 
 /// A vertex with one entry. Vertices that differ in `variant` give different logs.
 fn vertex(params: &Params, slot: Slot, edges: Edges, variant: u64) -> Vertex {
+    vertex_with(params, slot, edges, variant, None)
+}
+
+/// An order to end the epoch. Orders that differ in `variant` lead to different rosters.
+fn order(variant: u8) -> Entry {
+    let terms = Terms { epoch: 1, roster: [variant; 32], text: TextId { root: [0; 32], bytes: 1 } };
+    Order { terms, holders: 1, signature: VoteSignature([0; 48]) }.to_entry()
+}
+
+fn vertex_with(params: &Params, slot: Slot, edges: Edges, variant: u64, order: Option<Entry>) -> Vertex {
     let gap = Gap { sensor: sensor(params, slot), from: 1, to: 1 + variant };
-    let body = Body::new(edges, vec![Entry::new(&Payload::Gap(gap), [0; 64]).unwrap()], false);
+    let body =
+        Body::new(edges, Entry::new(&Payload::Gap(gap), [0; 64]).into_iter().chain(order).collect(), false);
     let bytes = encode(&body);
     let header = Header {
         slot,

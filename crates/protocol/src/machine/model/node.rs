@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewatch_proof::{NodeId, Params, Round, SensorId};
 
 use super::disk::Disk;
-use super::facts::{Decisions, Slots, Vote, only, up_to};
+use super::facts::{CLOSED, Decisions, Slots, Vote, only, up_to};
 use super::{LIAR, TrustingKeys};
 use crate::liveness::pace::Pace;
 use crate::safety::order::{Verdict, decide};
@@ -57,6 +57,8 @@ pub(super) struct Node {
     pub(super) forgotten: Round,
     /// Every head that it has had in its ledger when it voted for heads.
     heads: BTreeSet<Vote>,
+    /// The slots whose vertices carry an order.
+    pub(super) orders: Slots,
 }
 
 impl Node {
@@ -65,7 +67,15 @@ impl Node {
         let setup = Setup { params, me, keys, entropy: [0; 32], trust_lost_journal: false };
         let disk = Disk::default();
         let machine = start(&setup, &disk, 0, Time::ZERO);
-        Self { machine, disk, setup, signed: BTreeSet::new(), forgotten: 0, heads: BTreeSet::new() }
+        Self {
+            machine,
+            disk,
+            setup,
+            signed: BTreeSet::new(),
+            forgotten: 0,
+            heads: BTreeSet::new(),
+            orders: 0,
+        }
     }
 
     /// Takes a step, and then does what a node does at once. Signing at once loses no execution, since the network
@@ -166,7 +176,9 @@ impl Node {
     fn kept(&self, round: Round) -> Slots {
         let Machine { cx, ledger, .. } = &self.machine;
         let sensors = (0..cx.params.sensors as u32).filter(|&it| ledger.last_speculated(SensorId(it)) > 0);
-        sensors.fold(0, |kept, sensor| kept | 1 << sensor) & up_to(&cx.params, round)
+        let all = sensors.fold(0, |kept, sensor| kept | 1 << sensor);
+        let kept = all & up_to(&cx.params, round);
+        if kept & self.orders == 0 { kept } else { kept | CLOSED }
     }
 
     fn take(&mut self, step: &Step) {
