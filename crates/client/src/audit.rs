@@ -43,6 +43,9 @@ pub enum Flaw {
     /// Its seal does not verify.
     #[error("its seal is not signed by a quorum of this roster")]
     FalseSeal,
+    /// The roster is too old to judge it.
+    #[error("its seal is under roster {0}, which is later than this one: run `tidewatch roster update`")]
+    LaterRoster(u32),
     /// The entry at this index is forged.
     #[error("entry {0} is not signed by its sensor")]
     Forged(u64),
@@ -94,6 +97,10 @@ impl<'a> Audit<'a> {
 
     /// Checks a copy's seal. Every copy at least as long must then agree with it.
     pub fn admit(&mut self, name: &str, seal: &Seal) -> Result<Head, Flaw> {
+        let epoch = tidewatch_proof::epoch_of(seal.head.round);
+        if epoch > self.roster.params().epoch {
+            return Err(Flaw::LaterRoster(epoch));
+        }
         seal.verify(self.roster).map_err(|_| Flaw::FalseSeal)?;
         let place = self.claims.partition_point(|claim| claim.head.size <= seal.head.size);
         self.claims.insert(place, Claim { name: name.to_owned(), head: seal.head, confirmed: false });

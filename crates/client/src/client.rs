@@ -134,6 +134,9 @@ impl Task {
         let start = Instant::now();
         let mut arrived = Vec::new();
         loop {
+            if let Some(params) = self.verifier.params() {
+                self.submitter.set_params(&params);
+            }
             while let Some(action) = self.submitter.poll(start.elapsed()) {
                 self.act(action);
             }

@@ -63,6 +63,13 @@ impl Freshness {
         }
     }
 
+    /// Takes the number of nodes in the present roster.
+    pub fn set_size(&mut self, nodes: usize) {
+        self.nodes.retain(|node| node.index() < nodes);
+        let first = self.nodes.iter().max().map_or(0, |last| last.0 + 1);
+        self.nodes.extend((first..nodes as u16).map(NodeId));
+    }
+
     /// When to poll next.
     pub fn deadline(&self) -> Duration {
         self.draw_at

@@ -47,7 +47,7 @@ impl Sensor {
 impl Reader {
     /// A client for one sensor, with this reader's home node, connections and verified seals.
     pub fn client(&self) -> Client {
-        let submitter = Submitter::new(&self.roster().params(), self.order[0], rand::random());
+        let submitter = Submitter::new(&self.roster().params(), self.order()[0], rand::random());
         Client::spawn(submitter, Arc::new(self.http.clone()), self.seals.clone())
     }
 }

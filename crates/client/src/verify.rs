@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use tidewatch_proof::{Entry, FreshProof, Hash, Receipt, Roster, Seal, SensorId, merkle};
+use tidewatch_proof::{Entry, FreshProof, Hash, Params, Receipt, Roster, Seal, SensorId, merkle};
+use tokio::sync::watch;
 
 use crate::api::{Page, SensorLast};
 
@@ -21,6 +22,11 @@ pub trait Verifier: Send + Sync {
     /// Whether the entry is signed by its sensor.
     fn entry(&self, entry: &Entry) -> bool;
 
+    /// The valley's present size, if that can change.
+    fn params(&self) -> Option<Params> {
+        None
+    }
+
     /// The receipt with a valid seal, if its path leads there.
     ///
     /// The entry's own signature is not checked again: a quorum did so before it was sealed.
@@ -37,9 +43,12 @@ pub trait Verifier: Send + Sync {
 
 /// A roster that remembers the seals it has verified. Share one among all the clients of a process.
 pub struct SealCache {
-    roster: Arc<Roster>,
+    roster: watch::Sender<Arc<Roster>>,
     checks: Mutex<VecDeque<Arc<Check>>>,
+    keeper: Keeper,
 }
+
+type Keeper = Box<dyn Fn(&Roster) + Send + Sync>;
 
 /// A seal that has been checked, or is being checked by one thread while others wait for the result.
 struct Check {
@@ -50,12 +59,35 @@ struct Check {
 impl SealCache {
     /// An empty cache.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self { roster, checks: Mutex::default() }
+        Self { roster: watch::Sender::new(roster), checks: Mutex::default(), keeper: Box::new(|_| {}) }
+    }
+
+    /// Has `keep` store each later roster before it is used. A client that forgot it would trust retired keys again.
+    pub fn on_change(&mut self, keep: impl Fn(&Roster) + Send + Sync + 'static) {
+        self.keeper = Box::new(keep);
     }
 
     /// The roster that seals are checked against.
-    pub fn roster(&self) -> &Arc<Roster> {
-        &self.roster
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    /// The same, now and after each change.
+    pub fn rosters(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.subscribe()
+    }
+
+    /// Goes on under this roster of the same valley, if it is a later one.
+    pub fn advance(&self, next: Arc<Roster>) {
+        let is_later = || next.params().epoch > self.roster().params().epoch;
+        if is_later() {
+            (self.keeper)(&next);
+        }
+        let mut checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);
+        if is_later() {
+            self.roster.send_replace(next);
+            checks.clear();
+        }
     }
 
     /// The remembered check that `fits`, or else a new one of `seal`.
@@ -73,7 +105,7 @@ impl SealCache {
     }
 
     fn outcome(&self, check: &Check) -> Option<Seal> {
-        check.valid.get_or_init(|| check.seal.verify(&self.roster).is_ok()).then(|| check.seal.clone())
+        check.valid.get_or_init(|| check.seal.verify(&self.roster()).is_ok()).then(|| check.seal.clone())
     }
 }
 
@@ -87,7 +119,11 @@ impl Verifier for SealCache {
     }
 
     fn entry(&self, entry: &Entry) -> bool {
-        self.roster.check_entries(std::slice::from_ref(entry))
+        self.roster().check_entries(std::slice::from_ref(entry))
+    }
+
+    fn params(&self) -> Option<Params> {
+        Some(self.roster.borrow().params())
     }
 }
 

@@ -76,7 +76,8 @@ impl Layout {
         coap: Option<SocketAddr>,
     ) -> Result<()> {
         let folder = self.node(id);
-        let config = Config { roster: "../roster.toml".into(), coap, ..Config::new(http) };
+        let udp = roster.find_node(&secret.public()).is_none().then_some(http);
+        let config = Config { roster: "../roster.toml".into(), coap, udp, ..Config::new(http) };
         fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
         secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Named)?;
         config.save(&self.config(id))?;

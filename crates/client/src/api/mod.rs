@@ -72,6 +72,9 @@ pub const LINES: &str = "application/x-ndjson";
 /// The header in which a node names its network, in hex. It tells a client with another roster why nothing verifies.
 pub const NETWORK_HEADER: &str = "tidewatch-network";
 
+/// The header in which a node names the epoch of its newest roster, from the second on.
+pub const EPOCH_HEADER: &str = "tidewatch-epoch";
+
 /// What went wrong with a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

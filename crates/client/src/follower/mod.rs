@@ -190,7 +190,8 @@ impl Follower {
 
     /// The node being read.
     pub fn node(&self) -> NodeId {
-        self.reader.order[self.source.turn]
+        let order = self.reader.order();
+        order[self.source.turn % order.len()]
     }
 
     /// The index of the next entry that will be reported, once that is known.
@@ -209,7 +210,7 @@ impl Follower {
         let or_link = |why| if self.paging.slow >= SLOW_PAGES { Stale::SlowLink } else { why };
         let report = self.reports.borrow();
         if !self.is_recent(self.proved_at) {
-            return Err(or_link(report.trouble(self.reader.order.len())));
+            return Err(or_link(report.trouble(self.reader.roster().params().nodes)));
         }
         if next > self.sealed_size {
             return Err(Stale::PastEnd(next));
@@ -360,7 +361,7 @@ impl Follower {
     }
 
     fn read_next_node(&mut self, pause: Duration) {
-        self.source = Source::new((self.source.turn + 1) % self.reader.order.len());
+        self.source = Source::new((self.source.turn + 1) % self.reader.order().len());
         self.ask(pause);
     }
 

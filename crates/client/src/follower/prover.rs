@@ -41,7 +41,7 @@ impl Report {
 
 /// Starts the task, which ends when its reports are dropped.
 pub(super) fn spawn(reader: Reader, started: Instant, stale_after: Duration) -> watch::Receiver<Report> {
-    let freshness = Freshness::new(reader.order.clone(), stale_after);
+    let freshness = Freshness::new(reader.order(), stale_after);
     let (sender, reports) = watch::channel(Report { freshness, newest: None, failures: BTreeMap::new() });
     tokio::spawn(async move {
         tokio::select! { () = prove(&reader, started, &sender) => {}, () = sender.closed() => {} }
@@ -55,6 +55,7 @@ async fn prove(reader: &Reader, started: Instant, reports: &watch::Sender<Report
         let due = started + reports.borrow().freshness.deadline();
         tokio::select! {
             () = sleep_until(due) => reports.send_modify(|report| {
+                report.freshness.set_size(reader.roster().params().nodes);
                 let draws = report.freshness.poll(started.elapsed());
                 let nonce = rand::random();
                 answers.extend(draws.into_iter().map(|draw| async move { (draw, reader.prove(draw.to, nonce).await) }));

@@ -2,22 +2,25 @@
 
 mod apply;
 mod courier;
+mod tracker;
 
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewatch_proof::{NodeId, Roster, Transition};
+use tidewatch_proof::{NodeId, Roster};
 use tokio::time::timeout;
 
 pub use self::apply::{ApplyError, ApplyOptions, Progress, SignedChange, Step, apply};
-use crate::api::path;
+pub(crate) use self::tracker::Tracker;
 use crate::{Http, HttpError};
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
 const ASKED_AT_ONCE: usize = 16;
 /// How long a node gets to say that it knows of a change, before another is asked in its place.
 const STATUS_TIME_MAX: Duration = Duration::from_secs(3);
+
+const TRANSITION_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// What the nodes of a roster say of its end.
 #[derive(Debug)]
@@ -43,8 +46,9 @@ pub async fn next(roster: &Roster) -> Next {
         if status.epoch <= params.epoch {
             return Ok(None);
         }
-        http.get::<Transition>(node, &path::CHANGE.replace("{epoch}", &params.epoch.to_string()))
+        timeout(TRANSITION_TIME_MAX, http.transition(node, params.epoch))
             .await
+            .map_err(|_| HttpError::TimedOut)?
             .map(Some)
     };
     let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);

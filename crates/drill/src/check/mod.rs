@@ -424,7 +424,7 @@ impl Checker {
         // Any two quorums must share more than f nodes.
         let faults = (self.nodes - 1) / 3;
         let is_quorum = seal.signers.fits(self.nodes) && 2 * seal.signers.count() > self.nodes + faults;
-        let epoch = self.epochs.get(epoch_of(seal.head.round) as usize - 1);
+        let epoch = self.epochs.get(epoch_of(seal.head.round) as usize - 1).or(self.epochs.last());
         let is_good = is_quorum && epoch.is_some_and(|(_, verifier)| verifier.seal(seal));
         if is_good {
             self.good_seals.insert(digest);

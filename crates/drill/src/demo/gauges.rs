@@ -66,7 +66,9 @@ impl Gauges {
 
     async fn report(self: Arc<Self>, sensor: SensorId, start: Instant) {
         let (http, seals) = (self.http.clone(), self.seals.clone());
-        let (client, task) = weathered_client(&self.scenario, sensor, http, seals, self.network.subscribe());
+        let home = tidewatch_proof::NodeId(self.scenario.home(sensor.index()) as u16);
+        let (client, task) =
+            weathered_client(&self.scenario, (sensor, home), http, seals, self.network.subscribe());
         tokio::spawn(task);
         let period = Duration::from_millis(self.scenario.load.period_ms);
         let mut ticks = interval_at(start + period.mul_f64(rand::random()), period);

@@ -49,7 +49,7 @@ pub(super) fn say(text: &str) {
 
 /// Follows the log for ever, and shows its size and the river.
 pub(super) async fn narrate(reader: Reader) {
-    let roster = reader.roster().clone();
+    let roster = reader.roster();
     let mut follower = Follower::new(reader, FollowOptions { from: Some(0), ..FollowOptions::default() });
     let (mut river, mut shown_at, mut is_stale) = ([' '; STRETCHES], None::<Instant>, false);
     loop {

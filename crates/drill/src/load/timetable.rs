@@ -29,6 +29,11 @@ impl Timetable {
         Self { load, turns_taken: 0 }
     }
 
+    /// The load, for the authority's changes.
+    pub fn load(&mut self) -> &mut Load {
+        &mut self.load
+    }
+
     /// When to poll next.
     pub fn next(&self, forecast: &Forecast) -> Next {
         match (self.load.deadline(), forecast.turn(self.turns_taken)) {

@@ -1,7 +1,9 @@
 //! What the authority does for each event that changes the roster.
 
+use tidewatch_client::roster::SignedChange;
 use tidewatch_proof::{
-    Change, NodeId, NodeRecord, NodeSecret, Roster, SensorId, SensorRecord, SensorStatus, Valley,
+    Change, NodeId, NodeRecord, NodeSecret, Purpose, Roster, SensorId, SensorRecord, SensorStatus, Staging,
+    Successor, Valley,
 };
 
 use super::Fault;
@@ -35,6 +37,20 @@ pub struct Newcomer {
     pub number: NodeId,
     /// Its keys.
     pub secret: NodeSecret,
+}
+
+impl Planned {
+    /// The roster that it leads to, and the signatures of the valley's authority.
+    pub fn sign(
+        &self,
+        valley: &Valley,
+        roster: &Roster,
+    ) -> tidewatch_proof::Result<(Successor, SignedChange)> {
+        let text = self.change.to_text()?;
+        let successor = Successor::new(roster, &text)?;
+        let [permit, order] = [Purpose::Stage, Purpose::Enact].map(|it| valley.order(it, successor.terms));
+        Ok((successor, SignedChange { staging: Staging { text, permit: permit.to_entry() }, order }))
+    }
 }
 
 impl Registry {

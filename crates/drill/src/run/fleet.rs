@@ -1,6 +1,7 @@
 //! This machine's node processes, kept in line with the faults in force.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,14 +11,14 @@ use std::{fs, io, thread};
 use anyhow::Result;
 use rand::Rng;
 use tidewatch_node::Layout;
-use tidewatch_proof::{NodeId, Valley};
+use tidewatch_proof::{NodeId, Roster, Valley};
 use tidewatch_store::TearableDisk;
 
 use super::folder::{self, Scratch};
 use super::machines::Machines;
 use super::node::{Beat, Part, Situation, notes_folder};
 use super::process::{Beats, Process};
-use crate::plan::{Fault, Faults};
+use crate::plan::{Fault, Faults, Newcomer};
 use crate::scenario::{Act, Effect, Scenario};
 
 /// For this long before a power cut no sync completes, so that it catches nodes in mid-write.
@@ -27,6 +28,10 @@ const POWER_FAILING: Duration = Duration::from_millis(50);
 pub struct Fleet {
     /// Declared first, so that the processes are gone before their folder.
     members: BTreeMap<NodeId, Member>,
+    /// The nodes that are about to replace some of them. Faults strike both alike.
+    newcomers: BTreeMap<NodeId, Member>,
+    /// How often a node has been started under each id.
+    start_counts: BTreeMap<NodeId, u64>,
     program: PathBuf,
     layout: Layout,
     /// The same for every node, but for its config and start count.
@@ -35,14 +40,20 @@ pub struct Fleet {
     scratch: Scratch,
 }
 
-#[derive(Default)]
 struct Member {
+    /// Its number in the directory, which names its folder.
+    number: NodeId,
     process: Option<Process>,
-    start_count: u64,
     lying: bool,
     /// Its disk was full at some time in this life, which gives it the right to stop.
     lacked_room: bool,
     beats: Arc<Beats>,
+}
+
+impl Member {
+    fn new(number: NodeId, lying: bool) -> Self {
+        Self { number, process: None, lying, lacked_room: false, beats: Arc::default() }
+    }
 }
 
 /// A node that ended without being killed.
@@ -78,12 +89,21 @@ impl Fleet {
                     .link
                     .map(|_| machines.listen_at(machines.coap_addresses()[node.index()].port())),
             )?;
-            members.insert(node, Member::default());
+            members.insert(node, Member::new(node, false));
         }
         let machine = (machines.index(), machines.count());
-        let part = Part { scenario: scenario.clone(), config: PathBuf::new(), machine, start_count: 0, acts };
+        let part = Part {
+            scenario: scenario.clone(),
+            config: PathBuf::new(),
+            seat: NodeId(0),
+            machine,
+            start_count: 0,
+            acts,
+        };
         Ok(Self {
             members,
+            newcomers: BTreeMap::new(),
+            start_counts: BTreeMap::new(),
             program: std::env::current_exe()?,
             layout,
             part,
@@ -104,12 +124,32 @@ impl Fleet {
 
     /// How often the node has been started here.
     pub(super) fn start_count(&self, node: NodeId) -> u64 {
-        self.members.get(&node).map_or(0, |member| member.start_count)
+        self.start_counts.get(&node).copied().unwrap_or(0)
+    }
+
+    /// Lays out a node that is to replace another. It has only the `first` roster. The next [`Fleet::align`] starts it.
+    pub(super) fn add_newcomer(
+        &mut self,
+        first: &Roster,
+        newcomer: &Newcomer,
+        address: SocketAddr,
+    ) -> Result<()> {
+        self.layout.write_node(first, newcomer.number, &newcomer.secret, address, None)?;
+        let lying = self.members.get(&newcomer.seat).is_some_and(|member| member.lying);
+        self.newcomers.insert(newcomer.seat, Member::new(newcomer.number, lying));
+        Ok(())
+    }
+
+    /// Kills the nodes that have been replaced.
+    pub(super) fn release_leavers(&mut self) {
+        self.members.append(&mut self.newcomers);
     }
 
     /// Tells a liar that its time has come, at the next [`Fleet::align`].
     pub fn begin_lying(&mut self, node: NodeId) {
-        self.members.entry(node).and_modify(|member| member.lying = true);
+        for members in [&mut self.members, &mut self.newcomers] {
+            members.entry(node).and_modify(|member| member.lying = true);
+        }
     }
 
     /// Kills a liar, which the next [`Fleet::align`] starts as a correct node.
@@ -128,21 +168,25 @@ impl Fleet {
     pub fn align(&mut self, faults: &Faults) -> io::Result<()> {
         self.faults = faults.clone();
         let mut dying = Vec::new();
-        for (&node, member) in self.members.iter_mut().filter(|(node, _)| faults.is_down(**node)) {
+        for (&node, member) in
+            self.members.iter_mut().chain(&mut self.newcomers).filter(|(node, _)| faults.is_down(**node))
+        {
             dying.extend(member.process.take().map(|process| (node, process)));
         }
         self.kill(dying);
-        for (&node, member) in &mut self.members {
+        for (&node, member) in self.members.iter_mut().chain(&mut self.newcomers) {
             let situation = Situation { faults: felt_by(node, faults), lying: member.lying };
             if let Some(process) = &mut member.process {
                 member.lacked_room |= faults.is_disk_full(node);
                 process.set_paused(faults.is_paused(node))?;
                 process.tell(situation);
             } else if !(faults.is_down(node) || faults.is_paused(node) || faults.is_disk_full(node)) {
-                (self.part.config, self.part.start_count) = (self.layout.config(node), member.start_count);
+                let start_count = self.start_counts.entry(node).or_default();
+                (self.part.config, self.part.seat, self.part.start_count) =
+                    (self.layout.config(member.number), node, *start_count);
                 member.process =
                     Some(Process::start(&self.program, &self.part, situation, member.beats.clone())?);
-                (member.start_count, member.lacked_room) = (member.start_count + 1, false);
+                (*start_count, member.lacked_room) = (*start_count + 1, false);
             }
         }
         Ok(())
@@ -150,12 +194,14 @@ impl Fleet {
 
     /// Does to the disks what a fault does, once [`Fleet::align`] has killed its nodes.
     pub fn damage(&mut self, fault: &Fault) -> io::Result<()> {
-        for &node in self.members.keys() {
-            let (data, snapshot) = (self.layout.data(node), self.snapshot_folder(node, fault.id));
+        for (&node, &Member { number, .. }) in self.members.iter().chain(&self.newcomers) {
+            let (data, snapshot) = (self.layout.data(number), self.snapshot_folder(number, fault.id));
             let mut rng = self.part.scenario.rng("damage", (fault.id as u64) << 16 | u64::from(node.0));
             match fault.effect {
                 Effect::RollBack { .. } if !fault.hits(node) => folder::remove(&snapshot)?,
                 _ if !fault.hits(node) => {}
+                // It had not taken its seat at the time.
+                Effect::RollBack { .. } if !snapshot.exists() => {}
                 Effect::PowerCut => TearableDisk::power_cut(&data, &notes_folder(&data), rng.random())?,
                 Effect::Rot => folder::rot(&data, &mut rng)?,
                 Effect::Wipe | Effect::RollBack { .. } => {
@@ -177,7 +223,8 @@ impl Fleet {
     /// is of one instant.
     pub fn snapshot(&mut self, id: usize) -> io::Result<()> {
         for node in self.members.keys().copied().collect::<Vec<_>>() {
-            let (data, snapshot) = (self.layout.data(node), self.snapshot_folder(node, id));
+            let number = self.members[&node].number;
+            let (data, snapshot) = (self.layout.data(number), self.snapshot_folder(number, id));
             let mut process = self.members.get_mut(&node).and_then(|member| member.process.as_mut());
             if let Some(process) = &mut process {
                 process.set_paused(true)?;
@@ -192,7 +239,7 @@ impl Fleet {
     /// The nodes that have ended by themselves. The next [`Fleet::align`] starts them again if it may.
     pub fn deaths(&mut self) -> io::Result<Vec<Death>> {
         let mut deaths = Vec::new();
-        for (&node, member) in &mut self.members {
+        for (&node, member) in self.members.iter_mut().chain(&mut self.newcomers) {
             if let Some(last_words) = member.process.as_mut().map_or(Ok(None), Process::last_words)? {
                 member.process = None;
                 deaths.push(Death { node, lacked_room: member.lacked_room, last_words });

@@ -32,7 +32,7 @@ use tidewatch_proof::{NodeId, Payload, Valley};
 use tokio::runtime::Runtime;
 
 use self::bulletin::Bulletin;
-use self::conductor::Conductor;
+use self::conductor::{Authority, Conductor};
 pub use self::fleet::{Death, Fleet};
 pub use self::folder::Scratch;
 pub(crate) use self::interrupt::Interrupt;
@@ -42,7 +42,7 @@ use self::radios::RadioTasks;
 use self::readers::Readers;
 use self::sensor_thread::SensorThread;
 pub(crate) use self::sensors::weathered_client;
-use self::sensors::{Cues, Sensors};
+use self::sensors::{Cues, Errands, Sensors};
 use self::witness::Witness;
 use crate::check::{self, Checker};
 use crate::gate::Gate;
@@ -50,7 +50,7 @@ use crate::load::{Load, Sign};
 use crate::plan::{Faults, Plan};
 use crate::radio::Radios;
 use crate::record::Record;
-use crate::scenario::Scenario;
+use crate::scenario::{Effect, Scenario};
 
 /// How long a cold valley may take to serve.
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);
@@ -96,9 +96,15 @@ struct Stage {
 /// Runs this machine's share of a drill, and returns what it saw. The program must answer to
 /// [`node::COMMAND`]. An error means that the drill could not be held, not that a promise was broken.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
-    if let Some(event) = scenario.events.iter().find(|event| event.effect.changes_roster()) {
-        anyhow::bail!("only `tidewatch sim` can run the event `{}`", event.effect.name());
-    }
+    let has = |is_meant: fn(&Effect) -> bool| scenario.events.iter().any(|event| is_meant(&event.effect));
+    ensure!(
+        options.index.is_none() || !has(Effect::changes_roster),
+        "a drill can change the roster on one machine only"
+    );
+    ensure!(
+        scenario.load.link.is_none() || !has(|it| *it == Effect::Replace),
+        "radio gauges cannot follow a `replace`"
+    );
     let machines = match options.index {
         Some(index) => Machines::among(&options.hosts, index, scenario.nodes)?,
         None => Machines::alone(scenario.nodes)?,
@@ -112,7 +118,9 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let roster = Arc::new(valley.roster.clone());
     let seals = Arc::new(SealCache::new(roster.clone()));
     let watched = check::watched(scenario.nodes, |node| plan.liars()[node.index()].is_some());
-    let witness = Witness::spawn(Checker::new(scenario, roster, &stage.correct, &watched), start);
+    let witness =
+        Witness::spawn(Checker::new(scenario, roster, &stage.correct, &watched), seals.clone(), start);
+    stage.http = stage.http.following(&seals);
     let readers = Readers::new(stage.http.clone(), seals.clone(), witness.clone());
     for &node in &stage.correct {
         stage.runtime.spawn(readers.clone().poll(node));
@@ -120,26 +128,29 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
             stage.runtime.spawn(readers.clone().follow(node));
         }
     }
-    let (http, verifier) = (Http::new(seals.roster().clone()), seals.clone() as _);
+    let (http, verifier) = (Http::new(seals.roster()).following(&seals), seals.clone() as _);
     for (_, gate) in fleet::ids(machines.here()).flat_map(|home| Gate::at(home, scenario, &verifier)) {
         stage.runtime.spawn(gates::run(gate, http.clone(), witness.clone()));
     }
     stage.runtime.spawn(gates::read_plainly(scenario.clone(), stage.correct.clone(), http, witness.clone()));
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
-    let (sign, cues) = (signer(valley), Cues::new(scenario, &plan));
+    let (sign, cues) = (signer(valley.clone(), scenario.key_seed()), Cues::new(scenario, &plan));
     let radios = Radios::new(scenario, sign.clone(), seals.clone());
+    let mut errands = Errands::default();
     // One stretch for each thread, so that no single one has all the signing to do.
     for stretch in machines.stretches(stage.runtime.metrics().num_workers()) {
+        let inbox = errands.add(stretch.clone());
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
-        let (http, network) = (Http::new(seals.roster().clone()), cues.network.subscribe());
+        let (http, network) = (Http::new(seals.roster()).following(&seals), cues.network.subscribe());
         let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
         let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
-        stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe()))?);
+        stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe(), inbox))?);
     }
     stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
 
-    let mut conductor = Conductor::new(scenario, plan, stage, witness, readers);
+    let authority = Authority::new(scenario, valley, seals, errands);
+    let mut conductor = Conductor::new(scenario, (plan, authority), stage, witness, readers);
     conductor.inject(&cues)?;
     conductor.conclude()
 }
@@ -212,14 +223,19 @@ impl Stage {
     }
 }
 
-fn signer(valley: Valley) -> Sign {
+fn signer(valley: Valley, seed: [u8; 32]) -> Sign {
     let network = valley.roster.params().network;
     Arc::new(move |payload| {
         let sensor = match payload {
             Payload::Reading(reading) => reading.sensor,
             Payload::Gap(gap) => gap.sensor,
         };
-        valley.sensors[sensor.index()].sign(&network, payload).expect("the load makes well-formed payloads")
+        let secret = valley
+            .sensors
+            .get(sensor.index())
+            .cloned()
+            .unwrap_or_else(|| Valley::sensor_secret(&seed, sensor));
+        secret.sign(&network, payload).expect("the load makes well-formed payloads")
     })
 }
 

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_node::NodeStatus;
-use tidewatch_proof::{NodeId, Params};
+use tidewatch_proof::{NodeId, Params, epoch_of};
 use tokio::time::{sleep, timeout};
 
 use super::node::START_COUNT_HEADER;
@@ -47,7 +47,10 @@ impl Readers {
         let mut known = 0;
         loop {
             let answer = self.http.page_with_headers(node, 0, 0).await;
-            let size = answer.ok().map(|(headers, page)| self.take(node, &headers, page));
+            let size = match answer {
+                Ok((headers, page)) => Some(self.take(node, &headers, page).await),
+                Err(_) => None,
+            };
             // It need only have come as far as the rest had when it was last asked.
             let is_level = size.is_some_and(|size| size >= known);
             known = self.size.load(Ordering::Relaxed);
@@ -59,12 +62,18 @@ impl Readers {
     pub(super) async fn follow(self, node: NodeId) {
         let mut next = 0;
         loop {
-            if let Ok((headers, mut pages)) = self.http.follow_with_headers(node, Some(next)).await {
-                while let Some(Ok(page)) = pages.next().await {
-                    next = page.from + page.entries.len() as u64;
-                    self.take(node, &headers, page);
+            let (url, mut rosters) = (self.http.url(node), self.seals.rosters());
+            let replaced =
+                async { drop(rosters.wait_for(|it| it.node(node).map(|it| &it.http) != url.as_ref()).await) };
+            let read = async {
+                if let Ok((headers, mut pages)) = self.http.follow_with_headers(node, Some(next)).await {
+                    while let Some(Ok(page)) = pages.next().await {
+                        next = page.from + page.entries.len() as u64;
+                        self.take(node, &headers, page).await;
+                    }
                 }
-            }
+            };
+            tokio::select! { () = read => {}, () = replaced => {} }
             sleep(RECONNECT).await;
         }
     }
@@ -79,7 +88,7 @@ impl Readers {
                 }
                 Ok((headers, page)) => {
                     (next, progressed) = (next + page.entries.len() as u64, Instant::now());
-                    size = self.take(node, &headers, page);
+                    size = self.take(node, &headers, page).await;
                     self.witness.caught_up().await;
                     continue;
                 }
@@ -106,7 +115,10 @@ impl Readers {
     }
 
     /// Hands a page to the checker, and returns the size of its seal.
-    fn take(&self, node: NodeId, headers: &HeaderMap, page: Page) -> u64 {
+    async fn take(&self, node: NodeId, headers: &HeaderMap, page: Page) -> u64 {
+        // The node may have stopped before it could show the roster that its page is under. Another will.
+        let (epoch, mut rosters) = (epoch_of(page.seal.head.round), self.seals.rosters());
+        _ = timeout(MEND_PATIENCE, rosters.wait_for(|roster| roster.params().epoch >= epoch)).await;
         let (size, shown) = (page.seal.head.size, page.clone());
         self.size.fetch_max(size, Ordering::Relaxed);
         let process = headers.get(START_COUNT_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());

@@ -1,6 +1,7 @@
 //! This machine's sensors: the ordinary client, over HTTP, behind the same weather as the nodes.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tidewatch_client::{
     Answers, Client, Http, Request, RequestId, SealCache, Submitter, Transport, Verifier,
 };
 use tidewatch_proof::{Entry, NodeId, SensorId};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::radios::RadioTasks;
@@ -41,6 +42,33 @@ pub(super) struct Sensors {
 pub(super) struct Cues {
     pub(super) forecast: watch::Sender<Forecast>,
     pub(super) network: watch::Sender<Network>,
+}
+
+/// What the authority's changes mean for a sensor.
+pub(super) enum Errand {
+    /// It has been enrolled, and is wired to this node.
+    Enrol(SensorId, NodeId),
+    /// It is to be revoked. The sender is dropped once it signs nothing more that is promised.
+    Steal(SensorId, oneshot::Sender<()>),
+}
+
+/// The way to the sensors of each stretch.
+#[derive(Default)]
+pub(super) struct Errands(Vec<(Range<usize>, mpsc::UnboundedSender<Errand>)>);
+
+impl Errands {
+    pub(super) fn add(&mut self, stretch: Range<usize>) -> mpsc::UnboundedReceiver<Errand> {
+        let (sender, inbox) = mpsc::unbounded_channel();
+        self.0.push((stretch, sender));
+        inbox
+    }
+
+    /// An errand that comes after the load's end is dropped.
+    pub(super) fn send(&self, home: NodeId, errand: Errand) {
+        if let Some((_, sender)) = self.0.iter().find(|(stretch, _)| stretch.contains(&home.index())) {
+            sender.send(errand).ok();
+        }
+    }
 }
 
 /// One sensor's ways to the nodes.
@@ -73,18 +101,30 @@ impl Sensors {
 
     /// Hands in the load as it falls due, and returns once all is handed in. It needs a
     /// [`SensorThread`](super::sensor_thread::SensorThread).
-    pub(super) async fn run(mut self, mut load: Load, mut forecasts: watch::Receiver<Forecast>) {
+    pub(super) async fn run(
+        mut self,
+        mut load: Load,
+        mut forecasts: watch::Receiver<Forecast>,
+        mut inbox: mpsc::UnboundedReceiver<Errand>,
+    ) {
         for greedy in load.take_greedy() {
             tokio::spawn(flood(greedy, self.http.clone(), self.witness.clone()));
         }
         let (mut timetable, mut forecast) = (Timetable::new(load), forecasts.borrow_and_update().clone());
         loop {
-            match timetable.next(&forecast) {
-                Next::At(due) => sleep_until(self.witness.instant(due).into()).await,
+            let due = match timetable.next(&forecast) {
+                Next::At(due) => due,
                 Next::Forecast if forecasts.changed().await.is_ok() => {
                     forecast = forecasts.borrow_and_update().clone();
+                    Duration::ZERO
                 }
+                // A gauge may yet be enrolled here.
+                Next::End if self.witness.now() < self.scenario.duration() => self.scenario.duration(),
                 Next::Forecast | Next::End => return,
+            };
+            tokio::select! {
+                () = sleep_until(self.witness.instant(due).into()) => {}
+                Some(errand) = inbox.recv() => self.run_errand(errand, timetable.load()),
             }
             while let Some(submission) = timetable.poll(self.witness.now(), &forecast) {
                 match submission {
@@ -96,14 +136,25 @@ impl Sensors {
         }
     }
 
+    fn run_errand(&mut self, errand: Errand, load: &mut Load) {
+        match errand {
+            Errand::Enrol(sensor, home) => {
+                load.enrol(self.witness.now(), &self.scenario, sensor, home);
+                self.clients.insert(sensor, self.client(sensor, home));
+            }
+            Errand::Steal(sensor, _done) => load.steal(sensor),
+        }
+    }
+
     fn submit(&mut self, due: Duration, entry: Entry) {
         let (sensor, signed) = (entry.sensor(), entry.clone());
         self.witness.tell(move |checker, _| checker.signed(due, &signed));
-        if let Some(radios) = &mut self.radios {
+        if let Some(radios) = self.radios.as_mut().filter(|_| sensor.index() < self.scenario.load.sensors) {
             return radios.record(entry, &self.witness);
         }
         if !self.clients.contains_key(&sensor) {
-            self.clients.insert(sensor, self.client(sensor));
+            let home = NodeId(self.scenario.home(sensor.index()) as u16);
+            self.clients.insert(sensor, self.client(sensor, home));
         }
         let (pending, witness) = (self.clients[&sensor].submit(entry.clone()), self.witness.clone());
         tokio::spawn(async move {
@@ -114,9 +165,9 @@ impl Sensors {
         });
     }
 
-    fn client(&self, sensor: SensorId) -> Client {
+    fn client(&self, sensor: SensorId, home: NodeId) -> Client {
         let (http, seals, network) = (self.http.clone(), self.seals.clone(), self.network.clone());
-        let (client, task) = weathered_client(&self.scenario, sensor, http, seals, network);
+        let (client, task) = weathered_client(&self.scenario, (sensor, home), http, seals, network);
         tokio::task::spawn_local(task);
         client
     }
@@ -158,12 +209,11 @@ async fn flood(mut greedy: Greedy, http: Http, witness: Witness) {
 /// A sensor's client, whose ways to all but its own node suffer the network's weather, and its task.
 pub(crate) fn weathered_client(
     scenario: &Scenario,
-    sensor: SensorId,
+    (sensor, home): (SensorId, NodeId),
     http: Http,
     seals: Arc<SealCache>,
     network: watch::Receiver<Network>,
 ) -> (Client, impl Future<Output = ()> + use<>) {
-    let home = NodeId(scenario.home(sensor.index()) as u16);
     let mut rng = scenario.rng("client", sensor.0.into());
     let submitter = Submitter::new(&seals.roster().params(), home, rng.random());
     let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };

@@ -1,8 +1,11 @@
 //! The checker on a thread of its own, so that its signature checks delay no client.
 
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use tidewatch_client::SealCache;
 
 use crate::check::Checker;
 
@@ -29,13 +32,22 @@ pub(super) struct Loan {
 }
 
 impl Witness {
-    /// `start` is that of the load.
-    pub(super) fn spawn(checker: Checker, start: Instant) -> Self {
+    /// `start` is that of the load. The checker follows the changes that `seals` learns of, and checks each itself.
+    pub(super) fn spawn(checker: Checker, seals: Arc<SealCache>, start: Instant) -> Self {
         let (errands, queue) = sync_channel::<Errand>(BACKLOG_MAX);
-        let mut checker = Some(checker);
+        let (mut checker, mut roster) = (Some(checker), seals.roster());
         thread::spawn(move || {
             while let Ok(first) = queue.recv() {
-                std::iter::once(first).chain(queue.try_iter()).for_each(|errand| errand(&mut checker));
+                for errand in std::iter::once(first).chain(queue.try_iter()) {
+                    while let Some(checker) = &mut checker
+                        && let Some(Ok(next)) =
+                            seals.roster().transition(roster.params().epoch).map(|it| roster.follow(it))
+                    {
+                        roster = Arc::new(next);
+                        checker.follow(roster.first_index(), roster.clone());
+                    }
+                    errand(&mut checker);
+                }
                 thread::sleep(REST);
             }
         });
@@ -102,8 +114,6 @@ impl Loan {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidewatch_proof::Valley;
 
     use super::*;
@@ -114,7 +124,11 @@ mod tests {
         let text = "name = 't'\nnodes = 4\nseconds = 1\nload.sensors = 1";
         let scenario = Scenario::parse(text, &Overrides::default()).unwrap();
         let roster = Arc::new(Valley::new([7; 32], 4, 1).unwrap().roster);
-        let witness = Witness::spawn(Checker::new(&scenario, roster, &[], &[]), Instant::now());
+        let witness = Witness::spawn(
+            Checker::new(&scenario, roster.clone(), &[], &[]),
+            Arc::new(SealCache::new(roster)),
+            Instant::now(),
+        );
 
         let loan = witness.borrow();
         witness.tell(|checker, _| checker.failure("in time"));

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Entry, Purpose, Roster, Staged, Staging, Successor};
+use tidewatch_client::roster::SignedChange;
+use tidewatch_proof::{Entry, Roster, Staged};
 use tidewatch_protocol::Input::{Follow, Stage};
 
 use super::host::{Host, Input};
@@ -103,10 +104,8 @@ impl Authority {
 
     fn begin(&mut self, now: Duration, fault: &Fault, sites: &mut [Site], faults: &Faults) -> Current {
         let (planned, valley) = (self.registry.plan(&self.roster, fault), &self.signatures.valley);
-        let text = planned.change.to_text().expect("a drill's change fits in a text");
-        let successor = Successor::new(&self.roster, &text).expect("a drill's change is sound");
-        let [permit, order] =
-            [Purpose::Stage, Purpose::Enact].map(|it| valley.order(it, successor.terms).to_entry());
+        let (successor, SignedChange { staging, order }) =
+            planned.sign(valley, &self.roster).expect("a drill's change is sound");
         let homes: Arc<[_]> =
             sites[0].post.homes.iter().copied().chain(planned.newcomers.iter().map(|it| it.seat)).collect();
         sites.iter_mut().for_each(|site| site.post.homes = homes.clone());
@@ -118,7 +117,7 @@ impl Authority {
         for &(sensor, home) in &planned.revoked {
             sites[home.index()].sensors.load.steal(sensor);
         }
-        let staged = Arc::new(Staged { staging: Staging { text, permit }, successor });
+        let (staged, order) = (Arc::new(Staged { staging, successor }), order.to_entry());
         Current {
             planned,
             staged,

@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use tidewatch_client::{Http, Reader, SealCache};
-use tidewatch_proof::{NodeId, Roster};
+use tidewatch_proof::{NodeId, Roster, SensorPublic};
 use tokio::signal::unix::{SignalKind, signal};
+
+use super::roster::copy;
+use crate::output::warn;
 
 #[derive(clap::Args)]
 pub(crate) struct Connect {
@@ -21,12 +24,22 @@ pub(crate) struct Connect {
 
 impl Connect {
     pub(crate) fn roster(&self) -> anyhow::Result<Arc<Roster>> {
-        Ok(Arc::new(Roster::load(&self.roster)?))
+        Ok(Arc::new(copy::recall(Roster::load(&self.roster)?)))
     }
 
     /// The same, for a small board that starts often: `memo` spares it checking the same keys twice.
     pub(crate) fn roster_remembering(&self, memo: &Path) -> anyhow::Result<Arc<Roster>> {
-        Ok(Arc::new(Roster::load_remembering(&self.roster, memo)?))
+        Ok(Arc::new(copy::recall(Roster::load_remembering(&self.roster, memo)?)))
+    }
+
+    /// The roster itself if it has these keys, and otherwise the newest, in case they have been enrolled since.
+    pub(crate) async fn roster_with(&self, roster: Arc<Roster>, keys: &[SensorPublic]) -> Arc<Roster> {
+        if keys.iter().all(|key| roster.find_sensor(key).is_some()) {
+            return roster;
+        }
+        let (newest, _) = tidewatch_client::roster::newest(Arc::unwrap_or_clone(roster)).await;
+        remember(&self.roster, &newest);
+        Arc::new(newest)
     }
 
     /// The node asked for, or else the nearest to `km`, or else any.
@@ -45,8 +58,19 @@ impl Connect {
         let home = self.home(&roster, km)?;
         // In an outage a client comes to hold a connection to many nodes.
         tidewatch_node::allow_all_descriptors();
-        let seals = Arc::new(SealCache::new(roster.clone()));
-        Ok(Reader::new(Http::new(roster), seals, home))
+        let mut seals = SealCache::new(roster.clone());
+        let path = self.roster.clone();
+        seals.on_change(move |roster| remember(&path, roster));
+        Ok(Reader::new(Http::new(roster), Arc::new(seals), home))
+    }
+}
+
+fn remember(path: &Path, roster: &Roster) {
+    if let Err(why) = copy::remember(path, roster) {
+        warn(format!(
+            "roster {} is in force, and the next start will have to find it again: {why:#}",
+            roster.params().epoch
+        ));
     }
 }
 

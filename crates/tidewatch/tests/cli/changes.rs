@@ -228,3 +228,59 @@ fn every_node_is_replaced_at_once_by_newcomers_that_have_only_the_first_roster()
     receipts.push(site.submit(0, "level=1.2"));
     check_everywhere(&site, &receipts);
 }
+
+#[test]
+fn running_and_sleeping_clients_follow_the_roster_until_every_node_is_new() {
+    let mut site = pilot();
+    for copy in ["gauge.toml", "tail.toml", "sleeper.toml"] {
+        site.write(
+            copy,
+            &format!(
+                "# From the office.
+{}",
+                site.read("first.toml")
+            ),
+        );
+    }
+    std::fs::create_dir(site.path("state")).expect("a folder");
+    let start_gauge = |site: &Site, key: &str| {
+        let mut command =
+            site.command(&format!("gauge --roster gauge.toml --key {key} --spool spool --json"));
+        Program::spawn(command.env("STATE_DIRECTORY", "state"))
+    };
+    let (mut gauge, mut tail) =
+        (start_gauge(&site, "sensors/3.key"), site.spawn("tail --roster tail.toml --from 0"));
+    for (level, leavers) in [("1.25", "0 1"), ("1.75", "2 3")] {
+        for _ in 0..3 {
+            let id = prepare_newcomer(&mut site);
+            site.start_node(id);
+            site.run(&format!("roster add node-{id}.toml"), "");
+        }
+        enact(&site, &format!("remove {leavers}"));
+        leavers.split(' ').for_each(|node| site.nodes[node.parse::<usize>().expect("an id")] = None);
+        gauge.type_line(level);
+        gauge.wait_for("\"index\"");
+        tail.wait_for(level);
+        site.run("submit --roster sleeper.toml --key sensors/0.key level=0.5", "");
+    }
+    follow_guide(&mut site, "A new gauge", 0);
+    tail.wait_for("culvert");
+    site.run("submit --roster sleeper.toml --key culvert.key level=0.5", "");
+    assert!(
+        site.read("tail.toml").starts_with("# From the office.")
+            && !site.read("gauge.toml").contains("[[change]]")
+    );
+    assert!(
+        String::from_utf8_lossy(&site.output("audit --roster first.toml node-4/data", "").stdout)
+            .contains("roster update")
+    );
+
+    // What a revoked gauge has spooled is logged under its next key.
+    follow_guide(&mut site, "A stolen gauge", 0);
+    gauge.type_line("2.25");
+    assert_eq!(gauge.exit_code(), Some(1), "{:#?}", gauge.lines());
+    follow_guide(&mut site, "A stolen gauge", 1);
+    let _gauge = start_gauge(&site, "gauge-3.key");
+    tail.wait_for("2.25");
+    site.run("audit --node 0,5", "");
+}

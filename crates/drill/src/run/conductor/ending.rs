@@ -64,7 +64,8 @@ impl Conductor {
         let mut goal = None;
         loop {
             self.wait_until(self.next_tick)?;
-            let all_handed_in = self.stage.sensors.iter().all(SensorThread::has_handed_in);
+            let all_handed_in =
+                self.stage.sensors.iter().all(SensorThread::has_handed_in) && self.authority.is_done();
             let size = self.witness.ask(|checker| {
                 let is_level = goal.is_none_or(|size| checker.all_serve(size));
                 (all_handed_in && checker.unsaved() == 0 && is_level).then(|| checker.progress().log_size)

@@ -1,5 +1,6 @@
 //! The course of a drill on one machine: inject the faults, and then bring it to its [`ending`].
 
+mod changes;
 mod ending;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::NodeId;
 
+pub(super) use self::changes::Authority;
 use super::Stage;
 use super::host::CoreTime;
 use super::readers::Readers;
@@ -25,6 +27,7 @@ const NODES_ASKED_MAX: usize = 3;
 
 pub(super) struct Conductor {
     plan: Plan,
+    authority: Authority,
     stage: Stage,
     witness: Witness,
     readers: Readers,
@@ -47,7 +50,7 @@ struct KeyNote {
 impl Conductor {
     pub(super) fn new(
         scenario: &Scenario,
-        plan: Plan,
+        (plan, authority): (Plan, Authority),
         stage: Stage,
         witness: Witness,
         readers: Readers,
@@ -59,6 +62,7 @@ impl Conductor {
         let (nodes, load_end) = (scenario.nodes, scenario.duration());
         Self {
             plan,
+            authority,
             stage,
             witness,
             readers,
@@ -102,6 +106,9 @@ impl Conductor {
         self.stage.fleet.align(self.plan.faults())?;
         self.stage.fleet.damage(&fault)?;
         self.announce(&fault, "");
+        if fault.effect.changes_roster() {
+            self.change(fault.clone())?;
+        }
         self.witness.tell(move |checker, _| checker.fired(&fault, struck.len()));
         Ok(())
     }
@@ -111,7 +118,9 @@ impl Conductor {
         for node in self.here(fault).filter(|_| fault.effect.makes_absent()) {
             self.note_return(node);
         }
-        self.announce(fault, " undone");
+        if !fault.effect.changes_roster() {
+            self.announce(fault, " undone");
+        }
         Ok(self.stage.fleet.align(self.plan.faults())?)
     }
 
@@ -138,6 +147,7 @@ impl Conductor {
         let at = if self.next_tick.is_zero() { Duration::ZERO } else { self.witness.now() };
         self.next_tick = TICK * (at.div_duration_f64(TICK) as u32 + 1);
         self.note_deaths()?;
+        self.tend_changes()?;
         for (node, beat) in self.stage.fleet.take_beats() {
             let rate = beat.usage.sent_bytes as f64 / beat.usage.up.as_secs_f64();
             self.send_rates.insert(node, rate as u64);

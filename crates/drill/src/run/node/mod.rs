@@ -46,6 +46,8 @@ const BEAT_PERIOD: Duration = Duration::from_millis(250);
 pub(super) struct Part {
     pub(super) scenario: Scenario,
     pub(super) config: PathBuf,
+    /// Its id, or the one that it is to take over.
+    pub(super) seat: NodeId,
     /// This machine's place, and how many machines there are.
     pub(super) machine: (usize, usize),
     /// How often the node has been started before.
@@ -88,7 +90,7 @@ pub fn main() -> Result<()> {
     let (meter, mark) = (Arc::new(Meter::default()), Mark::start());
     let part: Part = read_line()?;
     let mut node = Node::load(&part.config)?;
-    let me = node.id().context("a drill's node is in its roster")?;
+    let me = part.seat;
     node.config.udp = Some(node.config.http);
 
     let (network, shim_network) = watch::channel(Network::new(&part.scenario));

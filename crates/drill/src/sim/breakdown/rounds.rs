@@ -72,7 +72,10 @@ impl Rounds {
         // Going backwards, this is when each node first served the seal of the round or of a later one.
         let mut served = vec![None; params.nodes];
         let mut rounds = Vec::new();
-        for round in (1..=last).rev() {
+        // Rounds leap at the end of an epoch.
+        let known =
+            std::collections::BTreeSet::from_iter(trace.served.keys().chain(trace.heads.keys()).copied());
+        for &round in known.range(..=last).rev() {
             for (earliest, at) in served.iter_mut().zip(trace.served.get(&round).iter().flat_map(|it| &it.0))
             {
                 *earliest = at.or(*earliest);

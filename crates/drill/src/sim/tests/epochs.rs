@@ -28,6 +28,18 @@ fn the_log_pauses_for_under_a_second_at_an_edge_even_if_every_node_is_replaced()
     }
 }
 
+/// At a quarter of a resting node's rate, seven learners took 18 to 24 s over this log.
+#[test]
+fn many_learners_catch_up_quickly_with_a_resting_valley() {
+    let valley =
+        "pace_ms = 100\nload = { sensors = 40, period_ms = 300, values = 16 }\nnetwork = { loss = 0.2 }\n";
+    let (text, mut seconds) =
+        (format!("{valley}{}", change("replace", "all").replace("at = 1", "at = 19.5")), 0);
+    let options = Options { breakdown: true, ..Options::default() };
+    let report = run(&scenario(7, 20, &text), &options, &mut |_| seconds += 1).unwrap().report;
+    assert!(report.passed && seconds < 30, "{seconds} s: {report}");
+}
+
 /// The whole valley loses power, just as one node reaches each of its writes and syncs around an edge in turn.
 #[test]
 fn power_cuts_at_every_write_and_sync_of_an_edge_lose_nothing() {

@@ -50,6 +50,8 @@ pub(super) async fn sign_all(
         }
         _ => connect.roster()?,
     };
+    let keys = Vec::from_iter(seeds.iter().flatten().map(|&seed| SensorSecret::from_seed(seed).public()));
+    let roster = connect.roster_with(roster, &keys).await;
     let (reader, mut running) = (connect.reader(roster.clone(), None)?, JoinSet::new());
     for ((voice, settings), seed) in gauges.into_iter().zip(seeds) {
         let job = seed.and_then(|seed: [u8; 32]| {

@@ -11,7 +11,7 @@ use tidewatch_client::roster::{self, ApplyOptions, Progress, Step};
 use tidewatch_proof::{Error, HolderSecret, Order, Roster, RosterFile, Successor, secret_file};
 
 use super::change_file::ChangeFile;
-use super::{RosterPath, propose, words};
+use super::{RosterPath, copy, propose, words};
 use crate::commands::connect::block_on;
 use crate::output::{say, warn};
 
@@ -104,7 +104,7 @@ impl Enactment {
                 );
                 let authority = Some(propose::authority(&parts, threshold)?);
                 let roster = Roster::new(RosterFile { authority, ..roster.file().clone() })?;
-                path.save(&roster)?;
+                copy::write(&path.roster, &roster.to_toml())?;
                 Ok(super::report(&roster, &path.roster, json)?)
             }
         }
@@ -168,7 +168,7 @@ impl Apply {
         let applied = roster::apply(roster, &change, options, tell).await;
         spinner.finish_and_clear();
         let roster = applied?;
-        self.roster.save(&roster)?;
+        copy::extend(&self.roster.roster, &roster)?;
         Ok(announce(&roster, json)?)
     }
 }
@@ -179,7 +179,7 @@ async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize)> {
     let before = roster.hash();
     let (roster, witnesses) = roster::newest(roster).await;
     if roster.hash() != before {
-        path.save(&roster)?;
+        copy::extend(&path.roster, &roster)?;
     }
     Ok((roster, witnesses))
 }

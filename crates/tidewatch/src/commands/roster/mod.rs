@@ -1,11 +1,12 @@
 mod change_file;
+pub(super) mod copy;
 mod enact;
 mod propose;
 mod words;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde_json::json;
 use tidewatch_node::install;
 use tidewatch_proof::{Authority, Roster, RosterFile};
@@ -63,12 +64,6 @@ struct RosterPath {
 impl RosterPath {
     fn load(&self) -> anyhow::Result<Roster> {
         Ok(Roster::load(&self.roster)?)
-    }
-
-    fn save(&self, roster: &Roster) -> anyhow::Result<()> {
-        tidewatch_disk::durable::replace_shared(&self.roster, roster.to_toml().as_bytes()).with_context(
-            || format!("cannot write roster {} to {}", roster.params().epoch, self.roster.display()),
-        )
     }
 }
 

@@ -1,0 +1,54 @@
+//! A roster's file, which grows with each change that a command learns of.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tidewatch_proof::{Roster, RosterFile};
+
+/// Adds the changes that the file lacks to its end. All that is in it stays as it is, comments included.
+pub(crate) fn extend(path: &Path, roster: &Roster) -> anyhow::Result<()> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let lacking = Vec::from_iter(roster.transitions().skip(RosterFile::from_toml(&text)?.changes.len()));
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    write(
+        path,
+        &format!("{text}\n{}", toml::to_string(&std::collections::BTreeMap::from([("change", lacking)]))?),
+    )
+}
+
+/// Replaces a file's text. It keeps its permissions, and any link that leads to it.
+pub(super) fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    let replace = || {
+        let (target, permissions) = (path.canonicalize()?, path.metadata()?.permissions());
+        tidewatch_disk::durable::replace_shared(&target, text.as_bytes())?;
+        fs::set_permissions(target, permissions)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Keeps a newer roster for the next start. A service cannot write its configuration, so it has a copy in its state folder.
+pub(crate) fn remember(path: &Path, roster: &Roster) -> anyhow::Result<()> {
+    match in_state_folder(roster) {
+        Some(copy) => Ok(tidewatch_disk::durable::replace_shared(&copy, roster.to_toml().as_bytes())?),
+        None => extend(path, roster),
+    }
+}
+
+/// Follows what a service has remembered. The copy is not trusted: its changes are checked like any others.
+pub(crate) fn recall(mut roster: Roster) -> Roster {
+    let text = in_state_folder(&roster).and_then(|copy| fs::read_to_string(copy).ok());
+    let changes =
+        text.and_then(|text| RosterFile::from_toml(&text).ok()).map_or(Vec::new(), |file| file.changes);
+    while let Some(Ok(next)) = changes.get(roster.transitions().count()).map(|change| roster.follow(change)) {
+        roster = next;
+    }
+    roster
+}
+
+fn in_state_folder(roster: &Roster) -> Option<PathBuf> {
+    let folder = std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next()?;
+    Some(folder.join(format!("roster-{}.toml", hex::encode(&roster.params().network[..4]))))
+}
