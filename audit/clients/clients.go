@@ -35,6 +35,7 @@ type Clients struct {
 	loner   *gauge
 	watcher *http.Client
 
+	isBalancing    atomic.Bool
 	isLoading      atomic.Bool
 	stage          atomic.Int64 // rises whenever gauges should choose a new node
 	requests       atomic.Int64
@@ -64,8 +65,9 @@ func (c *Clients) Start() {
 	go kit.Each(c.Processes(), c.poll)
 	nodes := kit.If(c.Changes, c.Processes(), c.Nodes())
 	go kit.Each(nodes, c.follow)
-	if !c.Rests() || c.Balanced {
-		go kit.Each(nodes, c.balance)
+	c.Balance(!c.Rests())
+	go kit.Each(nodes, c.balance)
+	if !c.Rests() || c.Watched {
 		go c.survey()
 	}
 	if c.Load == record.Resting {

@@ -33,7 +33,7 @@ func (c *Clients) poll(p int) {
 			if answer.Seal != nil {
 				size = max(size, answer.Seal.Head.Size)
 			}
-			kit.Sleep(kit.If(c.Load == record.Bulk || c.Balanced, 5, max(100, 8*c.Size)))
+			kit.Sleep(kit.If(c.Load == record.Bulk || c.Watched, 5, max(100, 8*c.Size)))
 		}
 	}
 }
@@ -112,9 +112,14 @@ func (c *Clients) askLatest() {
 	}
 }
 
+// Balance starts or stops a load balancer's questions, each of which calls a round.
+func (c *Clients) Balance(isOn bool) { c.isBalancing.Store(isOn) }
+
 func (c *Clients) balance(p int) {
 	for client := c.connect(9005); ; kit.Sleep(kit.If(c.Load == record.Busy, max(100, 8*c.Size), 50)) {
-		c.isReady(client, p)
+		if c.isBalancing.Load() {
+			c.isReady(client, p)
+		}
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"io"
 	"iter"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -35,6 +37,14 @@ func Sh(format string, values ...any) {
 	if said, err := shell.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%s: %v: %s", script, err, said))
 	}
+}
+
+// Files gives the regular files that a pattern names.
+func Files(pattern string) []string {
+	return Filter(Must(filepath.Glob(pattern)), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Mode().IsRegular()
+	})
 }
 
 // If chooses between two values.

@@ -18,8 +18,8 @@ type Plan struct {
 var All = map[string]Plan{
 	"outages":     {steps: (*Run).outages, Setup: record.Setup{Load: record.Bulk, Gauges: 4000}},
 	"power":       {steps: (*Run).power, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Volatile: true}},
-	"quiet":       {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Balanced: true}},
-	"quiet-power": {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Balanced: true, Volatile: true}},
+	"quiet":       {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true}},
+	"quiet-power": {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true, Volatile: true}},
 	"control":     {steps: (*Run).control, Setup: record.Setup{Load: record.Busy, Forks: true}, HasTwins: true},
 	"twins":       {steps: (*Run).twins, Setup: busy, HasTwins: true},
 	"known":       {steps: (*Run).known, Setup: busy, HasTwins: true},

@@ -105,10 +105,12 @@ func (r *Run) ignorantAtRest() {
 	r.rest()
 	r.Kill(r.all...)
 	r.Spoil(old, rolledBack...)
+	r.load.Balance(true)
 	for _, nodes := range [][]int{ignorant, knowing[:1]} {
 		r.Start(nodes...)
 		kit.Sleep(r.HoldMs)
 	}
+	r.load.Balance(false)
 	r.Start(knowing[1:]...)
 	r.load.LoneAmongForgeries(absent[0])
 	kit.Sleep(fencePassesMs)
@@ -120,7 +122,8 @@ func (r *Run) blackoutAtRest() {
 	late := r.victimsAtRest(r.spare)
 	quorum := r.others(late...)
 	r.Kill(r.all...)
-	r.startReady(quorum...)
+	r.Start(quorum...)
+	r.serving(quorum...)
 	kit.Sleep(r.HoldMs)
 	r.reportAfterRest(quorum[0])
 	r.rest()
@@ -131,11 +134,14 @@ func (r *Run) blackoutAtRest() {
 	r.startReady(quorum[:r.spare]...)
 }
 
-// splitAtRest leaves the nodes to find out for themselves. It then tempts each side with a reading.
+// splitAtRest leaves the nodes to find out for themselves, and then asks whether they are ready. At last it tempts each side with a reading.
 func (r *Run) splitAtRest() {
 	side := r.victimsAtRest(r.Size / 2)
 	r.cut(side...)
-	kit.Sleep(unwatchedMs)
+	kit.Sleep(unwatchedMs / 4)
+	r.load.Balance(true)
+	kit.Sleep(unwatchedMs * 3 / 4)
+	r.load.Balance(false)
 	var waiting sync.WaitGroup
 	for _, node := range []int{side[0], r.others(side...)[0]} {
 		waiting.Go(func() { r.load.LoneAmongForgeries(node) })

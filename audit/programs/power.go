@@ -14,7 +14,7 @@ import (
 	"tidewatch/audit/record"
 )
 
-// disk is some folders, with no folders in them, whose power can be cut. Unlike a node's volatile disk it takes renames,
+// disk is the files of some folders, whose power can be cut. Unlike a node's volatile disk it takes renames,
 // but it copies a whole file at each sync: see valley/preload/synced.c.
 type disk struct {
 	*Programs
@@ -37,7 +37,7 @@ func inode(path string) string {
 	return fmt.Sprint(kit.Must(os.Stat(path)).Sys().(*syscall.Stat_t).Ino)
 }
 
-func filesIn(folder string) []string { return kit.Must(filepath.Glob(folder + "/*")) }
+func filesIn(folder string) []string { return kit.Files(folder + "/*") }
 
 func listOf(folder string) (list []byte) {
 	for _, path := range filesIn(folder) {

@@ -44,7 +44,7 @@ type Setup struct {
 	PeriodMs     int  // between the readings of a gauge, under a bulk load
 	Untimed      bool // only the promises in which time has no part are judged
 
-	Balanced bool // a load balancer asks /readyz, even though the valley rests
+	Watched  bool // readers that call no round ask all the time, though the valley rests
 	Field    bool // there are loggers and brokers
 	Liars    bool // f nodes have fronts that lie to the project's programs
 	Changes  bool // the roster changes

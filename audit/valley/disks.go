@@ -97,10 +97,7 @@ func (v *Valley) Speckle(path string) {
 func (v *Valley) Halve(path string) { kit.Check(os.Truncate(path, kit.Must(os.Stat(path)).Size()/2)) }
 
 func (v *Valley) dataFiles(p int, pattern string) []string {
-	return kit.Filter(kit.Must(filepath.Glob(v.Home(p)+"/data/"+pattern)), func(path string) bool {
-		info, err := os.Stat(path)
-		return err == nil && !info.IsDir()
-	})
+	return kit.Files(v.Home(p) + "/data/" + pattern)
 }
 
 // used is a file without the zeros at its end.
