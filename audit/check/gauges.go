@@ -51,8 +51,8 @@ func (j *judge) checkGauge() {
 	}
 }
 
-// checkMistreated wants each value in the log once, but for those that a power cut found in the pipe. The C example syncs a row
-// only in its spool, so the cut may also take the one that was on its way there, unless the gauge had said that it was recorded.
+// checkMistreated wants each value in the log once, but for those that a power cut may have taken.
+// What a gauge has said is recorded is never among those.
 func (j *judge) checkMistreated(gauge record.Kind) {
 	given, counts := j.given(gauge), j.values(j.Sensor(string(gauge)))
 	wanted, logged := int(given), 0
@@ -64,17 +64,37 @@ func (j *judge) checkMistreated(gauge record.Kind) {
 		logged++
 		j.expect(ToolKeeps, count == 1 && value <= record.Million+given, nil, "the %s gauge's value %d is logged %d times, or was never given", gauge, value, count)
 	}
-	excused := int64(0)
-	for _, e := range kit.Filter(j.all(record.Spilt), func(e *event) bool { return e.Text == string(gauge) }) {
-		for value := max(excused, e.Value-e.Count-kit.If[int64](gauge == record.Firmware, 1, 0)) + 1; value <= e.Value; value++ {
-			if excused = value; counts[record.Million+value] == 0 {
-				wanted--
-			}
+	for value := range j.spilt(gauge, counts) {
+		if counts[record.Million+value] == 0 {
+			wanted--
 		}
 	}
 	wanted = max(wanted, len(kit.Filter(j.all(gauge), func(e *event) bool { return strings.HasPrefix(e.Text, "recorded") })))
 	j.remark("the %s gauge was given %d values, took %d, and logged %d", gauge, given, wanted, logged)
 	j.expect(ToolKeeps, logged >= wanted && wanted > 0, nil, "the %s gauge took %d values, and the log has %d", gauge, wanted, logged)
+}
+
+// intakeMs is how long `tidewatch gauge` may take to sync what it has taken from a pipe.
+const intakeMs = 1000
+
+// spilt gives the values that a power cut found in the pipe, or on their way from there to a sync. For the C example that is one row.
+// For `tidewatch gauge` it is those of the last moment, unless a later one has survived.
+func (j *judge) spilt(gauge record.Kind, counts map[int64]int) map[int64]bool {
+	values, givenAt := map[int64]bool{}, map[int64]float64{}
+	for _, e := range kit.Filter(j.all(record.Given, record.Spilt), func(e *event) bool { return e.Text == string(gauge) }) {
+		if e.Kind == record.Given {
+			givenAt[e.Value] = e.At
+			continue
+		}
+		taken := e.Value - e.Count
+		isOnItsWay := func(value int64) bool {
+			return kit.If(gauge == record.Firmware, value == taken, givenAt[value] > e.At-intakeMs && counts[record.Million+value] == 0)
+		}
+		for value := e.Value; value > 0 && (value > taken || isOnItsWay(value)); value-- {
+			values[value] = true
+		}
+	}
+	return values
 }
 
 // checkSubscribers wants each message that was published to be in the log once. The earlier program may have doubled its own.

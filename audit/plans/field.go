@@ -35,45 +35,45 @@ func (r *Run) liars() {
 }
 
 // upgrade begins with the earlier program, which is held to the log's promises only. All keep their folders, spools and bookmarks.
+// A folder cannot go back, so the seed chooses one of four ways forward. Followers are upgraded with the nodes, and gauges and gates later.
 func (r *Run) upgrade() {
-	var hit []int
-	change := func(name string, toEarlier bool, end func(...int), away ...int) {
-		end(r.all...)
-		r.NodesAreEarlier.Store(toEarlier)
-		r.stage(name, kit.If(toEarlier, free, resumes), 5000, func() { r.Start(r.others(away...)...) })
-		r.stage("after", kit.If(toEarlier, free, timely), 8000, func() { r.Start(r.all...); r.mended() })
-	}
 	r.stage("the earlier program, 20% loss", free, 12000, func() { r.SetWeather(lossy) })
-	r.stage("f authors killed", free, 4000, func() { hit = r.victims(r.f); r.Kill(hit...) })
-	change("all killed and upgraded, laggards needed", false, r.Kill, r.some(r.spare, r.others(hit...))...)
-	r.stage("going back", free, 0, func() { r.SetWeather(fair) })
-	change("all stopped, back to the earlier program", true, r.Stop)
-	r.stage("f wiped as they are upgraded", free, 0, func() {
-		hit = r.victims(r.f)
-		r.Kill(hit...)
-		kit.Sleep(r.below(300))
-		r.SwapDisks(hit, empty)
-		kit.Sleep(r.below(100))
-	})
-	change("all killed and upgraded", false, r.Kill)
-	r.stage("going back", free, 0, nothing)
-	change("all killed, back to the earlier program", true, r.Kill)
-	r.stage("upgraded one by one, and the tools half way", free, 0, func() {
+	switch r.Seed % 4 {
+	case 0:
+		r.upgradeOneByOne()
+	case 1:
+		laggards := r.victims(r.f)
+		r.stage("f authors killed", free, 4000, func() { r.Kill(laggards...) })
+		r.upgradeAll("all killed and upgraded, laggards needed", r.Kill, r.some(r.spare, r.others(laggards...))...)
+	case 2:
+		r.stage("f wiped", free, r.below(100), func() { r.SwapDisks(r.victims(r.f), empty) })
+		r.upgradeAll("all killed and upgraded", r.Kill)
+	case 3:
+		r.upgradeAll("all stopped and upgraded", r.Stop)
+	}
+	r.stage("the earlier gauges go on", timely, 25000, func() { r.Start(r.all...); r.mended() })
+	r.stage("gauges and gates upgraded", timely, 25000, func() { r.SetWeather(fair); r.ToolsAreEarlier.Store(false) })
+	r.blackout("blackout", fair, 1)
+	r.stage("all ask for old receipts", timely, 15000, r.load.AskAgain)
+}
+
+func (r *Run) upgradeAll(name string, end func(...int), away ...int) {
+	end(r.all...)
+	r.NodesAreEarlier.Store(false)
+	r.stage(name, resumes, 5000, func() { r.Start(r.others(away...)...) })
+}
+
+// upgradeOneByOne stops the valley for a while if the two programs cannot talk, and the spools fill meanwhile.
+func (r *Run) upgradeOneByOne() {
+	r.stage("upgraded one by one", free, 0, func() {
 		r.NodesAreEarlier.Store(false)
-		for i, p := range r.Fate.Perm(r.Size) {
-			kit.Pick(r.Fate, r.Kill, r.Stop)(p)
-			r.Start(p)
-			if kit.Sleep(8000 / r.Size); i == r.Size/2-1 || r.Size/2-1 < r.spare && i == r.spare {
-				kit.Sleep(5000) // if the wire has changed, the spools fill meanwhile
-				r.ToolsAreEarlier.Store(false)
-				kit.Sleep(4000)
-			}
+		for _, node := range r.Fate.Perm(r.Size) {
+			kit.Pick(r.Fate, r.Kill, r.Stop)(node)
+			r.Start(node)
+			kit.Sleep(16000 / r.Size)
 		}
 	})
 	r.stage("all upgraded", resumes, 5000, nothing)
-	r.stage("after", timely, 25000, r.mended)
-	r.blackout("blackout", fair, 1)
-	r.stage("all ask for old receipts", timely, 15000, r.load.AskAgain)
 }
 
 // mistakes has what an operator can get wrong, signatures at the edge of the rules, and the cost of a rest.

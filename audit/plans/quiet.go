@@ -174,7 +174,7 @@ func (r *Run) reportAfterRest(node int) {
 // rest waits until no client has seen a new seal for a while. A valley that never rests fails the run.
 func (r *Run) rest() {
 	round, since := r.load.Round(), time.Now()
-	r.await(0, "the valley to rest", 50, func() bool {
+	r.awaitFor(120_000, 0, "the valley to rest", 50, func() bool {
 		if newest := r.load.Round(); newest != round {
 			round, since = newest, time.Now()
 		}

@@ -126,7 +126,11 @@ func (r *Run) act(name string, fault func()) {
 
 // await waits for something that a process must do in the end.
 func (r *Run) await(p int, what string, pauseMs int, holds func() bool) {
-	if !kit.Await(r.Patience(30_000), pauseMs, func() bool { return r.isStuck.Load() || holds() }) {
+	r.awaitFor(30_000, p, what, pauseMs, holds)
+}
+
+func (r *Run) awaitFor(limitMs, p int, what string, pauseMs int, holds func() bool) {
+	if !kit.Await(r.Patience(limitMs), pauseMs, func() bool { return r.isStuck.Load() || holds() }) {
 		r.isStuck.Store(true)
 		r.Note(record.Stuck, what+"; it says: "+r.load.Status(p).Summary, p)
 	}

@@ -122,20 +122,30 @@ func (s *subscriber) start() {
 
 // startStoring starts the gauge, and waits until it begins to store its backlog.
 func (s *subscriber) startStoring() {
-	before := s.spoolBytes()
+	starts := s.listenings()
 	s.start()
-	for end := record.Now() + 5000; s.spoolBytes() == before && record.Now() < end; {
+	end := record.Now() + 5000
+	for s.listenings() == starts && record.Now() < end {
+		time.Sleep(200 * time.Microsecond)
+	}
+	for before := s.lastWrite(); s.lastWrite() == before && time.Since(before) < 100*time.Millisecond; {
 		time.Sleep(200 * time.Microsecond)
 	}
 }
 
-func (s *subscriber) spoolBytes() (total int64) {
+// listenings is how often the gauge has said that it listens to its broker.
+func (s *subscriber) listenings() int {
+	said, _ := os.ReadFile(s.Messages(s.name))
+	return bytes.Count(said, []byte("listening"))
+}
+
+func (s *subscriber) lastWrite() (last time.Time) {
 	for _, path := range filesIn(s.File(s.name)) {
-		if file, err := os.Stat(path); err == nil && strings.HasSuffix(path, ".entries") {
-			total += file.Size()
+		if file, err := os.Stat(path); err == nil && file.ModTime().After(last) {
+			last = file.ModTime()
 		}
 	}
-	return total
+	return last
 }
 
 func (s *subscriber) publish(first, last, firstSecond int64) {
@@ -167,10 +177,7 @@ func (p *Programs) runSubscribers() {
 	for i, name := range record.Subscribers {
 		all = append(all, &subscriber{broker: b, name: name, isDated: i == 0})
 		all[i].start()
-		kit.Await(60_000, 50, func() bool { // Until it has a session, the broker keeps nothing for it.
-			said, _ := os.ReadFile(p.Messages(name))
-			return bytes.Contains(said, []byte("listening"))
-		})
+		kit.Await(60_000, 50, func() bool { return all[i].listenings() > 0 }) // Until it has a session, the broker keeps nothing for it.
 	}
 	var value int64
 	for ; p.IsLoading(); kit.Sleep(500 + dice.IntN(3000)) {

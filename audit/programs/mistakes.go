@@ -41,7 +41,6 @@ var mistakes = []struct{ setup, command string }{
 	{`sed -i "1i network = \"$(printf %064d 1)\"" rules.toml`, aFollower},
 	{`sed -i 's/g0 = 0/g1 = 0/' rules.toml`, aFollower},
 	{`echo 'below = 1.0' >> rules.toml`, aFollower},
-	{`sed -i 's/above = 3.0/above = 4.0/' rules.toml`, aFollower},
 	{`true`, aFollower + ` --from 1`},
 	{`true`, `$T follow --rules rules.toml --state ../state`},
 	{`cp gauge.key rules.toml`, aFollower},

@@ -52,7 +52,7 @@ func (p *Programs) Finish() {
 }
 
 func (p *Programs) command(arguments ...string) *exec.Cmd {
-	command := exec.Command(p.Tool(), arguments...)
+	command := exec.Command(p.Tool(arguments[0]), arguments...)
 	command.Dir, command.Env = p.Folder, append(os.Environ(), "TIDEWATCH_ROSTER=roster.toml")
 	return command
 }

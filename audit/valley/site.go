@@ -25,8 +25,10 @@ func (s *Site) version(isEarlier *atomic.Bool) string {
 	return kit.If(isEarlier.Load(), s.Earlier, s.Program)
 }
 
-// Tool is the program that gauges, followers and gates run now.
-func (s *Site) Tool() string { return s.version(&s.ToolsAreEarlier) }
+// Tool is the program that runs a command now. Followers are upgraded with the nodes.
+func (s *Site) Tool(command string) string {
+	return s.version(kit.If(command == "follow", &s.NodesAreEarlier, &s.ToolsAreEarlier))
+}
 
 // File is a path among the valley's keys and data, none of which outlive the run.
 func (s *Site) File(name string) string { return filepath.Join(s.Folder, "valley", name) }
