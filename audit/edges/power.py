@@ -20,8 +20,11 @@ class Disk:
     def until(self, moment):
         return {"SYNCED": str(self.synced), "BOOT": str(self.folder.with_suffix(".boot")), "CUT_AT": str(moment)}
 
+    def files(self):
+        return [file for file in self.folder.iterdir() if file.is_file()]
+
     def names(self):
-        return "".join(f"{file.stat().st_ino} {file.name}\n" for file in self.folder.iterdir())
+        return "".join(f"{file.stat().st_ino} {file.name}\n" for file in self.files())
 
     def copy(self, name):
         return (self.synced / name).read_bytes() if (self.synced / name).exists() else b""
@@ -30,13 +33,13 @@ class Disk:
         shutil.rmtree(self.synced, ignore_errors=True)
         self.synced.mkdir()
         (self.synced / str(self.folder.stat().st_ino)).write_text(self.names())
-        for file in self.folder.iterdir():
+        for file in self.files():
             os.link(file, self.synced / f"held-{file.stat().st_ino}")
             shutil.copy(file, self.synced / str(file.stat().st_ino))
 
     def cut_power(self, dice, scrambles=False):
         """Each sector that was not synced is old or new. If it scrambles, the very bytes that differ may be anything."""
-        for file in self.folder.iterdir():
+        for file in self.files():
             if not (held := self.synced / f"held-{file.stat().st_ino}").exists():
                 os.link(file, held)
 
@@ -54,9 +57,11 @@ class Disk:
                 old, new = old.ljust(size, b"\0"), new + old[len(new) :]
                 old = b"".join(tear(old[at : at + SECTOR], new[at : at + SECTOR], odds) for at in range(0, size, SECTOR))
             files[name] = old[:size]
-        for file in self.folder.iterdir():
+        for file in self.files():
             file.unlink()
         for name, content in files.items():
+            if (self.folder / name).is_dir():  # That folder had taken its name, and was not synced.
+                (self.folder / name).rmdir()
             (self.folder / name).write_bytes(content)
         self.boot()
         self.sync()

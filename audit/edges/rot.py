@@ -1,5 +1,5 @@
 """P65 and P68. Gauges store rows with no link, and are stopped. One file of each spool is then damaged or removed.
-That may cost only the rows whose bytes were hit, and each of those must show as a gap or be named. None may come twice."""
+That may cost no row, and none may come twice."""
 
 import os
 import random
@@ -31,7 +31,7 @@ def trial(g):
     gauge.wait()
     backlog = valley.run("backlog", spool).stdout
     valley.need(backlog.startswith(f"{ROWS} waiting"), "true-backlog", f"gauge {g}: {backlog[:40]}")
-    file = dice.choice([file for file in sorted(spool.iterdir()) if file.read_bytes().strip(b"\0")])
+    file = dice.choice([file for file in sorted(spool.iterdir()) if file.is_file() and file.read_bytes().strip(b"\0")])
     content = file.read_bytes()
     how, at = dice.choice(["changed", "changed", "zeroed", "cut", "removed"]), dice.randrange(len(content.rstrip(b"\0")))
     sector = content[at - at % 512 :][:512]
@@ -41,10 +41,8 @@ def trial(g):
     }.get(how, content[:at]))  # fmt: skip
     if how == "removed":
         file.unlink()
-    holds_rows = file.suffix == ".entries" or file.name == "unnumbered"
-    may_lose = holds_rows * {"changed": 2, "zeroed": 8}.get(how, ROWS)
     last = valley.run(*args, input=rows(saved + ROWS, 5))
-    return saved + ROWS + 5, may_lose, last, f"gauge {g}, with {saved} saved and {file.name} {how} at {at}"
+    return saved + ROWS + 5, last, f"gauge {g}, with {saved} saved and {file.name} {how} at {at}"
 
 
 with Valley(GAUGES) as valley:
@@ -53,10 +51,9 @@ with Valley(GAUGES) as valley:
     with ThreadPoolExecutor(6) as pool:
         trials = list(pool.map(trial, range(GAUGES)))
     log = [parse(entry) for entry in valley.log()]
-    for g, (count, may_lose, last, about) in enumerate(trials):
+    for g, (count, last, about) in enumerate(trials):
         own = [measurements for sensor, _, _, measurements in log if sensor == g]
         values = [measurements[0][2] - 100_000 for measurements in own if measurements]
         lost, about = set(range(count)) - set(values), f"{about}, logged {len(values)} of {count}: {last.stderr[-200:]}"
-        valley.need(len(lost) <= may_lose and max(lost, default=0) < count - 5, "gauge-keeps", about)
+        valley.need(not lost and None not in own, "gauge-keeps", about)
         valley.need(len(set(values)) == len(values), "gauge-once", about)
-        valley.need(not lost or None in own or last.stderr, "names-loss", about)

@@ -23,8 +23,8 @@ def trial(g):
         if dice.random() < 0.05:
             kind = 4 - kind
             lines.append("time," * timed + {1: "level", 3: "flow"}[kind])
-        lines.append(f"{1_700_000_000 + value}," * timed + str(100_000 + value))
-        rows.append((kind, 0, 100_000 + value))
+        lines.append(f"{1_700_000_000 + value}," * timed + str(1_000 + value))
+        rows.append((kind, 0, 1_000 + value))
     source.write_text("\n".join(lines) + dice.choice(["", "\n"]))
 
     def run(roster, cut_at, patience, program=PROGRAM):
@@ -42,7 +42,9 @@ def trial(g):
         return gauge.returncode
 
     def is_logged():  # A file that was saved to its end is read anew, as the documents say.
-        return (disk.folder / "input-saved").exists()
+        return valley.run("backlog", disk.folder).stdout == "0 waiting\n" and any(
+            parse(entry)[::3] == (g, rows[-1:]) for entry in valley.log()
+        )
 
     if is_old := dice.random() < 0.4:  # The spool is an old copy, or the key was used elsewhere.
         story.append("old spool")

@@ -5,7 +5,7 @@
 //! again. Usually the file holds one read, and is never synced. While the store takes nothing, more line up behind it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::fs::FileExt;
@@ -22,6 +22,9 @@ use crate::{digest, encode, insist};
 const FILE: &str = "intake";
 /// A label takes this much, and each read begins at a multiple of it, so that no label spans two pages.
 const LABEL_BYTES: usize = 64;
+const PAGE_BYTES: usize = 4096;
+/// The longest read that shares one page with its label and the blanks behind it.
+pub(super) const PAGE_READ_BYTES: usize = PAGE_BYTES - 2 * LABEL_BYTES;
 const MAGIC: [u8; 4] = *b"twi1";
 /// What stands where a read is about to go. No text in UTF-8 has it, so after a kill it shows where the read ended.
 const BLANK: u8 = 0xff;
@@ -92,7 +95,7 @@ impl Intake {
     /// With the reads from `stored` on, and an error if the file cannot be read.
     pub(super) fn open(folder: &Path, spool: u64, stored: u64) -> (Self, Vec<Read>, io::Result<()>) {
         let mut intake = Self { spool, path: folder.join(FILE), used_bytes: [0; 2], has_room: false };
-        let (own, outcome) = match insist(|| fs::read(&intake.path)) {
+        let (own, outcome) = match insist(|| read_in_pages(&intake.path)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => (Vec::new(), Err(error)),
             own => (own.unwrap_or_default(), Ok(())),
         };
@@ -119,7 +122,7 @@ impl Intake {
         let (disk, size) = (rustix::fs::fstatvfs(&file)?, file.metadata()?.len());
         let share =
             if disk.f_blocks == 0 { ROOM_BYTES } else { disk.f_bavail.saturating_mul(disk.f_frsize) / 8 };
-        file.write_all_at(&vec![BLANK; share.min(ROOM_BYTES).saturating_sub(size) as usize], size)?;
+        blank(&file, size..share.min(ROOM_BYTES))?;
         Ok(share.max(size) >= ROOM_BYTES)
     }
 
@@ -150,11 +153,10 @@ impl Intake {
             if end > BYTES_MAX {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            let size = file.metadata()?.len();
-            if !takes_all && size < end + ROOM_BYTES / 2 {
-                file.write_all_at(&vec![BLANK; (end + ROOM_BYTES / 2 - size) as usize], size)?;
+            if !takes_all {
+                blank(&file, file.metadata()?.len()..end + ROOM_BYTES / 2)?;
             }
-            file.write_all_at(&vec![BLANK; (end - at) as usize], at)?;
+            blank(&file, at..end)?;
             io::Result::Ok(Slot {
                 area,
                 mapping: Mapping::new(&file, at + LABEL_BYTES as u64, length)?,
@@ -231,6 +233,20 @@ pub(crate) fn count_lines(folder: &Path, spool: u64, stored: u64) -> u64 {
     let bytes = Vec::from_iter(Intake::open(folder, spool, stored).1.into_iter().flat_map(|read| read.bytes));
     let is_end = |byte| matches!(byte, b'\n' | b'\r');
     bytes.windows(2).filter(|pair| !is_end(pair[0]) && is_end(pair[1])).count() as u64
+}
+
+/// Linux caches a long write as one piece, and writes all of that back once a mapping has touched a byte of it.
+fn blank(file: &File, bytes: std::ops::Range<u64>) -> io::Result<()> {
+    let page =
+        |at: u64| file.write_all_at(&[BLANK; PAGE_BYTES][..PAGE_BYTES.min((bytes.end - at) as usize)], at);
+    bytes.clone().step_by(PAGE_BYTES).try_for_each(page)
+}
+
+/// So it does with what it reads ahead.
+fn read_in_pages(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).ok();
+    io::Read::read_to_end(&mut file, &mut bytes).map(|_| bytes)
 }
 
 /// Of a label and so many bytes.

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::intake::{Intake, Joint};
+use super::intake::{Intake, Joint, PAGE_READ_BYTES};
 use super::reads::Reads;
 use super::stream::Stream;
 use super::unread::Unread;
@@ -23,7 +23,7 @@ use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
 use crate::{Notice, blocking, now_ms};
 
 /// The least and the most that one read asks for. It asks for more while a long record is coming.
-const READ_BYTES: (usize, usize) = (4096, 64 << 10);
+const READ_BYTES: (usize, usize) = (PAGE_READ_BYTES, 64 << 10);
 /// How long a stream is left unread while the gauge stores nothing.
 const STORE_PATIENCE: Duration = Duration::from_millis(200);
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
@@ -167,7 +167,8 @@ impl Pump {
 
     /// Gives the read's length, or `None` if the intake has no room for one.
     async fn read(&mut self, stream: &mut Stream, cannot_wait: bool) -> io::Result<Option<usize>> {
-        let wanted = self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_power_of_two();
+        let wanted =
+            self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_multiple_of(READ_BYTES.0);
         let Some(slot) = self.intake.slot(wanted, cannot_wait) else { return Ok(None) };
         let read = self.intake.fill(slot, &stream.input, self.reads.next(stream.id, stream.joint))?;
         stream.joint = Joint::Nothing;
