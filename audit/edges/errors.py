@@ -76,7 +76,7 @@ with Valley(GAUGES + 1) as valley:
         valley.need(valley.nodes[0].wait(50) in (0, 1, -15), "stops-clean", f"exit code {valley.nodes[0].returncode} after {fault[-1]}")
         valley.start(0)
         valley.ready(0)
-    log = valley.log()
+    log = valley.by_index()
     for index, entry in receipts.items():
-        valley.need(index < len(log) and log[index].hex() == entry, "durable", f"index {index}")
+        valley.need(index in log and log[index].hex() == entry, "durable", f"index {index}")
     valley.need(valley.run("audit", "--node", "0,1,2").returncode == 0, "true-tools", "the audit failed")

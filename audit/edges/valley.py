@@ -137,5 +137,8 @@ class Valley:
         return answer[1]
 
     def log(self):
+        return list(self.by_index().values())
+
+    def by_index(self):
         text = self.run("tail", "--from", 0, "--once", "--json", check=True).stdout
-        return [bytes.fromhex(json.loads(line)["entry"]) for line in text.splitlines()]
+        return {line["index"]: bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())}
