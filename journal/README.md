@@ -61,6 +61,7 @@ In the order of their writing: the later ones revise the earlier.
 | [mqtt-sessions](mqtt-sessions.md) | What does a gauge do about bridges, lost sessions, old brokers and topics that cannot be left? |
 | [many-gauges](many-gauges.md) | How does one process serve a thousand gauges? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
+| [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
@@ -141,12 +142,12 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge was slow to find a live node | fixed |
 | [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
 | [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
-| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | partly fixed |
-| [G36](bug-g36-unread-reserve.md) | A read that fails at a start has the rows of the reserve wiped | partly fixed |
-| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | partly fixed |
-| [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | partly fixed |
-| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | partly fixed |
-| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | partly fixed |
+| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | fixed by [the new spool](one-store-one-commit.md) |
+| [G36](bug-g36-unread-reserve.md) | A read that fails at a start has the rows of the reserve wiped | fixed by [the new spool](one-store-one-commit.md) |
+| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | fixed by [the new spool](one-store-one-commit.md) |
+| [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | fixed by [the new spool](one-store-one-commit.md) |
+| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | fixed by [the new spool](one-store-one-commit.md) |
+| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | fixed by [the new spool](one-store-one-commit.md) |
 | [O11](bug-o11-file-logged-twice.md) | A gauge logs a whole file twice, after a torn bookmark or a `chmod` | fixed |
 | [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | fixed |
 | [K4](bug-k4-covered-readings.md) | The firmware called a reading saved that was not in the log | fixed |

@@ -3,6 +3,8 @@
 The log takes a sensor's readings strictly in order. So a gauge that uses a number twice looks tampered with, and one that
 skips a number is never heard again. It has to avoid both on an SD card, through power cuts.
 
+[One store with one commit](one-store-one-commit.md) has since replaced the slots.
+
 ## Where the count lives
 
 | Option | Why not, or why |

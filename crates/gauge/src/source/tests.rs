@@ -314,6 +314,16 @@ fn new_rows_in_a_named_pipe_are_stored_though_they_equal_those_of_a_read_that_wa
 }
 
 #[test]
+fn a_read_that_is_still_in_the_intake_once_it_is_stored_is_not_stored_again() {
+    let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+    logger.write_all(b"1\n").unwrap();
+    rig.read_pipe(&pipe, 0);
+    rig.write("rows", "");
+    (0..2).for_each(|_| rig.read(false));
+    assert_eq!(rig.stored(), levels(&[1]));
+}
+
+#[test]
 fn a_read_that_is_damaged_in_the_intake_is_named_and_not_signed() {
     let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
     logger.write_all(b"1.25\n1.").unwrap();

@@ -66,15 +66,20 @@ fn a_reading_that_comes_alone_writes_little_more_than_two_heads() {
     for (is_dated, is_online) in [(false, false), (false, true), (true, false), (true, true)] {
         let (disk, mut spool) = on_disk_of(64 << 20);
         take(&mut spool, 0..100_000, is_dated).unwrap();
-        let before = disk.counts().written_bytes;
-        for second in 100_000..102_000 {
+        if is_online {
+            drain(&mut spool);
+        }
+        let written = Vec::from_iter((100_000..102_000).map(|second| {
+            let before = disk.counts().written_bytes;
             take(&mut spool, second..second + 1, is_dated).unwrap();
             if is_online {
                 drain(&mut spool);
             }
-        }
-        let each = (disk.counts().written_bytes - before) / 2_000;
-        assert!(each < 9_000, "{each} bytes");
+            disk.counts().written_bytes - before
+        }));
+        assert!(written.iter().all(|&bytes| bytes <= 82_000));
+        assert!(written.iter().sum::<u64>() < 2_000 * 9_000);
+        assert!(written.iter().filter(|&&bytes| bytes > 16_000).count() <= 10, "only those that fill a page");
     }
 }
 
