@@ -23,7 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PAUSE_PER_NODE: Duration = Duration::from_micros(500);
 /// A learner has caught up once it holds what the log held this long ago.
 const LEVEL_WITHIN: Duration = Duration::from_secs(2);
-/// Once enough are ready, the remaining newcomers that answer get this long to be ready too.
+/// Once enough are ready, the remaining newcomers get this long to be ready too.
 const GRACE: Duration = Duration::from_secs(5);
 /// The order goes to so many more nodes this often, since a liar may sit on it.
 const ORDER_COPIES: usize = 3;
@@ -133,7 +133,7 @@ pub async fn apply(
             is_staged(it) && (it.serving || it.node.is_none() && it.log_size >= level)
         };
         run.wait(Step::CatchingUp, needed, is_ready).await?;
-        run.give_grace(|it, level| it.node.is_some() || is_ready(it, level) && it.prepared).await;
+        run.give_grace(|it, level| is_ready(it, level) && it.prepared).await;
         run.wait(Step::CatchingUp, needed, is_ready).await?;
         run.hand_in(change.order);
     }
@@ -236,9 +236,10 @@ impl<P: FnMut(&Progress)> Application<P> {
 
     async fn give_grace(&mut self, is_ready: impl Fn(&RosterStatus, u64) -> bool) {
         let ends_at = Instant::now() + GRACE;
+        let newcomers = Vec::from_iter(self.new.iter().copied().filter(|node| !self.old.contains(node)));
         while Instant::now() < ends_at {
             let level = self.level();
-            if self.statuses(&self.new).iter().all(|status| is_ready(status, level)) {
+            if self.statuses(&newcomers).iter().filter(|status| is_ready(status, level)).count() == newcomers.len() {
                 return;
             }
             sleep(LOOK_EVERY).await;

@@ -1,4 +1,4 @@
-//! The authority of a drill. It applies one change at a time, as `tidewatch roster apply --spare 0` would.
+//! The authority of a drill. It applies one change at a time, as `tidewatch roster apply` would.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewatch_client::SealCache;
-use tidewatch_client::roster::{ApplyError, ApplyOptions, apply};
+use tidewatch_client::roster::{ApplyError, ApplyOptions, apply, newest};
 use tidewatch_proof::{Roster, SensorId, Valley};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -18,7 +18,9 @@ use crate::run::sensors::{Errand, Errands};
 use crate::run::witness::Witness;
 use crate::scenario::Scenario;
 
-const OPTIONS: ApplyOptions = ApplyOptions { spare: Some(0), patience: Duration::from_secs(100) };
+/// It tries with the usual margin first, and does without if the valley has too few nodes for that.
+const CAREFUL: ApplyOptions = ApplyOptions { spare: None, patience: Duration::from_secs(10) };
+const BARE: ApplyOptions = ApplyOptions { spare: Some(0), patience: Duration::from_secs(100) };
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub(in crate::run) struct Authority {
@@ -119,7 +121,11 @@ impl Conductor {
                     tokio::time::sleep(LOOK_EVERY).await;
                 }
             }
-            apply(Roster::clone(&roster), &change, OPTIONS, |_| {}).await
+            let roster = Arc::unwrap_or_clone(roster);
+            match apply(roster.clone(), &change, CAREFUL, |_| {}).await {
+                Err(_) => apply(newest(roster).await.0, &change, BARE, |_| {}).await,
+                applied => applied,
+            }
         });
         Ok(Current { planned, applying })
     }
