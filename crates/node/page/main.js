@@ -45,7 +45,9 @@ async function poll(ms, ask) {
 async function askStatus() {
   owedSince ??= performance.now();
   const status = await get("v1/status");
-  if (view.status && view.status.network !== status.network) location.reload();
+  if (view.status && (view.status.network !== status.network || view.status.epoch !== status.epoch)) {
+    location.reload();
+  }
   const roster = view.status ? null : await get("page/valley.json");
   owedSince = null;
   Object.assign(view, { status, heardAt: performance.now() });

@@ -51,7 +51,7 @@ pub enum Error {
     Change(String),
     /// The roster names nobody who could change it.
     #[error(
-        "this roster has no authority, so nobody can change it: see \"Adopting an authority\" in docs/operating.md"
+        "this roster has no authority, so nobody can change it: see \"A valley that has no authority\" in docs/rosters.md"
     )]
     NoAuthority,
     /// A change or an order was made for another edition of the roster.

@@ -239,7 +239,9 @@ impl<P: FnMut(&Progress)> Application<P> {
         let newcomers = Vec::from_iter(self.new.iter().copied().filter(|node| !self.old.contains(node)));
         while Instant::now() < ends_at {
             let level = self.level();
-            if self.statuses(&newcomers).iter().filter(|status| is_ready(status, level)).count() == newcomers.len() {
+            if self.statuses(&newcomers).iter().filter(|status| is_ready(status, level)).count()
+                == newcomers.len()
+            {
                 return;
             }
             sleep(LOOK_EVERY).await;

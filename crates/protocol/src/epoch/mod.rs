@@ -31,6 +31,7 @@ use self::survey::Survey;
 use self::upload::Uploads;
 use crate::machine::edge::Legacy;
 use crate::peers::congestion::Congestion;
+use crate::safety::fence::precedes_closing;
 use crate::safety::ledger::closing_mark;
 use crate::tuning::CROSSING_SERVES_FOR;
 use crate::wire::envelope::{Envelope, Letter};
@@ -310,7 +311,8 @@ impl Member {
             horizon.is_none_or(|round| epoch_of(round) >= old.params().epoch),
             "a horizon holds for one epoch"
         );
-        self.is_witness |= horizon.is_some() && horizon < closed_in;
+        self.is_witness |=
+            horizon.zip(closed_in).is_some_and(|(horizon, closed_in)| precedes_closing(horizon, closed_in));
         let mut learner = match self.role.take() {
             Some(Role::Seated(seat)) => Box::new(Learner::after(seat.into_machine().into_legacy(), now)),
             Some(Role::Learner(mut learner)) => {

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::liveness::demand::Demand;
 use crate::peers::congestion::Congestion;
 use crate::peers::schedule::first_authors;
+use crate::safety::fence::precedes_closing;
 use crate::safety::ledger::closing_mark;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Record};
@@ -63,7 +64,7 @@ impl Opening {
         match memory {
             Memory::Above(fence) if fence >= base => memory,
             _ if self.is_witness => Memory::Above(base),
-            Memory::Above(fence) if fence < self.closed_in[epoch_of(fence) as usize - 1] => {
+            Memory::Above(fence) if precedes_closing(fence, self.closed_in[epoch_of(fence) as usize - 1]) => {
                 Memory::Above(base)
             }
             _ => Memory::Lost,

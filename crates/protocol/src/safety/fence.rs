@@ -34,6 +34,11 @@ pub(crate) struct Restart {
     is_lifted: bool,
 }
 
+/// Whether a node with this horizon can have cast no vote in the epochs after the one that closed in this round.
+pub(crate) fn precedes_closing(horizon: Round, closed_in: Round) -> bool {
+    horizon < closed_in
+}
+
 impl Fence {
     /// The round up to which no new vote leaves the node.
     pub(crate) fn round(self) -> Option<Round> {

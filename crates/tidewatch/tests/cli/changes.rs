@@ -284,3 +284,26 @@ fn running_and_sleeping_clients_follow_the_roster_until_every_node_is_new() {
     tail.wait_for("2.25");
     site.run("audit --node 0,5", "");
 }
+
+#[test]
+fn a_valley_of_c020446c_adopts_an_authority_at_its_upgrade_and_then_changes() {
+    let mut site = crate::upgrades::unpack(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/killed-c020446c.tar.xz"
+    ));
+    site.write("first.toml", &site.read("roster.toml"));
+    assert!(site.fail("roster revoke 1", "").contains("no authority"));
+    follow_guide(&mut site, "A valley that has no authority", 0);
+    site.start_all();
+    follow_guide(&mut site, "A growing pilot", 0);
+    follow_guide(&mut site, "A new gauge", 0);
+    site.run(
+        "gauge --roster first.toml --key sensors/0.key --spool spool",
+        "0.5
+",
+    );
+    let receipts = Vec::from_iter(site.read("receipts").lines().map(|line| line.parse().expect("a receipt")));
+    assert!(!receipts.is_empty());
+    check_everywhere(&site, &receipts);
+    site.run("audit --node 0,1,2,3,4", "");
+}

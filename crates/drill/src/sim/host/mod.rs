@@ -243,6 +243,7 @@ impl Host {
         let time = time_of_day(now.as_secs_f64() - self.origin.as_secs_f64() + self.skew_s);
         process.engine.handle(now, tidewatch_protocol::Input::Clock(time));
         let mut line = Line::new((now, self.number), &self.meter, &mut self.uplink, &mut self.sent, post);
+        line.is_lying = self.cue.has_begun();
         if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
         }

@@ -10,6 +10,7 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::{Standing, Wire};
 
 use super::conduct::Conduct;
+use crate::liars::letters::falsify;
 use crate::network::Uplink;
 use crate::sim::Traffic;
 use crate::sim::breakdown::Event;
@@ -33,6 +34,8 @@ pub(super) struct Line<'a> {
     pub(super) sent: &'a mut Sent,
     /// The node's number in the directory.
     number: NodeId,
+    /// Whether the node lies. A trick sees only its epoch's own messages, so its letters are falsified here.
+    pub(super) is_lying: bool,
     /// The node's standing, if this step has changed it.
     pub(super) standing: Option<Standing>,
     /// The time and the processor time when the step began.
@@ -50,7 +53,7 @@ impl<'a> Line<'a> {
         post: &'a mut Post,
     ) -> Self {
         let began = (now, meter.spent());
-        Self { meter, post, uplink, sent, number, standing: None, began, queue: Vec::new() }
+        Self { meter, post, uplink, sent, number, is_lying: false, standing: None, began, queue: Vec::new() }
     }
 
     /// The step's start, and all the work since.
@@ -63,6 +66,14 @@ impl<'a> Line<'a> {
 impl Wire for Line<'_> {
     fn send(&mut self, to: NodeId, payload: &[u8]) {
         assert!(to != self.number, "node {to} sends to itself");
+        let lie = match Envelope::open(payload) {
+            Ok(Envelope::Letter(letter)) if self.is_lying => {
+                let Some(lie) = falsify(letter, self.sent.bytes) else { return };
+                Some(lie)
+            }
+            _ => None,
+        };
+        let payload = lie.as_deref().unwrap_or(payload);
         self.meter.charge_datagram();
         self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
         self.sent.packets += 1;

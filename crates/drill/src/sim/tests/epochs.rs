@@ -40,6 +40,31 @@ fn many_learners_catch_up_quickly_with_a_resting_valley() {
     assert!(report.passed && seconds < 30, "{seconds} s: {report}");
 }
 
+/// It has voted in the new epoch's first rounds, which are still open when it is shown the closing again.
+#[test]
+fn a_node_that_is_wiped_just_after_an_edge_crosses_again_as_a_lost_node() {
+    let scenario =
+        scenario(4, 20, &format!("load = {{ sensors = 4, period_ms = 200 }}\n{}", change("enrol", "all")));
+    let mut world = World::new(&scenario, &Options::default()).unwrap();
+    let status = |world: &World| world.sites[0].host.status(world.now).unwrap();
+    while status(&world).round <= (1 << 40) + 3 {
+        assert!(world.advance(), "the next epoch never began");
+    }
+    let now = world.now;
+    for (node, effect) in [(0, Effect::Wipe), (2, Effect::Kill), (3, Effect::Kill)] {
+        let site::Site { host, post, .. } = &mut world.sites[node];
+        host.strike(now, effect, post);
+        if effect == Effect::Wipe {
+            host.start(now, post);
+        }
+    }
+    world.touch();
+    while world.now < now + Duration::from_secs(8) && world.advance() {}
+    let status = status(&world);
+    assert!(status.round >= 1 << 40 && status.journal_lost, "{status:?}");
+    assert_eq!((status.phase, world.checker.violations()), (tidewatch_protocol::Phase::Asking, 0));
+}
+
 /// The whole valley loses power, just as one node reaches each of its writes and syncs around an edge in turn.
 #[test]
 fn power_cuts_at_every_write_and_sync_of_an_edge_lose_nothing() {

@@ -141,7 +141,10 @@ pub(super) fn describe(roster: &Roster, path: &Path) -> String {
         params.quorum(),
         params.faults(),
         params.epoch,
-        roster.authority().map_or("none, so this roster cannot be changed".into(), describe_authority),
+        roster.authority().map_or(
+            "none, so this roster cannot be changed (see `tidewatch roster adopt`)".into(),
+            describe_authority
+        ),
         names_digest(roster),
         hex::encode(params.network)
     )
