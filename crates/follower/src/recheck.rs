@@ -272,7 +272,11 @@ impl Replay {
             (true, true) => {
                 found.answer != Answer::Alert && draft.is_none_or(|it| it.description == claim.description)
             }
-            (true, false) => found.answer != Answer::Alert || found.is_latest,
+            (true, false) => {
+                found.answer != Answer::Alert
+                    || found.is_latest
+                    || claim.clears.last().is_some_and(|at| at.1 <= claim.at.1)
+            }
         };
         let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;
         let names_own =

@@ -236,6 +236,9 @@ fn a_false_document_in_an_orderly_log_is_refused_whatever_it_names() {
 fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
     let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
     assert_eq!(log.verdicts(4, None, 36), [Some(Wording), None]);
+    // It went by dates alone, where these rules wait for readings in order.
+    let log = Log::new(LEVEL).read(0, &[(10, 4.0), (100, 4.0), (20, 1.0)]);
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Wording), None]);
     // The low reading is a copy, or else it was held back.
     for minute in [40, 30] {
         let log = Log::new(LEVEL).read(0, &[(40, 1.0), (100, 4.0), (minute, 1.0)]);
