@@ -46,6 +46,9 @@ The last was left out, though it looks best. The worlds have no honest backfill 
 
 The first run on unseen seeds found two worlds whose agreement never had its all-clear. Each upload of one gauge cancelled the all-clear that another had just earned. Only a gauge that has itself just come down can now do that.
 
+A gap first cast doubt on all that was dated before its log time. So an old file with one missing row had no all-clear, and no alert for its second flood. Trusting the gap's place among its gauge's numbers passed
+72,000 worlds, and said `clear` in a flood in one of the next 72,000, where the gap had overtaken a reading. A gap now casts doubt only on readings that are dated near its log time. That passed those worlds, and 144,000 unseen ones.
+
 ## What a follower stores
 
 | Option | Outcome |
@@ -63,6 +66,7 @@ Using the wall clock meanwhile was rejected, since a blackout both stops log tim
 ## Verifying documents
 
 A document names the index at which its watch began, so `verify` runs the same pure function, and the verdict is exact. Only a document that names none can be `UNVERIFIED` after the log was read.
+At first an old all-clear was refused if its reading was not its gauge's latest. On 72,000 disordered readings, that called 25 of 120 documents of 0.1.0 false. It must now also be dated before its own alert. Of 200 from another such run, 86 are verified, 114 `UNVERIFIED`, and none false.
 Comparing lines of text refused a document that any XML library had rewritten. Elements are now compared, and all that could tell another parser something else is refused.
 
 ## Gates on other machines
@@ -73,5 +77,6 @@ Someone who relays both the challenge and the answer to another follower with th
 
 ## What is left
 
+- After a reading out of order, no all-clear comes until the dates reach the present or log time has passed. So the floods of one disordered backlog share an alert: four such hours of 48 gauges gave 210 documents, where 0.1.0 gave over 500.
 - A node keeps a gauge's newest reading by date only in memory. Finding it after a restart would take a search of unbounded length for each gauge, or a field in the sealed state.
 - The MQTT export sends one acknowledged message for each entry. At 60 ms and Mosquitto's default of 20 in flight, that was 140 entries a second.

@@ -28,6 +28,8 @@ pub(crate) struct Calm {
     /// Readings that are dated before these may be older than one that is lost, or than one that was not low.
     whole_from: i64,
     down_from: i64,
+    /// The log time of a gap, until a reading is dated near it.
+    lost: Option<i64>,
     /// The date of a misdated reading that was not low, and until when its gauge's clock may still be that far ahead.
     ahead: Option<(i64, i64)>,
     whole_since: Option<i64>,
@@ -58,8 +60,16 @@ impl Calm {
         is_down.then(|| Vote { figure: window.figure(), evidence: window.evidence() })
     }
 
-    /// Takes word that a reading is lost.
-    pub(crate) fn gap(&mut self, logged: i64) {
+    /// Takes word that a reading is lost. It may have been made just now, but that casts no doubt on an old file that
+    /// is read in order, until its dates near the present.
+    pub(crate) fn gap(&mut self, rule: &Rule, logged: i64) {
+        self.lose_until(if self.is_orderly(rule, logged) { 0 } else { logged });
+        self.wet = logged;
+        self.lost = Some(logged);
+    }
+
+    /// Takes word that readings of any time up to this one may be missing.
+    pub(crate) fn lose_until(&mut self, logged: i64) {
         self.break_off();
         self.whole_from = self.whole_from.max(logged);
         self.wet = logged;
@@ -132,6 +142,10 @@ impl Calm {
 
     /// Adds a new reading, which is dated `step` after the newest.
     fn extend(&mut self, rule: &Rule, it: &Judged, step: i64) {
+        if let Some(lost) = self.lost.take_if(|lost| it.sample.at >= *lost - rule.reach_ms()) {
+            self.whole_from = self.whole_from.max(lost);
+            self.break_off();
+        }
         if step < 0 || it.class == Class::Stray {
             // No date so far can be trusted. Without a window, only those of readings that were not low matter.
             let doubtful_until = if rule.take == Take::Latest { self.wet } else { it.logged };

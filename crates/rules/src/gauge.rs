@@ -61,20 +61,21 @@ impl Gauge {
     ) -> Option<Shown> {
         self.enter(logged);
         let Payload::Reading(reading) = payload else {
-            self.gap();
+            self.gap(rule);
             return None;
         };
         let measured = reading.measurements.iter().find(|it| it.kind == rule.kind)?;
         let sample = Sample { value: Millionths::of(measured).0, index, at: date(reading.time_ms) };
         if std::mem::take(&mut self.is_late) {
             self.history.begin_at(millis(logged).unwrap_or(sample.at));
-            self.gap();
+            self.calm.lose_until(millis(logged).unwrap_or(0));
+            self.gap(rule);
         }
         let room = (READINGS / rule.gauges.len()).clamp(SHARE.0, SHARE.1);
         let judged = self.history.judge(sample, millis(logged), room);
         if !rule.is_valid(measured) {
             if judged.class != (Class::Repeat { continues: true }) {
-                self.gap();
+                self.gap(rule);
             }
             return None;
         }
@@ -127,14 +128,14 @@ impl Gauge {
         let is_before = millis(logged).is_some_and(|now| now + SLACK_MS < self.history.sound_until);
         if logged.era() != self.logged.era() || is_before {
             self.calm = Calm::default();
-            self.calm.gap(millis(logged).unwrap_or(0));
+            self.calm.lose_until(millis(logged).unwrap_or(0));
             self.history.sound_until = 0;
         }
         self.logged = logged;
     }
 
-    fn gap(&mut self) {
-        self.calm.gap(millis(self.logged).unwrap_or(self.history.sound_until));
+    fn gap(&mut self, rule: &Rule) {
+        self.calm.gap(rule, millis(self.logged).unwrap_or(self.history.sound_until));
         self.detector.follows_gap = true;
     }
 }

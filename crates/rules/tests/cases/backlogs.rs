@@ -229,3 +229,17 @@ fn a_backfilled_level_from_yesterday_makes_no_rise() {
         log.live(0, &[(2_000, 4.2)]) + &log.live(-1_440, &[(561, 0.9)]) + &log.live(0, &[(2_002, 4.2)]);
     assert_eq!(story, "...");
 }
+
+#[test]
+fn each_flood_of_an_old_file_has_its_documents_though_rows_are_missing() {
+    let mut log = Log::new(LEVEL);
+    let first = log.at_minute(DAY_MINUTES).minutes(&[(0, 4.0), (15, -7999.0), (30, 1.0), (45, 4.0)]);
+    assert_eq!(first + &log.gap().minutes(&[(75, 1.0)]), "!.o!o");
+}
+
+#[test]
+fn a_gap_that_overtakes_a_recent_reading_still_counts_after_it() {
+    let mut log = Log::new(RISE);
+    log.live(0, &[(150, 1.0), (168, 1.0)]);
+    assert_eq!(log.at_minute(191).gap().minutes(&[(175, 4.0), (191, 1.0)]), "!.");
+}

@@ -97,7 +97,7 @@ fn a_watch_that_takes_over_is_never_clear_in_a_flood() {
     assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(30)]);
 }
 
-/// If this fails, step `SNAPSHOT_LAYOUT`, so that no follower misreads the cache of the release before.
+/// If this fails, step `SNAPSHOT_LAYOUT` or `VERSION`, so that no follower misreads the cache of the release before.
 #[test]
 fn the_layout_of_a_snapshot_is_as_it_was() {
     let (roster, mut snapshots) = (Valley::new([1; 32], 4, 4).unwrap().roster, Vec::new());
@@ -110,5 +110,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 2_823_899_557_854_676_595);
+    assert_eq!(digest, 578_904_506_756_290_777);
 }
