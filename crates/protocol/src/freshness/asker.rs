@@ -195,10 +195,11 @@ impl Asker {
         self.offers.iter_mut().for_each(|offer| offer.passed_over = None);
     }
 
-    /// Whether every author has left an offer out, or kept its path back, for so many rounds and as many inclusion timeouts.
-    pub(crate) fn is_wronged(&self, cx: &mut Context, rounds: u32) -> bool {
+    /// Whether every author has long left an offer out, or kept its path back.
+    pub(crate) fn is_wronged(&self, cx: &mut Context) -> bool {
         self.offers.front().and_then(|offer| offer.passed_over).is_some_and(|(since, weight)| {
-            weight >= rounds * CROWDED_DISCOUNT && cx.is_due(since + cx.timers.inclusion_timeout() * rounds)
+            weight >= DROPPED_ROUNDS * CROWDED_DISCOUNT
+                && cx.is_due(since + cx.timers.inclusion_timeout() * 2)
         })
     }
 

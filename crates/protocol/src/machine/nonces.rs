@@ -8,7 +8,7 @@ use crate::freshness::asker::Standing;
 use crate::peers::outbox::Reply;
 use crate::safety::ledger::Logged;
 use crate::safety::order::OVERLAP;
-use crate::tuning::{BEHIND_MAX, DROPPED_ROUNDS, NONCE_REPEAT};
+use crate::tuning::{BEHIND_MAX, NONCE_REPEAT};
 use crate::wire::message::{Message, Path};
 use crate::{Phase, Time, aggregation};
 
@@ -71,10 +71,8 @@ impl Machine {
         if self.cx.outbox.is_full() {
             asker.forgive();
         }
-        // At rest no path waits for a link, and the next round is far off. A vote that is mistaken is alone, and does nothing.
-        let rounds = if self.cx.is_busy { DROPPED_ROUNDS } else { 1 };
-        self.blame.drops_nonces = asker.is_wronged(&mut self.cx, rounds);
-        if asker.is_wronged(&mut self.cx, DROPPED_ROUNDS) {
+        self.blame.drops_nonces = asker.is_wronged(&mut self.cx);
+        if self.blame.drops_nonces {
             self.on_nonce_plea(self.cx.me, self.ledger.applied());
         }
     }
