@@ -63,6 +63,7 @@ In the order of their writing: the later ones revise the earlier.
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
 | [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
+| [freshness](freshness.md) | How does one node's answer prove that a view is new, and what does that cost a resting valley? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
 | [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
@@ -195,7 +196,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | partly fixed |
 | [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed |
 | [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
-| [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | partly fixed |
+| [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | fixed |
 | [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | fixed |
 | [O1, N7](bug-o1-n7-coap-words.md) | Over CoAP, a dropped reading or a forgery was said to be in the log | fixed |
 | [O3](bug-o3-hung-reads.md) | One hung read froze a node's whole API | fixed |
@@ -246,7 +247,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
 | [O19](bug-o19-short-slow-spell.md) | A short spell of slow links can leave the sending rate low | open |
 | [O20](bug-o20-sudden-satellite.md) | A small valley is late when all its links turn very slow at once | open |
-| [O21](bug-o21-refusals-after-a-pause.md) | A node that wakes from a pause can say for a moment that it is catching up | open |
+| [O21](bug-o21-refusals-after-a-pause.md) | A node that wakes from a pause can say for a moment that it is catching up | fixed |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | partly fixed |
 | [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |

@@ -92,11 +92,19 @@ So a vote can wait behind a trial's sync, as it could behind a round that a stat
 Also by reading, the abstention to a second question uses up the nonce that the held answer bears. So after a sync of over 200 ms it takes one more question to count the node.
 The changed helper still demands an answer or an abstention, and not both, and a new test covers the single question. So that reader found the tests as strict. A later one [did not, and restored the helper](outside-check.md#the-tests-that-were-changed-after-edfd33b8).
 
+## A recount
+
+A dead node still counted for 3 s, which was thought unavoidable, since a silent node may only be slow. But a count may err low. So a request now starts a *recount*, which takes only signs of life from after its start,
+and gives each peer a second. There is one at a time, 10 ms apart for each node and 1 s at most, and a request that comes during one waits for the next.
+
+On four real nodes, a status took 0.06 to 0.13 s. One that was asked for just after a `kill -9` gave the lower margin after 1.1 s. It was not timed in a large valley, where loss should make a second usual.
+`the_margin_leaves_out_a_peer_that_died_two_seconds_ago` was the expected failure.
+
 ## What is left
 
 A liar that answers the roll call counts until four rounds have passed without its vote, as `known_issue_the_margin_leaves_out_a_liar_that_answers_the_roll_call_and_does_not_vote` shows.
 Its messages are just those of the correct peer in `a_peer_that_was_too_slow_for_the_last_round_counts_once_…`. And no proof of a vote could end that: a liar may vote in every round until the operator stops a node, and in none after.
 So a margin speaks of correct nodes only, and an operator must take off the liars that there may be.
 
-A dead node counts for 3 s, and one whose disk hangs for up to 4 s. That cannot be avoided, since a silent node may only be slow.
-The expected failures are `known_issue_the_margin_leaves_out_a_peer_that_died_…` and `known_issue_the_margin_leaves_out_a_node_whose_disk_hung_…`.
+A node whose disk hangs counts for up to a second, since strangers may not make it sync more often.
+The expected failure is `known_issue_the_margin_leaves_out_a_node_whose_disk_hung_…`.

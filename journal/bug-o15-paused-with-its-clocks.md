@@ -1,6 +1,6 @@
 # O15. A node that was paused with its clocks gives old answers of any age
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -49,7 +49,7 @@ A clock that counts a machine's suspend was not built. It would do nothing for a
 Each probe of a healthy node sends a hello to its peers, within the pace of the polls. In a large valley, probes that come every second or two use up that pace, so a client that asks for a last number waits up to 2 s more.
 A probe takes a round trip or a few, and up to 3 s for a bare quorum of 1,000 nodes at 20% loss, by the unit test of the polls. In the first 5 s of an outage it takes over 3 s to say 503.
 
-## What is left
+## What the polls left
 
 A node that is paused between two polls believes the last one until the pace allows the next. That is 50 ms for each peer, and 2 s at most, where it was 5 s. It takes clients that had used up the pace just before the pause.
 `known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal,
@@ -57,3 +57,14 @@ as `known_issue_a_node_that_was_paused_with_its_clocks_is_not_healthy_in_an_outa
 
 No node can answer at once and be right here. Take a node that has just heard a quorum. In one history a request comes a moment later. In the other, the node and its clocks are stopped for a minute first, and the valley dies.
 It has seen the same in both, so it must ask again and wait. That takes polls with no pace, or answers that strangers can delay, and both were judged worse above.
+
+## The second fix
+
+[Nonces in the log](freshness.md) replaced the polls. `/readyz` now always waits for a round that began after the request. Strangers can delay that by one rest at most, which is the price that was refused above.
+It is taken now because the probe already needed a timeout of several seconds, and a wrong 200 is what machines act on.
+
+The status and the metrics [count only voters that are heard after the request](bug-k10-margin-too-high.md#a-recount). Short of a quorum, they say `healthy` only on a newer seal, and wait 3 s for it.
+Those who need a quick status, as the page and the drills do, send `Cache-Control: max-stale`. Both expected failures are ordinary tests now.
+On four real nodes, with one killed and a second frozen a moment before, the status said `stale` after 3.0 s, and `/readyz` 503 after 4.5 s. No clock was stopped in that run.
+
+By reading, certificates that waited in the socket through a pause count as heard when they are read, so a status in the first milliseconds after it can still be too kind. `/readyz` cannot.

@@ -1,6 +1,6 @@
 # O21. A node that wakes from a pause can say for a moment that it is catching up
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -17,16 +17,17 @@ Caught in its wait between two turns, it answered all 20 when it woke, in five t
 
 ## What was tried
 
-No mend was tried. The refusal errs on the safe side, and tells the client to try again.
+At first no mend was tried. The refusal errs on the safe side, and tells the client to try again.
 
 The turn's clock alone cannot tell a pause from a hung turn: both show a start that is over 5 s ago. The HTTP thread could tell them apart by a timer of its own, which a pause stops too, and count only the time for which it ran.
 But a thread that is starved of the processor, or swapped out, sees the same gaps. It would then go on answering while the protocol's thread really hangs, which is the worse fault. So a mend is not shown to be impossible, but that one has a risk.
 
+## The fix
+
+That risk went with [nonces in the log](freshness.md): an answer about the log's end needs a new round, which a hung thread cannot give. The refusal now only sends gauges elsewhere sooner.
+So a turn counts as stuck once the HTTP thread has seen it overdue, and half a second more has passed. That thread also looks every 2 s unasked.
+
 ## The test
 
-`known_issue_a_node_that_wakes_in_the_middle_of_a_turn_serves_at_once` in `node/src/bridge.rs` is the expected failure. It moves a turn's start back by 6 s, with nothing run meanwhile, and demands that the node serves.
-It first checks that a node serves between turns. It has no real pause and no HTTP thread, so it would not see a mend that lies outside the bridge.
-
-## What is left
-
-All of it. Only the reason that is given is false, against P42. No reading is lost.
+`a_node_that_wakes_in_the_middle_of_a_turn_serves_at_once` in `node/src/bridge.rs` was the expected failure. It moves a turn's start back by 6 s, with nothing run meanwhile.
+The test after it shows that a turn which goes on is still refused. The trial with real pauses was not repeated.

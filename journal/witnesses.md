@@ -1,5 +1,7 @@
 # Witnesses that liars cannot stand in for
 
+This design was in release 0.1.0. [Nonces in the log](freshness.md) have replaced it.
+
 ## The problem
 
 A follower took any 16 signed answers as enough, and kept the nodes that gave them. We had reasoned that 16 random nodes are all

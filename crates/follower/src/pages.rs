@@ -151,7 +151,7 @@ fn a_node_that_answers_just_in_time_holds_a_reader_for_little_over_a_minute() {
     }
 }
 
-/// The log and the witnesses take about half of 256 kbit/s at 20 readings a second.
+/// The log and the proofs take about half of 256 kbit/s at 20 readings a second.
 #[test]
 fn pages_leave_half_of_a_thin_link_to_the_log() {
     let (mut pace, mut busy, mut idle) = (Pace::default(), Duration::ZERO, Duration::ZERO);

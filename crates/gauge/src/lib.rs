@@ -83,7 +83,7 @@ pub struct Gauge {
     in_flight: FuturesOrdered<BoxFuture<'static, Outcome>>,
     /// What has come of it, and is not settled yet.
     outcomes: VecDeque<Outcome>,
-    /// Held while witnesses are asked about one entry, so that a backlog does not flood them.
+    /// Held while other nodes are asked about one entry, so that a backlog does not flood them.
     asking: Arc<tokio::sync::Mutex<()>>,
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,

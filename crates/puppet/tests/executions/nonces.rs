@@ -43,7 +43,7 @@ impl Valley {
     /// The valley logs a round whose authors all carry this root, unknown to the node. Returns the first lane's path.
     fn log_round(&mut self, root: Hash) -> Path {
         self.round += 1;
-        let (tree, mut entries) = (NonceTree::new(vec![root; PARAMS.lanes.into()]).unwrap(), Vec::new());
+        let (tree, mut entries) = (NonceTree::new(vec![root; PARAMS.lanes.into()]).expect("there are lanes"), Vec::new());
         let mark = Mark { round: self.round, roster: PARAMS.network, nonces: tree.root(), ..Mark::default() };
         self.state.end_round(self.log.len() as u64, &mut entries, mark, &PARAMS.network);
         self.log.extend(entries);
@@ -73,7 +73,7 @@ impl Valley {
     }
 
     fn send(&mut self, lane: Lane, path: Path) {
-        self.node.hear(holder(lane), &Message::Path(path)).unwrap();
+        self.node.hear(holder(lane), &Message::Path(path)).expect("no path is rejected");
     }
 
     fn is_proved(&self, byte: u8) -> bool {
