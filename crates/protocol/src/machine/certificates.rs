@@ -79,16 +79,21 @@ impl Machine {
             }
             Statement::Timeout { .. } | Statement::Tick(_) => {}
         }
-        if let Statement::Slots { stage: Stage::Echo, choices, .. } = certificate.statement()
-            && choices.len() == usize::from(cx.params.lanes)
-            && let Some(at) = self.voter.ballot(round).and_then(|ballot| ballot.echoed_at)
-        {
-            cx.timers.voted(cx.now - at);
-        }
+        self.time_echoes(certificate.statement());
         let was_closed = self.dag.is_closed(round);
         self.dag.add_certificate(certificate);
         if !was_closed && self.dag.is_closed(round) {
             self.on_closed(round);
+        }
+    }
+
+    /// Notes how long a quorum took to echo a whole round, if this is that certificate.
+    fn time_echoes(&mut self, statement: &Statement) {
+        if let Statement::Slots { stage: Stage::Echo, round, choices } = statement
+            && choices.len() == usize::from(self.cx.params.lanes)
+            && let Some(at) = self.voter.ballot(*round).and_then(|ballot| ballot.echoed_at)
+        {
+            self.cx.timers.voted(self.cx.now - at);
         }
     }
 
