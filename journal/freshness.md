@@ -31,10 +31,10 @@ The new one was a development build, on cores that other work shared.
 
 | | 4 nodes, polls | 4 nodes, nonces | 16 nodes, polls | 16 nodes, nonces |
 |---|--:|--:|--:|--:|
-| A `submit` | 36 to 44 ms | 60 to 68 ms | 82 to 100 ms | 82 to 125 ms |
-| The first 20 last numbers | 43 ms | 54 ms | 613 ms | 53 ms |
+| A `submit` | 36 to 44 ms | 60 to 68 ms | 82 to 121 ms | 82 to 222 ms |
+| The first 20 last numbers | 43 ms | 54 ms | 613 ms | 50 to 71 ms |
 | A last number, for a client that keeps asking | 149 ms | **499 ms** | 750 ms | 825 ms |
-| A `submit` beside a stranger with 300 open requests | 25 to 61 ms | 94 to 141 ms | 74 to 99 ms | **about 700 ms** |
+| A `submit` beside a stranger with 300 open requests | 25 to 61 ms | 94 to 141 ms | 74 to 135 ms | **608 to 704 ms** |
 
 So a stranger can use up the ration, and others then wait for the next round, as they would in a large valley. The ration has a floor of 0.5 s because each such round adds a mark to every disk for good.
 

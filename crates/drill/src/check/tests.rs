@@ -332,9 +332,11 @@ fn an_event_that_never_fired_or_a_missing_record_fails_the_drill() {
 
 #[test]
 fn a_last_number_must_cover_what_was_saved_before_it_was_asked_for() {
-    for (asked, number, broken) in [(400, 0, ""), (401, 1, ""), (401, 0, "durable")] {
+    let told = |asked, number| {
         let (mut bench, _) = Bench::after_one("");
         bench.checker.told_last(ms(asked), SensorId(0), number);
-        assert_eq!(bench.broken(), broken);
-    }
+        bench
+    };
+    assert!(told(400, 0).report().passed && told(401, 1).report().passed);
+    assert_eq!(told(401, 0).broken(), "durable");
 }

@@ -43,7 +43,8 @@ impl Valley {
     /// The valley logs a round whose authors all carry this root, unknown to the node. Returns the first lane's path.
     fn log_round(&mut self, root: Hash) -> Path {
         self.round += 1;
-        let (tree, mut entries) = (NonceTree::new(vec![root; PARAMS.lanes.into()]).expect("there are lanes"), Vec::new());
+        let (tree, mut entries) =
+            (NonceTree::new(vec![root; PARAMS.lanes.into()]).expect("there are lanes"), Vec::new());
         let mark = Mark { round: self.round, roster: PARAMS.network, nonces: tree.root(), ..Mark::default() };
         self.state.end_round(self.log.len() as u64, &mut entries, mark, &PARAMS.network);
         self.log.extend(entries);
@@ -190,6 +191,27 @@ fn a_liars_path_does_not_keep_a_true_one_out_and_the_node_asks_each_author() {
         valley.send(1, path);
         assert!(valley.is_proved(1));
     }
+}
+
+/// Only one author is correct, and the first four offers and requests for a path that are sent to it are lost.
+#[test]
+fn a_node_repeats_its_offer_and_its_request_until_they_get_through() {
+    let mut valley = Valley::new();
+    let root = valley.ask(1);
+    let fifth = |node: &mut Puppet, is_it: fn(&Message) -> bool| {
+        wait_until(node, |node| {
+            node.said.iter().filter(|(to, said)| *to == holder(1) && is_it(said)).count() >= 5
+        })
+    };
+    let offered = fifth(&mut valley.node, |said| matches!(said, Message::Nonces(_)));
+    let path = valley.seal_round(root);
+    valley.node.said.clear();
+    // Each logged round brings a few requests, and the repeated offer calls the next.
+    let called = wait_until(&mut valley.node, |node| node.status().round > NEXT);
+    valley.seal_round(root);
+    let asked = called + fifth(&mut valley.node, |said| matches!(said, Message::WantPath(_)));
+    valley.send(1, path);
+    assert!(valley.is_proved(1) && offered <= 2_000 && asked <= 1_500, "{offered}, {asked}");
 }
 
 #[test]

@@ -20,10 +20,30 @@ fn no_view_goes_stale_in_a_flood_though_every_author_drops_nonces() {
     assert_fresh(FLOOD, "{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }", 4);
 }
 
+/// A valley of 16 seldom misses, since its ration of rounds is larger.
 #[test]
 #[should_panic(expected = "view_age_ms.max")]
 fn known_issue_no_view_goes_stale_on_a_dry_day_though_every_author_drops_nonces() {
-    assert_fresh(DRY, "{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }", 8);
+    let rest = "
+        load = { sensors = 1, period_ms = 30000, gates = 400 }
+        network = { loss = 0.2 }
+        liars = [{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }]
+        expect = { view_age_ms = 5000 }";
+    let report = simulate(&scenario(100, 30, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn authors_that_all_drop_nonces_on_a_dry_day_lose_their_lanes() {
+    let rest = "
+        network = { loss = 0.2 }
+        liars = [{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }]
+        expect = { view_age_ms = 10000 }";
+    for seed in 1..=4 {
+        let scenario = Scenario { seed, ..scenario(16, 40, &format!("{}{rest}", DRY.replace("16", "1"))) };
+        let report = simulate(&scenario, &Options::default()).report;
+        assert!(report.passed && report.faults["drop-nonces"] > 0, "{report}");
+    }
 }
 
 #[test]
