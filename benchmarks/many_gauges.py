@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures one `tidewatch gauge --config` with many gauges, against four nodes, and checks every logged value.
+"""Measures one `tidewatch gauge --config` against four nodes, and checks every logged value.
 
 Each gauge gets a dated row every 2 s on average, at random moments. MQTT needs Mosquitto.
 """
@@ -69,8 +69,9 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> dict[st
         start(stack, [program, "node", f"--config=v/node-{node}/node.toml"])
     if args.input == "topic":
         start(stack, [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-p", str(broker_port)])
-    lines = [f"{nth} = {{ key = 'v/sensors/{nth}.key', {args.input} = 'in{nth}' }}" for nth in range(args.gauges)]
-    Path("all.toml").write_text("\n".join(["spools = 's'", f"mqtt = '127.0.0.1:{broker_port}'", "[gauge]", *lines]))
+    append("all.toml", f"spools = 's'\nmqtt = '127.0.0.1:{broker_port}'\n[gauge]")
+    for nth in range(args.gauges):
+        append("all.toml", f"{nth} = {{ key = 'v/sensors/{nth}.key', {args.input} = 'in{nth}' }}")
     time.sleep(3)
 
     began = time.monotonic()

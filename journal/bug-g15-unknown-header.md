@@ -12,7 +12,7 @@ A line counted as a header only if it had a known name. The header was kept in m
 
 ## The fix
 
-A line of words with as many cells as there are columns may be a header, and [the guide](../docs/gauges.md#headers-with-other-names) has the rule. Its rows are skipped, with exit code 1.
+A line of words with as many cells as there are columns may be a header, and the guide has the rule. Its rows are skipped, with exit code 1.
 The rule spares a logger's messages, such as `ERR`, since taking one for a header would cost every later row, as in [G3](bug-g3-rain-header.md). Columns that the operator gave stand for a logger's own
 names, such as `Stamp,Stage`, unless one names another kind. The header is [kept in the spool](bug-g5-half-a-line.md) for as long as the input is the same.
 
