@@ -59,6 +59,7 @@ Memory rose from 17 to 33 MB, but the new program was a development build and th
 - **A later row took the number** for which a refused reading was waiting on a full disk. Nothing is stored meanwhile now.
 - **Forgotten rows from a clock that was ahead** would have had the present river refused. A row within an hour of the gauge's clock is always taken.
 - **A follower that had only seen an empty file had no cursor,** and so missed what was rotated away while it was down.
+- **Rows that came to an empty file, and were copied away within one poll, were lost.** The seeded test runs no gauge during a rotation. Real gauges on 24 files, killed and rotated at random, showed it: 8 of 36,024 rows. Since the fix, 104 such files have lost and doubled none.
 - **A backup, and a copy made in the same tick of the file clock, passed for the next rotated file,** and doubled its rows.
 
 ## How it was tested

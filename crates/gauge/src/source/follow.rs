@@ -29,7 +29,7 @@ pub(super) struct Follower {
     shorter_since: Option<Instant>,
     has_told_absence: bool,
     has_told_replacement: bool,
-    out: Vec<Delivery>,
+    pub(super) out: Vec<Delivery>,
 }
 
 impl Follower {
@@ -94,7 +94,14 @@ impl Follower {
     }
 
     /// False if there is nothing to do for now.
-    fn step(&mut self) -> io::Result<bool> {
+    pub(super) fn step(&mut self) -> io::Result<bool> {
+        // With nothing read, no byte would show that the file has been written to, copied and emptied since the last look.
+        let is_touched =
+            |open: &OpenFile| open.file.metadata().is_ok_and(|it| modified(&it) != open.place.modified);
+        if let Some(open) = self.open.take_if(|open| open.place.position == 0 && is_touched(open)) {
+            self.lost = Some(open.place);
+            self.find()?;
+        }
         let Some(open) = &mut self.open else { return self.find() };
         // First, so that all which the logger wrote before it moved on is read below.
         let has_moved_on =

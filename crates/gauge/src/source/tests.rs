@@ -157,6 +157,23 @@ fn known_issue_a_file_that_is_emptied_and_gets_the_very_same_rows_while_no_gauge
 }
 
 #[test]
+fn rows_that_come_to_an_empty_file_and_are_rotated_away_between_two_looks_are_stored() {
+    for copies in [false, true] {
+        let mut rig = Rig::new();
+        rig.write("rows", "");
+        let mut follower =
+            Follower::new(&rig.path("rows"), Declaration::default(), &Saved::default()).unwrap();
+        while follower.step().unwrap() {}
+        rig.append("rows", "1\n");
+        rig.rotate(copies);
+        rig.append("rows", "2\n");
+        while follower.step().unwrap() {}
+        rig.spool.take(&follower.out).unwrap();
+        assert_eq!(rig.stored(), levels(&[1, 2]));
+    }
+}
+
+#[test]
 fn neither_half_of_a_row_that_a_rotation_splits_is_signed() {
     for deliveries in 0..4 {
         let mut rig = Rig::new();
