@@ -106,6 +106,8 @@ In the order of their writing: the later ones revise the earlier.
 | [gate-review](gate-review.md) | What did a second attack on followers, alerts and commands find, and are the changed tests as strict? |
 | [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
 | [outside-check](outside-check.md) | What did the second black-box checker find, run by run? |
+| [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
+| [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
 | [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |
 | [comparing-with-simplex](comparing-with-simplex.md) | How was Commonware's Simplex tuned, and where does it beat us? |

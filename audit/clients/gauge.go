@@ -16,6 +16,9 @@ import (
 // The most entries in one request.
 const httpRunMax, coapRunMax = 64, 11
 
+// calmLevel is where every river starts, in mm.
+const calmLevel = 1000
+
 // gauge is an honest sensor. It signs on a fixed timetable, so a slow valley gets no less load.
 type gauge struct {
 	*Clients
@@ -63,11 +66,11 @@ func (c *Clients) startGauges() {
 
 // river gives a level that wanders. If it floods, it also changes sides of the rules' threshold every few seconds.
 func river(dice *rand.Rand, floods bool) func() []sample {
-	value, turn := int32(1000), 0.0
+	value, turn := int32(calmLevel), 0.0
 	return func() []sample {
 		value += dice.Int32N(7) - 3
 		if floods && record.Now() > turn {
-			value, turn = kit.If[int32](value < record.FloodLevel, 5000, 1000), record.Now()+3000+12000*dice.Float64()
+			value, turn = kit.If[int32](value < record.FloodLevel, 5000, calmLevel), record.Now()+3000+12000*dice.Float64()
 		}
 		return []sample{{int64(record.Now()), value}}
 	}
@@ -210,7 +213,7 @@ func (c *Clients) LoneAmongForgeries(p int) {
 }
 
 func (g *gauge) signLone() proof.Entry {
-	return g.store(record.Event{From: record.Now(), Text: "lone"}, proof.Level, sample{int64(record.Now()), 1})
+	return g.store(record.Event{From: record.Now(), Text: "lone"}, proof.Level, sample{int64(record.Now()), calmLevel})
 }
 
 func (g *gauge) insist(p int, entry proof.Entry) bool {
