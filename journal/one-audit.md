@@ -33,7 +33,8 @@ Three things stay double, since they are different tests and not copies.
 The checkers had 36 and 102 planted lies. Three of the 36 repeated one of the 102, and one was about the signed answer that nonces have replaced.
 The other 134 were carried over. With 21 new ones, on marks, time, nonces, rosters and two checks that had none, there are 155.
 
-LINES
+It saved no lines. The two had 10,300 of Go, and the one has 10,800, with the new formats, the plan `rosters` and plainer code.
+What it saved is the second copy of every change.
 
 - Every check now applies to every plan. The plan `power` had 27 checks with cases, and has 48.
 - `audit/short` took 3.5 minutes on four cores of a machine at a load of 100.

@@ -1,5 +1,5 @@
-"""P66. Gauges take messages without times from Mosquitto. They are killed at a sync, lose their power there, or have calls to
-the disk fail, with and without a link. Each message must be logged once."""
+"""P66. Gauges take messages without times from Mosquitto. They are killed at a sync, lose their power
+there, or have calls to the disk fail, with and without a link. Each message must be logged once."""
 
 import os
 import random
@@ -14,11 +14,22 @@ from valley import PORT, SEED, Valley, failing, parse
 GAUGES, BROKER = int(os.environ.get("GAUGES", 60)), str(PORT + 9)
 
 
-def trial(g):
-    dice, disk, story, count = random.Random(f"{SEED} {g}"), Disk(valley.dir / f"disk-{g}/spool"), [], 0
-    args = ["gauge", "--key", f"sensors/{g}.key", "--spool", disk.folder, "--mqtt", f"127.0.0.1:{BROKER}", "--topic", f"g/{g}"]
-    roster = lambda: ["--roster", dice.choice(["roster.toml", "no-link.toml"])]
-    gauge = valley.spawn(f"gauge-{g}", *args, *roster())
+def trial(g: int) -> tuple[int, list[object]]:
+    dice, disk, count = random.Random(f"{SEED} {g}"), Disk(valley.dir / f"disk-{g}/spool"), 0
+    story: list[object] = []
+    args = [
+        "gauge",
+        "--key",
+        f"sensors/{g}.key",
+        "--spool",
+        disk.folder,
+        "--mqtt",
+        f"127.0.0.1:{BROKER}",
+        "--topic",
+        f"g/{g}",
+    ]
+    rosters = "roster.toml", "no-link.toml"
+    gauge = valley.spawn(f"gauge-{g}", *args, "--roster", dice.choice(rosters))
     while f" g/{g}\n" not in (valley.dir / "broker.log").read_text():
         time.sleep(0.05)
     gauge.kill()
@@ -26,11 +37,23 @@ def trial(g):
     disk.sync()
     for _ in range(dice.randrange(1, 6)):
         cut_at, fault = dice.randrange(dice.choice([10, 40])), dice.choice([[], [], failing(dice, 10)])
-        gauge = valley.spawn(f"gauge-{g}", *args, *roster(), env={} if fault else {**power, **disk.until(cut_at)}, before=fault)
+        gauge = valley.spawn(
+            f"gauge-{g}",
+            *args,
+            "--roster",
+            dice.choice(rosters),
+            env={} if fault else {**power, **disk.until(cut_at)},
+            before=fault,
+        )
         for _ in range(3):
             values = range(count, count := count + dice.choice([1, 3, 60]))
             lines = "".join(f"rain={value}\n" for value in values)
-            subprocess.run(["mosquitto_pub", "-p", BROKER, "-q", "1", "-t", f"g/{g}", "-l"], input=lines, text=True, check=True)
+            subprocess.run(
+                ["mosquitto_pub", "-p", BROKER, "-q", "1", "-t", f"g/{g}", "-l"],
+                input=lines,
+                text=True,
+                check=True,
+            )
         dice.choice([gauge.kill, gauge.terminate])()
         story.append((fault[-1:] or cut_at, gauge.wait(30)))
         if fault:
@@ -50,7 +73,7 @@ with Valley(GAUGES) as valley:
     (config := valley.dir / "broker.conf").write_text(
         f"listener {BROKER} 127.0.0.1\nallow_anonymous true\nmax_queued_messages 0\nlog_type subscribe\n"
     )
-    valley.children.append(subprocess.Popen(["/usr/sbin/mosquitto", "-c", config], stderr=open(valley.dir / "broker.log", "w")))
+    valley.spawn("broker", "-c", config, program="/usr/sbin/mosquitto")
     valley.up()
     power, roster = valley.preload("power"), (valley.dir / "roster.toml").read_text()
     (valley.dir / "no-link.toml").write_text(re.sub(r"http://127.0.0.1:", "http://127.0.0.77:", roster))

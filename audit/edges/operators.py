@@ -10,32 +10,37 @@ import time
 from valley import PORT, Valley, dice, reading
 
 RULES = 'sender = "check@example.org"\n' + "".join(
-    f'[[rule]]\nname = "r{g}"\ngauges = {{ gauge-{g} = {g} }}\nkind = "level"\nabove = 3\nheadline = "High"\n' for g in range(2)
+    f'[[rule]]\nname = "r{g}"\ngauges = {{ gauge-{g} = {g} }}\nkind = "level"\nabove = 3\nheadline = "High"\n'
+    for g in range(2)
 )
 
 
-def now_ms():
+def now_ms() -> int:
     return int(time.time() * 1000)
 
 
-def seconds_until(rule, code):
+def seconds_until(rule: str, code: int) -> float:
     began = time.time()
     while valley.run("gate", rule, "--state", "state").returncode != code and time.time() < began + 20:
         time.sleep(0.05)
     return time.time() - began
 
 
-def stop(*nodes):
+def stop(*nodes: int) -> None:
     for node in nodes:
         valley.nodes[node].terminate()
         valley.nodes[node].wait()
 
 
-def pace_and_freshness():
-    round_now = lambda: valley.ask(0, "/v1/log?limit=1", headers={"Cache-Control": "max-stale"})[1]["seal"]["head"]["round"]
+def round_now() -> int:
+    _, page = valley.ask(0, "/v1/log?limit=1", headers={"Cache-Control": "max-stale"})
+    return int(page["seal"]["head"]["round"])
+
+
+def pace_and_freshness() -> None:
     first = round_now()
     time.sleep(15)
-    valley.need(round_now() - first >= 9, "rests", f"{round_now() - first} rounds in 15 s of challenges")
+    valley.need(round_now() - first >= 9, "rests", f"{round_now() - first} rounds in 15 s of nonces")
     for seconds in 6, 25:
         for node in 1, 2:
             valley.nodes[node].send_signal(signal.SIGSTOP)
@@ -46,11 +51,13 @@ def pace_and_freshness():
             valley.nodes[node].send_signal(signal.SIGCONT)
         valley.ready(0, 1, 2, 3)
         waited = seconds_until("r0", 0)
-        valley.need(waited < 3.5, "fresh-again", f"{waited:.1f} s after an outage of {seconds} s")  # Two challenges, and a state.
+        valley.need(waited < 3.5, "fresh-again", f"{waited:.1f} s after an outage of {seconds} s")
 
 
-def flapping():
-    flaps = [reading(1, number, now_ms() + number // 100, (1, 0, 5 * (number % 2))) for number in range(1, 30_000)]
+def flapping() -> None:
+    flaps = [
+        reading(1, number, now_ms() + number // 100, (1, 0, 5 * (number % 2))) for number in range(1, 30_000)
+    ]
     thief = threading.Thread(target=valley.save, args=[flaps])
     thief.start()
     number = 1
@@ -63,28 +70,40 @@ def flapping():
     time.sleep(3)
     names = [file.name for file in (valley.dir / "alerts").glob("*.xml")]
     valley.need(sum("-r1" in name for name in names) <= 256, "rations", f"{len(names)} files")
-    valley.need(sum("-r0" in name for name in names) == number - 1, "rations", "another rule's documents are missing")
+    valley.need(
+        sum("-r0" in name for name in names) == number - 1, "rations", "another rule's documents are missing"
+    )
 
 
-def page_and_defaults():
+def page_and_defaults() -> None:
     page = valley.ask(0, "/")[1].decode()
     for path in re.findall(r'(?:src|href)="([^"#]+)"', page):
         page += "" if path.startswith("data:") else str(valley.ask(0, "/" + path.lstrip("/"))[1])
-    valley.need(set(re.findall(r"https?://([\w.]+)", page)) <= {"www.w3.org"}, "only-reads", "the page names another host")
+    valley.need(
+        set(re.findall(r"https?://([\w.]+)", page)) <= {"www.w3.org"},
+        "only-reads",
+        "the page names another host",
+    )
     stop(0)
     (valley.dir / "node-0/bare.toml").write_text('roster = "../roster.toml"\n')
     node = valley.spawn(
-        "bare", "node", "--config", "node-0/bare.toml", before=["unshare", "-rn", "sh", "-c", 'ip link set lo up; exec "$0" "$@"']
+        "bare",
+        "node",
+        "--config",
+        "node-0/bare.toml",
+        before=["unshare", "-rn", "sh", "-c", 'ip link set lo up; exec "$0" "$@"'],
     )
     time.sleep(1.5)
-    sockets = subprocess.run(["nsenter", "-t", str(node.pid), "-n", "ss", "-Hltun"], capture_output=True, text=True).stdout
+    sockets = subprocess.run(
+        ["nsenter", "-t", str(node.pid), "-n", "ss", "-Hltun"], capture_output=True, text=True
+    ).stdout
     listens = {(line.split()[0], line.split()[4]) for line in sockets.splitlines()}
     valley.need(listens == {("tcp", "127.0.0.1:7700"), ("udp", f"127.0.0.1:{PORT}")}, "defaults", listens)
     node.terminate()
     node.wait()
 
 
-def another_roster():
+def another_roster() -> None:
     roster = (valley.dir / "roster.toml").read_text()
     (valley.dir / "other.toml").write_text(roster.replace('name = "valley"', 'name = "other"'))
     config = re.sub(r"(?m)^(roster|data) .*", "", (valley.dir / "node-0/node.toml").read_text())
@@ -94,23 +113,29 @@ def another_roster():
     for own in 0, 1:
         summary = valley.ask(own, "/v1/status")[1]["summary"]
         valley.need("roster" in summary, "names-roster", f"node {own}: {summary}")
-    for args in ["status"], ["tail", "--once", "--roster", "other.toml"], ["audit", "--node", 0]:
+    for args in ["status"], ["tail", "--once", "--roster", "other.toml"], ["audit", "--node", "0"]:
         said = valley.run(*args)
         valley.need(said.returncode == 1 and "roster" in said.stdout + said.stderr, "names-roster", said)
     node.kill()
 
 
-def audits():
+def audits() -> None:
     stop(1, 2, 3)
-    valley.need(valley.run("audit", "node-1/data", "node-2/data").returncode == 0, "true-tools", "sound folders fail")
+    valley.need(
+        valley.run("audit", "node-1/data", "node-2/data").returncode == 0, "true-tools", "sound folders fail"
+    )
     for _ in range(12):
         shutil.copytree(valley.dir / "node-1/data", copy := valley.dir / "copy")
         content = bytearray((file := dice.choice(list(copy.glob("*.entries")))).read_bytes())
         at = dice.randrange(len(content.rstrip(b"\0")) // 2)
-        content[at:] = dice.choice([b"", bytes([content[at] ^ 1]) + content[at + 1 :], content[at + 92 :] + content[at : at + 92]])
+        content[at:] = dice.choice(
+            [b"", bytes([content[at] ^ 1]) + content[at + 1 :], content[at + 92 :] + content[at : at + 92]]
+        )
         file.write_bytes(content)
         code = valley.run("audit", "node-2/data", "copy").returncode
-        valley.need(code == 1 and file.read_bytes() == content, "true-tools", f"exit code {code} for a change at {at}")
+        valley.need(
+            code == 1 and file.read_bytes() == content, "true-tools", f"exit code {code} for a change at {at}"
+        )
         shutil.rmtree(copy)
     for node in 0, 1, 3:  # The same keys begin another log.
         shutil.rmtree(valley.dir / f"node-{node}/data")
@@ -118,14 +143,20 @@ def audits():
     valley.start(0, 1, 3)
     valley.save([reading(0, 1, 0, (1, 0, 9))], [0, 1, 3])
     stop(0, 1, 3)
-    for folders, code in (["node-1/data"], 0), (["node-1/data", "node-2/data"], 1), (["node-2/data", "node-1/data"], 1):
+    for folders, code in (
+        (["node-1/data"], 0),
+        (["node-1/data", "node-2/data"], 1),
+        (["node-2/data", "node-1/data"], 1),
+    ):
         valley.need(valley.run("audit", *folders).returncode == code, "true-tools", f"the audit of {folders}")
 
 
 with Valley(2) as valley:
     valley.up()
     (valley.dir / "rules.toml").write_text(RULES)
-    follower = valley.spawn("follower", "follow", "--rules", "rules.toml", "--state", "state", "--alerts", "alerts")
+    follower = valley.spawn(
+        "follower", "follow", "--rules", "rules.toml", "--state", "state", "--alerts", "alerts"
+    )
     valley.save([reading(0, 1, now_ms(), (1, 0, 0))])
     seconds_until("r0", 0)
     pace_and_freshness()

@@ -1,10 +1,14 @@
-"""P77 and P80. Gauges with every fault of time feed followers: one that is left alone, one that keeps being stopped and
-killed, one whose disk fails now and then, one that loses power, and one that starts at the end. All must write the same documents, and `verify` must pass them."""
+"""P77 and P80. Gauges with every fault of time feed followers: one that is left alone, one that keeps being
+stopped and killed, one whose disk fails now and then, one that loses power, and one that starts at the end.
+All must write the same documents, and `verify` must pass them."""
 
 import json
 import re
 import signal
 import time
+from collections.abc import Iterator
+from subprocess import Popen
+from typing import Any
 
 from power import Disk
 from valley import EARLIER, Valley, dice, failing, gap, reading
@@ -18,9 +22,11 @@ RULES = [
 ]
 
 
-def samples(at):
+def samples(at: int) -> Iterator[tuple[int, ...] | None]:
     """A logger's times, levels and rain, and None for a gap."""
-    sent, held, level, wet = [], [], 1000, False
+    sent: list[tuple[int, ...]] = []
+    held: list[tuple[int, ...]] = []
+    level, wet = 1000, False
     while True:
         at += dice.choice([MINUTE] * 6 + [0, 1000, dice.randrange(4 * MINUTE)])
         wet ^= dice.random() < 0.08
@@ -44,23 +50,31 @@ def samples(at):
             yield sent[-1]
 
 
-def follow(valley, name, **options):
+def follow(valley: Valley, name: str, **options: Any) -> Popen[Any]:
     files = ["--state", f"{name}.state", "--alerts", name, "--bookmark", f"{name}.disk/folder/bookmark"]
     (valley.dir / f"{name}.disk/folder").mkdir(parents=True, exist_ok=True)
     return valley.spawn(name, "follow", "--rules", "rules.toml", *files, **options)
 
 
-def documents(valley, name, size):
+def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dict[str, object]]:
     deadline = time.time() + 60
-    while not (state := valley.dir / f"{name}.state").exists() or json.loads(state.read_text())["index"] < size:
+    while (
+        not (state := valley.dir / f"{name}.state").exists() or json.loads(state.read_text())["index"] < size
+    ):
         assert time.time() < deadline, f"{name} has not read the log"
         time.sleep(0.2)
-    found, count = {}, -1
+    found: dict[str, str] = {}
+    count = -1
     while len(found) != count:
         count = len(found)
         time.sleep(3)
-        found = {f.name: re.sub(r"(?s)<resource>.*</resource>", "", f.read_text()) for f in (valley.dir / name).glob("[!.]*.xml")}
-    return found, {rule: (s["high"], s["changes"]) for rule, s in json.loads(state.read_text())["rules"].items()}
+        found = {
+            f.name: re.sub(r"(?s)<resource>.*</resource>", "", f.read_text())
+            for f in (valley.dir / name).glob("[!.]*.xml")
+        }
+    return found, {
+        rule: (s["high"], s["changes"]) for rule, s in json.loads(state.read_text())["rules"].items()
+    }
 
 
 with Valley(GAUGES) as valley:
@@ -69,7 +83,8 @@ with Valley(GAUGES) as valley:
         text += f'[[rule]]\nname = "each-{i}"\nheadline = "High"\n{rule}\n'
         for first in range(0, 12, 3):
             gauges = ", ".join(f"gauge-{g} = {g}" for g in range(first, first + 3))
-            text += f'[[rule]]\nname = "two-{i}-{first}"\nheadline = "High"\nagree = 2\ngauges = {{ {gauges} }}\n{rule}\n'
+            text += f'[[rule]]\nname = "two-{i}-{first}"\nheadline = "High"\nagree = 2\n'
+            text += f"gauges = {{ {gauges} }}\n{rule}\n"
     (valley.dir / "rules.toml").write_text(text)
     valley.up()
     loggers, size = [samples(int(time.time() * 1000) - 240 * MINUTE) for _ in range(GAUGES)], 0
@@ -86,9 +101,10 @@ with Valley(GAUGES) as valley:
         payloads = []
         for g, logger in enumerate(loggers):
             s = next(logger)
-            payloads.append(reading(g, number, s[0], (1, -3, s[1]), (2, 0, s[2])) if s else gap(g, number, number))
-        valley.save(payloads)
-        size += len(payloads)
+            payloads.append(
+                reading(g, number, s[0], (1, -3, s[1]), (2, 0, s[2])) if s else gap(g, number, number)
+            )
+        size = valley.save(payloads)["seal"]["head"]["size"]
         if dice.random() < 0.3:
             time.sleep(0.25)
             valley.need(restarted.poll() is None, "stays-up", "the follower ended by itself")
@@ -107,15 +123,35 @@ with Valley(GAUGES) as valley:
         follower.wait()
         follow(valley, name)
     follow(valley, "late")
+    time.sleep(12)  # An all-clear waits for log time to move on.
     steady, rules = documents(valley, "steady", size)
     for name in "restarted", "ailing", "unplugged", "late":
         found, own = documents(valley, name, size)
         for file in sorted(steady.keys() | found.keys()):
-            valley.need(steady.get(file) == found.get(file), "same-alerts", f"{file} of {name}: {file in steady}, {file in found}")
-        valley.need(own == rules, "same-alerts", f"{name} ends with other states: {[r for r in rules if rules[r] != own[r]]}")
+            valley.need(
+                steady.get(file) == found.get(file),
+                "same-alerts",
+                f"{file} of {name}: {file in steady}, {file in found}",
+            )
+        valley.need(
+            own == rules,
+            "same-alerts",
+            f"{name} ends with other states: {[r for r in rules if rules[r] != own[r]]}",
+        )
     valley.need(len(steady) > 500, "same-alerts", "the run did next to nothing")
-    verdict = valley.run("verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200)
-    valley.need(verdict.returncode == 0, "true-tools", f"exit code {verdict.returncode}: {verdict.stderr[-400:]}")
-    own, _ = documents(valley, "upgraded", size)  # Earlier rules may have written other documents, but no false one.
-    verdict = valley.run("verify", "--rules", "rules.toml", *(f"upgraded/{file}" for file in sorted(own)), timeout=200)
-    valley.need(verdict.returncode in (0, 3), "true-tools", f"exit code {verdict.returncode} after an upgrade: {verdict.stderr[-400:]}")
+    verdict = valley.run(
+        "verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200
+    )
+    valley.need(
+        verdict.returncode == 0, "true-tools", f"exit code {verdict.returncode}: {verdict.stderr[-400:]}"
+    )
+    # Earlier rules may have written other documents, but no false one.
+    found, _ = documents(valley, "upgraded", size)
+    verdict = valley.run(
+        "verify", "--rules", "rules.toml", *(f"upgraded/{file}" for file in sorted(found)), timeout=200
+    )
+    valley.need(
+        verdict.returncode in (0, 3),
+        "true-tools",
+        f"exit code {verdict.returncode} after an upgrade: {verdict.stderr[-400:]}",
+    )

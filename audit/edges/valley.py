@@ -1,4 +1,5 @@
-"""Four real nodes on loopback, and what the trials beside this file share. Each takes a program, a seed and a first port."""
+"""Four real nodes on loopback, and what the trials beside this file share. Each takes a program, a seed and
+a first port."""
 
 import http.client
 import json
@@ -12,107 +13,154 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 PROGRAM, SEED, PORT = os.path.realpath(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
 EARLIER = os.environ.get("EARLIER", PROGRAM)
+Measurement = tuple[int, ...]
 dice = random.Random(SEED)
-CALLS = ["pwrite64", "pwrite64", "fdatasync", "fdatasync", "fsync", "pread64", "ftruncate", "rename", "fallocate", "unlink"]
+CALLS = [
+    "pwrite64",
+    "pwrite64",
+    "fdatasync",
+    "fdatasync",
+    "fsync",
+    "pread64",
+    "ftruncate",
+    "rename",
+    "fallocate",
+    "unlink",
+]
 
 
-def reading(sensor, number, time_ms, *measurements):
+def reading(sensor: int, number: int, time_ms: int, *measurements: Measurement) -> bytes:
     """Each measurement is a kind, an exponent and a value."""
     head = struct.pack("<BIQQB", 1, sensor, number, time_ms, len(measurements))
     return head + b"".join(struct.pack("<Bbi", *m) for m in measurements)
 
 
-def gap(sensor, first, last):
+def gap(sensor: int, first: int, last: int) -> bytes:
     return struct.pack("<BIQQ", 2, sensor, first, last)
 
 
-def parse(entry):
-    """The sensor, the last number, the time and the measurements. A gap has neither of the last two."""
+def parse(entry: bytes) -> tuple[int, int, int, list[Measurement]]:
+    """The sensor, the last number, the time and the measurements. A gap has no measurements."""
     kind, sensor, first, second = struct.unpack_from("<BIQQ", entry)
     if kind == 2:
-        return sensor, second, None, None
+        return sensor, second, 0, []
     return sensor, first, second, [struct.unpack_from("<Bbi", entry, 22 + 6 * i) for i in range(entry[21])]
 
 
-def failing(dice, most):
+def failing(dice: random.Random, most: int) -> list[str]:
     """What to put before a command so that one kind of call to the disk fails, once or from then on."""
     call, error = dice.choice(CALLS), dice.choice(["EIO", "ENOSPC"])
     when = 1 + dice.randrange(most if call in ("pwrite64", "fdatasync") else 4)
-    fault = f"inject={call}:error={'EIO' if call == 'pread64' else error}:when={when + 2 * (call == 'pread64')}{dice.choice(['', '+'])}"
+    if call == "pread64":
+        error, when = "EIO", when + 2
+    fault = f"inject={call}:error={error}:when={when}{dice.choice(['', '+'])}"
     return ["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", f"trace={call}", "-e", fault]
 
 
 class Valley:
-    def __init__(self, sensors, port=PORT):
+    def __init__(self, sensors: int, port: int = PORT) -> None:
         self.dir, self.port = Path(tempfile.mkdtemp(prefix="edges-")), port
-        self.nodes, self.children, self.keys, self.cases, self.broken = {}, [], {}, {}, []
+        self.nodes: dict[int, subprocess.Popen[Any]] = {}
+        self.children: list[subprocess.Popen[Any]] = []
+        self.keys: dict[int, Ed25519PrivateKey] = {}
+        self.cases: dict[str, int] = {}
+        self.broken: list[str] = []
         self.env = {**os.environ, "TIDEWATCH_ROSTER": str(self.dir / "roster.toml")}
         self.run("init", ".", "--sensors", sensors, "--port", port, check=True)
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error, *_):
+    def __exit__(self, error: object, *_: object) -> None:
         for child in self.children:
             child.kill()
             child.wait()
         print("cases:", self.cases)
         if error or self.broken:
             print(f"FAIL: broke {sorted(set(self.broken))}, with seed {SEED}. The record is in {self.dir}")
-            return error is None and sys.exit(1)
+            if error is None:
+                sys.exit(1)
+            return
         shutil.rmtree(self.dir)
         print(f"PASS with seed {SEED}")
 
-    def need(self, holds, check, what):
+    def need(self, holds: object, check: str, what: object) -> bool:
         self.cases[check] = self.cases.get(check, 0) + 1
         if not holds:
             self.broken.append(check)
             if self.broken.count(check) <= int(os.environ.get("SHOWN", 8)):
                 print(f"BROKEN {check}: {what}", flush=True)
-        return holds
+        return bool(holds)
 
-    def run(self, *args, **options):
-        options = {"cwd": self.dir, "env": self.env, "capture_output": True, "text": True, "timeout": 60, **options}
+    def run(self, *args: object, **options: Any) -> subprocess.CompletedProcess[str]:
+        options = {
+            "cwd": self.dir,
+            "env": self.env,
+            "capture_output": True,
+            "text": True,
+            "timeout": 60,
+            **options,
+        }
         return subprocess.run([PROGRAM, *map(str, args)], **options)
 
-    def spawn(self, log, *args, env={}, before=(), program=PROGRAM, **options):
+    def spawn(
+        self,
+        log: str,
+        *args: object,
+        env: Mapping[str, str] = {},
+        before: Sequence[str] = (),
+        program: str = PROGRAM,
+        **options: Any,
+    ) -> subprocess.Popen[Any]:
         with open(self.dir / f"{log}.log", "a") as file:
             options = {"cwd": self.dir, "env": {**self.env, **env}, "stdout": file, "stderr": file, **options}
             child = subprocess.Popen([*before, program, *map(str, args)], **options)
         self.children.append(child)
         return child
 
-    def start(self, *nodes, **options):
+    def start(self, *nodes: int, **options: Any) -> None:
         for node in nodes:
-            self.nodes[node] = self.spawn(f"node-{node}", "node", "--config", f"node-{node}/node.toml", **options)
+            self.nodes[node] = self.spawn(
+                f"node-{node}", "node", "--config", f"node-{node}/node.toml", **options
+            )
 
-    def ready(self, *nodes):
+    def ready(self, *nodes: int) -> None:
         deadline = time.time() + 40
         while any(self.ask(node, "/readyz")[0] != 200 for node in nodes):
             assert time.time() < deadline, f"nodes {nodes} are not ready"
             time.sleep(0.1)
 
-    def up(self):
+    def up(self) -> None:
         self.start(0, 1, 2, 3)
         self.ready(0, 1, 2, 3)
 
-    def preload(self, name):
+    def preload(self, name: str) -> dict[str, str]:
         """Builds the library of that name from this folder, and returns the environment that loads it."""
         source, library = Path(__file__).with_name(f"{name}.c"), self.dir / f"{name}.so"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
         return {"LD_PRELOAD": str(library)}
 
-    def ask(self, node, path, body=None, headers={}):
-        url, headers = f"http://127.0.0.1:{self.port + node}{path}", {"Content-Type": "application/json", **headers}
+    def ask(
+        self, node: int, path: str, body: object = None, headers: Mapping[str, str] = {}
+    ) -> tuple[int, Any]:
+        url, fields = (
+            f"http://127.0.0.1:{self.port + node}{path}",
+            {"Content-Type": "application/json", **headers},
+        )
         try:
             try:
-                answer = urllib.request.urlopen(urllib.request.Request(url, body and json.dumps(body).encode(), headers), timeout=10)
+                answer = urllib.request.urlopen(
+                    urllib.request.Request(url, json.dumps(body).encode() if body else None, fields),
+                    timeout=10,
+                )
             except urllib.error.HTTPError as refusal:
                 answer = refusal
             self.network, text = bytes.fromhex(answer.headers["Tidewatch-Network"]), answer.read()
@@ -120,25 +168,28 @@ class Valley:
             return 0, None
         return answer.status, json.loads(text) if text.startswith(b"{") else text
 
-    def sign(self, payload):
+    def sign(self, payload: bytes) -> bytes:
         sensor = struct.unpack_from("<I", payload, 1)[0]
         if sensor not in self.keys:
             secret = bytes.fromhex((self.dir / f"sensors/{sensor}.key").read_text())
             self.keys[sensor] = Ed25519PrivateKey.from_private_bytes(secret)
-        return payload + self.keys[sensor].sign(b"\x11tidewatch/1/entry" + self.network + payload)
+        return payload + bytes(self.keys[sensor].sign(b"\x11tidewatch/1/entry" + self.network + payload))
 
-    def save(self, payloads, nodes=range(4)):
+    def save(self, payloads: list[bytes], nodes: Sequence[int] = range(4)) -> Any:
         """Returns the last answer."""
         for at in range(0, len(payloads), 64):
-            body, deadline = {"entries": [self.sign(p).hex() for p in payloads[at : at + 64]]}, time.time() + 40
+            body, deadline = (
+                {"entries": [self.sign(p).hex() for p in payloads[at : at + 64]]},
+                time.time() + 40,
+            )
             while (answer := self.ask(random.choice(nodes), "/v1/entries", body))[0] != 200:
                 assert answer[0] not in (400, 422) and time.time() < deadline, answer
                 time.sleep(0.05)
         return answer[1]
 
-    def log(self):
+    def log(self) -> list[bytes]:
         return list(self.by_index().values())
 
-    def by_index(self):
+    def by_index(self) -> dict[int, bytes]:
         text = self.run("tail", "--from", 0, "--once", "--json", check=True).stdout
         return {line["index"]: bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())}

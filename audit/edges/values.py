@@ -1,45 +1,87 @@
-"""P66, P68 and P79. Random values and times go through `gauge` as CSV and SenML, among wrong lines, and must be logged
-exactly. Those and the most extreme entries must then come out of each export exactly."""
+"""P66, P68 and P79. Random values and times go through `gauge` as CSV and SenML, among wrong lines, and
+must be logged exactly. Those and the most extreme entries must then come out of each export exactly."""
 
 import csv
 import json
 import re
-from datetime import datetime, timedelta, timezone
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 
-from valley import Valley, dice, gap, parse, reading
+from valley import Measurement, Valley, dice, gap, parse, reading
 
-KINDS = {1: ("level", "m"), 2: ("rain", "mm"), 3: ("flow", "m3/s"), 4: ("battery", "V"), 5: ("temperature", "Cel"), 6: ("velocity", "m/s")}
-WRONG = ["level=1.2.3", "level=1,flow=x", "level=--1", "level=1 2", "level=0x10", "level=inf", "level=1e999", "level=1e-999", "lvl=1", "level=1,2",
-         "time=x,level=1", "time=2027-01-15T08:00:00,level=1", "time=2027-02-30T08:00:00Z,level=1", "time=-5,level=1", "level=1_0", "level=\u0661",
-         ",".join(f"kind{k}=1" for k in range(20, 37)), '[{"n":"level","u":"cm","v":1}]', '[{"n":"level","v":"1"}]', '[{"n":"level","v":1}',
-         '[{"n":"level","v":1,"new_":1}]', '[{"bu":"cm","n":"level","v":1}]', '[{"n":"level","v":1e999}]']  # fmt: skip
-EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+KINDS = {
+    1: ("level", "m"),
+    2: ("rain", "mm"),
+    3: ("flow", "m3/s"),
+    4: ("battery", "V"),
+    5: ("temperature", "Cel"),
+    6: ("velocity", "m/s"),
+}
+WRONG = [
+    "level=1.2.3",
+    "level=1,flow=x",
+    "level=--1",
+    "level=1 2",
+    "level=0x10",
+    "level=inf",
+    "level=1e999",
+    "level=1e-999",
+    "lvl=1",
+    "level=1,2",
+    "time=x,level=1",
+    "time=2027-01-15T08:00:00,level=1",
+    "time=2027-02-30T08:00:00Z,level=1",
+    "time=-5,level=1",
+    "level=1_0",
+    "level=\u0661",
+    ",".join(f"kind{k}=1" for k in range(20, 37)),
+    '[{"n":"level","u":"cm","v":1}]',
+    '[{"n":"level","v":"1"}]',
+    '[{"n":"level","v":1}',
+    '[{"n":"level","v":1,"new_":1}]',
+    '[{"bu":"cm","n":"level","v":1}]',
+    '[{"n":"level","v":1e999}]',
+]
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
-def name(kind):
+def name(kind: int) -> str:
     return KINDS[kind][0] if kind in KINDS else f"kind{kind}"
 
 
-def exact(measurements):
+def exact(measurements: Iterable[Measurement]) -> list[tuple[str, Decimal]]:
     return [(name(kind), Decimal(value).scaleb(exponent)) for kind, exponent, value in measurements]
 
 
-def milliseconds(text):
+def milliseconds(text: str) -> int:
     return (datetime.fromisoformat(text) - EPOCH) // timedelta(milliseconds=1)
 
 
-def row(at):
+def measure(kind: int) -> Measurement:
+    """A named kind gets a value from 0 to 10, which is within its default range."""
+    places = dice.randrange(1, 10)
+    if kind in KINDS:
+        return kind, -dice.randrange(places - 1, 12), dice.randrange(10**places)
+    return kind, -dice.randrange(12), dice.randrange(10**places) * dice.choice([1, -1])
+
+
+def row(at: int) -> tuple[str, list[tuple[str, Decimal]]]:
     """A line, and the cells that it stands for."""
-    digits = lambda: dice.randrange(10 ** dice.randrange(1, 10)) * dice.choice([1, -1])
-    cells = exact((kind, -dice.randrange(12), digits()) for kind in dice.sample([*KINDS, 0, 7, 255], dice.randrange(1, 6)))
+    cells = exact(measure(kind) for kind in dice.sample([*KINDS, 0, 7, 255], dice.randrange(1, 6)))
     seconds, zone = Decimal(at).scaleb(-3), timezone(timedelta(minutes=dice.randrange(-700, 700)))
     if dice.random() < 0.5:
-        when = dice.choice([seconds, (EPOCH + timedelta(milliseconds=at)).astimezone(zone).isoformat()])
-        return f"time={when}," + ",".join(f"{kind}={value:{dice.choice('ffeE')}}" for kind, value in cells), cells
+        when = dice.choice([str(seconds), (EPOCH + timedelta(milliseconds=at)).astimezone(zone).isoformat()])
+        return f"time={when}," + ",".join(
+            f"{kind}={value:{dice.choice('ffeE')}}" for kind, value in cells
+        ), cells
     offset = Decimal(dice.choice([0, dice.randrange(-99999, 99999)])).scaleb(-3)
     records = [f'"n":"{kind}","t":{offset},"v":{value}' for kind, value in cells]
     return f'[{{"bn":"weir/","bt":{seconds - offset},' + "},{".join(records) + "}]", cells
+
+
+def export(format: str) -> list[str]:
+    return valley.run("tail", "--from", 0, "--once", "--format", format, check=True).stdout.splitlines()
 
 
 with Valley(2) as valley:
@@ -50,7 +92,11 @@ with Valley(2) as valley:
     valley.up()
     gauge = valley.run("gauge", "--key", "sensors/0.key", "--spool", "spool", input="\n".join(lines) + "\n")
     named = {lines[int(number) - 1] for number in re.findall(r"(?m)^\D*line (\d+)", gauge.stderr)}
-    valley.need(gauge.returncode == 1 and named == set(WRONG), "names-wrong", f"exit code {gauge.returncode}: {named ^ set(WRONG)}")
+    valley.need(
+        gauge.returncode == 1 and named == set(WRONG),
+        "names-wrong",
+        f"exit code {gauge.returncode}: {named ^ set(WRONG)}",
+    )
     logged = {at: exact(measurements) for _, _, at, measurements in map(parse, valley.log())}
     for at, line, cells in rows:
         valley.need(logged.get(at) == cells, "reads-exactly", f"{line} gave {logged.get(at)}")
@@ -65,19 +111,31 @@ with Valley(2) as valley:
     ]
     times = [0, 1, 253402207200000, 253402300799999, 253402300800000, 2**53 + 1, 2**63, 2**64 - 1]
     valley.save([reading(1, 1 + i, times[i % len(times)], m) for i, m in enumerate(odd)] + [gap(1, 3, 2**20)])
-    log = [parse(entry) for entry in valley.log()]
-    export = lambda format: valley.run("tail", "--from", 0, "--once", "--format", format, check=True).stdout.splitlines()
-    objects, packs = ([json.loads(line, parse_float=Decimal) for line in export(format)] for format in ("json", "senml"))
+    log = list(valley.by_index().items())
+    objects, packs = (
+        [json.loads(line, parse_float=Decimal) for line in export(format)] for format in ("json", "senml")
+    )
     table = list(csv.DictReader(export("csv")))
-    for index, (_, number, at, measurements) in enumerate(log[:-1]):
-        own, pack = [r for r in table if r["index"] == str(index)], packs[index]
+    for place, (index, entry) in enumerate(log[:-1]):
+        _, _, at, measurements = parse(entry)
+        own, pack = [r for r in table if r["index"] == str(index)], packs[place]
         for format, cells in [
             ("csv", [(r["kind"], Decimal(r["value"])) for r in own]),
-            ("json", [(m["kind"], m["value"]) for m in objects[index]["measurements"]]),
+            ("json", [(m["kind"], m["value"]) for m in objects[place]["measurements"]]),
             ("senml", [(r["n"], r["v"]) for r in pack[2:]]),
         ]:
-            valley.need(cells == exact(measurements), "exports-exactly", f"{format}: {cells} for {measurements}")
-        for format, when in ("csv", own[0]["time"]), ("json", objects[index]["time"]):
-            is_true = milliseconds(when) == at if "T" in str(when) else at > times[2] and when in (None, "", at, str(at))
+            valley.need(
+                cells == exact(measurements), "exports-exactly", f"{format}: {cells} for {measurements}"
+            )
+        for format, when in ("csv", own[0]["time"]), ("json", objects[place]["time"]):
+            is_true = (
+                milliseconds(when) == at
+                if "T" in str(when)
+                else at > times[2] and when in (None, "", at, str(at))
+            )
             valley.need(is_true, "exports-exactly", f"{format}: {when} for the time {at}")
-        valley.need(at > 2**53 or pack[0].get("bt", 0) * 1000 == at, "exports-exactly", f"senml: {pack[0]} for the time {at}")
+        valley.need(
+            at > 2**53 or pack[0].get("bt", 0) * 1000 == at,
+            "exports-exactly",
+            f"senml: {pack[0]} for the time {at}",
+        )

@@ -19,7 +19,7 @@ def answer(client: Client, call: str, figure: int) -> dict[str, Any]:
             entries = islice(client.follow(start=figure), 20)
             return {"outcomes": [{"index": index, "entry": bytes(entry).hex()} for index, entry in entries]}
         level = Measurement(Kind.LEVEL, -3, figure)
-        return client.submit(sensor.reading(client.last_number(sensor.id) + 1, level)).to_json()
+        return dict(client.submit(sensor.reading(client.last_number(sensor.id) + 1, level)).to_json())
     except (TimeoutError, NumberTaken) as error:
         return {"error": repr(error)}
 
