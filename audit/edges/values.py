@@ -20,7 +20,7 @@ KINDS = {
 }
 WRONG = [
     "level=1.2.3",
-    "level=1,flow=x",
+    "level=7,flow=x",
     "level=--1",
     "level=1 2",
     "level=0x10",
@@ -86,7 +86,7 @@ def export(format: str) -> list[str]:
 
 with Valley(2) as valley:
     rows = [(at, *row(at)) for at in range(1_700_000_000_000, 1_700_001_500_000, 1001)]
-    lines = [line for _, line, _ in rows]
+    lines, sound = [line for _, line, _ in rows], {at for at, _, _ in rows}
     for line in WRONG:
         lines.insert(dice.randrange(1, len(lines)), line)
     valley.up()
@@ -100,8 +100,9 @@ with Valley(2) as valley:
     logged = {at: exact(measurements) for _, _, at, measurements in map(parse, valley.log())}
     for at, line, cells in rows:
         valley.need(logged.get(at) == cells, "reads-exactly", f"{line} gave {logged.get(at)}")
-        logged.pop(at, None)
-    valley.need(not logged, "reads-exactly", f"no sound row gave {logged}")
+    strays = [exact(measurements) for _, _, at, measurements in map(parse, valley.log()) if at not in sound]
+    # A bad value is set aside alone.
+    valley.need(strays == [[("level", Decimal(7))]], "reads-exactly", f"the wrong lines gave {strays}")
 
     odd = [
         (kind, exponent, value)
@@ -122,7 +123,7 @@ with Valley(2) as valley:
         for format, cells in [
             ("csv", [(r["kind"], Decimal(r["value"])) for r in own]),
             ("json", [(m["kind"], m["value"]) for m in objects[place]["measurements"]]),
-            ("senml", [(r["n"], r["v"]) for r in pack[2:]]),
+            ("senml", [(r["n"].removeprefix("misdated:"), r["v"]) for r in pack[2:] if "v" in r]),
         ]:
             valley.need(
                 cells == exact(measurements), "exports-exactly", f"{format}: {cells} for {measurements}"
@@ -135,7 +136,7 @@ with Valley(2) as valley:
             )
             valley.need(is_true, "exports-exactly", f"{format}: {when} for the time {at}")
         valley.need(
-            at > 2**53 or pack[0].get("bt", 0) * 1000 == at,
+            pack[0].get("bt", 0) * 1000 == at or any(r.get("vs") == str(at) for r in pack),
             "exports-exactly",
             f"senml: {pack[0]} for the time {at}",
         )
