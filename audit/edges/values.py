@@ -123,7 +123,7 @@ with Valley(2) as valley:
         for format, cells in [
             ("csv", [(r["kind"], Decimal(r["value"])) for r in own]),
             ("json", [(m["kind"], m["value"]) for m in objects[place]["measurements"]]),
-            ("senml", [(r["n"].removeprefix("misdated:"), r["v"]) for r in pack[2:] if "v" in r]),
+            ("senml", [(r["n"], r["v"]) for r in pack[2:] if "v" in r]),
         ]:
             valley.need(
                 cells == exact(measurements), "exports-exactly", f"{format}: {cells} for {measurements}"
@@ -136,7 +136,7 @@ with Valley(2) as valley:
             )
             valley.need(is_true, "exports-exactly", f"{format}: {when} for the time {at}")
         valley.need(
-            pack[0].get("bt", 0) * 1000 == at or any(r.get("vs") == str(at) for r in pack),
+            pack[0].get("bt", 0) * 1000 == at or any(r.get("vs") == own[0]["time"] for r in pack),
             "exports-exactly",
             f"senml: {pack[0]} for the time {at}",
         )
