@@ -1,5 +1,6 @@
 //! Gates that keep a sensor's last number proved. Every liar's node gives them old answers in spells.
 
+use super::known_issues::{OFTEN, assert_timely_with};
 use super::*;
 
 const FLOOD: &str = "load = { sensors = 60, period_ms = 1000, gates = 16 }";
@@ -29,8 +30,7 @@ fn known_issue_no_view_goes_stale_on_a_dry_day_though_every_author_drops_nonces(
         network = { loss = 0.2 }
         liars = [{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }]
         expect = { view_age_ms = 5000 }";
-    let report = simulate(&scenario(100, 30, rest), &Options::default()).report;
-    assert!(report.passed, "{report}");
+    assert_timely_with(&scenario(100, 30, rest), &Options::default(), OFTEN);
 }
 
 #[test]

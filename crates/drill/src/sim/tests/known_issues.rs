@@ -10,7 +10,7 @@ use super::*;
 use crate::report::Report;
 
 /// Enough seeds where a third or more miss, and where one in eight does.
-const OFTEN: u64 = 31;
+pub(super) const OFTEN: u64 = 31;
 const SOMETIMES: u64 = 127;
 
 pub(super) fn shipped(name: &str) -> Scenario {
@@ -30,7 +30,7 @@ pub(super) fn is_late(report: &Report, known: &[&str]) -> bool {
 
 /// Runs seeds 1 to `seeds`, in batches that double in size. Each batch is judged whole, so that the verdict is the same
 /// on every machine. A reading that is never saved is worse than a late one, and is no known issue here.
-fn assert_timely_with(scenario: &Scenario, options: &Options, seeds: u64) {
+pub(super) fn assert_timely_with(scenario: &Scenario, options: &Options, seeds: u64) {
     let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, options).report;
     let mut first = 1;
     while first <= seeds {
