@@ -19,7 +19,7 @@ use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup,
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
 pub use self::peers::{
-    author, certificate, head, probe, reading, shards, shards_in, slot, ticket, timeout_vote,
+    author, certificate, head, marked, probe, reading, shards, shards_in, slot, ticket, timeout_vote,
 };
 
 /// The puppet's valley. Its quorum is five.

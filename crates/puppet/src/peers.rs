@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Signers};
+use tidewatch_proof::{
+    Entry, Head, Kind, LogState, Mark, Measurement, NodeId, Payload, Reading, Round, SensorId, Signers,
+};
 use tidewatch_protocol::election::{Office, Ticket};
 use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
 use tidewatch_protocol::order::{Edges, Known};
@@ -74,10 +76,12 @@ impl Puppet {
 
     /// A body that builds on the seal of the round before, and so needs no edges.
     ///
-    /// It has no extras, so the log stays without marks, and a script can tell its heads from the entries alone.
+    /// Entries that are [`marked`] give one whose round comes to those marks. Others give one as an earlier release wrote it,
+    /// which leaves a log without marks so.
     pub fn body(round: Round, entries: &[Entry]) -> Body {
         let edges = Edges { base: round.saturating_sub(1), links: None };
-        Body { extras: None, ..Body::new(edges, entries.to_vec(), true) }
+        let body = Body::new(edges, entries.iter().filter(|it| !it.is_mark()).cloned().collect(), true);
+        Body { extras: body.extras.filter(|_| entries.iter().any(Entry::is_mark)), ..body }
     }
 
     /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries. In a lane that
@@ -150,6 +154,13 @@ pub fn probe(nonce: u64, sealed: Round, rounds: Range<Round>) -> Message {
 /// The head of a log.
 pub fn head(round: Round, log: &[Entry]) -> Head {
     Head { round, size: log.len() as u64, root: disk::root(log) }
+}
+
+/// The log whose first round brings these entries.
+pub fn marked(round: Round, entries: &[Entry]) -> Vec<Entry> {
+    let (mut log, mark) = (entries.to_vec(), Mark { round, roster: PARAMS.network, ..Mark::default() });
+    LogState::default().end_round(0, &mut log, mark, &PARAMS.network);
+    log
 }
 
 /// A reading with a valid signature.

@@ -1,7 +1,7 @@
 //! Votes for a seal that stand in for readies.
 
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{PARAMS, Puppet, head, reading, shards, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, marked, reading, shards, slot};
 
 use crate::{JOINED, NEXT, dismiss_all, wait_until};
 
@@ -20,7 +20,7 @@ fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
         if !is_in_time {
             give_up(&mut node);
         }
-        let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
+        let (log, place) = (marked(NEXT, &[reading(0, 1)]), (slot(NEXT, 0), 0));
         let (digest, _) = shards(place, Puppet::body(NEXT, &log));
         node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
         node.propose(place, Puppet::body(NEXT, &log));
@@ -34,13 +34,13 @@ fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
 fn a_seal_is_followed_over_the_nodes_own_guess() {
     let mut node = Puppet::serving(JOINED);
     node.wait_ms(PARAMS.pace_ms.into());
-    let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+    let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &marked(NEXT, &[reading(0, 1)])));
     node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
     node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
     node.certify(Statement::Seal(head(NEXT, &[])));
     node.wait_ms(2 * node.status().patience.stuck_ms);
 
-    let log = [reading(1, 1)];
+    let log = marked(NEXT + 1, &[reading(1, 1)]);
     node.commit_round(NEXT + 1, &log);
     assert_eq!(node.status().log_size, 0);
     assert!(node.has_signed(&Statement::Seal(head(NEXT + 1, &log))));
@@ -51,7 +51,7 @@ fn a_seal_is_followed_over_the_nodes_own_guess() {
 fn a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal() {
     let mut node = Puppet::serving(JOINED);
     give_up(&mut node);
-    let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
+    let (log, place) = (marked(NEXT, &[reading(0, 1)]), (slot(NEXT, 0), 0));
     let (digest, _) = shards(place, Puppet::body(NEXT, &log));
     node.certify_slot(Stage::Ready, slot(NEXT, 0), Some(digest));
     node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
@@ -61,7 +61,7 @@ fn a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal() {
 
     node.power_cut();
     node.certify(seal);
-    assert_eq!(node.status().log_size, 1);
+    assert_eq!(node.status().log_size, log.len() as u64);
 }
 
 /// Each old seal would pass for progress, and the node would be `healthy` with a log that is a minute old.
