@@ -1,6 +1,6 @@
 # N13. A log was past mending, though every piece survived three times
 
-Status: partly fixed.
+Status: fixed, by [the last design below](#the-roots-in-a-second-file), which replaced the walk and the joint tries.
 
 ## How it showed
 
@@ -75,9 +75,21 @@ To try a copy without an index, a node reads and hashes the rest of that volume,
 A false copy of the wrong length has the next piece reported as damaged, until a walk finds it sound or it has been fetched. The place of a frame that is served after a walk rests on a peer's word and the frame's checksum.
 So a liar with stolen sensor keys might in theory have a false frame served. That would be one false copy more, on a node that has lost its index. It was not tried.
 
-## What is left
+## What that left
 
 Nothing tells a true copy from a false one until all of a proof's copies are true. So the tries grow as the copies of each piece to the power of the pieces, and a node makes 65,536 at most, from the newest copies.
 If all nodes have lost their indexes and several pieces, with f or fewer copies left of each, liars can thus keep those from being mended. That takes 40 liars if a proof needs four such pieces, 256 if it needs two, and one if it needs 18.
-A limit is needed, and a higher one would only move these figures. A cure would need the pieces' roots kept in a further place, which can be lost in turn, or signed by a quorum. That was not tried.
-`known_issue_four_pieces_without_an_index_are_mended_though_fifty_liars_send_copies` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.
+A limit is needed, and a higher one would only move these figures. A cure would need the pieces' roots kept in a further place, which can be lost in turn, or signed by a quorum.
+
+## The roots in a second file
+
+The walk, the joint tries and their three limits all worked out again what the node had once known: each piece's place and root. So those 48 bytes are now also written to
+`log-N.roots`, which is 0.1% of the log. With either file a node finds its sound pieces, proves them to peers, and judges each copy of a damaged one alone. Liars' copies then multiply nothing.
+`mend.rs` went from 194 lines to 39. The file is never synced, so it costs no wait: a cell that passes its checksum is right, since the log never changes, and the scrub writes any other again.
+
+Two other ways were only reasoned about. A hash chain through the frames would let each copy vouch for the one before, but it changes the frames, so old volumes would lack it for ever.
+To rank copies by their likeness to the node's own rotten bytes fails when a whole file is gone.
+
+The former expected failure passes unchanged, and so do the other tests of this entry. **One case got worse.** A node that has lost both files needs a peer that can prove the piece, or f + 1 that hold it.
+The walk could mend from one copy there, if no liar interfered. That now takes two lost files and rot on the node and on every holder, and [the bytes can be copied by hand](../docs/storage.md#damage-and-a-full-disk).
+An upgraded folder has no second file until the scrub has passed.

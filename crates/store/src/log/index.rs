@@ -10,7 +10,7 @@ use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
 use super::layout::Node;
-use super::piece::{Piece, Summary};
+use super::piece::{Piece, Place, Summary};
 use super::tables::{ROW_SENSORS, Table};
 use super::volumes::{Frame, Part, ReadAhead, Volumes};
 
@@ -62,11 +62,19 @@ impl<'a> Index<'a> {
         })
     }
 
-    /// Where a piece's frame starts, going by the pieces before it.
+    /// A piece's place and root, which may be known though it is damaged.
+    pub(super) fn place(&mut self, piece: u64) -> Option<Place> {
+        self.stored_place(piece).or_else(|| self.summary(piece).as_ref().map(Place::from))
+    }
+
+    /// Where a piece's frame starts, going by the pieces before it if need be.
     pub(super) fn frame_start(&mut self, piece: u64) -> Option<u64> {
+        if let Some(place) = self.stored_place(piece) {
+            return Some(place.start);
+        }
         let geometry = self.volumes.geometry;
         let first = geometry.volume_of(piece) * geometry.volume_pieces;
-        let known = (first..piece).rev().find_map(|known| Some((known + 1, self.stored_summary(known)?.end)));
+        let known = (first..piece).rev().find_map(|known| Some((known + 1, self.stored_place(known)?.end)));
         let (next, start) = known.unwrap_or((first, 0));
         (next..piece).try_fold(start, |start, missing| Some(self.rebuild_summary(missing, start)?.end))
     }
@@ -85,7 +93,7 @@ impl<'a> Index<'a> {
 
     pub(super) fn node(&mut self, node: Node) -> Option<Hash> {
         if node.level == 0 {
-            return Some(self.summary(node.position)?.root);
+            return Some(self.place(node.position)?.root);
         }
         let cell = self.volumes.geometry.node_cell(node);
         self.volumes.read_cell(&self.ahead, cell).or_else(|| {
@@ -126,8 +134,12 @@ impl<'a> Index<'a> {
 
     /// Checks a piece and the cells that follow it. `None` if any is still damaged afterwards.
     pub(super) fn scrub(&mut self, piece: u64) -> Option<()> {
-        let start = self.summary(piece)?.start;
-        self.frame(piece, start)?;
+        let (place, cell) = (Place::from(&self.summary(piece)?), self.volumes.geometry.place_cell(piece));
+        if !self.volumes.is_intact(cell) {
+            // A disk that refuses writes stops the node at the writer's next one.
+            _ = self.volumes.write_cells(cell, &[place]);
+        }
+        self.frame(piece, place.start)?;
         for node in Node::completed_by(piece) {
             self.node(node)?;
         }
@@ -137,7 +149,12 @@ impl<'a> Index<'a> {
         Some(())
     }
 
-    pub(super) fn stored_summary(&self, piece: u64) -> Option<Summary> {
+    fn stored_place(&self, piece: u64) -> Option<Place> {
+        let cells = [self.volumes.geometry.summary_cell(piece), self.volumes.geometry.place_cell(piece)];
+        cells.into_iter().find_map(|cell| self.volumes.read_cell(&self.ahead, cell))
+    }
+
+    fn stored_summary(&self, piece: u64) -> Option<Summary> {
         self.volumes.read_cell(&self.ahead, self.volumes.geometry.summary_cell(piece))
     }
 

@@ -19,6 +19,7 @@ use crate::geometry::Geometry;
 pub(super) const PIECE_HEIGHT: u32 = PIECE_ENTRIES.ilog2();
 
 const SUMMARY_CELL_BYTES: u64 = (Summary::BYTES + CHECKSUM_BYTES) as u64;
+const PLACE_CELL_BYTES: u64 = (2 * size_of::<u64>() + size_of::<Hash>() + CHECKSUM_BYTES) as u64;
 const NODE_CELL_BYTES: u64 = (size_of::<Hash>() + CHECKSUM_BYTES) as u64;
 const ROW_CELL_BYTES: u64 = (ROW_SENSORS * size_of::<u64>() + CHECKSUM_BYTES) as u64;
 
@@ -29,7 +30,7 @@ pub(super) struct Node {
     pub(super) position: u64,
 }
 
-/// A checksummed run of bytes in the index, or in a further table.
+/// A checksummed run of bytes in the index, the roots or a further table.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Cell {
     pub(super) part: Part,
@@ -65,6 +66,11 @@ impl Geometry {
 
     pub(super) fn summary_cell(&self, piece: u64) -> Cell {
         self.cell(piece, 0, SUMMARY_CELL_BYTES)
+    }
+
+    pub(super) fn place_cell(&self, piece: u64) -> Cell {
+        let offset = piece % self.volume_pieces * PLACE_CELL_BYTES;
+        Cell { part: Part::Roots, volume: self.volume_of(piece), offset, bytes: PLACE_CELL_BYTES }
     }
 
     /// For nodes of level 1 and up. A piece's own root is in its summary.

@@ -37,6 +37,4 @@ struct Shared {
     /// Never held during a call to the disk.
     view: Mutex<view::View>,
     unwritten: unwritten::Unwritten,
-    /// Never held during a call to the disk.
-    hearsay: Mutex<mend::Hearsay>,
 }

@@ -30,6 +30,21 @@ pub(super) struct Summary {
     filter: Filter,
 }
 
+/// The front of a [`Summary`], which is kept in a second file too. With it a node finds the pieces that follow a damaged
+/// one, proves them, and knows a true copy of that one, even if the index is lost.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Place {
+    pub(super) start: u64,
+    pub(super) end: u64,
+    pub(super) root: Hash,
+}
+
+impl From<&Summary> for Place {
+    fn from(&Summary { start, end, root, .. }: &Summary) -> Self {
+        Self { start, end, root }
+    }
+}
+
 /// A bit for each sensor with an entry in a piece. Beyond 4,096 sensors, several share a bit.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct Filter([u8; FILTER_BYTES]);

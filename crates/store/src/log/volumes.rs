@@ -12,7 +12,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::checkpoint::Checkpoint;
 use super::layout::Cell;
-use super::piece::Piece;
+use super::piece::{Piece, Place};
 use super::tables::{ROW_SENSORS, Table, Tables};
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::files::{File, Files};
@@ -42,6 +42,8 @@ pub(super) struct Volumes {
 pub(super) enum Part {
     Entries,
     Index,
+    /// Nothing waits for this one, so it is never synced. The scrub fills in what it lacks.
+    Roots,
     /// A table other than the first.
     Table(usize),
 }
@@ -116,6 +118,7 @@ impl Volumes {
 
     pub(super) fn write_summary(&self, number: u64, start: u64, piece: &Piece) -> io::Result<()> {
         let summary = piece.summary(start..start + Frame::bytes(piece.entries()));
+        self.write_cells(self.geometry.place_cell(number), &[Place::from(&summary)])?;
         self.write_cells(self.geometry.summary_cell(number), &[summary])
     }
 
@@ -166,10 +169,6 @@ impl Volumes {
     pub(super) fn report_mended(&self, piece: u64) {
         self.damaged.lock().remove(&piece);
         self.counters.mended_pieces.fetch_add(1, Relaxed);
-    }
-
-    pub(super) fn forget_damage(&self, piece: u64) {
-        self.damaged.lock().remove(&piece);
     }
 
     pub(super) fn first_damaged(&self, from: u64) -> Option<u64> {
@@ -227,6 +226,7 @@ impl Part {
         match self {
             Self::Entries => format!("log-{volume:06}.entries"),
             Self::Index => format!("log-{volume:06}.index"),
+            Self::Roots => format!("log-{volume:06}.roots"),
             Self::Table(number) => format!("log-{volume:06}.table-{number}"),
         }
     }
