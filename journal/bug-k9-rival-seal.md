@@ -83,3 +83,12 @@ The simulator never held receipts, so it matches the node again, and its figures
 To wait for the sync only briefly would narrow the gap on quick disks, and leave it on slow ones. That was not tried.
 
 A node whose log was salvaged without any seal appends nothing of a rival, but has no seal of its own to name, and stays in `catching_up`.
+
+## Asking whoever has the receipt
+
+The node cannot tell the two histories apart, but the holder of the receipt can. `tidewatch audit --receipt FILE` takes a kept receipt's seal as one more claim on the log,
+and fails if a copy contradicts it or none reaches it. That also shows a reading that was lost on [the way out of lost journals](bug-s6-way-out-of-lost-journals.md).
+`a_kept_receipt_shows_a_fork_or_a_loss_that_no_node_remembers` tests both. Nothing runs it unasked.
+
+The brief wait was reasoned about again, and not built. In a busy valley a seal's sync rides on the next votes, so to wait for it adds a sync to every reading's wait.
+That would buy only that a quick disk notices a fork which takes more than f faults. So what is left is now part of [the fault model](../docs/storage.md#the-fault-model).

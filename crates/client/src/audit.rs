@@ -107,9 +107,14 @@ impl<'a> Audit<'a> {
         Ok(seal.head)
     }
 
+    /// Whether a copy that has passed begins with the log of this head, which was admitted.
+    pub fn has_confirmed(&self, head: Head) -> bool {
+        self.claims.iter().any(|claim| claim.confirmed && claim.head == head)
+    }
+
     /// Starts on the copy whose seal was admitted with this head.
     pub fn begin(&mut self, head: Head) -> Pass<'a, '_> {
-        let confirmed = self.claims.iter().any(|claim| claim.confirmed && claim.head == head);
+        let confirmed = self.has_confirmed(head);
         let numbers = vec![0; self.roster.params().sensors];
         let known = if confirmed { head.size } else { 0 };
         let mut pass = Pass {

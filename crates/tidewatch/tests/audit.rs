@@ -6,7 +6,9 @@ use std::net::TcpListener;
 use std::process::Command;
 
 use tempfile::TempDir;
-use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Seal, SensorId, Valley};
+use tidewatch_proof::{
+    Entry, Head, Kind, LogState, Mark, Measurement, NodeId, Payload, Reading, Receipt, Seal, SensorId, Valley,
+};
 use tidewatch_protocol::Log;
 use tidewatch_store::{FolderDisk, Owner, Store};
 
@@ -125,6 +127,34 @@ fn a_fork_fails_though_each_side_is_sound() {
         "one: FAILED: FORK: its first 700 entries are not those that other holds",
     );
     bench.expect("one swapped", false, "swapped: FAILED: its entries do not lead to the root");
+}
+
+/// A node that lost power just after it gave a receipt has forgotten the seal, and so follows a fork in silence.
+#[test]
+fn a_kept_receipt_shows_a_fork_or_a_loss_that_no_node_remembers() {
+    let bench = Bench::new();
+    let entry = bench.entries[0].clone();
+    let seal = bench.valley.seal(Head { round: 1, size: 1, root: entry.leaf() });
+    let receipt = serde_json::to_string(&Receipt { entry, index: 0, path: Vec::new(), seal }).unwrap();
+    fs::write(bench.root.path().join("kept"), receipt).unwrap();
+    bench.folder("true", &bench.entries);
+    bench.folder("rival", &bench.entries[1..5]);
+    bench.folder("empty", &[]);
+    bench.expect("true empty --receipt kept", true, "prefixes of one log");
+    bench.expect("rival --receipt kept", false, "FORK");
+    bench.expect("empty --receipt kept", false, "no copy has the 1 entries");
+    bench.expect("true --receipt roster.toml", false, "roster.toml");
+}
+
+#[test]
+fn a_mark_that_does_not_fit_its_entries_fails_even_under_a_valid_seal() {
+    let mut bench = Bench::new();
+    LogState::default().end_round(0, &mut bench.entries, Mark { round: 9, ..Mark::default() }, &[0; 32]);
+    bench.folder("true", &bench.entries);
+    bench.expect("true", true, "1302 entries sealed by round 9, 1300 readings");
+    bench.entries.swap(1, 2);
+    bench.folder("swapped", &bench.entries);
+    bench.expect("swapped", false, "the mark at 1301 does not fit");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Head, NodeId, Roster, Seal, redact};
+use tidewatch_proof::{Head, NodeId, Receipt, Roster, Seal, redact};
 use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
@@ -31,6 +31,9 @@ pub(crate) struct Args {
     /// Running nodes, by their numbers in the roster, such as 0,1,5
     #[arg(long, value_name = "ID", value_delimiter = ',', group = "copies")]
     node: Vec<u16>,
+    /// A receipt that you have kept. The copies must begin with the log that it is from, even if no node remembers that
+    #[arg(long, value_name = "FILE")]
+    receipt: Vec<PathBuf>,
     /// Print one line of JSON for each copy
     #[arg(long)]
     json: bool,
@@ -62,6 +65,11 @@ impl Args {
         }
 
         let (mut audit, total, mut passed) = (Audit::new(&roster), opened.len(), 0);
+        let mut kept = Vec::new();
+        for path in &self.receipt {
+            let name = path.display().to_string();
+            kept.push((admit_receipt(&mut audit, &name, path).with_context(|| name.clone())?, name));
+        }
         let mut copies = Vec::new();
         for (name, copy) in opened {
             match copy.and_then(|(source, seal)| Ok((audit.admit(&name, &seal)?, source))) {
@@ -79,6 +87,13 @@ impl Args {
             self.report(&name, &outcome.map(|readings| (head, readings)))?;
         }
         ensure!(passed == total, "{} of {total} copies failed the audit", total - passed);
+        for (head, name) in kept {
+            ensure!(
+                audit.has_confirmed(head),
+                "no copy has the {} entries that {name} proves saved",
+                head.size
+            );
+        }
         if total > 1 && !self.json {
             say(format!("All {total} copies are prefixes of one log."))?;
         }
@@ -104,6 +119,13 @@ impl Args {
         // A key may have been given for a folder, and a node's words are not to steer the terminal.
         say(redact::without_secrets_of(name, &line).replace(char::is_control, " "))
     }
+}
+
+fn admit_receipt(audit: &mut Audit, name: &str, path: &Path) -> anyhow::Result<Head> {
+    let text = super::verify::read(Some(path))?;
+    let text = redact::expect_json_object(&text).map_err(anyhow::Error::msg)?;
+    let receipt: Receipt = serde_json::from_str(text).context("this is not one receipt")?;
+    Ok(audit.admit(name, &receipt.seal)?)
 }
 
 fn has_repeat(names: &[impl Ord]) -> bool {

@@ -39,6 +39,7 @@ fn a_node_that_fetched_its_log_proves_the_state_that_a_client_works_out() {
         newest.verify(&roster).unwrap();
         assert!(newest.entry.is_mark() && newest.index + 1 == newest.seal.head.size);
     });
+    assert!(site.run("verify", &site.get(0, "/v1/marks/newest").to_string()).contains("the mark of round"));
     assert!(site.fail("receipt 1000000", "").contains("cannot prove entry 1000000"));
 }
 
