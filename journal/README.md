@@ -21,6 +21,8 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
+| [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
+| [opening-old-journals](opening-old-journals.md) | How does a round that an old release left open get finished by a new one? |
 | [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
@@ -195,7 +197,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [N10](bug-n10-old-receipts-behind-strangers.md) | Strangers' reads held up gauges' old receipts and last numbers | fixed |
 | [N11](bug-n11-gaps-in-the-heap.md) | A stranger took a node past 128 MB | fixed |
 | [N12](bug-n12-many-volumes.md) | A long log that had lost both checkpoints could never start | fixed |
-| [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | partly fixed |
+| [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | fixed |
 | [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed |
 | [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
 | [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | fixed |

@@ -122,6 +122,35 @@ impl Example {
         }))
     }
 
+    fn bounded_proof(&self, index: usize, mark: usize, later: usize) -> TimeProof {
+        TimeProof { later: Some(self.receipt(later)), ..self.time_proof(index, mark) }
+    }
+
+    fn bounded_proofs(&self) -> Value {
+        let times =
+            [(0, 2, 8, 1_800_000_010), (3, 4, 9, 1_800_000_010), (5, 8, 12, (1 << 48) + 1_799_999_005)];
+        Value::from_iter(times.map(|(index, mark, later, before)| {
+            let proof = self.bounded_proof(index, mark, later);
+            assert!(proof.verify(&self.valley.roster).is_ok());
+            assert_eq!(proof.sealed_before(), LogTime::from_bits(before));
+            json!({ "before": before, "proof": proof })
+        }))
+    }
+
+    fn false_bounded_proofs(&self) -> Value {
+        let mut unsealed = self.receipt(8);
+        unsealed.seal.head.round += 1;
+        let proofs = [
+            ("a later mark that dates only earlier rounds", self.bounded_proof(5, 8, 9)),
+            ("a reading in place of the later mark", self.bounded_proof(5, 8, 10)),
+            ("a false seal on the later mark", TimeProof { later: Some(unsealed), ..self.time_proof(3, 4) }),
+        ];
+        Value::from_iter(proofs.map(|(why, proof)| {
+            assert!(proof.verify(&self.valley.roster).is_err(), "{why}");
+            json!({ "why": why, "proof": proof })
+        }))
+    }
+
     fn malformed(&self) -> Value {
         let order = Entry::new_order(1, &[1; 82]).unwrap();
         let with = |entry: &Entry, at: usize, value: u8| {
@@ -162,6 +191,8 @@ fn the_vectors_are_what_the_code_makes_and_each_gets_its_verdict() {
         "state_proofs": example.state_proofs(),
         "false_state_proofs": example.false_state_proofs(),
         "time_proofs": example.time_proofs(),
+        "bounded_proofs": example.bounded_proofs(),
+        "false_bounded_proofs": example.false_bounded_proofs(),
         "false_time_proofs": example.false_time_proofs(),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors/marks.json");

@@ -1,6 +1,6 @@
 //! Measures what a store costs on a real disk, with the load of a node in the full valley.
 //!
-//! `cargo run --release -p tidewatch-store --example costs -- EMPTY_FOLDER [MILLIONS_OF_ENTRIES]`
+//! `cargo run --release -p tidewatch-store --example disk_costs -- EMPTY_FOLDER [MILLIONS_OF_ENTRIES]`
 
 use std::error::Error;
 use std::path::Path;
