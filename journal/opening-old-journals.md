@@ -18,7 +18,7 @@ Only the last was built.
 | **Keep the vertex under its old digest, and show it to nobody** | |
 
 Votes, certificates and the ordering rule have not changed since the first release, so all of them still hold. The old vertex is given a term that no lane reaches, so it gets no new echo and puts nobody in office.
-Old dismissals named no round, and are dropped: every node drops them alike, and begins with the first authors. The running node has one line for all this.
+Old dismissals named no round, and are dropped: every node drops them alike, and begins with the first authors. The running node has one match arm for all this.
 
 The price is that a node which lacks such a vertex cannot be sent it, and fetches the round once it is sealed. A quorum echoed every certified vertex, so that quorum can seal it.
 

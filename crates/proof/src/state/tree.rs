@@ -3,16 +3,19 @@
 //! It has a leaf for every id that a sensor can have, and a subtree without entries hashes to zeros. So neither its
 //! root nor a proof depends on the roster, and enrolling a sensor changes nothing here.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use super::SensorState;
 use crate::{Hash, Params, SensorId, merkle};
 
 pub(super) const EMPTY: Hash = [0; 32];
 const HEIGHT: u32 = Params::SENSORS_MAX.ilog2();
+/// So many levels share one allocation. With one each, a node spent longer on pointers than on hashes.
+const BLOCK_HEIGHT: u32 = 4;
+const WIDTH: usize = 1 << BLOCK_HEIGHT;
 
-/// Every sensor's state. A clone costs nothing and shares all that later changes leave alone, hashes included.
-/// So each unsealed round, the store and its readers keep their own, and a node is hashed once, when first needed.
+/// Every sensor's state. A clone costs nothing and shares all blocks that later changes leave alone, hashes included.
+/// So each unsealed round, the store and its readers keep their own.
 #[derive(Debug, Clone, Default)]
 pub struct StateTree(Subtree);
 
@@ -20,52 +23,42 @@ pub struct StateTree(Subtree);
 enum Subtree {
     #[default]
     Empty,
-    Leaf(Arc<Hashed<SensorState>>),
-    Inner(Arc<Hashed<[Subtree; 2]>>),
+    Leaves(Arc<Block<SensorState>>),
+    Inner(Arc<Block<Subtree>>),
 }
 
-#[derive(Debug)]
-struct Hashed<T> {
-    value: T,
-    hash: OnceLock<Hash>,
+#[derive(Debug, Clone, Default)]
+struct Block<T> {
+    children: [T; WIDTH],
+    /// The root is at 1, and the two below `i` are at `2i` and `2i + 1`. So the children's begin at `WIDTH`.
+    hashes: [Hash; 2 * WIDTH],
 }
 
 impl StateTree {
     /// The root, as a mark holds it.
     pub fn root(&self) -> Hash {
-        self.0.hash()
+        self.0.hashes()[1]
     }
 
     /// One sensor's state.
     pub fn get(&self, sensor: SensorId) -> SensorState {
-        if !has_leaf(sensor) {
-            return SensorState::default();
+        match self.descent(sensor).last() {
+            Some((Subtree::Leaves(block), place)) if has_leaf(sensor) => block.children[place],
+            _ => SensorState::default(),
         }
-        (0..HEIGHT).rev().fold(&self.0, |node, level| &node.children()[side(sensor, level)]).state()
     }
 
     /// The states of the sensors that have entries, by rising id.
     pub fn to_vec(&self) -> Vec<(SensorId, SensorState)> {
-        let (mut states, mut stack) = (Vec::new(), vec![(0, &self.0)]);
-        while let Some((position, node)) = stack.pop() {
-            match node {
-                Subtree::Empty => {}
-                Subtree::Leaf(leaf) => states.push((SensorId(position), leaf.value)),
-                Subtree::Inner(inner) => {
-                    stack.extend([(2 * position + 1, &inner.value[1]), (2 * position, &inner.value[0])]);
-                }
-            }
-        }
+        let mut states = Vec::new();
+        self.0.collect(0, &mut states);
         states
     }
 
     /// The siblings on the way from a sensor's leaf to the root, without the empty ones at the end.
     pub fn path(&self, sensor: SensorId) -> Vec<Hash> {
-        let mut node = &self.0;
-        let siblings = (0..HEIGHT).rev().map(|level| {
-            let (children, side) = (node.children(), side(sensor, level));
-            node = &children[side];
-            children[1 - side].hash()
+        let siblings = self.descent(sensor).flat_map(|(subtree, place)| {
+            (0..BLOCK_HEIGHT).rev().map(move |level| subtree.hashes()[(WIDTH + place) >> level ^ 1])
         });
         let mut path: Vec<_> = siblings.skip_while(|hash| *hash == EMPTY).collect();
         path.reverse();
@@ -76,7 +69,7 @@ impl StateTree {
     pub fn root_by_path(sensor: SensorId, state: &SensorState, path: &[Hash]) -> Option<Hash> {
         let climb = |hash, level| {
             let sibling = path.get(level as usize).unwrap_or(&EMPTY);
-            if side(sensor, level) == 0 { join(&hash, sibling) } else { join(sibling, &hash) }
+            if place(sensor, level).is_multiple_of(2) { join(&hash, sibling) } else { join(sibling, &hash) }
         };
         (has_leaf(sensor) && path.len() <= HEIGHT as usize).then(|| (0..HEIGHT).fold(state.leaf(), climb))
     }
@@ -89,7 +82,20 @@ impl StateTree {
     ) {
         let mut items: Vec<_> = items.filter(|(sensor, _)| has_leaf(*sensor)).collect();
         items.sort_by_key(|(sensor, _)| *sensor);
-        self.0 = self.0.updated(HEIGHT, &items, &fold);
+        if !items.is_empty() {
+            self.0.update(HEIGHT - BLOCK_HEIGHT, &items, &fold);
+        }
+    }
+
+    /// The blocks above a sensor from the top down, each with the place of the child that leads there.
+    fn descent(&self, sensor: SensorId) -> impl Iterator<Item = (&Subtree, usize)> {
+        (0..HEIGHT).step_by(BLOCK_HEIGHT as usize).rev().scan(&self.0, move |next, level| {
+            let (subtree, place) = (*next, place(sensor, level));
+            if let Subtree::Inner(block) = subtree {
+                *next = &block.children[place];
+            }
+            Some((subtree, place))
+        })
     }
 }
 
@@ -104,48 +110,75 @@ impl FromIterator<(SensorId, SensorState)> for StateTree {
 }
 
 impl Subtree {
-    fn hash(&self) -> Hash {
+    fn hashes(&self) -> &[Hash; 2 * WIDTH] {
         match self {
-            Self::Empty => EMPTY,
-            Self::Leaf(leaf) => *leaf.hash.get_or_init(|| leaf.value.leaf()),
-            Self::Inner(inner) => {
-                *inner.hash.get_or_init(|| join(&inner.value[0].hash(), &inner.value[1].hash()))
+            Self::Empty => &[EMPTY; 2 * WIDTH],
+            Self::Leaves(block) => &block.hashes,
+            Self::Inner(block) => &block.hashes,
+        }
+    }
+
+    /// `position` is its place among the blocks of its level.
+    fn collect(&self, position: u32, states: &mut Vec<(SensorId, SensorState)>) {
+        let positions = position * WIDTH as u32..;
+        match self {
+            Self::Empty => {}
+            Self::Leaves(block) => {
+                let all = positions.map(SensorId).zip(block.children);
+                states.extend(all.filter(|(_, state)| *state != SensorState::default()));
+            }
+            Self::Inner(block) => {
+                for (position, child) in positions.zip(&block.children) {
+                    child.collect(position, states);
+                }
             }
         }
     }
 
-    fn children(&self) -> &[Self; 2] {
-        match self {
-            Self::Inner(inner) => &inner.value,
-            _ => &[Self::Empty, Self::Empty],
-        }
-    }
-
-    fn state(&self) -> SensorState {
-        match self {
-            Self::Leaf(leaf) => leaf.value,
-            _ => SensorState::default(),
-        }
-    }
-
-    /// The items are sorted by sensor, and all lie under this subtree.
-    fn updated<T>(
-        &self,
-        height: u32,
+    /// Its children are at this level. The items are sorted by sensor, and all lie under it.
+    fn update<T>(
+        &mut self,
+        level: u32,
         items: &[(SensorId, T)],
         fold: &impl Fn(SensorState, &T) -> SensorState,
-    ) -> Self {
-        if items.is_empty() {
-            return self.clone();
+    ) {
+        match self {
+            Self::Empty => {
+                *self = if level == 0 { Self::Leaves(Arc::default()) } else { Self::Inner(Arc::default()) };
+                self.update(level, items, fold);
+            }
+            Self::Leaves(block) => Arc::make_mut(block).update(level, items, |state, items| {
+                *state = items.iter().fold(*state, |state, (_, item)| fold(state, item));
+                state.leaf()
+            }),
+            Self::Inner(block) => Arc::make_mut(block).update(level, items, |child, items| {
+                child.update(level - BLOCK_HEIGHT, items, fold);
+                child.hashes()[1]
+            }),
         }
-        let Some(level) = height.checked_sub(1) else {
-            let value = items.iter().fold(self.state(), |state, (_, item)| fold(state, item));
-            return Self::Leaf(Arc::new(Hashed { value, hash: OnceLock::new() }));
-        };
-        let (low, high) = items.split_at(items.partition_point(|(sensor, _)| side(*sensor, level) == 0));
-        let [left, right] = self.children();
-        let value = [left.updated(level, low, fold), right.updated(level, high, fold)];
-        Self::Inner(Arc::new(Hashed { value, hash: OnceLock::new() }))
+    }
+}
+
+impl<C> Block<C> {
+    /// Gives each child that has items to `change`, which returns its new hash, and then hashes all above those.
+    fn update<T>(
+        &mut self,
+        level: u32,
+        items: &[(SensorId, T)],
+        change: impl Fn(&mut C, &[(SensorId, T)]) -> Hash,
+    ) {
+        let mut is_stale = [false; WIDTH];
+        for run in items.chunk_by(|a, b| place(a.0, level) == place(b.0, level)) {
+            let place = place(run[0].0, level);
+            self.hashes[WIDTH + place] = change(&mut self.children[place], run);
+            is_stale[(WIDTH + place) >> 1] = true;
+        }
+        for at in (1..WIDTH).rev() {
+            if is_stale[at] {
+                self.hashes[at] = join(&self.hashes[2 * at], &self.hashes[2 * at + 1]);
+                is_stale[at >> 1] = true;
+            }
+        }
     }
 }
 
@@ -153,9 +186,9 @@ fn has_leaf(sensor: SensorId) -> bool {
     sensor.index() < Params::SENSORS_MAX
 }
 
-/// 0 if the sensor's ancestor at this level is a left child, and 1 if it is a right one. Leaves are at level 0.
-fn side(sensor: SensorId, level: u32) -> usize {
-    sensor.index() >> level & 1
+/// The low bits of the position of a sensor's ancestor at this level. Leaves are at level 0.
+fn place(sensor: SensorId, level: u32) -> usize {
+    (sensor.index() >> level) % WIDTH
 }
 
 fn join(left: &Hash, right: &Hash) -> Hash {
