@@ -100,7 +100,18 @@ impl<'a> Connection<'a> {
             if !std::mem::take(&mut session.noted).is_empty() {
                 session.inbox.miss("has kept no session for the gauge").await;
             }
+        } else if session.is_in_doubt {
+            // A session that was made unseen has no topic. So a message before this ping's answer shows the old one.
+            return Ok(self.link.send(Request::Ping)?);
         }
+        self.take_up_session().await;
+        Ok(())
+    }
+
+    /// Once it is known whether the broker has kept the session.
+    async fn take_up_session(&mut self) {
+        let session = &mut *self.session;
+        session.is_in_doubt = false;
         let earlier = Vec::from_iter(session.noted.iter().filter(|topic| **topic != session.topic).cloned());
         if !earlier.is_empty() {
             session.inbox.tell(Notice::Leaving(earlier.join(" and "))).await;
@@ -108,10 +119,9 @@ impl<'a> Connection<'a> {
         }
         if !session.noted.contains(&session.topic) {
             session.noted.push(session.topic.clone());
-            session.inbox.note_topics(&session.noted).await;
         }
         // A topic is on disk before the broker is asked for it, or a kill could leave it in the session for ever.
-        if session.inbox.has_noted_topics() { self.subscribe() } else { Ok(()) }
+        session.inbox.note_topics(&session.noted).await;
     }
 
     /// A message that fits both an earlier topic and this one comes twice. To leave that first would lose what is
@@ -131,7 +141,11 @@ impl<'a> Connection<'a> {
 
     fn on_stored(&mut self, stored: Stored) -> Result<(), End> {
         match stored {
-            Stored::Topics if self.topic == Topic::Unasked && self.session.inbox.has_noted_topics() => {
+            Stored::Topics
+                if self.topic == Topic::Unasked
+                    && !self.session.is_in_doubt
+                    && self.session.inbox.has_noted_topics() =>
+            {
                 self.subscribe()?
             }
             Stored::Message(id) => {
@@ -146,6 +160,9 @@ impl<'a> Connection<'a> {
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
         match event {
             Event::Message(message) => {
+                if self.session.is_in_doubt {
+                    self.take_up_session().await;
+                }
                 self.on_change(Change::hear_message);
                 self.on_message(&message).await?;
             }
@@ -154,6 +171,10 @@ impl<'a> Connection<'a> {
             Event::Answer(CONFIRM, _) => {
                 let confirmed = self.identifiers.confirm();
                 self.session.inbox.forget(move |id| confirmed.contains(&id)).await;
+            }
+            Event::Pong if self.session.is_in_doubt => {
+                self.session.inbox.miss("may have begun a new session at a connection that broke off").await;
+                self.take_up_session().await;
             }
             Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
                 self.session

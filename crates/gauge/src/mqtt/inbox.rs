@@ -13,6 +13,8 @@ use crate::{BadInput, Declaration, Notice, now_ms};
 
 /// So many bytes of what is set aside weigh as much as a row.
 const ROW_BYTES: usize = 256;
+/// It follows the stored topics while the broker is being asked for their session.
+pub(super) const ASKING: &str = "\0";
 
 pub(super) struct Inbox {
     filter: String,
@@ -129,6 +131,23 @@ impl Inbox {
     pub(super) async fn note_topics(&mut self, topics: &[String]) {
         let progress = Progress { session: Some(topics.join("\0").into()), ..Progress::default() };
         self.store(Message::new(Rows::default(), progress), Stored::Topics).await;
+    }
+
+    /// A broker says only once that it has lost a session. So this is on disk before it is asked, and shows the next
+    /// gauge that such an answer may have been missed.
+    pub(super) async fn note_asking(&self, topics: &[String]) {
+        let (report, on_disk) = oneshot::channel();
+        let progress = Progress { session: Some((topics.join("\0") + ASKING).into()), ..Progress::default() };
+        self.send(Delivery::Message(Message {
+            progress,
+            stored: Box::new(|| _ = report.send(())),
+            ..nothing()
+        }))
+        .await;
+        if on_disk.await.is_err() {
+            // The gauge has failed, and is about to stop its source.
+            std::future::pending::<()>().await;
+        }
     }
 
     pub(super) fn has_noted_topics(&self) -> bool {

@@ -150,24 +150,41 @@ pub struct Link {
     heard_at: Instant,
 }
 
+async fn connect(broker: &Broker) -> io::Result<TcpStream> {
+    let stream = timeout(PATIENCE, TcpStream::connect(broker.to_string())).await??;
+    stream.set_nodelay(true).map(|()| stream)
+}
+
 impl Link {
-    /// Connects in the newest version that the broker speaks.
-    pub async fn open(broker: &Broker, hello: &Hello) -> Result<(Self, Welcome), LinkError> {
+    /// Connects in the newest version that the broker speaks. Once it has reached the broker, it waits for `ready`
+    /// before it asks for a session.
+    pub async fn open(
+        broker: &Broker,
+        hello: &Hello,
+        ready: impl Future<Output = ()>,
+    ) -> Result<(Self, Welcome), LinkError> {
+        let mut stream = connect(broker).await?;
+        ready.await;
         // Some brokers refuse a version by hanging up. But so does one that is just being stopped.
         for _ in 0..2 {
-            match Self::open_in(Version::V5, broker, hello).await {
-                Err(LinkError::Closed) => {}
-                Err(LinkError::Version) => break,
+            match Self::open_in(Version::V5, stream, broker, hello).await {
+                Err(LinkError::Closed) => stream = connect(broker).await?,
+                Err(LinkError::Version) => {
+                    stream = connect(broker).await?;
+                    break;
+                }
                 other => return other,
             }
         }
-        Self::open_in(Version::V311, broker, hello).await
+        Self::open_in(Version::V311, stream, broker, hello).await
     }
 
-    async fn open_in(version: Version, broker: &Broker, hello: &Hello) -> Result<(Self, Welcome), LinkError> {
-        let stream =
-            timeout(PATIENCE, TcpStream::connect(broker.to_string())).await.map_err(io::Error::from)??;
-        stream.set_nodelay(true)?;
+    async fn open_in(
+        version: Version,
+        stream: TcpStream,
+        broker: &Broker,
+        hello: &Hello,
+    ) -> Result<(Self, Welcome), LinkError> {
         let mut unsent = BytesMut::new();
         match version {
             Version::V5 => v5::write_hello(broker, hello, &mut unsent)?,

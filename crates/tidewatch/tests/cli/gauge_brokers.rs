@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::bad_disk::{Fault, KILLED, PAGES, heads, on_bad_disk};
+use crate::bad_disk::{Fault, KILLED, PAGE_BYTES, PAGES, heads, on_bad_disk};
 use crate::gauges::{GAUGE, counted, listening, logged, logged_before_a_mark};
 use crate::harness::{PATIENCE, Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -281,8 +281,7 @@ fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind
 }
 
 #[test]
-#[should_panic(expected = "the lost session left no gap")]
-fn known_issue_a_gauge_that_ends_before_it_has_stored_a_lost_sessions_gap_signs_none() {
+fn a_gauge_that_ends_before_it_has_stored_a_lost_sessions_gap_signs_it_at_its_next_start() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     take_topic(&site, "t");
@@ -294,6 +293,28 @@ fn known_issue_a_gauge_that_ends_before_it_has_stored_a_lost_sessions_gap_signs_
     assert_eq!(gauge.exit_code(), Some(1));
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["gap 1-1"], "the lost session left no gap");
+}
+
+#[test]
+fn a_brokers_answer_that_never_came_leaves_a_gap_unless_the_session_holds_a_message() {
+    for (has_message, expected) in [(false, "gap 1-1"), (true, "1")] {
+        let site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        take_topic(&site, "t");
+        let connect = || {
+            let (gauge, mut broker) = (site.spawn(&command), Scripted(listener.accept().unwrap().0));
+            broker.packet();
+            (gauge, broker)
+        };
+        drop(connect());
+        let (mut gauge, mut broker) = connect();
+        broker.send(0x20, &[1, 0, 0]);
+        if has_message {
+            broker.send(0x30, &[0, 1, b't', 0, b'1']);
+        }
+        broker.expect(SUBSCRIBE);
+        assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), [expected]);
+    }
 }
 
 #[test]
@@ -448,17 +469,28 @@ fn known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice
 
 #[test]
 fn a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills() {
+    end_gauges_on_a_backlog(1);
+}
+
+/// The first two commits may hold only the question to the broker and its answer.
+#[test]
+fn such_a_backlog_is_logged_once_through_stops_and_kills_that_come_later() {
+    end_gauges_on_a_backlog(3);
+}
+
+fn end_gauges_on_a_backlog(commits: u64) {
     let site = Site::start();
     let broker = Mosquitto::start(&site);
     site.run(GAUGE, "");
     listening(&site, &broker, "weir").stop();
     site.write("tips", &"rain=1\n".repeat(200));
-    let stored = || heads(&site);
+    let count_in = |head: &[u8]| u64::from_le_bytes(std::array::from_fn(|at| head[9 + at]));
+    let stored = || heads(&site).chunks(PAGE_BYTES).map(count_in).max().unwrap_or(0);
     for is_clean in [true, false, true, false] {
         broker.publish_lines("weir", &site.path("tips"));
         let before = stored();
         let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic weir", broker.address));
-        eventually(|| "a message to be stored".into(), || (stored() != before).then_some(()));
+        eventually(|| "a message to be stored".into(), || (stored() >= before + commits).then_some(()));
         if is_clean {
             gauge.stop();
         }
