@@ -175,6 +175,7 @@ impl Old {
             Item { what: Imported::Message(Message::new(rows, Progress::default())), end: Some(end), weight }
         });
         (has_numbers.then(|| counted(Imported::Logged(logged))).into_iter())
+            .chain(self.forgotten_until().filter(|_| signed_done == 0).map(Imported::Forgotten).map(counted))
             .chain(self.signed(signed_done))
             .chain(has_numbers.then(|| counted(Imported::Used(used))))
             .chain(unsigned)
@@ -279,7 +280,13 @@ impl Old {
         all
     }
 
-    /// The entries above `done` that have no receipt.
+    /// The time of the first reading that is left, if earlier ones have been deleted.
+    fn forgotten_until(&self) -> Option<u64> {
+        let first = *self.segments.keys().next().filter(|&&first| first > 1)?;
+        Some(self.entries(first).iter().find_map(sample_of)?.time_ms.min(now_ms()))
+    }
+
+    /// The entries above `done`.
     fn signed(&self, done: u64) -> impl Iterator<Item = Item> {
         let (settled, note) = (self.settled(), self.note.as_ref());
         let sample = |number| {
@@ -290,12 +297,17 @@ impl Old {
         let waits = move |number: u64| {
             let is_unread =
                 note.is_some_and(|note| note.unread.iter().any(|&(from, to)| (from..=to).contains(&number)));
-            number > done && (number > settled || is_unread) && moved.is_none_or(|(from, _)| from != number)
+            (number > settled || is_unread) && moved.is_none_or(|(from, _)| from != number)
         };
         let entries = self.segments.keys().flat_map(|&first| self.entries(first));
-        entries.filter(move |entry| waits(entry.number())).filter_map(|entry| {
+        entries.filter(move |entry| entry.number() > done).filter_map(move |entry| {
             // Nothing says whether it brought its time along. If it did, it must be known when it comes again.
-            let what = Imported::Signed(entry.number(), Row { sample: sample_of(&entry)?, is_dated: true });
+            let row = Row { sample: sample_of(&entry)?, is_dated: true };
+            let what = if waits(entry.number()) {
+                Imported::Signed(entry.number(), row)
+            } else {
+                Imported::Saved(row)
+            };
             Some(Item { what, end: Some((SIGNED.into(), entry.number())), weight: 1 })
         })
     }
@@ -343,7 +355,7 @@ impl From<OldRows> for Rows {
             let measurements = measurements.into_iter().map(measurement).collect();
             Row { sample: Sample { time_ms, measurements }, is_dated: true }
         };
-        Self { rows: samples.into_iter().map(row).collect(), skipped: Vec::new(), kept }
+        Self { rows: samples.into_iter().map(row).collect(), kept, ..Self::default() }
     }
 }
 

@@ -54,7 +54,8 @@ impl Backlog {
                         backlog.list(old.owner().map_or(SensorId(0), |owner| owner.1), number, row.sample);
                     }
                     Imported::Message(message) => backlog.waiting += message.rows.rows.len() as u64,
-                    Imported::Logged(_) | Imported::Used(_) => {}
+                    Imported::Logged(_) | Imported::Used(_) | Imported::Saved(_) | Imported::Forgotten(_) => {
+                    }
                 }
             }
         }

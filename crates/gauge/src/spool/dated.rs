@@ -14,8 +14,8 @@ use super::rows::{Leaf, Span, Stored, paged};
 use super::state::State;
 use crate::decode::Row;
 
-/// A row that is dated this close to the gauge's clock is never refused. Forgotten rows from a logger whose clock was
-/// ahead would otherwise keep the present river from the log.
+/// Forgotten rows from a logger whose clock was ahead must not keep the present river from the log. So they refuse no
+/// row that is dated this close to the gauge's clock.
 const PRESENT_MS: u64 = 3_600_000;
 
 /// A kind, how many of that kind precede it in its row, and a value with no zeros at its end.
@@ -36,6 +36,12 @@ pub(super) enum Verdict {
     Stored,
     /// These values of the row may be new or not.
     Unsure(Row),
+}
+
+impl Verdict {
+    pub(super) fn new_values(&self) -> Option<&Row> {
+        if let Self::New(row) = self { Some(row) } else { None }
+    }
 }
 
 impl Known {
@@ -70,10 +76,13 @@ impl Known {
         row.sample
             .measurements
             .extend(keys(&all).zip(&all).filter(|(key, _)| !stored.contains(key)).map(|it| it.1));
+        let is_present = time.abs_diff(self.now_ms) <= PRESENT_MS;
         if row.sample.measurements.is_empty() {
             Verdict::Stored
-        } else if time.abs_diff(self.now_ms) > PRESENT_MS
-            && self.unsure.iter().any(|span| span.contains(time))
+        } else if self
+            .unsure
+            .iter()
+            .any(|span| span.contains(time) && !(is_present && span.last > self.now_ms))
         {
             Verdict::Unsure(row)
         } else {

@@ -5,7 +5,7 @@ use std::io;
 
 use super::Spool;
 use super::queue::Run;
-use super::rows::Stored;
+use super::rows::{Span, Stored};
 use super::state::State;
 use crate::decode::Row;
 use crate::delivery::{Delivery, Message};
@@ -13,6 +13,10 @@ use crate::delivery::{Delivery, Message};
 pub(crate) enum Imported {
     /// The log has reached this number.
     Logged(u64),
+    /// This row is in the log, and is only to be known if it comes again.
+    Saved(Row),
+    /// Rows up to this time may be in the log, and nothing says which.
+    Forgotten(u64),
     /// This row was signed under this number.
     Signed(u64, Row),
     /// Numbers up to this one were signed. Those that have not come are lost.
@@ -38,6 +42,11 @@ impl Spool {
         for item in items {
             match item {
                 Imported::Logged(number) => next.hot.queue.learn(number),
+                Imported::Saved(row) => {
+                    next.push(Stored(row));
+                    next.hot.queue.unnumbered.start += 1;
+                }
+                Imported::Forgotten(last) => next.hot.forgotten = Span::widen(next.hot.forgotten, [0, last]),
                 Imported::Signed(number, row) => {
                     next.lose_up_to(number - 1);
                     next.push_signed(number, Stored(row));

@@ -179,3 +179,25 @@ fn a_message_that_c020446c_had_stored_is_known_when_it_comes_again() {
     drop(gauge);
     assert_whole(&site, BROKER, "spool-4", 7);
 }
+
+#[test]
+fn a_download_that_overlaps_what_an_earlier_release_logged_doubles_no_row() {
+    for deleted in [0, 3] {
+        let mut site = unpack(FIRST_SPOOL);
+        // That release deleted each file of entries once all of them were saved.
+        let segment = |first: usize| site.path(&format!("spool/{first:020}.entries"));
+        let slots = fs::read(segment(1)).unwrap();
+        fs::remove_file(segment(1)).unwrap();
+        fs::write(segment(1 + deleted), &slots[192 * deleted..]).unwrap();
+        site.start_all();
+        site.run(GAUGE, "");
+        let readings = site.readings(105).into_iter().filter_map(|(_, entry)| entry.reading());
+        let rows = readings.map(|it| format!("time={}e-3,{}\n", it.time_ms, it.measurements[0]));
+        site.output(GAUGE, &String::from_iter(rows));
+        assert_whole(&site, 0, "spool", 105);
+        assert_eq!(
+            fs::read_to_string(site.path("spool/skipped")).unwrap_or_default().lines().count(),
+            deleted
+        );
+    }
+}
