@@ -90,6 +90,7 @@ impl Gauge {
                 // What the spool lost had reached the log after all.
                 (_, None) | (Held::Gap { .. }, Some(Err(Refused::NumberTaken(_)))) => {}
                 (&Held::Reading { number, .. }, result @ Some(Err(Refused::NumberTaken(_)))) => {
+                    (self.flush)().await;
                     match self.renumber(number).await {
                         Err(error) if is_full(&error) => {
                             self.outcomes.push_front((held, result));
@@ -105,6 +106,7 @@ impl Gauge {
             }
             self.spool.lock().settle(&held);
         }
+        (self.flush)().await;
         Ok(())
     }
 

@@ -88,15 +88,19 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     tell: Box<dyn FnMut(Notice) + Send>,
+    /// Waits until what was told would outlast a kill.
+    flush: Box<dyn Fn() -> BoxFuture<'static, ()> + Send>,
 }
 
 impl Gauge {
-    /// Opens or makes the spool in `folder`. It must be called on a Tokio runtime.
+    /// Opens or makes the spool in `folder`. It must be called on a Tokio runtime. The spool lets go of a reading only
+    /// once its receipt has gone to `tell`, and `flush` has ended.
     pub fn open(
         reader: Reader,
         secret: SensorSecret,
         folder: &Path,
         tell: impl FnMut(Notice) + Send + 'static,
+        flush: impl Fn() -> BoxFuture<'static, ()> + Send + 'static,
     ) -> Result<Self, Error> {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
@@ -113,6 +117,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             tell: Box::new(tell),
+            flush: Box::new(flush),
             network,
             sensor,
             secret,

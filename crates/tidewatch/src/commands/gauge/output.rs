@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::serve::Stop;
 use crate::printer::Printer;
 
-/// How long a gauge that was stopped, or has failed, waits for its output to be read.
+/// How long a gauge waits for its output to be read, unless it has done all its work.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Output {
@@ -23,6 +23,8 @@ pub(super) struct Output {
     json: bool,
     skipped: AtomicU64,
     has_missed: AtomicBool,
+    /// Whether receipts have been waited for in vain, and have not all been printed since.
+    is_stalled: AtomicBool,
 }
 
 /// One gauge's share of the output. If it is of a config, its name stands before its lines.
@@ -35,7 +37,7 @@ pub(super) struct Voice {
 impl Output {
     pub(super) fn new(json: bool) -> io::Result<Self> {
         let (out, err) = (Printer::new(io::stdout())?, Printer::new(io::stderr())?);
-        Ok(Self { out, err, json, skipped: 0.into(), has_missed: false.into() })
+        Ok(Self { out, err, json, skipped: 0.into(), has_missed: false.into(), is_stalled: false.into() })
     }
 
     /// Once every gauge has ended.
@@ -90,8 +92,17 @@ impl Voice {
         let Notice::Saved(receipt) = notice else { return self.warn(notice) };
         let line =
             if output.json { serde_json::to_string(receipt).unwrap_or_default() } else { self.named(notice) };
+        output.is_stalled.fetch_and(output.out.queued() > 0, Ordering::Relaxed);
         if output.out.print(line) {
             output.err.print("nobody reads the output, so receipts are left out of it for now".into());
+        }
+    }
+
+    /// Waits until the receipts so far are printed, unless their reader has stalled.
+    pub(super) async fn flush(self) {
+        let Output { out, is_stalled, .. } = &*self.output;
+        if !is_stalled.load(Ordering::Relaxed) {
+            is_stalled.store(timeout(FLUSH_PATIENCE, flush(out)).await.is_err(), Ordering::Relaxed);
         }
     }
 
@@ -131,6 +142,6 @@ impl Voice {
 
 async fn flush(printer: &Printer) {
     while printer.queued() > 0 {
-        sleep(Duration::from_millis(5)).await;
+        sleep(Duration::from_millis(1)).await;
     }
 }

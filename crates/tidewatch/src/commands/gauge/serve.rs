@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use tidewatch_client::Reader;
 use tidewatch_gauge::{Declaration, Error, Gauge, Settings, dry_run};
@@ -136,7 +137,9 @@ impl Job {
             (self.reader.clone(), SensorSecret::from_seed(self.seed), self.voice.clone());
         let spool = self.settings.spool.clone().context("it has no spool")?;
         let open = move || {
-            let opened = Gauge::open(reader, secret, &spool, move |notice| voice.tell(&notice));
+            let teller = voice.clone();
+            let flush = move || voice.clone().flush().boxed();
+            let opened = Gauge::open(reader, secret, &spool, move |notice| teller.tell(&notice), flush);
             opened.with_context(|| format!("cannot start on {}", spool.display()))
         };
         let gauge = spawn_blocking(open).await??;
