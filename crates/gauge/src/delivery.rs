@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::Notice;
-use crate::decode::{BadInput, Decoded, Row, SetAside};
+use crate::decode::{BadInput, Decoded, Lost, Row, SetAside};
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -33,6 +33,8 @@ pub(crate) struct Message {
 #[derive(Default)]
 pub(crate) struct Rows {
     pub(crate) rows: Vec<Row>,
+    /// In their order.
+    pub(crate) losses: Vec<Lost>,
     pub(crate) skipped: Vec<Notice>,
     /// What was skipped, as lines for the spool's file of them.
     pub(crate) kept: String,
@@ -92,7 +94,7 @@ impl Message {
 
 impl Rows {
     pub(crate) fn add(&mut self, place: impl Fn() -> String, decoded: Decoded) {
-        self.rows.extend(decoded.rows);
+        self.append(Self { rows: decoded.rows, losses: decoded.losses, ..Self::default() });
         for SetAside { why, kept } in decoded.set_aside {
             self.kept += &kept;
             self.skipped.push(Notice::Skipped { place: place(), why });
@@ -101,8 +103,24 @@ impl Rows {
 
     /// Sets bytes aside as a comment, so that no gauge reads them.
     pub(crate) fn skip(&mut self, place: &str, why: BadInput, bytes: &[u8], now_ms: u64) {
-        let set_aside = vec![SetAside::whole(why, bytes, now_ms)];
-        self.add(|| place.into(), Decoded { rows: Vec::new(), set_aside });
+        self.add(|| place.into(), Decoded::refused(why, bytes, now_ms));
+    }
+
+    pub(crate) fn append(&mut self, more: Self) {
+        let before = self.rows.len();
+        self.losses.extend(more.losses.iter().map(|&lost| Lost { after: before + lost.after, ..lost }));
+        self.rows.extend(more.rows);
+        self.skipped.extend(more.skipped);
+        self.kept += &more.kept;
+    }
+
+    /// Each row, and each loss in its place among them.
+    pub(crate) fn with_losses(&self) -> impl Iterator<Item = Result<&Row, &Lost>> {
+        let (mut rows, mut losses) = (self.rows.iter().enumerate().peekable(), self.losses.iter().peekable());
+        std::iter::from_fn(move || {
+            let lost = losses.next_if(|lost| rows.peek().is_none_or(|(at, _)| lost.after <= *at));
+            lost.map(Err).or_else(|| Some(Ok(rows.next()?.1)))
+        })
     }
 
     /// What it counts for against [`AHEAD_MAX`].

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use crate::delivery::{Delivery, Saved};
 use crate::source::{Outlet, Start};
-use crate::spool::Known;
+use crate::spool::{Known, Rain};
 use crate::{Declaration, Error, Notice, Sample, Source};
 
 /// Shows each reading until the source has ended, until `stop`, or until `show` has had enough.
@@ -20,6 +20,7 @@ pub async fn dry_run(
     let scratch = tempfile::tempdir()?;
     let saved = Saved { spool: rand::random(), ..Saved::default() };
     let (outlet, mut deliveries, _stops_when_dropped) = Outlet::new();
+    let (mut rain, is_counter) = (Rain::default(), declaration.counts_rain());
     tokio::spawn(source.run(Start { declaration, saved, folder: scratch.path().into() }, outlet));
     let (mut stop, mut known) = (pin!(stop), Known::default());
     loop {
@@ -28,9 +29,14 @@ pub async fn dry_run(
             None => return Ok(()),
             Some(Delivery::Message(message)) => {
                 (message.stored)();
-                let mut new = message.rows.rows.into_iter().filter_map(|row| known.admit_and_remember(row));
-                if new.try_for_each(|row| show(row.sample)).is_break() {
-                    return Ok(());
+                for item in message.rows.with_losses() {
+                    let new = item.ok().and_then(|row| known.admit_and_remember(row.clone()));
+                    if rain.needs_gap(item, new.as_ref(), is_counter) {
+                        tell(Notice::RainLost);
+                    }
+                    if new.is_some_and(|row| show(row.sample).is_break()) {
+                        return Ok(());
+                    }
                 }
                 message.rows.skipped.into_iter().for_each(&mut tell);
             }

@@ -22,6 +22,8 @@ pub enum Notice {
     Broker(String),
     /// The broker has done this, so messages may be missing, and a gap is signed.
     Missed(&'static str),
+    /// Rain was not measured, or was in something that is lost or set aside, so a gap is signed.
+    RainLost,
     /// The broker's session still holds these earlier topics.
     Leaving(String),
     /// A line, message or value was skipped.
@@ -87,6 +89,7 @@ impl fmt::Display for Notice {
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
             Self::Broker(what) => write!(f, "the broker {what}"),
             Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
+            Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
             Self::Leaving(topics) => {
                 write!(f, "leaving {topics}: until then, a message that fits the new topic too comes twice")
             }

@@ -60,6 +60,7 @@ impl Gauge {
         }
         let (folder, can_wait) = (self.folder.clone(), source.can_wait());
         let start = move |spool: &mut Spool| {
+            spool.counts_rain = declaration.counts_rain();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();

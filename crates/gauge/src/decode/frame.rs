@@ -17,8 +17,10 @@ pub enum Frame {
     Record(usize),
     /// The beginning of one.
     Incomplete,
-    /// One that is over its limit.
+    /// A line that is over its limit.
     TooLong,
+    /// A JSON document that is over its limit.
+    DocumentTooLong,
 }
 
 pub(super) fn first(unread: &[u8], encoding: &'static Encoding, may_be_json: bool, has_ended: bool) -> Frame {
@@ -66,7 +68,7 @@ fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
                 Frame::Incomplete
             });
         }
-        Err(_) if unread.len() > RECORD_BYTES_MAX => return Some(Frame::TooLong),
+        Err(_) if unread.len() > RECORD_BYTES_MAX => return Some(Frame::DocumentTooLong),
         Err(_) => return Some(Frame::Incomplete),
     }
     let (value, rest) = text.split_at(values.byte_offset());

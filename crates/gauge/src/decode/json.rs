@@ -1,15 +1,19 @@
 //! JSON: a row is an object or an array, and a field is a name, a place or a path (RFC 9535) within it.
 
+use std::borrow::Cow;
+
 use serde_json::Value;
+use serde_json::value::RawValue;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Format, Role, Selector};
+use super::json_rows::items;
 use super::row::{Cell, Origin};
 use super::{BadInput, Pass, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
-    let document: Value = match serde_json::from_str(text) {
+    let document: &RawValue = match serde_json::from_str(text) {
         Ok(document) => document,
         Err(error) => {
             if matches!(text, "[" | "{") && declaration.columns.is_none() {
@@ -22,27 +26,24 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
             );
         }
     };
-    if declaration.format.map_or_else(|| senml::is_pack(&document), |format| format == Format::Senml) {
-        return senml::read(pass, &document);
+    if declaration.format.map_or_else(|| senml::is_pack(document), |format| format == Format::Senml) {
+        return senml::read(pass, document);
     }
-    let rows = match (&declaration.rows, &document) {
-        (Some(path), _) => path.query(&document).all(),
-        (None, Value::Array(rows)) if rows.iter().all(|row| row.is_object() || row.is_array()) => {
-            rows.iter().collect()
+    let rows = match declaration.rows.as_ref().map(|path| path.find(document)) {
+        Some(Ok(rows)) => rows,
+        Some(Err(error)) => return pass.refuse(BadInput::Form(error.to_string()), text),
+        None => {
+            let rows =
+                items(document).filter(|rows| rows.iter().all(|row| row.get().starts_with(['{', '['])));
+            rows.unwrap_or(vec![document]).into_iter().map(Cow::Borrowed).collect()
         }
-        (None, row) => vec![row],
     };
     if rows.is_empty() {
         return pass.refuse(BadInput::Form("it has no rows, or none where `rows` says".into()), text);
     }
     let mut dated = Vec::new();
-    for row in rows {
-        let cells = if declaration.fields.is_empty() {
-            own_cells(declaration, row)
-        } else {
-            declared_cells(declaration, row)
-        };
-        match cells {
+    for row in &rows {
+        match cells(declaration, row) {
             Ok(cells) => dated.extend(pass.date(cells, Origin::Other(row))),
             Err(why) => pass.set_aside(vec![BadInput::Form(why)], Origin::Other(row)),
         }
@@ -58,9 +59,18 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     }
 }
 
+fn cells(declaration: &Declaration, row: &RawValue) -> Result<Vec<Cell<'static>>, String> {
+    let row = serde_json::from_str(row.get()).map_err(|error| error.to_string())?;
+    if declaration.fields.is_empty() {
+        own_cells(declaration, &row)
+    } else {
+        declared_cells(declaration, &row)
+    }
+}
+
 /// An object whose names are `time` and the kinds'. Any other may be a unit, a series or the time, so it is passed
 /// over only if the owner has listed the names that count.
-fn own_cells<'a>(declaration: &Declaration, row: &'a Value) -> Result<Vec<Cell<'a>>, String> {
+fn own_cells(declaration: &Declaration, row: &Value) -> Result<Vec<Cell<'static>>, String> {
     let object = row.as_object().ok_or("it is no JSON object: declare where its values are")?;
     let listed = declaration.columns.as_ref();
     let mut cells = Vec::new();
@@ -81,7 +91,7 @@ fn own_cells<'a>(declaration: &Declaration, row: &'a Value) -> Result<Vec<Cell<'
     Ok(cells)
 }
 
-fn declared_cells<'a>(declaration: &Declaration, row: &'a Value) -> Result<Vec<Cell<'a>>, String> {
+fn declared_cells(declaration: &Declaration, row: &Value) -> Result<Vec<Cell<'static>>, String> {
     let mut cells = Vec::new();
     for field in &declaration.fields {
         let value = match &field.from {
@@ -99,12 +109,13 @@ fn declared_cells<'a>(declaration: &Declaration, row: &'a Value) -> Result<Vec<C
     Ok(cells)
 }
 
-fn cell<'a>(declaration: &Declaration, role: Role, value: &'a Value) -> Cell<'a> {
+fn cell(declaration: &Declaration, role: Role, value: &Value) -> Cell<'static> {
     match value {
         Value::Null => Cell::new(role, ""),
-        Value::String(text) => {
-            Cell { has_decimal_comma: declaration.has_decimal_comma(), ..Cell::new(role, text.trim()) }
-        }
+        Value::String(text) => Cell {
+            has_decimal_comma: declaration.has_decimal_comma(),
+            ..Cell::new(role, text.trim().to_owned())
+        },
         other => Cell::new(role, other.to_string()),
     }
 }

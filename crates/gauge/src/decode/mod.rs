@@ -7,8 +7,10 @@ mod counter;
 mod declaration;
 mod frame;
 mod json;
+mod json_rows;
 mod labelled;
 mod outcome;
+mod oversize;
 mod row;
 mod sdi12;
 mod senml;
@@ -23,7 +25,9 @@ mod value;
 use self::declaration::Format;
 pub use self::declaration::{Changes, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
+pub(crate) use self::outcome::Lost;
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
+pub(crate) use self::oversize::Oversize;
 pub use self::state::STATE_BYTES_MAX;
 use self::state::State;
 pub use self::table::Columns;
@@ -105,8 +109,7 @@ impl Decoder {
             self.state.retained.has(&record).then_some(BadInput::RetainedAgain)
         };
         if let Some(why) = refusal {
-            let set_aside = vec![SetAside::whole(why, record.bytes, record.now_ms)];
-            return Decoded { rows: Vec::new(), set_aside };
+            return Decoded::refused(why, record.bytes, record.now_ms);
         }
         if record.topic.is_some() {
             // A header holds for its own message only, since other publishers may share the topic.
@@ -168,6 +171,7 @@ impl Pass<'_> {
             None | Some(Format::Json | Format::Senml) => {
                 if !self.passes_over(text) {
                     json::read(self, text.trim());
+                    self.decoded.put_undated_losses_last();
                 }
                 return;
             }
@@ -176,7 +180,11 @@ impl Pass<'_> {
         while !rest.is_empty() {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
-            let content = line.trim_end_matches(['\n', '\r']);
+            let mut content = line.trim_end_matches(['\n', '\r']);
+            // A power cut leaves zeros in a file, behind which its logger goes on.
+            if content.starts_with("\0\0\0\0") {
+                content = content.trim_start_matches('\0');
+            }
             // A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
             if self.state.lines_skipped < self.declaration.skip_lines && self.is_dated_row(read_line, content)
             {
@@ -205,13 +213,22 @@ impl Pass<'_> {
         }
         // DOS ends a file with the byte 26.
         let line = line.trim().trim_end_matches('\x1a');
-        line.is_empty() || self.declaration.ignore.iter().any(|start| line.starts_with(start))
+        let is_ignored =
+            |start: &String| line.starts_with(start) && !(start == "#" && is_failed_formula(line));
+        line.is_empty() || self.declaration.ignore.iter().any(is_ignored)
     }
 
     /// Sets aside text of which no row can be made.
     fn refuse(&mut self, why: BadInput, text: &str) {
-        self.decoded.set_aside.push(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
+        self.decoded.refuse(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
     }
+}
+
+/// Whether the first of a line's cells is a spreadsheet's error, such as `#N/A` or `#DIV/0!`.
+fn is_failed_formula(line: &str) -> bool {
+    let is_error =
+        |cell: &str| cell.ends_with(['!', '?']) && !cell.contains(|it: char| it == ' ' || it.is_lowercase());
+    line.starts_with("#N/A") || line.split_once([',', ';', '\t']).is_some_and(|(cell, _)| is_error(cell))
 }
 
 /// A hash that is stored, and so must never change.

@@ -30,6 +30,54 @@ pub struct Decoded {
     pub rows: Vec<Row>,
     /// What cannot.
     pub set_aside: Vec<SetAside>,
+    pub(crate) losses: Vec<Lost>,
+}
+
+/// A place among rows where rain may be missing.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Lost {
+    /// How many rows come before it.
+    pub(crate) after: usize,
+    pub(crate) time_ms: Option<u64>,
+    /// Whether it is a counter's step. Any other loss is made good by a counter's next total.
+    pub(crate) is_step: bool,
+}
+
+impl Decoded {
+    /// Of bytes that are set aside whole.
+    pub(crate) fn refused(why: BadInput, bytes: &[u8], now_ms: u64) -> Self {
+        let mut decoded = Self::default();
+        decoded.refuse(SetAside::whole(why, bytes, now_ms));
+        decoded
+    }
+
+    /// Sets something aside, and counts it as a loss if it may have been a row.
+    pub(super) fn refuse(&mut self, it: SetAside) {
+        let may_be_row = match it.why {
+            BadInput::Value(..) | BadInput::Count(0) | BadInput::OtherTopic | BadInput::Header(_) => false,
+            BadInput::Damaged | BadInput::TooLong => true,
+            _ => !it.kept.is_empty(),
+        };
+        if may_be_row {
+            self.lose(Kind::RAIN, None, false);
+        }
+        self.set_aside.push(it);
+    }
+
+    /// Notes that a value of this kind is missing here.
+    pub(super) fn lose(&mut self, kind: Kind, time_ms: Option<u64>, is_step: bool) {
+        if kind == Kind::RAIN {
+            self.losses.push(Lost { after: self.rows.len(), time_ms, is_step });
+        }
+    }
+
+    /// A document's rows are sorted, so a loss without a time may be newer than all of them.
+    pub(super) fn put_undated_losses_last(&mut self) {
+        for lost in self.losses.iter_mut().filter(|lost| lost.time_ms.is_none() && !lost.is_step) {
+            lost.after = self.rows.len();
+        }
+        self.losses.sort_by_key(|lost| lost.after);
+    }
 }
 
 /// The 1 to 16 values of one moment.

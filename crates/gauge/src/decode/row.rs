@@ -62,6 +62,7 @@ impl Pass<'_> {
         match self.time_ms(&others, kinds) {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
+                values.shrink_to_fit();
                 Some(Dated { time_ms, values, origin })
             }
             Err(why) => {
@@ -109,7 +110,10 @@ impl Pass<'_> {
             match self.measurement(kind, cell, row.time_ms) {
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
-                Err(why) => faults.push(BadInput::Value(kind, why)),
+                Err(why) => {
+                    self.decoded.lose(kind, row.time_ms, false);
+                    faults.push(BadInput::Value(kind, why));
+                }
             }
         }
         let count = measurements.len();
@@ -141,7 +145,12 @@ impl Pass<'_> {
         let rule = self.declaration.rule(kind);
         let text = with_point(&cell.text, cell.has_decimal_comma);
         // Loggers write NAN for an instrument that did not answer.
-        if text.is_empty() || text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
+        if text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
+            self.decoded.lose(kind, time_ms, false);
+            return Ok(None);
+        }
+        // Kinds that are measured at different times leave each other's cells empty.
+        if text.is_empty() {
             return Ok(None);
         }
         if let Some(unit) = cell.unit {
@@ -159,17 +168,22 @@ impl Pass<'_> {
         if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
             return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));
         }
-        let now_ms = self.record.now_ms;
+        // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
+        let (value, now_ms) = (value.round_dp(9), self.record.now_ms);
         let counter = match self.state.counters.entry(kind) {
             Entry::Occupied(counter) => counter.into_mut(),
             Entry::Vacant(place) => {
                 place.insert(Counter::new(value, time_ms.unwrap_or(now_ms)));
+                self.decoded.lose(kind, time_ms, true);
                 return Ok(None);
             }
         };
         match time_ms {
             Some(time_ms) if !counter.advances_to(time_ms, now_ms)? => Ok(None),
-            _ => counter.step(kind, rule, value).map(Some),
+            _ => counter
+                .step(kind, rule, value)
+                .map(Some)
+                .inspect_err(|_| self.decoded.lose(kind, time_ms, true)),
         }
     }
 
@@ -181,6 +195,6 @@ impl Pass<'_> {
             Origin::Replayable(line) => SetAside::replayable(why, line, now_ms),
             Origin::Other(row) => SetAside::whole(why, row.to_string().as_bytes(), now_ms),
         });
-        self.decoded.set_aside.extend(set_aside);
+        set_aside.for_each(|it| self.decoded.refuse(it));
     }
 }

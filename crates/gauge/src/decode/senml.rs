@@ -4,31 +4,35 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::{Value, json};
+use serde_json::value::RawValue;
+use serde_json::{Value, from_str, json};
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Role, Selector};
+use super::json_rows::items;
 use super::row::{Cell, Dated, Origin};
-use super::{BadInput, Pass};
+use super::{BadInput, Pass, digest};
 
 /// Times below this count from now, and not from 1970.
 const RELATIVE_S_MAX: f64 = (1u64 << 28) as f64;
 /// A base name or unit is copied to every record, so a long one would make a small pack fill the memory.
 const BASE_BYTES_MAX: usize = 256;
+/// The most kinds whose instruments are remembered. It bounds the decoder's state.
+const INSTRUMENTS_MAX: usize = 16;
 
 /// A base field, whose name starts with b, holds until a later record replaces it.
 #[derive(Default, Deserialize)]
-struct Record<'a> {
-    bn: Option<&'a str>,
+struct Record {
+    bn: Option<String>,
     bt: Option<f64>,
-    bu: Option<&'a str>,
+    bu: Option<String>,
     bv: Option<f64>,
     bs: Option<f64>,
     bver: Option<u64>,
-    n: Option<&'a str>,
+    n: Option<String>,
     t: Option<f64>,
-    u: Option<&'a str>,
+    u: Option<String>,
     #[serde(alias = "vs", alias = "vb", alias = "vd")]
     v: Option<Value>,
     s: Option<f64>,
@@ -37,12 +41,12 @@ struct Record<'a> {
 }
 
 /// A record with its base fields applied.
-struct Resolved<'a> {
+struct Resolved {
     name: String,
     /// The name without its base.
-    own_name: &'a str,
+    own_name: String,
     seconds: f64,
-    unit: Option<&'a str>,
+    unit: Option<String>,
     /// A base unit of metres may have been meant for the levels alone.
     has_own_unit: bool,
     value: Option<Value>,
@@ -50,27 +54,28 @@ struct Resolved<'a> {
 }
 
 /// Records as a pack of their own.
-struct Kept<'a>(Vec<&'a Resolved<'a>>);
+struct Kept<'a>(Vec<&'a Resolved>);
 
 impl std::fmt::Display for Kept<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let record = |it: &&Resolved<'_>| json!({"n": it.name, "t": it.seconds, "u": it.unit, "v": it.value, "s": it.sum});
+        let record =
+            |it: &&Resolved| json!({"n": it.name, "t": it.seconds, "u": it.unit, "v": it.value, "s": it.sum});
         Value::from_iter(self.0.iter().map(record)).fmt(f)
     }
 }
 
-pub(super) fn is_pack(document: &Value) -> bool {
-    let is_record = |record: &Value| ["n", "bn", "v"].iter().any(|field| record.get(field).is_some());
-    document.as_array().is_some_and(|records| records.iter().any(is_record))
+pub(super) fn is_pack(document: &RawValue) -> bool {
+    let is_record = |record: Value| ["n", "bn", "v"].iter().any(|field| record.get(field).is_some());
+    items(document).is_some_and(|items| items.iter().any(|item| from_str(item.get()).is_ok_and(is_record)))
 }
 
-pub(super) fn read(pass: &mut Pass<'_>, pack: &Value) {
+pub(super) fn read(pass: &mut Pass<'_>, pack: &RawValue) {
     let records = match resolve(pack) {
         Ok(records) if records.is_empty() => {
-            return pass.set_aside(vec![BadInput::Count(0)], Origin::Other(pack));
+            return pass.set_aside(vec![BadInput::Count(0)], Origin::Other(&pack));
         }
         Ok(records) => records,
-        Err(why) => return pass.set_aside(vec![BadInput::Senml(why)], Origin::Other(pack)),
+        Err(why) => return pass.set_aside(vec![BadInput::Senml(why)], Origin::Other(&pack)),
     };
     let refuse =
         |pass: &mut Pass<'_>, why, record| pass.set_aside(vec![why], Origin::Other(&Kept(vec![record])));
@@ -82,15 +87,17 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &Value) {
                 names.entry(kind).or_default().insert(&record.name);
                 taken.push((kind, record));
             }
-            Err(why) => refuse(pass, BadInput::Senml(why), record),
+            Err(why) => {
+                refuse(pass, BadInput::Senml(why), record);
+                // Its name shows that it is no rain.
+                pass.decoded.losses.clear();
+            }
         }
     }
     let mut moments = BTreeMap::<_, Vec<_>>::new();
     for (kind, record) in taken {
-        // The whole name is what identifies an instrument.
-        if let Some(other) = names[&kind].iter().find(|name| **name != record.name) {
-            let (own, other) = (quoted(&record.name), quoted(other));
-            let why = format!("{own} and {other} are two instruments: choose one with `{kind}.from`");
+        if let Err(why) = check_instrument(pass, kind, &record.name, &names[&kind]) {
+            pass.decoded.lose(kind, None, false);
             refuse(pass, BadInput::Value(kind, why), record);
             continue;
         }
@@ -109,11 +116,32 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &Value) {
     }
 }
 
+/// The whole name is what identifies an instrument, and a kind keeps the first that it has had.
+fn check_instrument(
+    pass: &mut Pass<'_>,
+    kind: Kind,
+    name: &str,
+    in_pack: &BTreeSet<&str>,
+) -> Result<(), String> {
+    if let Some(other) = in_pack.iter().find(|other| **other != name) {
+        let (own, other) = (quoted(name), quoted(other));
+        return Err(format!("{own} and {other} are two instruments: choose one with `{kind}.from`"));
+    }
+    let (known, own) = (&mut pass.state.instruments, digest(&[name.as_bytes()]) as u32);
+    // A kind's name alone names no instrument.
+    let is_unchecked =
+        name.parse::<Kind>().is_ok() || known.len() >= INSTRUMENTS_MAX && !known.contains_key(&kind);
+    if is_unchecked || *known.entry(kind).or_insert(own) == own {
+        return Ok(());
+    }
+    Err(format!("{} is another instrument than before: choose one with `{kind}.from`", quoted(name)))
+}
+
 /// Leaves out the records that only set base fields.
-fn resolve(pack: &Value) -> Result<Vec<Resolved<'_>>, String> {
+fn resolve(pack: &RawValue) -> Result<Vec<Resolved>, String> {
     let (mut base, mut resolved) = (Record::default(), Vec::new());
-    for record in pack.as_array().ok_or("a pack is an array of records")? {
-        let record = Record::deserialize(record)
+    for record in items(pack).ok_or("a pack is an array of records")? {
+        let record = from_str::<Record>(record.get())
             .map_err(|_| "a record has a field of the wrong type, or two values")?;
         // The RFC marks a field that must be understood with a final underscore. It may bear on any record.
         if let Some(field) = record.others.keys().find(|field| field.ends_with('_')) {
@@ -123,7 +151,7 @@ fn resolve(pack: &Value) -> Result<Vec<Resolved<'_>>, String> {
         if let Some(version) = record.bver.filter(|&version| version > 10 && version != 26) {
             return Err(format!("its version is {version}, which may mean something else"));
         }
-        if [record.bn, record.bu].iter().flatten().any(|text| text.len() > BASE_BYTES_MAX) {
+        if [&record.bn, &record.bu].into_iter().flatten().any(|text| text.len() > BASE_BYTES_MAX) {
             return Err(format!("a base name or unit is longer than {BASE_BYTES_MAX} bytes"));
         }
         base.bn = record.bn.or(base.bn);
@@ -134,11 +162,11 @@ fn resolve(pack: &Value) -> Result<Vec<Resolved<'_>>, String> {
         if record.v.is_some() || record.s.is_some() {
             let own_name = record.n.unwrap_or_default();
             resolved.push(Resolved {
-                name: [base.bn.unwrap_or_default(), own_name].concat(),
+                name: [base.bn.as_deref().unwrap_or_default(), &own_name].concat(),
                 own_name,
                 seconds: base.bt.unwrap_or(0.0) + record.t.unwrap_or(0.0),
-                unit: record.u.or(base.bu),
                 has_own_unit: record.u.is_some(),
+                unit: record.u.or_else(|| base.bu.clone()),
                 value: record.v.map(|v| v.as_f64().map_or(v, |v| (base.bv.unwrap_or(0.0) + v).into())),
                 sum: record.s.map(|sum| base.bs.unwrap_or(0.0) + sum),
             });
@@ -148,7 +176,7 @@ fn resolve(pack: &Value) -> Result<Vec<Resolved<'_>>, String> {
 }
 
 /// `None` for a record that the declaration leaves out.
-fn kind_of(pass: &Pass<'_>, record: &Resolved<'_>) -> Result<Option<Kind>, String> {
+fn kind_of(pass: &Pass<'_>, record: &Resolved) -> Result<Option<Kind>, String> {
     if pass.declaration.fields.is_empty() {
         let last_part = record.name.rsplit([':', '/']).next().unwrap_or_default();
         return last_part.parse().map(Some).map_err(|error: tidewatch_proof::Error| error.to_string());
@@ -176,7 +204,7 @@ fn moment(pass: &Pass<'_>, seconds: f64) -> Result<(u64, bool), String> {
     Ok((pass.declaration.time.check_range(time_ms, &seconds.to_string(), now_ms)?, is_absolute))
 }
 
-fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved<'_>) -> Cell<'a> {
+fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved) -> Cell<'a> {
     let rule = pass.declaration.rule(kind);
     let number = record.sum.filter(|_| rule.counter).or(record.value.as_ref().and_then(Value::as_f64));
     let Some(number) = number else {
@@ -185,12 +213,12 @@ fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved<'_>) -> Cell<'a> {
     };
     // RFC 8428 has no millimetres, so a pack that keeps to it gives rain in metres.
     if kind == Kind::RAIN
-        && record.unit == Some("m")
+        && record.unit.as_deref() == Some("m")
         && rule.unit.is_none()
         && rule.scale.is_none()
         && record.has_own_unit
     {
         return Cell::new(Role::Value(kind), format!("{:e}", (number * 1e9).round() / 1e6));
     }
-    Cell { unit: record.unit, ..Cell::new(Role::Value(kind), format!("{number:e}")) }
+    Cell { unit: record.unit.as_deref(), ..Cell::new(Role::Value(kind), format!("{number:e}")) }
 }

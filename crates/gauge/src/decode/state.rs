@@ -13,7 +13,7 @@ use super::time::Trend;
 use super::{Record, digest};
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1024;
+pub const STATE_BYTES_MAX: usize = 1152;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -30,6 +30,10 @@ pub(super) struct State {
     pub(super) trend: Trend,
     pub(super) counters: BTreeMap<Kind, Counter>,
     pub(super) retained: Retained,
+    /// A hash of each kind's name in SenML.
+    pub(super) instruments: BTreeMap<Kind, u32>,
+    /// How many cells the last row of a table had.
+    pub(super) last_width: u32,
 }
 
 impl State {

@@ -141,6 +141,12 @@ impl TimeRule {
             ),
             _ => format!("{} is not a time in the declared format", quoted(text)),
         })?;
+        if self.is_rounded(text) {
+            return Err(format!(
+                "{} has lost digits, as in a spreadsheet: save the time in full",
+                quoted(text)
+            ));
+        }
         let offsets = match offset {
             Some(offset) => AmbiguousOffset::Unambiguous { offset },
             None => self.zone_named(zone, text)?.0.to_ambiguous_timestamp(local).offset(),
@@ -165,6 +171,19 @@ impl TimeRule {
             trend.note(time_ms, kinds);
         }
         Ok(checked)
+    }
+
+    /// Whether it is a count such as `1.79369E+12`, whose last digit stands for more than one unit and one second.
+    fn is_rounded(&self, text: &str) -> bool {
+        let unit_ms = match self.format {
+            TimeFormat::Standard => 1e3,
+            TimeFormat::Unix(unit_ms) | TimeFormat::Since(_, unit_ms) => unit_ms,
+            TimeFormat::Arrival | TimeFormat::Pattern(_) => return false,
+        };
+        // Programs that write a small `e` leave out only zeros.
+        let Some((digits, exponent)) = text.split_once("E+") else { return false };
+        let decimals = digits.split_once(['.', ',']).map_or(0, |(_, decimals)| decimals.len());
+        exponent.parse::<f64>().is_ok_and(|it| 10f64.powf(it - decimals as f64) * unit_ms.min(1e3) > 1.5e3)
     }
 
     pub(super) fn check_range(&self, time_ms: i64, text: &str, now_ms: u64) -> Result<u64, String> {
@@ -294,10 +313,21 @@ impl Trend {
             return Some(first);
         }
         let last_ms = self.last_ms?;
+        let passes = [first, second];
         // Where each kind has a row of its own, several rows share one time.
-        let due_ms = if self.kinds & kinds == 0 { last_ms } else { last_ms + self.step_ms };
-        let miss = |time_ms: i64| ((time_ms - last_ms).signum() * self.step_ms < 0, (time_ms - due_ms).abs());
-        let nearer = if miss(first) < miss(second) { first } else { second };
-        (miss(first) != miss(second) && miss(nearer).1 <= fold_ms).then_some(nearer)
+        if self.kinds & kinds == 0 && passes.contains(&last_ms) {
+            return Some(last_ms);
+        }
+        if self.step_ms != 0 && passes.contains(&(last_ms + self.step_ms)) {
+            return Some(last_ms + self.step_ms);
+        }
+        // The same time again is a repeat, or the other pass in a file that has been sorted.
+        if passes.contains(&last_ms) {
+            return None;
+        }
+        // Tips of a bucket keep no pace, so only their order counts.
+        let ahead = passes.into_iter().filter(|time_ms| (time_ms - last_ms).signum() * self.step_ms >= 0);
+        let near = ahead.filter(|time_ms| (time_ms - last_ms).abs() <= fold_ms);
+        near.min_by_key(|time_ms| (time_ms - last_ms).abs())
     }
 }

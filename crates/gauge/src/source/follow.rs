@@ -8,7 +8,7 @@ use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
 use super::file::{BATCH_ROWS, Next, OpenFile, read_at};
 use super::lines::{Doubt, Line, Lines};
 use super::{Outlet, rotation};
-use crate::decode::Declaration;
+use crate::decode::{Declaration, Lost};
 use crate::delivery::{Delivery, Message, Rows, Saved};
 use crate::{Notice, blocking, now_ms};
 
@@ -26,6 +26,8 @@ pub(super) struct Follower {
     lost: Option<FilePlace>,
     /// Whether the last file ended within a row, whose rest may begin the next.
     was_cut: bool,
+    /// Whether it has had a file open since its start, and so has seen what came to it.
+    has_watched: bool,
     shorter_since: Option<Instant>,
     has_told_absence: bool,
     has_told_replacement: bool,
@@ -53,6 +55,7 @@ impl Follower {
             open: None,
             lost,
             was_cut: false,
+            has_watched: false,
             shorter_since: None,
             has_told_absence: false,
             has_told_replacement: false,
@@ -103,6 +106,7 @@ impl Follower {
             self.find()?;
         }
         let Some(open) = &mut self.open else { return self.find() };
+        self.has_watched = true;
         // First, so that all which the logger wrote before it moved on is read below.
         let has_moved_on =
             self.path.metadata().is_ok_and(|file| file.len() > 0 && !open.place.identity.is_of(&file));
@@ -146,6 +150,10 @@ impl Follower {
         if self.lost.is_none() {
             // Though it may be empty. From now on, a start looks for what has been rotated away.
             self.deliver(Rows::default());
+        } else if !self.has_watched {
+            // The old file may have had more rows. A new one that begins with a repeat has them too.
+            let losses = vec![Lost { after: 0, time_ms: Some(0), is_step: false }];
+            self.deliver(Rows { losses, ..Rows::default() });
         }
         Ok(true)
     }

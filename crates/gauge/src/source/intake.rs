@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -95,25 +95,32 @@ impl Intake {
     /// With the reads from `stored` on, and an error if the file cannot be read.
     pub(super) fn open(folder: &Path, spool: u64, stored: u64) -> (Self, Vec<Read>, io::Result<()>) {
         let mut intake = Self { spool, path: folder.join(FILE), used_bytes: [0; 2], has_room: false };
-        let (own, outcome) = match insist(|| read_in_pages(&intake.path)) {
+        let (own, outcome) = match insist(|| read_in_pages(&intake.path, Err)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => (Vec::new(), Err(error)),
             own => (own.unwrap_or_default(), Ok(())),
         };
         let mut reads = BTreeMap::new();
         for (area, bytes) in [own, intake.annex().read().unwrap_or_default()].iter().enumerate() {
-            for (at, read) in intake.reads_in(bytes, stored) {
-                intake.used_bytes[area] = (at + room_of(read.bytes.len() + 1)) as u64;
-                reads.insert(read.about.serial, read);
-            }
+            let (found, end) = intake.reads_in(bytes, stored);
+            intake.used_bytes[area] = end as u64;
+            reads.extend(found);
         }
         (intake, reads.into_values().collect(), outcome)
     }
 
-    /// The reads from `stored` on in a file's bytes, and where each begins.
-    pub(super) fn reads_in(&self, bytes: &[u8], stored: u64) -> Vec<(usize, Read)> {
-        let all =
-            (0..bytes.len()).step_by(LABEL_BYTES).filter_map(|at| Some((at, self.parse(&bytes[at..])?)));
-        all.filter(|(_, read)| read.about.serial >= stored).collect()
+    /// The best copy of each read from `stored` on in a file's bytes, and where the last ends.
+    pub(super) fn reads_in(&self, bytes: &[u8], stored: u64) -> (BTreeMap<u64, Read>, usize) {
+        let (mut reads, mut end) = (BTreeMap::<u64, Read>::new(), 0);
+        for at in (0..bytes.len()).step_by(LABEL_BYTES) {
+            let Some(read) = self.parse(&bytes[at..]).filter(|read| read.about.serial >= stored) else {
+                continue;
+            };
+            end = at + room_of(read.bytes.len() + 1);
+            if reads.get(&read.about.serial).is_none_or(|other| other.is_damaged) {
+                reads.insert(read.about.serial, read);
+            }
+        }
+        (reads, end)
     }
 
     /// Takes room while there is some, but no more than an eighth of it. It tells whether that was all that it wants.
@@ -136,7 +143,7 @@ impl Intake {
         if own > ROOM_BYTES / 2 {
             self.file(0).and_then(|file| file.set_len(ROOM_BYTES.min(file.metadata()?.len()))).ok();
         }
-        if annexed > 0 {
+        if annexed > 0 && self.claim().and_then(|claim| claim.remove()).is_ok() {
             self.annex().remove().ok();
         }
         if !self.has_room {
@@ -178,8 +185,19 @@ impl Intake {
         let mut bytes = vec![0; mapping.read(input)?];
         file.read_exact_at(&mut bytes, at + LABEL_BYTES as u64)?;
         let extent = Extent::Closed { length: bytes.len() as u32, checksum: digest(&[&bytes]) };
-        file.write_all_at(&self.label(&about, &extent), at).ok();
-        self.used_bytes[area] += room_of(bytes.len() + 1) as u64;
+        let (mut copy, room) = (self.label(&about, &extent), room_of(bytes.len() + 1));
+        file.write_all_at(&copy, at).ok();
+        self.used_bytes[area] += room as u64;
+        // Several rows are written twice, so that one rotten byte cannot cost them all.
+        if area == 0 && lines_in(&bytes) > 1 {
+            copy.resize(LABEL_BYTES, BLANK);
+            copy.extend(&bytes);
+            copy.resize(room, BLANK);
+            let mut pages = copy.chunks(PAGE_BYTES).zip((self.used_bytes[0]..).step_by(PAGE_BYTES));
+            if pages.all(|(page, at)| file.write_all_at(page, at).is_ok()) {
+                self.used_bytes[0] += room as u64;
+            }
+        }
         Ok(Read { about, bytes, is_damaged: false })
     }
 
@@ -219,8 +237,14 @@ impl Intake {
     fn file(&self, area: usize) -> io::Result<File> {
         match area {
             0 => File::options().read(true).write(true).create(true).truncate(false).open(&self.path),
-            _ => self.annex().create(),
+            _ => self.claim()?.create().and_then(|_| self.annex().create()),
         }
+    }
+
+    /// An empty file that shows which folder has written the annex. A copy of the spool must leave it to the original.
+    fn claim(&self) -> io::Result<Annex> {
+        let folder = self.path.with_file_name(".").metadata()?;
+        Ok(Annex::of(self.spool, &format!("{FILE}-{}-{}", folder.dev(), folder.ino())))
     }
 
     fn annex(&self) -> Annex {
@@ -231,6 +255,10 @@ impl Intake {
 /// How many lines have been read into the intake in `folder`, and are not stored.
 pub(crate) fn count_lines(folder: &Path, spool: u64, stored: u64) -> u64 {
     let bytes = Vec::from_iter(Intake::open(folder, spool, stored).1.into_iter().flat_map(|read| read.bytes));
+    lines_in(&bytes)
+}
+
+fn lines_in(bytes: &[u8]) -> u64 {
     let is_end = |byte| matches!(byte, b'\n' | b'\r');
     bytes.windows(2).filter(|pair| !is_end(pair[0]) && is_end(pair[1])).count() as u64
 }
@@ -242,11 +270,18 @@ fn blank(file: &File, bytes: std::ops::Range<u64>) -> io::Result<()> {
     bytes.clone().step_by(PAGE_BYTES).try_for_each(page)
 }
 
-/// So it does with what it reads ahead.
-fn read_in_pages(path: &Path) -> io::Result<Vec<u8>> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+/// So it does with what it reads ahead. A page that cannot be read gives zeros, if `on_error` allows that.
+pub(super) fn read_in_pages(
+    path: &Path,
+    mut on_error: impl FnMut(io::Error) -> io::Result<()>,
+) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).ok();
-    io::Read::read_to_end(&mut file, &mut bytes).map(|_| bytes)
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (page, at) in bytes.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
+        file.read_exact_at(page, at).or_else(&mut on_error)?;
+    }
+    Ok(bytes)
 }
 
 /// Of a label and so many bytes.

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
-use crate::decode::{BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Record};
+use crate::decode::{
+    BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Oversize, Record, SetAside,
+};
 use crate::delivery::Rows;
 
 #[derive(Clone)]
@@ -12,6 +14,8 @@ pub(crate) struct Lines {
     pub(crate) line: Line,
     /// Whether the saved state was of another declaration, so that the decoder began without it.
     pub(super) is_declared_anew: bool,
+    /// Whether the input keeps nothing of what has been read.
+    pub(super) is_only_copy: bool,
     /// The time of the last row that was set aside.
     refused_ms: u64,
 }
@@ -39,6 +43,8 @@ pub(crate) enum Doubt {
     Torn,
     /// It is the rest of one that was too long.
     Rest,
+    /// It is the rest of a JSON document that was too long.
+    Document(Oversize),
 }
 
 /// How many decimals a line's last number has, or else how many digits. A number that is cut short has fewer.
@@ -53,7 +59,7 @@ pub(crate) enum Ending {
 impl Lines {
     pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
         let decoder = Decoder::new(declaration, saved);
-        Self { is_declared_anew: decoder.state() != saved, decoder, line, refused_ms: 0 }
+        Self { is_declared_anew: decoder.state() != saved, decoder, line, is_only_copy: false, refused_ms: 0 }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -71,6 +77,7 @@ impl Lines {
     pub(crate) fn read(&mut self, bytes: &[u8], has_ended: bool, now_ms: u64, rows: &mut Rows) -> usize {
         let mut rest = bytes;
         loop {
+            rest = &rest[self.pass_document(rest, now_ms, rows)..];
             let length = match self.decoder.frame(rest, has_ended) {
                 Frame::Incomplete => return bytes.len() - rest.len(),
                 Frame::Record(length) => {
@@ -83,9 +90,29 @@ impl Lines {
                     }
                     LINE_BYTES_MAX
                 }
+                Frame::DocumentTooLong => {
+                    rows.skip(&self.place(), BadInput::TooLong, &[], now_ms);
+                    self.line.doubt = Doubt::Document(Oversize::default());
+                    0
+                }
             };
             rest = &rest[length..];
         }
+    }
+
+    /// Passes over what belongs to a document that was too long, and gives its length.
+    fn pass_document(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) -> usize {
+        let Doubt::Document(document) = &mut self.line.doubt else { return 0 };
+        let end = document.end_in(bytes);
+        if end.is_some() {
+            self.line.doubt = Doubt::None;
+        }
+        let own = &bytes[..end.unwrap_or(bytes.len())];
+        for part in own.chunks(LINE_BYTES_MAX).filter(|_| self.is_only_copy) {
+            rows.kept += &SetAside::whole(BadInput::TooLong, part, now_ms).kept;
+        }
+        self.count_lines(own);
+        own.len()
     }
 
     /// Whether a file's last row, which has no newline, ends as the row before it did. What is left of `12.52` may
@@ -104,7 +131,7 @@ impl Lines {
 
     pub(super) fn record(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) {
         match std::mem::take(&mut self.line.doubt) {
-            Doubt::Rest => {}
+            Doubt::Rest | Doubt::Document(_) => {}
             Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),
             Doubt::Headless if self.decoder.may_misread_tail(bytes) => {
                 rows.skip(&self.place(), BadInput::Headless, bytes, now_ms);
@@ -120,6 +147,10 @@ impl Lines {
                 rows.add(|| self.place(), decoded);
             }
         }
+        self.count_lines(bytes);
+    }
+
+    fn count_lines(&mut self, bytes: &[u8]) {
         for &byte in bytes.iter().filter(|&&byte| byte != 0) {
             self.line.count += u64::from(byte == b'\r' || byte == b'\n' && !self.line.is_after_return);
             self.line.is_after_return = byte == b'\r';

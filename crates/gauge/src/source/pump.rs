@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::intake::{Intake, Joint, PAGE_READ_BYTES};
+use super::intake::{About, Intake, Joint, PAGE_READ_BYTES, Read};
 use super::reads::Reads;
 use super::stream::Stream;
 use super::unread::Unread;
@@ -170,8 +170,15 @@ impl Pump {
         let wanted =
             self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_multiple_of(READ_BYTES.0);
         let Some(slot) = self.intake.slot(wanted, cannot_wait) else { return Ok(None) };
-        let read = self.intake.fill(slot, &stream.input, self.reads.next(stream.id, stream.joint))?;
+        let mut read = self.intake.fill(slot, &stream.input, self.reads.next(stream.id, stream.joint))?;
         stream.joint = Joint::Nothing;
+        // Each message parses and stores all of an unfinished record, so a long one may double before the next.
+        let (begun, deadline) = (self.reads.begun_bytes(), Instant::now() + STORE_PATIENCE);
+        while (READ_BYTES.1..2 * begun).contains(&self.reads.begun_bytes())
+            && let Some(next) = self.read_behind(&read, stream, deadline).await
+        {
+            self.reads.hold(std::mem::replace(&mut read, next));
+        }
         if self.outlet.ahead() == 0 {
             self.busy_since = Instant::now();
         }
@@ -180,6 +187,16 @@ impl Pump {
         let length = read.bytes.len();
         self.outlet.send(Delivery::Message(self.reads.decode(read))).await;
         Ok(Some(length))
+    }
+
+    /// The read that goes on from `last`, if it comes in time and has room.
+    async fn read_behind(&mut self, last: &Read, stream: &mut Stream, deadline: Instant) -> Option<Read> {
+        if last.bytes.is_empty() || last.about.joint != Joint::Nothing {
+            return None;
+        }
+        timeout_at(deadline, stream.readable()).await.ok()?.ok()?;
+        let slot = self.intake.slot(READ_BYTES.1, false)?;
+        self.intake.fill(slot, &stream.input, About { serial: last.about.serial + 1, ..last.about }).ok()
     }
 
     /// If the kernel dropped them, nothing would show where, and the halves of two rows would pass for one.

@@ -4,7 +4,7 @@
 use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
 use super::lines::{Doubt, Line, Lines};
-use crate::decode::{BadInput, Declaration, Decoder};
+use crate::decode::{BadInput, Declaration, Decoder, Lost};
 use crate::delivery::{Message, Rows, Saved};
 use crate::{digest, now_ms};
 
@@ -41,6 +41,12 @@ impl Reads {
         self.current.as_ref().map_or(0, |(_, _, begun)| begun.len())
     }
 
+    /// Adds a read to the unfinished record, and leaves its decoding to the next read, which must follow at once.
+    pub(super) fn hold(&mut self, read: Read) {
+        self.current.as_mut().expect("a record has begun").2.extend(read.bytes);
+        self.saved.reads = read.about.serial + 1;
+    }
+
     /// Word that the intake has lost reads, for this reason.
     pub(super) fn name_hole(&mut self, why: &str, rows: &mut Rows) {
         self.has_hole = true;
@@ -49,6 +55,7 @@ impl Reads {
 
     pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
+        lines.is_only_copy = true;
         if about.serial > self.saved.reads {
             self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);
         }
@@ -57,6 +64,10 @@ impl Reads {
             lines.line.doubt = lines.line.doubt.max(Doubt::Torn);
         } else if is_within_row {
             lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
+        }
+        if matches!(about.joint, Joint::PortOpened | Joint::WithinRow) {
+            // A port keeps nothing while it is closed.
+            rows.losses.push(Lost { after: 0, time_ms: None, is_step: false });
         }
         let has_ended = bytes.is_empty() && !is_damaged;
         begun.extend(bytes);

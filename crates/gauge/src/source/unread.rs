@@ -1,13 +1,14 @@
-//! An intake that the disk failed to read at a start. It is put aside, and gives its rows at a start that can read it.
+//! An intake that the disk failed to read at a start. It is put aside, and gives each read at the first start that can read it.
 //!
-//! It counts as an input of its own. Its cursor is what the decoding of its reads needs, and is emptied with its rows.
+//! It counts as an input of its own. Its cursor is what the decoding of its reads needs, and which of them are stored.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use super::cursor::{Cursor, Place, input_id};
-use super::intake::Intake;
+use super::intake::{Intake, read_in_pages};
 use super::reads::Reads;
 use crate::delivery::{Message, Progress, Rows, Saved};
 use crate::encode;
@@ -36,7 +37,7 @@ impl Unread {
         fs::read_dir(folder).into_iter().flatten().flatten().filter_map(unread).collect()
     }
 
-    /// Its rows if it can be read, and else its cursor if that is not stored yet. It is removed once its rows are.
+    /// The rows that can be read and are not stored yet. It is removed once all are.
     pub(super) fn retry(&self, intake: &Intake, now: &Reads) -> Option<Message> {
         let cursor = match now.saved.cursors.get(&self.input) {
             Some(done) if done.is_empty() => return fs::remove_file(&self.path).ok().and(None),
@@ -45,16 +46,31 @@ impl Unread {
         };
         let progress = |cursor| Progress { cursor: Some((self.input, Some(cursor))), ..Progress::default() };
         let mut rows = Rows::default();
-        let Ok(bytes) = fs::read(&self.path) else { return Some(Message::new(rows, progress(cursor))) };
-        let (decoder, cursors) = borsh::from_slice(&cursor).ok()?;
-        let mut then = now.late(Saved { decoder, cursors, reads: self.stored, ..Saved::default() });
-        for (_, read) in intake.reads_in(&bytes, self.stored) {
+        let mut is_whole = true;
+        let note = |_| {
+            is_whole = false;
+            Ok(())
+        };
+        let Ok(bytes) = read_in_pages(&self.path, note) else {
+            return Some(Message::new(rows, progress(cursor)));
+        };
+        let (decoder, cursors, mut done): (Vec<u8>, BTreeMap<_, _>, Vec<Range<u64>>) =
+            borsh::from_slice(&cursor).ok()?;
+        let saved = Saved { decoder, cursors, reads: self.stored, ..Saved::default() };
+        let mut then = now.late(saved.clone());
+        for (serial, read) in intake.reads_in(&bytes, self.stored).0 {
+            if read.is_damaged && !is_whole {
+                continue;
+            }
             let more = then.decode(read).rows;
-            rows.rows.extend(more.rows);
-            rows.skipped.extend(more.skipped);
-            rows.kept += &more.kept;
+            if !done.iter().any(|run| run.contains(&serial)) {
+                rows.append(more);
+                let first = done.pop_if(|run| run.end == serial).map_or(serial, |run| run.start);
+                done.push(first..serial + 1);
+            }
         }
-        Some(Message::new(rows, progress(Vec::new())))
+        let cursor = if is_whole { Vec::new() } else { encode(&(saved.decoder, saved.cursors, done)) };
+        Some(Message::new(rows, progress(cursor)))
     }
 }
 
@@ -63,5 +79,6 @@ fn cursor_of(saved: &Saved) -> Vec<u8> {
     encode(&(
         &saved.decoder,
         BTreeMap::from_iter(saved.cursors.iter().filter(|(input, _)| is_stream(**input))),
+        Vec::<Range<u64>>::new(),
     ))
 }

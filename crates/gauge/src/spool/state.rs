@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::blob::{Blob, Walk};
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
 use super::queue::Queue;
+use super::rain::Rain;
 use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
 use crate::encode;
 
@@ -56,6 +57,7 @@ pub(super) struct Hot {
     pub(super) queue: Queue,
     /// The other cursors, and the parts of the index.
     cold: Option<Blob>,
+    pub(super) rain: Rain,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

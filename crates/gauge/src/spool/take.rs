@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use super::dated::{self, Known, Verdict};
 use super::rows::Stored;
 use super::state::State;
-use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
+use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
 use crate::decode::{BadInput, Sample};
 use crate::delivery::{Delivery, Message, Progress};
 use crate::{Notice, now_ms};
@@ -58,10 +58,18 @@ impl Spool {
             next.advance(&message.progress);
             refused += &message.rows.kept;
             if message.has_gap {
+                next.hot.rain = Rain::default();
                 next.push(Stored::GAP);
             }
-            for row in &message.rows.rows {
-                match known.admit(row.clone()) {
+            for item in message.rows.with_losses() {
+                let verdict = item.map(|row| (row, known.admit(row.clone())));
+                let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
+                if next.hot.rain.needs_gap(item, new, self.counts_rain) {
+                    next.push(Stored::GAP);
+                    notices.push(Notice::RainLost);
+                }
+                let Ok((row, verdict)) = verdict else { continue };
+                match verdict {
                     Verdict::New(row) => next.push(Stored(row)),
                     Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
                     Verdict::Unsure(row) => notices.push(refuse_as_unsure(&row.sample, &mut refused)),

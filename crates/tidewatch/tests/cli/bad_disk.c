@@ -80,6 +80,8 @@ static int fails(int file, off64_t end) {
 }
 
 ssize_t read(int file, void *to, size_t count) {
+    struct fault fault;
+    if (is_set("fault-page", file, &fault) && lseek(file, 0, SEEK_CUR) + (long)count > fault.first) return errno = EIO, -1;
     return fails(file, count) ? -1 : syscall(SYS_read, file, to, count);
 }
 
@@ -87,4 +89,10 @@ ssize_t pread64(int file, void *to, size_t count, off64_t at) {
     struct fault fault;
     if (is_set("fault-page", file, &fault) && at == fault.first) return errno = EIO, -1;
     return fails(file, at + count) ? -1 : syscall(SYS_pread64, file, to, count, at);
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    struct fault fault;
+    if (file == 1 && is_set("fault-slow", -1, &fault)) usleep(500000);
+    return syscall(SYS_write, file, bytes, count);
 }

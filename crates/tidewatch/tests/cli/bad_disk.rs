@@ -24,10 +24,14 @@ pub(crate) enum Fault<'a> {
     Unreadable { path: &'a str, from: usize, times: u32 },
     /// This page cannot be read in either file.
     BadPage(usize),
+    /// This page of the intake cannot be read, under any name.
+    BadIntakePage(usize),
     /// After so many writes, syncs and removals, the gauge ends in the middle of the next.
     Kill(&'a str, u32),
     /// The file `synced` gets what a power cut would leave of the intake, whose first sync never ends.
     RecordIntake,
+    /// Each write to standard output takes half a second.
+    SlowOutput,
 }
 
 impl Fault<'_> {
@@ -49,6 +53,8 @@ impl Fault<'_> {
             Self::Hang(path) => ("fault-hang", path.into()),
             Self::Unreadable { path, from, times } => ("fault-unreadable", format!("{path} {from} {times}")),
             Self::BadPage(page) => ("fault-page", format!("spool/pages {}", page * PAGE_BYTES)),
+            Self::BadIntakePage(page) => ("fault-page", format!("spool/intake {}", page * PAGE_BYTES)),
+            Self::SlowOutput => ("fault-slow", "output".into()),
             Self::Kill(path, steps) => ("fault-kill", format!("{path} {steps}")),
             Self::RecordIntake => ("fault-record", "spool/intake 1".into()),
         }

@@ -299,6 +299,27 @@ fn an_intake_that_cannot_be_read_is_named_and_gives_its_rows_once_when_it_can() 
 }
 
 #[test]
+fn a_bad_sector_in_the_intake_withholds_only_its_own_rows_and_only_while_it_lasts() {
+    let (site, (pipe, mut logger)) = (Site::start(), io::pipe().unwrap());
+    let mut gauge = Program::spawn_on(&mut on_bad_disk(&site, GAUGE), pipe);
+    feed(&mut logger, "1\n");
+    gauge.wait_for("saved number 1 ");
+    FULL_STORE.set(&site);
+    // A page holds 32 such reads.
+    (2..=80).for_each(|value| feed(&mut logger, &format!("level={value}\n")));
+    wait_until_held(&site, 79);
+    drop(gauge);
+    FULL_STORE.lift(&site);
+    Fault::BadIntakePage(1).set(&site);
+    assert!(run(&site, "").has_said("saved number 48 "), "the sound rows are withheld");
+    run(&site, "");
+    site.run(GAUGE, "");
+    site.run(GAUGE, "81\n");
+    let all = counted(81);
+    assert_eq!(logged(&site, 81), [&all[..33], &all[65..80], &all[33..65], &all[80..]].concat());
+}
+
+#[test]
 fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_cursor() {
     let (site, (pipe, mut logger)) = (Site::start(), io::pipe().unwrap());
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
@@ -381,4 +402,17 @@ fn readings_in_a_bad_sector_of_both_files_are_logged_once_if_it_recovers() {
     site.run(GAUGE, "");
     site.run(GAUGE, "302\n");
     assert_eq!(logged(&site, 303), [&before, &all[1..292], &all[301..]].concat());
+}
+
+#[test]
+fn a_kill_drops_no_receipt_from_a_slow_output() {
+    let site = Site::start();
+    Fault::SlowOutput.set(&site);
+    let mut gauge = start(&site);
+    gauge.type_line("1");
+    let settled = || fs::metadata(site.path("spool/settled")).ok().filter(|file| file.len() > 0);
+    eventually(|| "the reading to be settled".into(), settled);
+    gauge.signal(Signal::KILL);
+    gauge.exit_code();
+    assert!(gauge.has_said("saved number 1 "), "the spool has let go of it, and it is never printed");
 }

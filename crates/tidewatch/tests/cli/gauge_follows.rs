@@ -90,7 +90,8 @@ fn a_followed_named_pipe_outlasts_each_of_its_writers() {
 fn a_port_is_set_up_and_keeps_its_header_each_time_that_it_is_plugged_in() {
     let site = Site::start();
     let mut gauge = site.spawn(&format!("{GAUGE} --port tty --baud 1200"));
-    for (value, rows) in [(1, "rain\r1\r"), (2, "2\r")] {
+    // Number 2 is a gap, for the rain that fell while the port was unplugged.
+    for (number, rows) in [(1, "rain\r1\r"), (3, "2\r")] {
         eventually(|| "the port to be missed".into(), || gauge.has_said("waiting for tty").then_some(()));
         let (port, mut logger) = serial_port();
         symlink(fs::read_link(format!("/proc/self/fd/{}", port.as_raw_fd())).unwrap(), site.path("tty"))
@@ -98,9 +99,10 @@ fn a_port_is_set_up_and_keeps_its_header_each_time_that_it_is_plugged_in() {
         let raw = || tcgetattr(&port).ok().filter(|it| !it.local_modes.contains(LocalModes::ECHO));
         assert_eq!(eventually(|| "the port to be opened".into(), raw).input_speed(), 1200);
         logger.write_all(rows.as_bytes()).unwrap();
-        gauge.wait_for(&format!("saved number {value} "));
+        gauge.wait_for(&format!("saved number {number} "));
         fs::remove_file(site.path("tty")).unwrap();
     }
     gauge.stop();
-    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "rain=2");
+    assert_eq!(logged(&site, 3), ["1", "gap 2-2", "2"]);
+    assert_eq!(last_reading(&site, 3).measurements[0].to_string(), "rain=2");
 }

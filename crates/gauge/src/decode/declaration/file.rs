@@ -11,7 +11,7 @@ use tidewatch_proof::redact::quoted;
 use toml::Spanned;
 
 use super::Terms;
-use super::parts::{Charset, Only, Path, Separator, Texts};
+use super::parts::{Charset, Only, Separator, Texts};
 
 const SETTINGS: &str = "format, encoding, separator, decimal, skip_lines, comment, ignore, columns, rows, address, \
                         measurement, only, missing, keep_repeats, time";
@@ -81,7 +81,7 @@ impl<'de> Visitor<'de> for File {
                 "comment" => comment = map.next_value()?,
                 "ignore" => terms.ignore = map.next_value::<Texts>()?.0,
                 "columns" => terms.columns = Some(map.next_value()?),
-                "rows" => terms.rows = Some(map.next_value::<Path>()?.0),
+                "rows" => terms.rows = Some(map.next_value()?),
                 "address" => terms.address = Some(map.next_value::<Address>()?.0),
                 "measurement" => terms.measurement = map.next_value()?,
                 "only" => self.only = map.next_value()?,

@@ -12,11 +12,11 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use encoding_rs::{Encoding, UTF_8};
-use serde_json_path::JsonPath;
 use tidewatch_proof::Kind;
 
 pub use self::changes::Changes;
-pub(super) use self::parts::{Format, Mark, Selector, Texts, TimeRule, ValueRule};
+pub(super) use self::parts::{Format, Mark, Path, Selector, Texts, TimeRule, ValueRule};
+use super::json_rows::RowPath;
 use super::{Columns, digest};
 
 /// The most fields that a row is read for. It bounds the decoder's state.
@@ -38,7 +38,7 @@ pub struct Terms {
     /// How the lines begin that are passed over.
     pub(super) ignore: Vec<String>,
     pub(super) columns: Option<Columns>,
-    pub(super) rows: Option<JsonPath>,
+    pub(super) rows: Option<RowPath>,
     pub(super) address: Option<char>,
     pub(super) measurement: u8,
     pub(super) keep_repeats: bool,
@@ -92,6 +92,11 @@ impl Role {
 impl Declaration {
     pub(crate) fn has_counter(&self) -> bool {
         self.values.values().any(|rule| rule.counter)
+    }
+
+    /// Whether rain is a running total, so that the next row holds that of a lost one.
+    pub(crate) fn counts_rain(&self) -> bool {
+        self.rule(Kind::RAIN).counter
     }
 
     /// Adds `--columns`.

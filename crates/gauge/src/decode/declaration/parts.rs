@@ -118,7 +118,7 @@ impl fmt::Display for Selector {
 
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
-pub(super) struct Path(pub(super) JsonPath);
+pub(in crate::decode) struct Path(pub(in crate::decode) JsonPath);
 
 impl TryFrom<String> for Path {
     type Error = String;

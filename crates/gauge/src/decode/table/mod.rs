@@ -120,6 +120,7 @@ fn read_row(
         }
         (Err(why), _) => return Err(why),
     }
+    check_growth(pass, &columns, cells)?;
     let table = &mut pass.state.table;
     table.stage = Stage::Rows;
     let row = columns.read.iter().map(|column| {
@@ -130,6 +131,22 @@ fn read_row(
     });
     let row = row.collect();
     pass.take_row(row, origin);
+    Ok(())
+}
+
+/// Where no header gives the width, the row before does. A logger that lost its power within a row's last value
+/// writes the next row straight behind it, and the digits of the two then look like one number.
+fn check_growth(pass: &mut Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> Result<(), String> {
+    let last = std::mem::replace(&mut pass.state.last_width, cells.len() as u32) as usize;
+    let is_one_table =
+        columns.width.is_none() && pass.declaration.conditions.is_empty() && pass.record.topic.is_none();
+    let ended_in_value = columns.read.iter().any(|column| usize::from(column.place) + 1 == last);
+    if is_one_table && ended_in_value && cells.iter().skip(last).any(|cell| number(cell).is_some()) {
+        return Err(format!(
+            "it has {} cells, and the row before it {last}, so it may be two rows run together",
+            cells.len()
+        ));
+    }
     Ok(())
 }
 
@@ -164,7 +181,9 @@ fn without_header(declaration: &Declaration) -> String {
         return "it is under a header that is not understood: give --columns or a declaration".into();
     }
     let names = Vec::from_iter(declaration.fields.iter().map(|field| field.from.to_string())).join(", ");
-    format!("no header with {names} has come before it: check those names, the `format` and `skip_lines`")
+    format!(
+        "no header with {names} has come before it: check those names, the `format`, `skip_lines` and `comment`"
+    )
 }
 
 /// The columns that the owner has given, if they need no header.

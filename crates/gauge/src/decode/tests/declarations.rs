@@ -58,7 +58,7 @@ fn a_state_of_version_1_is_read_also_after_a_new_scale() {
     decoder.decode(Record::line(b"T;P (in)\n2027-01-15 07:00;1,5\n", NOW_MS));
     let stored = "012eabe8ba21b586f0000000000001010200000002000000010002020102000000696e0000000003013b0101\
                   0000000000000000000000000180612518a30100000000000000000000040000000000000001000000020000\
-                  0100000000000f000000000000000080612518a301000080612518a301000000000000";
+                  0100000000000f000000000000000080612518a301000080612518a3010000000000000000000002000000";
     assert_eq!(hex::encode(decoder.state()), stored);
 
     let declaration = declaration.replace("unit", "scale = 2, unit").parse().unwrap();
@@ -80,8 +80,8 @@ fn the_fullest_state_is_within_its_limit() {
         let (topic, record) = (nth.to_string(), Record::line(message.as_bytes(), NOW_MS));
         assert_eq!(decoder.decode(Record { topic: Some(&topic), is_retained: true, ..record }).rows.len(), 1);
     }
-    // Each counter may yet have a doubted total, and the trend a time.
-    assert!(decoder.state().len() + 4 * 17 + 8 <= STATE_BYTES_MAX, "{}", decoder.state().len());
+    // Each counter may yet have a doubted total, the trend a time, and each kind an instrument.
+    assert!(decoder.state().len() + 4 * 17 + 8 + 16 * 5 <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
 
 #[test]

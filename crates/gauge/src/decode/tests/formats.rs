@@ -162,3 +162,18 @@ fn a_series_is_found_whatever_its_blanks() {
     read("only.1 = 'Mill Weir'\ntime.format = 'arrival'\nlevel.from = 2", input)
         .is(&["level=1", "level=2"], &[]);
 }
+
+#[test]
+fn two_instruments_in_packs_of_their_own_are_not_signed_as_one() {
+    let packs = [("weir", 4), ("tailwater", 1), ("weir", 5)]
+        .map(|(name, level)| format!(r#"[{{"bn":"{name}/","n":"level","v":{level}}}]"#));
+    read_each("", &packs).is(&["level=4", "level=5"], &["another instrument"]);
+    read_each("format = 'senml'\nlevel.from = 'tailwater/level'", &packs).is(&["level=1"], &[]);
+}
+
+#[test]
+fn what_a_power_cut_leaves_in_a_loggers_file_changes_no_row_and_costs_no_other() {
+    let rows = "@,1.25\n@,1.@,1.27\n@,1.28\n@,1.29,E\n\0\0\0\0\0\0\0\0@,1.30\n".replace('@', "1800000000");
+    read("time.from = 1\nlevel.from = 2", rows)
+        .is(&["level=1.25", "level=1.28", "level=1.29", "level=1.30"], &["run together"]);
+}

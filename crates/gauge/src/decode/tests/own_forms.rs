@@ -257,11 +257,18 @@ fn a_record_over_its_limit_is_refused_before_it_ends() {
     assert_eq!(decoder.frame(&b"1".repeat(LINE_BYTES_MAX + 1), false), Frame::TooLong);
     let document = [b"[".into(), b" ".repeat(RECORD_BYTES_MAX)].concat();
     assert_eq!(decoder.frame(&document[..RECORD_BYTES_MAX], false), Frame::Incomplete);
-    assert_eq!(decoder.frame(&document, false), Frame::TooLong);
+    assert_eq!(decoder.frame(&document, false), Frame::DocumentTooLong);
 }
 
 #[test]
 fn a_broken_document_is_refused_once_with_its_fault_and_a_cut_line_costs_no_other() {
     read("", "{\"a\":\n".repeat(100) + "NaN}\n{\"level\":1}\n").is(&["level=1"], &["at line 101 column 1"]);
     read("", "{\"level\":\n{\"level\":1}\n{\"level\":2}\n").is(&["level=1", "level=2"], &["not JSON"]);
+}
+
+#[test]
+fn a_spreadsheets_error_in_the_first_cell_does_not_make_its_row_a_comment() {
+    for error in ["#N/A", "#DIV/0!", "#VALUE!", "#NAME?", "#WERT!"] {
+        read("", format!("level,rain\n#NOTE,1\n#STOP!\n{error},0.2\n")).is(&["rain=0.2"], &["its level"]);
+    }
 }

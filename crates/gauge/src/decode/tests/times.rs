@@ -98,3 +98,22 @@ fn a_gauge_whose_own_clock_is_not_set_still_takes_dated_rows() {
         NOW_MS
     );
 }
+
+#[test]
+fn rows_that_keep_no_pace_get_no_wrong_pass_through_the_hour() {
+    let local = |times: &str| {
+        let rows = String::from_iter(times.split(' ').map(|time| format!("2026-10-25 {time},1\n")));
+        let outcome = read("time = { from = 1, zone = 'Europe/London' }\nrain.from = 2", rows);
+        (Vec::from_iter(outcome.rows.iter().map(|row| &row[11..16])).join(" "), outcome.reasons.len())
+    };
+    let tips = local("00:00 00:50 01:05 01:10 01:20 01:02 01:55 02:01");
+    assert_eq!(tips, ("23:00 23:50 00:05 00:10 00:20 01:02 01:55 02:01".into(), 0));
+    assert_eq!(local("00:30 00:45 01:00 01:00 01:15 01:15"), ("23:30 23:45 00:00 00:15".into(), 2));
+}
+
+#[test]
+fn a_time_that_a_spreadsheet_has_rounded_is_not_signed() {
+    read("", "time,rain\n1.79E+09,1\n1.800000000E+09,2\n1.8e+09,3\n")
+        .is(&["rain=2", "rain=3"], &["lost digits"]);
+    read("time.format = 'unix_ms'", "time;rain\n1,79369E+12;1\n").is(&[], &["lost digits"]);
+}

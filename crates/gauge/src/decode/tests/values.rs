@@ -46,6 +46,7 @@ fn a_declared_range_replaces_the_kinds() {
 fn a_counter_gives_its_steps() {
     for (rule, totals, steps, faults) in [
         ("", "212.4 212.4 213.2 NAN 214.8", "0 0.8 1.6", 0),
+        ("", "0.30000000000000004 0.3 0.5", "0 0.2", 0),
         ("", "998 999 -9999 1000", "1 1", 1),
         ("scale = 0.2, wraps_at = 128", "124 126 1 2", "0.4 0.6 0.2", 0),
         // Too far for a wrap, so the battery was changed.

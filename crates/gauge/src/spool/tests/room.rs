@@ -112,3 +112,14 @@ fn endless_noise_leaves_most_of_the_room_to_readings_and_is_kept_as_far_as_it_ca
     assert!(lots * 16_000 > 4 << 20);
     assert!(read(&disk, skipped::FILE) == "depth=1\n".repeat(2_000 * (lots - 1)).as_bytes());
 }
+
+#[test]
+#[should_panic(expected = "refused rows are dropped")]
+fn known_issue_refused_rows_past_their_share_are_kept() {
+    let (disk, mut spool) = on_disk_of(2 << 20);
+    let lines = "depth=1\n".repeat(1_000_000);
+    refuse(&mut spool, &lines);
+    disk.set_capacity(None);
+    open(&disk);
+    assert!(read(&disk, skipped::FILE) == lines.as_bytes(), "refused rows are dropped");
+}

@@ -1,5 +1,8 @@
 //! Sources on real files and pipes, before a spool in memory that is killed when the test says.
 
+mod documents;
+mod gaps;
+
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -62,6 +65,7 @@ impl Rig {
 
     /// Runs a source until it ends, or until the delivery after so many have been stored.
     fn run_until(&mut self, source: Source, deliveries_max: usize) {
+        self.spool.counts_rain = self.declaration.counts_rain();
         let (declaration, folder) = (self.declaration.clone(), self.path(""));
         let ((outlet, mut deliveries, _stop), saved) = (Outlet::new(), self.spool.saved());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
@@ -95,10 +99,11 @@ impl Rig {
     fn stored(&mut self) -> Vec<String> {
         let all = self.spool.hand_out(100_000, false).unwrap();
         all.iter().for_each(|held| self.spool.settle(held));
-        let values = |held| {
-            if let Held::Reading { sample, .. } = held { sample.measurements } else { panic!("a gap") }
+        let values = |held| match held {
+            Held::Reading { sample, .. } => sample.measurements.iter().map(ToString::to_string).collect(),
+            Held::Gap { from, to, .. } => vec!["gap".into(); (from..=to).count()],
         };
-        all.into_iter().flat_map(values).map(|it| it.to_string()).collect()
+        all.into_iter().flat_map(values).collect()
     }
 }
 
@@ -353,4 +358,32 @@ fn a_read_that_is_damaged_in_the_intake_is_named_and_not_signed() {
     rig.read_pipe(&pipe, usize::MAX);
     assert_eq!(rig.stored(), levels(&[2]));
     assert!(rig.skipped[0].contains("damaged") && rig.skipped.len() == 2, "{:?}", rig.skipped);
+}
+
+#[test]
+fn a_rotten_byte_in_the_intake_costs_no_row_of_a_read_that_has_several() {
+    for at in 0..256 {
+        let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+        logger.write_all(b"1\n2\n").unwrap();
+        rig.read_pipe(&pipe, 0);
+        let mut intake = fs::read(rig.path("intake")).unwrap();
+        intake[at] ^= 4;
+        fs::write(rig.path("intake"), intake).unwrap();
+        rig.read_pipe(&ended_pipe(), usize::MAX);
+        assert_eq!((rig.stored(), rig.skipped), (levels(&[1, 2]), Vec::new()), "byte {at}");
+    }
+}
+
+#[test]
+fn a_copy_of_a_spool_leaves_the_original_its_rows_in_shared_memory() {
+    let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+    // No intake can be made, as on a full disk.
+    std::os::unix::fs::symlink("absent/intake", rig.path("intake")).unwrap();
+    logger.write_all(b"1\n").unwrap();
+    rig.read_pipe(&pipe, 0);
+    let spool = rig.spool.saved().spool;
+    intake::Intake::open(tempfile::tempdir().unwrap().path(), spool, 0).0.rewind();
+    rig.read_pipe(&ended_pipe(), usize::MAX);
+    assert_eq!(rig.stored(), levels(&[1]), "the rows would be lost with the copy");
+    assert!(crate::annex::Annex::of(spool, "intake").read().is_err());
 }

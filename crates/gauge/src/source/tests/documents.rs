@@ -1,0 +1,35 @@
+//! JSON documents that are over their limit.
+
+use super::*;
+use crate::decode::RECORD_BYTES_MAX;
+
+/// Each of its rows could pass for a record of its own.
+fn long_document(end: &str) -> String {
+    let row = format!("{{\"level\":9,\"note\":\"]}}\\\"{}\"}}\n,\n", "x".repeat(4000));
+    format!("{{\"level\":1}}\n[\n{}{end}\n{{\"level\":2}}\n", row.repeat(RECORD_BYTES_MAX / 4000 + 50))
+}
+
+#[test]
+fn no_part_of_a_long_document_is_signed_and_what_follows_it_is_even_if_it_breaks_off() {
+    for end in ["9\n]", "{\"level\":9}", "{\"lev"] {
+        let mut rig = Rig::new();
+        rig.declaration = "columns = 'level'".parse().unwrap();
+        rig.write("rows", &long_document(end));
+        rig.read(false);
+        let stored = rig.stored();
+        assert_eq!((stored.len(), rig.skipped.len()), (2, 1), "{end}");
+        assert_eq!(stored, levels(&[1, 2]));
+    }
+}
+
+#[test]
+fn a_long_document_in_a_pipe_is_refused_once_through_kills() {
+    let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+    rig.declaration = "columns = 'level'".parse().unwrap();
+    let writer = std::thread::spawn(move || logger.write_all(long_document("9]").as_bytes()));
+    while !writer.is_finished() {
+        rig.read_pipe(&pipe, 100);
+    }
+    rig.read_pipe(&pipe, usize::MAX);
+    assert_eq!((rig.stored().len(), rig.skipped.len()), (2, 1));
+}

@@ -1,0 +1,62 @@
+//! Rain that is lost on its way to the spool leaves one gap, and nothing else leaves any.
+
+use super::*;
+
+/// What is stored of these files, which replace each other. A blank stands for a newline, and `@` for a time's start.
+fn stored(declaration: &str, files: &[&str]) -> String {
+    let mut rig = Rig::new();
+    rig.declaration = declaration.parse().unwrap();
+    for text in files {
+        rig.write("rows", &(text.replace(' ', "\n").replace('@', "170000000") + "\n"));
+        rig.read(false);
+    }
+    rig.stored().join(" ").replace("rain=", "")
+}
+
+#[test]
+fn rain_that_is_set_aside_or_was_not_measured_leaves_a_gap() {
+    for lost in ["@2,-9999", "@2,ERR", "@2,NAN", "@2,-1", "@2,2500", "@2,2,2", "noon,2"] {
+        let rows = format!("time,rain @1,1 {lost} @3,3");
+        assert_eq!(stored("missing = -1", &[&rows]), "1 gap 3", "{lost}");
+    }
+    assert_eq!(stored("", &["rain=1", "rain=x"]), "1 gap");
+    let newest_first = r#"[{"time":@3,"rain":3},{"time":@2,"rain":-9999},{"time":@1,"rain":1}]"#;
+    assert_eq!(stored("", &[newest_first]), "1 gap 3");
+    assert_eq!(stored("", &[r#"[{"time":@1,"rain":1},{"time":"noon","rain":2}]"#]), "1 gap");
+    assert_eq!(stored("", &[r#"[{"n":"rain","t":@1,"v":1},{"n":"rain","t":9e9,"v":2}]"#]), "1 gap");
+}
+
+/// A gap puts the rules on a gauge's level in doubt too.
+#[test]
+fn a_dead_bucket_leaves_one_gap_and_other_faults_leave_none() {
+    assert_eq!(stored("", &["rain,level 1,7 NAN,7 NAN,7 2,7"]), "1 level=7 gap level=7 level=7 2 level=7");
+    assert_eq!(stored("", &["rain,level 1,-9999 ,7 Ready 2,NAN"]), "1 level=7 2");
+    assert_eq!(stored("", &["1 -9999 1,1 2"]), "level=1 level=2");
+    assert_eq!(stored("", &[r#"[{"n":"rain","v":1},{"n":"rssi","v":-70}]"#; 2]), "1 1");
+}
+
+#[test]
+fn a_loss_that_comes_again_in_each_download_leaves_one_gap() {
+    for lost in ["@2,-9999", "@2,2,2"] {
+        let files = ["", " @3,3", " @3,3 @4,4", " @3,3 @4,4 5,5,5 @6,6"];
+        let files = files.map(|more| format!("time,rain @1,1 {lost}{more}"));
+        assert_eq!(stored("", &files.each_ref().map(String::as_str)), "1 gap 3 4 gap 6", "{lost}");
+    }
+    assert_eq!(stored("", &["time,rain @1,1 @2,NAN @3,3", "@2,NAN @3,3 @4,4"]), "1 gap 3 4");
+    assert_eq!(stored("", &["time,rain @1,1 @2,2", "@1,1 3,3,3 @4,4"]), "1 2 gap 4");
+}
+
+#[test]
+fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
+    assert_eq!(stored("rain.counter = true", &["rain 10 11 NAN -9999 1,2 13 4 7"]), "1 2 gap 3");
+}
+
+#[test]
+fn a_followed_file_that_was_replaced_while_no_gauge_ran_leaves_a_gap_unless_the_two_overlap() {
+    let mut rig = Rig::new();
+    for seconds in [[1, 2], [2, 3], [5, 6]] {
+        rig.write("rows", &seconds.map(|it| format!("time=170000000{it},rain={it}\n")).concat());
+        rig.read(true);
+    }
+    assert_eq!(rig.stored().join(" ").replace("rain=", ""), "1 2 3 gap 5 6");
+}
