@@ -9,6 +9,7 @@
 
 #define TW_ENTRY_BYTES_MAX 182
 #define TW_REQUEST_BYTES_MAX 1152
+#define TW_BOOKMARK_BYTES 40
 
 /* value * 10^exponent, in the unit of its kind. Kind 1 is the level in metres. */
 typedef struct {
@@ -49,7 +50,7 @@ typedef struct {
     /* How long an answer may take: the link's longest usual round trip, and 40 ms for the node. */
     uint32_t answer_wait_ms;
     /* How long a reading may go before its receipt is asked for. It is sent at once all the same.
-     * The receipts of one interval take two pairings together, but more bytes than if each came at once. */
+     * One proof, and so two pairings, then settles all the readings of an interval. */
     uint32_t receipt_interval_ms;
     /* The first message ID. It should be new at each start. */
     uint16_t first_id;
@@ -59,7 +60,7 @@ typedef struct {
 } tw_config;
 
 typedef struct {
-    uint64_t opaque[613];
+    uint64_t opaque[652];
 } tw_gauge;
 
 /* Each number is settled once and in order, by one of the three kinds after TW_NOTHING. */
@@ -102,7 +103,16 @@ uint64_t tw_deadline(const tw_gauge *gauge);
 /* Takes a datagram from one of the addresses, and says what it showed. */
 tw_news tw_receive(tw_gauge *gauge, uint64_t now_ms, uint16_t address, const uint8_t *datagram, size_t length);
 
-/* Call this after tw_receive until it gives TW_NOTHING. Settles the next reading, if its own receipt came before its turn. */
+/* Call this after tw_receive until it gives TW_NOTHING. Settles the next reading, if it is proved already. */
 tw_news tw_next_settled(tw_gauge *gauge, uint64_t now_ms);
+
+/* Optional. Store a bookmark once readings are settled, and hand it to tw_resume after the next tw_init. One proof then settles
+ * the readings that waited at the restart. It needs no sync and no checksum: if it is wrong, each of those takes its own receipt. */
+void tw_bookmark(const tw_gauge *gauge, uint8_t bookmark[TW_BOOKMARK_BYTES]);
+void tw_resume(tw_gauge *gauge, const uint8_t bookmark[TW_BOOKMARK_BYTES]);
+
+/* Optional. With a receipt interval, each reading also goes to as many further nodes as may lie, at about 165 bytes each. This
+ * lowers that number. One more liar than `copies`, in a row of the list, can then hold readings back for a whole interval. */
+void tw_limit_copies(tw_gauge *gauge, uint8_t copies);
 
 #endif

@@ -9,15 +9,15 @@ use core::slice;
 use core::time::Duration;
 
 use tidewatch_firmware::{
-    BadAnswer, ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settings, Settled, SoftwareKeys,
-    Spool, Valley, VoteKey, expand_key,
+    BadAnswer, Bookmark, ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settings, Settled,
+    SoftwareKeys, Spool, Valley, VoteKey, expand_key,
 };
 
 type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 613]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 652]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]
@@ -131,6 +131,21 @@ pub unsafe extern "C" fn tw_receive(
 #[unsafe(no_mangle)]
 pub extern "C" fn tw_next_settled(gauge: &mut Gauge, now_ms: u64) -> News {
     News::of(Ok(gauge.next_settled(Duration::from_millis(now_ms))))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_bookmark(gauge: &Gauge, bookmark: &mut MaybeUninit<Bookmark>) {
+    bookmark.write(gauge.bookmark());
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_resume(gauge: &mut Gauge, bookmark: &Bookmark) {
+    gauge.resume(bookmark);
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_limit_copies(gauge: &mut Gauge, copies: u8) {
+    gauge.limit_copies(copies);
 }
 
 impl News {

@@ -1,6 +1,7 @@
 //! The CoAP requests that a gauge makes, and their answers. The node's library for CoAP needs a heap.
 
 use crate::collector::Question;
+use crate::receipt::{MARK, Mark, State};
 use crate::{Entry, REQUEST_BYTES_MAX};
 
 /// A message's first byte has the version and the type. Its low four bits are the token's length.
@@ -64,6 +65,9 @@ pub(crate) enum Answer<'a> {
     Acknowledged(Option<u64>),
     /// With the entry that holds the number, if that is not the one that was sent.
     Proof(Option<Entry>, &'a [u8]),
+    State(State<'a>),
+    /// In place of a state that would not fit in a datagram. With this mark's hashes kept, the next one will.
+    Mark(Mark<'a>),
     /// The node wants a proof of address. It says how far the log has come, if entries before the request's are missing.
     Challenge(Option<u64>),
     /// The node could not work out an entry from its short form.
@@ -95,7 +99,7 @@ impl Head {
                 extend(index);
                 option = ETAG;
             }
-            extend(&[(URI_PATH - option) << 4 | 1, if question == Question::LogsEnd { b'l' } else { b'w' }]);
+            extend(&[(URI_PATH - option) << 4 | 1, if question == Question::State { b's' } else { b'w' }]);
             option = URI_PATH;
         }
         if let Some(echo) = self.echo {
@@ -141,6 +145,8 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         // The entry is in its log, but its disk has not given the receipt in time.
         (CHANGED, [1, _, _]) => Answer::Unavailable,
         (CHANGED, [2, proof @ ..]) => Answer::Proof(None, proof),
+        (CHANGED, [5, state @ ..]) => Answer::State(State::parse(state)?),
+        (CHANGED, [3, MARK, ..]) => Answer::Mark(Mark::parse(&rest[1..])?),
         (CHANGED, [3, rest @ ..]) => {
             let logged = Entry::parse(rest)?;
             let proof = &rest[logged.bytes().len()..];

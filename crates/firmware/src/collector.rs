@@ -1,4 +1,5 @@
-//! The requests for receipts that the present node owes at once, since it has proved a later number.
+//! The requests for receipts that the present node owes at once: it has proved that the log holds these numbers, but
+//! the sensor's chain has not shown which entries hold them.
 //!
 //! A round trip for each would be too slow for a backlog, so a few are under way together.
 
@@ -40,8 +41,8 @@ pub(crate) struct Collector {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Question {
     Receipt,
-    /// The receipt of the sensor's last entry in the log.
-    LogsEnd,
+    /// The sensor's sealed state, once the log holds the number.
+    State,
 }
 
 #[derive(Clone, Copy)]

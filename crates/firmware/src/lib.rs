@@ -7,6 +7,7 @@
 
 #![no_std]
 
+mod chain;
 mod coap;
 mod collector;
 mod doubt;
@@ -27,6 +28,9 @@ pub use self::receipt::Verifier;
 
 /// The longest request.
 pub const REQUEST_BYTES_MAX: usize = 1152;
+
+/// Where a gauge stands in its sensor's hash chain: see [`Gauge::bookmark`].
+pub type Bookmark = [u8; 40];
 
 /// Where a gauge keeps its entries, and with them its number, across a power cut.
 ///
@@ -64,8 +68,8 @@ pub struct Settings {
     /// What the link carries in its slower direction. Under 3,000, a late reading is not taken to further nodes, since
     /// their receipts would only queue behind each other.
     pub bytes_per_s: u32,
-    /// How long a reading may go before its receipt is asked for. It is sent at once all the same. The receipts of one
-    /// interval take two pairings together, but more bytes than if each came at once.
+    /// How long a reading may go before its receipt is asked for. It is sent at once all the same. One proof, and so two
+    /// pairings, then settles all the readings of an interval.
     pub receipt_interval: Duration,
     /// The first message ID. It should be new at each start.
     pub first_id: u16,

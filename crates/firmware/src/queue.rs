@@ -52,6 +52,11 @@ impl<S: Spool> Queue<S> {
         self.spool.read(number - self.offset).filter(|entry| entry.last_number() == number)
     }
 
+    /// The same for any number, of which only those that wait in the oldest run have an entry.
+    pub(crate) fn waiting(&self, number: u64) -> Option<Entry> {
+        (self.released() < number && number <= self.last()).then(|| self.read(number))?
+    }
+
     pub(crate) fn append(&mut self, entry: &Entry) -> bool {
         self.spool.append(entry, self.spool.released())
     }

@@ -2,9 +2,62 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::chain::Link;
 use crate::{Entry, Keys, Seal};
 
-type Hash = [u8; 32];
+pub(crate) type Hash = [u8; 32];
+
+/// The first byte of a mark's entry.
+pub(crate) const MARK: u8 = 4;
+/// The height of the tree of the sensors' states.
+const STATES_HEIGHT: usize = 20;
+
+/// A mark's entry and its proof, as yet unchecked.
+#[derive(Clone, Copy)]
+pub(crate) struct Mark<'a> {
+    entry: &'a [u8],
+    proof: &'a [u8],
+}
+
+/// A sensor's state and its path to a mark, as yet unchecked. Section 8 of `docs/formats.md` defines them.
+#[derive(Clone, Copy)]
+pub(crate) struct State<'a> {
+    leaf: &'a [u8; 80],
+    path: &'a [Hash],
+    mark: Mark<'a>,
+}
+
+impl<'a> Mark<'a> {
+    pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (entry, proof) = bytes.split_at_checked(22 + usize::from(*bytes.get(21)?))?;
+        (entry[0] == MARK && entry.len() >= 135).then_some(Self { entry, proof })
+    }
+
+    fn states_root(&self) -> &[u8] {
+        &self.entry[71..103]
+    }
+}
+
+impl<'a> State<'a> {
+    pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (leaf, rest) = bytes.split_first_chunk()?;
+        let (&count, rest) = rest.split_first().filter(|(count, _)| usize::from(**count) <= STATES_HEIGHT)?;
+        let (path, rest) = rest.split_at_checked(32 * usize::from(count))?;
+        Some(Self { leaf, path: path.as_chunks().0, mark: Mark::parse(rest.strip_prefix(&[3])?)? })
+    }
+
+    pub(crate) fn link(&self) -> Link {
+        let number = u64::from_le_bytes(self.leaf.as_chunks().0[0]);
+        Link { number, hash: self.leaf.as_rchunks().1[1] }
+    }
+
+    fn root(&self, sensor: u32) -> Hash {
+        let leaf = Sha256::new_with_prefix([0]).chain_update(self.leaf).finalize().into();
+        (0..STATES_HEIGHT).fold(leaf, |hash, height| {
+            parent(hash, self.path.get(height).copied().unwrap_or_default(), sensor >> height & 1 == 1)
+        })
+    }
+}
 
 /// Checks proofs, and keeps the hashes of the newest entry's that the next may leave out.
 ///
@@ -30,9 +83,31 @@ impl Verifier {
 
     /// The seal in `proof`, if that shows that a quorum has sealed a log that holds `entry`.
     pub fn verify<'a>(&mut self, keys: &impl Keys, entry: &Entry, proof: &'a [u8]) -> Option<Seal<'a>> {
-        let (seal, index, path) = self.check(keys, entry, proof)?;
+        self.verify_leaf(keys, entry.bytes(), proof)
+    }
+
+    pub(crate) fn verify_mark<'a>(&mut self, keys: &impl Keys, mark: Mark<'a>) -> Option<Seal<'a>> {
+        self.verify_leaf(keys, mark.entry, mark.proof)
+    }
+
+    /// Whether a quorum has sealed this as that sensor's state. A sensor with no entry has none.
+    pub(crate) fn verify_state(&mut self, keys: &impl Keys, sensor: u32, state: State) -> bool {
+        state.root(sensor) == state.mark.states_root() && self.verify_mark(keys, state.mark).is_some()
+    }
+
+    fn verify_leaf<'a>(&mut self, keys: &impl Keys, entry: &[u8], proof: &'a [u8]) -> Option<Seal<'a>> {
+        let (numbers, rest) = proof.split_first_chunk::<24>()?;
+        let [index, round, size] = core::array::from_fn(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
+        let (signature, rest) = rest.split_first_chunk()?;
+        let (signers, path) = rest.split_at_checked(keys.nodes().div_ceil(8))?;
+        let (path, []) = path.as_chunks() else { return None };
+        let last = size.checked_sub(1).filter(|&last| index <= last)?;
+        let seal = Seal { round, size, root: self.root(entry, index, last, path)?, signature, signers };
+        if !keys.verify(&seal) {
+            return None;
+        }
         if self.index < Some(index) {
-            let lefts = siblings(index, seal.size - 1).zip(path).filter(|((_, is_left), _)| *is_left);
+            let lefts = siblings(index, last).zip(path).filter(|((_, is_left), _)| *is_left);
             for ((height, _), hash) in lefts {
                 self.left[height] = *hash;
             }
@@ -55,36 +130,23 @@ impl Verifier {
         let height = (index ^ known).ilog2() as usize;
         let last = (1 << height) - 1;
         let path = path.as_chunks().0.get(..height);
-        path.and_then(|path| self.root(entry, index & last, last, path)) == Some(self.left[height])
-    }
-
-    /// The same check, which keeps no hashes. Returns the entry's index and path too.
-    pub(crate) fn check<'a>(
-        &self,
-        keys: &impl Keys,
-        entry: &Entry,
-        proof: &'a [u8],
-    ) -> Option<(Seal<'a>, u64, &'a [Hash])> {
-        let (numbers, rest) = proof.split_first_chunk::<24>()?;
-        let [index, round, size] = core::array::from_fn(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
-        let (signature, rest) = rest.split_first_chunk()?;
-        let (signers, path) = rest.split_at_checked(keys.nodes().div_ceil(8))?;
-        let (path, []) = path.as_chunks() else { return None };
-        let last = size.checked_sub(1).filter(|&last| index <= last)?;
-        let seal = Seal { round, size, root: self.root(entry, index, last, path)?, signature, signers };
-        keys.verify(&seal).then_some((seal, index, path))
+        path.and_then(|path| self.root(entry.bytes(), index & last, last, path)) == Some(self.left[height])
     }
 
     /// The root that an audit path leads to (RFC 9162, section 2.1.3.2). Where it ends early, the kept hashes go on.
-    fn root(&self, entry: &Entry, index: u64, last: u64, mut path: &[Hash]) -> Option<Hash> {
-        let mut hash = Sha256::new_with_prefix([0]).chain_update(entry.bytes()).finalize().into();
+    fn root(&self, entry: &[u8], index: u64, last: u64, mut path: &[Hash]) -> Option<Hash> {
+        let mut hash = Sha256::new_with_prefix([0]).chain_update(entry).finalize().into();
         for (height, is_left) in siblings(index, last) {
             let sibling = *path.split_off_first().or(is_left.then_some(&self.left[height]))?;
-            let pair = if is_left { [sibling, hash] } else { [hash, sibling] };
-            hash = Sha256::new_with_prefix([1]).chain_update(pair.as_flattened()).finalize().into();
+            hash = parent(hash, sibling, is_left);
         }
         path.is_empty().then_some(hash)
     }
+}
+
+fn parent(hash: Hash, sibling: Hash, is_sibling_left: bool) -> Hash {
+    let pair = if is_sibling_left { [sibling, hash] } else { [hash, sibling] };
+    Sha256::new_with_prefix([1]).chain_update(pair.as_flattened()).finalize().into()
 }
 
 /// The height of each sibling on a leaf's path, and whether it is to the left. A node at the tree's right edge may have none.

@@ -16,6 +16,8 @@ pub struct Link {
     pub loss_burst: f64,
     /// How long a gauge lets a reading go before it asks for a receipt.
     pub receipt_interval_ms: u64,
+    /// The most further nodes that a gauge with an interval hands each reading to.
+    pub copies: Option<u8>,
 }
 
 /// One delay, or the ends of a range from which each datagram draws its own.
@@ -36,6 +38,7 @@ impl Default for Link {
             loss: 0.0,
             loss_burst: 1.0,
             receipt_interval_ms: 0,
+            copies: None,
         }
     }
 }

@@ -95,6 +95,11 @@ impl Coap {
     }
 
     fn receipt(&self, job: &Job) -> Option<Verdict> {
+        if job.wants_state() {
+            return self
+                .is_logged(last(job))
+                .then_some(Verdict::Taken { is_logged: true, lag: self.gate.lag });
+        }
         let number = if job.wants_latest() { self.log.last_number(job.sensor()) } else { last(job).number() };
         let index = self.log.find(job.sensor(), number).transpose()?;
         Some(match index.and_then(|index| self.log.receipt(index)) {

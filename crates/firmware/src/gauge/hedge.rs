@@ -152,7 +152,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let is_wanted = self.settings.addresses > 1
             && (oldest..oldest + WAITING_MAX).contains(&self.hedge.seen)
             && self.hedge.seen - oldest < u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
-            && self.verdicts[slot(oldest)].is_none()
+            && self.verdict(oldest).is_none()
             && (self.hedge.can_pay() || self.free_width() > 0)
             && 2 * wait + SEAL_WAIT <= PROMISE;
         // On a slow link the head start is short, so the gauge waits for the first answer that is missing.

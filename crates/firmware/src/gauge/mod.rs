@@ -1,11 +1,12 @@
 //! What to send next, and what an answer settles.
 //!
-//! **Only its own receipt settles a reading.** The log takes a sensor's entries in order, so a receipt shows that every
-//! earlier number is in the log too. But it does not show which entry holds it, and a gauge cannot know that it has
-//! signed only one: its spool may be an old copy, and a node may have kept back what it signed in its earlier life.
+//! **A later reading's receipt settles nothing.** It shows that every earlier number is in the log, but not which entry
+//! holds it, and a gauge cannot know that it has signed only one: its spool may be an old copy, and a node may have kept
+//! back what it signed in its earlier life.
 //!
-//! So there are two kinds of request. One at a time hands in new entries, and asks for the last one's receipt. The
-//! [`Collector`]'s ask for those of earlier numbers that this has passed over.
+//! One request at a time hands in new entries. For a lone reading it asks for the receipt, and for several it asks for
+//! the sensor's sealed state, whose [`Chain`] proves them all. Where that differs from the gauge's own, the
+//! [`Collector`] asks for each number's receipt.
 
 mod hedge;
 mod spread;
@@ -15,19 +16,22 @@ use core::time::Duration;
 
 use self::hedge::Hedge;
 use self::spread::Spread;
+use crate::chain::Chain;
 use crate::coap::{self, Answer, ENTRIES_BYTES_MAX, Echo, Head, ReceiptRequest, Response};
 use crate::collector::{Ask, Collector, Overdue, Question};
 use crate::doubt::Doubt;
 use crate::others::{ERRAND_IDS, Others};
 use crate::queue::Queue;
+use crate::receipt::State;
 use crate::retry::{PAUSE_MAX, Retry, SEAL_WAIT};
 use crate::{
-    BadAnswer, Entry, Keys, Measurement, REQUEST_BYTES_MAX, Settings, Settled, Spool, Unrecorded, Verifier,
+    BadAnswer, Bookmark, Entry, Keys, Measurement, REQUEST_BYTES_MAX, Settings, Settled, Spool, Unrecorded,
+    Verifier,
 };
 
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
-/// On a link that carries less, an interval's receipts and the copies of new readings would crowd each other out.
+/// On a link that carries less, many receipts at once would crowd out all else.
 const THIN_BYTES_PER_S: u32 = 8_000;
 
 /// One sensor, and its way to the nodes. Times are from any clock that does not go back.
@@ -36,6 +40,7 @@ pub struct Gauge<K, S> {
     keys: K,
     queue: Queue<S>,
     verifier: Verifier,
+    chain: Chain,
     retry: Retry,
     session: Session,
     /// The requests to further nodes. They spread readings if there is a `receipt_interval`, and hedge them if not.
@@ -48,7 +53,9 @@ pub struct Gauge<K, S> {
     last_id: u16,
     /// What their own receipts have shown of the oldest numbers, each at its number modulo the window.
     verdicts: [Option<Verdict>; WINDOW as usize],
-    /// Whether a wide gap has been shown for the oldest number, and is yet to be believed.
+    /// The last gap that was shown for a number before its end.
+    wide_gap: Option<Entry>,
+    /// Whether such a gap has been shown for the oldest number, and is yet to be believed.
     doubt: Option<Doubt>,
     /// The number after the last that such a gap was found to hold. That gap holds it too.
     gap_holds: u64,
@@ -124,6 +131,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             keys,
             queue,
             verifier: Verifier::default(),
+            chain: Chain::default(),
             retry: Retry::new(settings.addresses, settings.answer_wait),
             session: Session { handed: released, proved: released, collector, ..Session::default() },
             others: Others::default(),
@@ -133,6 +141,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             id: settings.first_id,
             last_id: settings.first_id,
             verdicts: [None; WINDOW as usize],
+            wide_gap: None,
             doubt: None,
             gap_holds: 0,
             copy_to: None,
@@ -220,7 +229,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.retry.send(now, number);
         self.copy_to = self.retry.spare_node().filter(|_| wants_receipt && self.needs_copies());
         let receipt = ReceiptRequest {
-            question: Question::Receipt,
+            question: self.question_for(number),
             token: number as u16,
             known_index: self.verifier.index(),
             is_patient: self.session.collector.is_patient(),
@@ -258,12 +267,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         Ok(self.next_settled(now))
     }
 
-    /// Settles the next reading, if its own receipt came before its turn. Call it after [`Self::receive`] until there is none.
+    /// Settles the next reading, if it is proved already. Call it after [`Self::receive`] until there is none.
     pub fn next_settled(&mut self, now: Duration) -> Option<Settled> {
         let number = Some(self.queue.released() + 1).filter(|&number| number <= self.session.proved)?;
-        let verdict = self.verdicts[slot(number)]
-            .take_if(|verdict| *verdict != Verdict::Taken || self.queue.knows_logs_end())?;
-        let settled = match (verdict, self.queue.read(number)) {
+        let verdict = self.verdict(number).filter(|&verdict| !self.needs_logs_end(verdict))?;
+        self.verdicts[slot(number)] = None;
+        let own = self.queue.read(number);
+        let settled = match (verdict, &own) {
             (Verdict::Saved, _) => Settled::Saved(number),
             (_, None) if self.queue.realign() => return self.start_over(now),
             (_, None) => Settled::Lost(number),
@@ -280,11 +290,24 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
+        self.chain.settle(number, own.as_ref().filter(|_| verdict == Verdict::Saved));
+        self.session.collector.finish(now, self.settings.answer_wait, number);
         self.hedge.settle(now, number, self.settings.addresses);
         if self.queue.release(number) {
             self.begin_run();
         }
         Some(settled)
+    }
+
+    /// What to store once readings are settled, for [`Self::resume`]. It needs no sync and no checksum.
+    pub fn bookmark(&self) -> Bookmark {
+        self.chain.bookmark()
+    }
+
+    /// Lets one proof settle the readings that waited at a restart. If the bookmark is missing, old or damaged, each of
+    /// those takes its own receipt, and nothing worse happens.
+    pub fn resume(&mut self, bookmark: &Bookmark) {
+        self.chain.resume(bookmark, self.queue.released()..=self.queue.last());
     }
 
     /// The keys, for the firmware's own use.
@@ -314,14 +337,34 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let released = self.queue.released();
         let owed = released + 1..=self.session.proved.min(released + WINDOW);
         owed.filter(|&number| !self.session.collector.has_asked(number)).find_map(|number| {
-            match self.verdicts[slot(number)] {
+            match self.verdict(number) {
                 None => Some((number, Question::Receipt)),
-                Some(Verdict::Taken) if number == released + 1 && !self.queue.knows_logs_end() => {
-                    Some((number, Question::LogsEnd))
+                Some(verdict) if number == released + 1 && self.needs_logs_end(verdict) => {
+                    Some((number, Question::State))
                 }
                 Some(_) => None,
             }
         })
+    }
+
+    /// What proves all the new readings up to this number.
+    fn question_for(&self, number: u64) -> Question {
+        if number > self.session.proved + 1 { Question::State } else { Question::Receipt }
+    }
+
+    /// How long the link takes over the proof of this number, if that is a state. To ask again meanwhile would bring a second.
+    fn transit(&self, number: u64) -> Duration {
+        let bytes = if self.question_for(number) == Question::State { REQUEST_BYTES_MAX } else { 0 };
+        (Duration::from_secs(bytes as u64) / self.settings.bytes_per_s.max(1)).min(self.settings.answer_wait)
+    }
+
+    fn verdict(&self, number: u64) -> Option<Verdict> {
+        if self.chain.has_saved(number) { Some(Verdict::Saved) } else { self.verdicts[slot(number)] }
+    }
+
+    /// Whether the oldest reading cannot be settled with this verdict until a state has shown where the log ends.
+    fn needs_logs_end(&self, verdict: Verdict) -> bool {
+        matches!(verdict, Verdict::Taken | Verdict::Overlapped) && !self.queue.knows_logs_end()
     }
 
     fn next_ask(&mut self, now: Duration) -> Result<Option<Ask>, Overdue> {
@@ -330,7 +373,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         let has_room = self.session.collector.room_at().is_some_and(|room_at| room_at <= now);
         match self.next_question().filter(|_| has_room) {
-            Some((_, Question::LogsEnd)) if self.session.has_told_end => Err(Overdue),
+            Some((_, Question::State)) if self.session.has_told_end => Err(Overdue),
             Some(question) => {
                 let id = self.next_id();
                 Ok(self.session.collector.ask(now, self.settings.answer_wait, question, id))
@@ -374,7 +417,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn write_ask(&self, ask: Ask, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> usize {
         let (entry, Ask { number, question, id, .. }) = (self.entry(ask.number), ask);
         datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
-        let known_index = self.verifier.index().filter(|_| question == Question::Receipt);
+        let known_index = self.verifier.index();
         let is_patient = self.session.collector.is_patient();
         let receipt = Some(ReceiptRequest { question, token: number as u16, known_index, is_patient });
         Head { id, receipt, echo: self.session.echo, is_spare: false }.prepend(datagram, entry.bytes().len())
@@ -418,11 +461,19 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let request = self.request.clone().filter(|_| id == self.id);
         // A repeat takes newer readings along. The receipt that an earlier try asked for is still of use.
         let released = self.queue.released();
-        let awaited = self.request.clone().into_iter().flat_map(|request| request.numbers);
+        let awaited = self.request.iter().map(|_| self.session.proved + 1);
         let owed = (released + 1..=self.session.proved.min(released + WINDOW))
-            .filter(|&number| self.verdicts[slot(number)].is_none());
+            .filter(|&number| self.verdict(number).is_none());
         let number = awaited.chain(owed).find(|&number| token == Some(number as u16));
-        if ask.is_none() && request.is_none() && !(number.is_some() && matches!(answer, Answer::Proof(..))) {
+        let is_of_use = match answer {
+            Answer::Proof(..) => number.is_some(),
+            Answer::State(state) => {
+                self.request.as_ref().is_some_and(|it| it.wants_receipt)
+                    && state.link().number > self.session.proved
+            }
+            _ => false,
+        };
+        if ask.is_none() && request.is_none() && !is_of_use {
             return Ok(());
         }
         // A tag is slow to make, and a liar can repeat its answers at will. Only a request's challenge counts just once.
@@ -433,14 +484,23 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         match (answer, request) {
             (Answer::Proof(logged, proof), _) => match (ask, number) {
-                (Some(Ask { question: Question::LogsEnd, number, .. }), _) => {
-                    self.take_logs_end(now, number, logged, proof)?;
-                }
+                (Some(Ask { question: Question::State, .. }), _) => return Err(BadAnswer::FalseReceipt),
                 (Some(Ask { number, .. }), _) | (None, Some(number)) => {
                     self.take_receipt(now, number, logged, proof)?;
                 }
                 (None, None) => {}
             },
+            (Answer::State(state), _) => match ask {
+                Some(Ask { question: Question::State, number, .. }) => {
+                    self.take_logs_end(now, number, state)?
+                }
+                _ if is_of_use => self.take_state(now, state)?,
+                _ => {}
+            },
+            (Answer::Mark(mark), request) if request.as_ref().is_none_or(|it| it.wants_receipt) => {
+                self.verifier.verify_mark(&self.keys, mark).ok_or(BadAnswer::FalseReceipt)?;
+            }
+            (Answer::Mark(_), _) => {}
             (Answer::Unavailable, _) => self.retry.leave(now),
             (Answer::Rejected, _) => return Err(BadAnswer::Rejected),
             (Answer::Acknowledged(_), None) => self.session.collector.acknowledge(now, id),
@@ -451,7 +511,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
                 if let Some(span) = self.hedge.excuse(now, self.retry.node()) {
                     self.retry.stay(now, span);
                 }
-                self.retry.acknowledge(now, collector.is_overdue(request.number()), collector.disk_wait());
+                let transit = self.transit(request.number());
+                self.retry.acknowledge(
+                    now,
+                    transit,
+                    collector.is_overdue(request.number()),
+                    collector.disk_wait(),
+                );
             }
             (Answer::Acknowledged(logged), Some(request)) => self.acknowledged(now, request.numbers, logged),
             (Answer::Challenge(logged), Some(request)) => self.challenged(now, &request, logged),
@@ -514,7 +580,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.verdicts[slot(number)] = Some(match logged.payload() == own.payload() {
                 _ if own.is_gap() => Verdict::Lost,
                 true => Verdict::Saved,
-                false if number < logged.last_number() => Verdict::Overlapped,
+                false if number < logged.last_number() => {
+                    self.wide_gap = Some(logged.clone());
+                    Verdict::Overlapped
+                }
                 false => Verdict::Taken,
             });
         }
@@ -522,8 +591,29 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.session.collector.finish(now, self.settings.answer_wait, number);
             return Ok(());
         }
+        self.advance(now, number, Some(logged));
+        Ok(())
+    }
+
+    fn take_state(&mut self, now: Duration, state: State) -> Result<(), BadAnswer> {
+        let number = self.check_state(state)?.min(self.queue.last());
+        self.advance(now, number, self.queue.read(number).filter(|_| self.chain.has_saved(number)));
+        Ok(())
+    }
+
+    /// Gives a true state to the chain, and returns the sensor's last number in it.
+    fn check_state(&mut self, state: State) -> Result<u64, BadAnswer> {
+        if !self.verifier.verify_state(&self.keys, self.settings.sensor, state) {
+            return Err(BadAnswer::FalseReceipt);
+        }
+        self.chain.seal(state.link(), |number| self.queue.waiting(number));
+        Ok(state.link().number)
+    }
+
+    /// The node has proved that the log holds all up to `number`, for which it has the entry `logged`, if that is known.
+    fn advance(&mut self, now: Duration, number: u64, logged: Option<Entry>) {
         if number >= self.logged {
-            (self.logged, self.session.base) = (number, Some(logged));
+            (self.logged, self.session.base) = (number, logged);
         }
         (self.session.proved, self.session.always_needs_echo) = (number, false);
         let is_whole = self.request.as_ref().is_some_and(|request| request.is_whole);
@@ -531,24 +621,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         if self.finish(now, number) && is_whole {
             self.receipt_at = None;
         }
-        Ok(())
     }
 
     /// The node's word would not do: the log waits for every number, so a gauge that skipped too many would be shut out.
-    fn take_logs_end(
-        &mut self,
-        now: Duration,
-        number: u64,
-        last: Option<Entry>,
-        proof: &[u8],
-    ) -> Result<(), BadAnswer> {
-        let last = last.unwrap_or_else(|| self.entry(number));
-        let is_proved = last.holds(self.settings.sensor, last.last_number())
-            && self.verifier.check(&self.keys, &last, proof).is_some();
-        if !is_proved {
-            return Err(BadAnswer::FalseReceipt);
-        }
-        self.queue.skip(last.last_number());
+    fn take_logs_end(&mut self, now: Duration, number: u64, state: State) -> Result<(), BadAnswer> {
+        let last =
+            Some(self.check_state(state)?).filter(|&last| last >= number).ok_or(BadAnswer::FalseReceipt)?;
+        self.queue.skip(last);
         self.session.collector.finish(now, self.settings.answer_wait, number);
         self.session.has_told_end = true;
         Ok(())
@@ -561,15 +640,23 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         None
     }
 
-    /// No receipt can show that a gap was the first entry to cover a number. So each node may show the reading instead.
+    /// No receipt can show that a gap was the first entry to cover a number. The chain may. If not, each node gets a turn
+    /// to show the reading instead.
     fn doubt_gap(&mut self, now: Duration, number: u64) -> Option<Settled> {
         let (addresses, liars) = (self.settings.addresses, self.liars());
-        if number != self.gap_holds && !self.doubt.get_or_insert(Doubt::new(now)).show(now, addresses, liars)
+        let read = |number| self.queue.waiting(number);
+        let is_saved = self.wide_gap.as_ref().and_then(|gap| self.chain.is_before(number, gap, read));
+        if is_saved == Some(true) {
+            self.verdicts[slot(number)] = Some(Verdict::Saved);
+        } else if is_saved == Some(false)
+            || number == self.gap_holds
+            || self.doubt.get_or_insert(Doubt::new(now)).show(now, addresses, liars)
         {
+            (self.verdicts[slot(number)], self.gap_holds) = (Some(Verdict::Taken), number + 1);
+        } else {
             self.retry.leave(now);
             return None;
         }
-        (self.verdicts[slot(number)], self.gap_holds) = (Some(Verdict::Taken), number + 1);
         self.next_settled(now)
     }
 
@@ -586,6 +673,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let released = self.queue.released();
         (self.logged, self.session.handed, self.session.proved) = (released, released, released);
         (self.session.base, self.receipt_at) = (None, Some(Duration::ZERO));
+        self.chain.forget_saved();
     }
 
     /// The node has all up to `number`. What the request holds beyond that is repeated as if it had been sent just now.

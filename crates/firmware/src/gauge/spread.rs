@@ -25,6 +25,7 @@ const ROUNDS_MIN: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Spread {
+    copies_max: Option<usize>,
     /// The last number that enough nodes have, with all before it.
     done: u64,
     /// What that will be once enough have acknowledged the present errand. A repair may not have had room for all.
@@ -44,13 +45,17 @@ impl Spread {
 }
 
 impl<K: Keys, S: Spool> Gauge<K, S> {
-    /// When the next round is due. In an outage there is none, nor while old receipts fill a thin link.
+    /// Hands each reading to at most so many further nodes, which cost about 165 bytes each. One more liar than that, in a
+    /// row of the list, can then keep readings out of the log for a whole `receipt_interval`. So lower it only where bytes
+    /// are dear and no gate depends on the gauge. See `journal/one-proof-for-many-readings.md`.
+    pub fn limit_copies(&mut self, copies: u8) {
+        self.spread.copies_max = Some(copies.into());
+    }
+
+    /// When the next round is due. In an outage there is none.
     pub(super) fn spread_at(&self) -> Option<Duration> {
-        let oldest = self.queue.released() + 1;
-        let is_collecting = oldest <= self.session.proved || self.session.collector.is_overdue(oldest);
-        let is_full = self.is_thin() && is_collecting;
         let due = self.spread.round_at.into_iter().chain(self.spread.errand_at()).min();
-        due.filter(|_| !self.retry.is_in_outage() && !is_full)
+        due.filter(|_| !self.retry.is_in_outage())
     }
 
     pub(super) fn poll_spread(
@@ -124,6 +129,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn copies(&self) -> usize {
         let room =
             COPIES_SURE.max((self.settings.bytes_per_s / BYTES_PER_S_EACH).try_into().unwrap_or(usize::MAX));
+        let room = self.spread.copies_max.map_or(room, |copies| copies.min(room));
         self.liars().min(usize::from(self.settings.addresses).min(PEERS_MAX).saturating_sub(1)).min(room)
     }
 }

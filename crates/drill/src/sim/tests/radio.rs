@@ -41,11 +41,18 @@ fn with_receipts_now_and_then_readings_are_seen_as_soon() {
     assert!(matches!(&report.violations[..], [only] if only.contains("link_bytes_per_reading")), "{report}");
 }
 
-/// Each reading needs a path of its own, which an interval cannot save.
+#[test]
+fn with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes() {
+    let report = passed(&by_radio("receipt_interval_ms = 9000, copies = 0", ""), &Options::default());
+    assert!(report.link_bytes_per_reading < Some(400.0), "{report}");
+}
+
+/// The copies that keep liars from holding a reading back cost 260 bytes, and a state is longer than a receipt.
 #[test]
 #[should_panic(expected = "an interval saves no bytes")]
 fn known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes() {
     let report = passed(&by_radio("receipt_interval_ms = 9000", ""), &Options::default());
+    assert!(report.link_bytes_per_reading < Some(350.0 + 2.0 * 165.0), "{report}");
     assert!(report.link_bytes_per_reading < Some(350.0), "an interval saves no bytes: {report}");
 }
 

@@ -60,6 +60,8 @@ pub(super) enum Resource {
     Receipt,
     /// `/w`, which is `/r` with a separate response (RFC 7252, section 5.2.2) if the receipt has to be waited for.
     SeparateReceipt,
+    /// `/s`, which is `/w` with the sensor's sealed state in place of the receipt.
+    State,
     /// `/l`, for the receipt of the sensor's last entry in the log. A gauge whose numbers are taken goes on from there.
     Latest,
 }
@@ -80,6 +82,8 @@ pub(super) enum Answer {
         is_as_sent: bool,
         known_index: Option<u64>,
     },
+    /// The payload for `/s`.
+    State(Vec<u8>),
     /// What a query asked for.
     Content(Vec<u8>),
     /// A nonce is sealed.
@@ -177,6 +181,7 @@ impl Request {
                 }
                 (ResponseType::Unauthorized, progress(logged))
             }
+            Answer::State(payload) => (ResponseType::Changed, payload),
             Answer::Content(payload) => (ResponseType::Content, payload),
             Answer::NeedsFullForm => (ResponseType::PreconditionFailed, Vec::new()),
             Answer::Error(code, why) => (code, why.into_bytes()),
@@ -221,12 +226,17 @@ impl Submission {
 
 impl Resource {
     pub(super) fn has_receipt(self) -> bool {
-        matches!(self, Self::Receipt | Self::SeparateReceipt | Self::Latest)
+        matches!(self, Self::Receipt | Self::SeparateReceipt | Self::State | Self::Latest)
+    }
+
+    /// Whether that receipt is of what holds the last entry's number.
+    pub(super) fn has_own_receipt(self) -> bool {
+        matches!(self, Self::Receipt | Self::SeparateReceipt)
     }
 
     /// Whether a request that has to wait is acknowledged, and answered later.
     pub(super) fn may_be_separate(self) -> bool {
-        matches!(self, Self::SeparateReceipt | Self::Latest)
+        matches!(self, Self::SeparateReceipt | Self::State | Self::Latest)
     }
 }
 
@@ -259,6 +269,7 @@ fn purpose(
         [b"e"] => Resource::Word,
         [b"r"] => Resource::Receipt,
         [b"w"] => Resource::SeparateReceipt,
+        [b"s"] => Resource::State,
         [b"l"] => Resource::Latest,
         [b"n"] => return error(ResponseType::BadRequest, "post a nonce of 32 bytes"),
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),

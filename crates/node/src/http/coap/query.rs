@@ -7,10 +7,14 @@ use tidewatch_client::api::Reason;
 use tidewatch_proof::{Params, SensorId, StateProof};
 use tidewatch_store::{ReadError, Reader};
 
-use super::message::{Answer, encode};
+use super::message::{Answer, REQUEST_BYTES_MAX, encode};
 
 /// What a query takes from its sender's allowance.
 pub(super) const COST_ENTRIES: usize = 4;
+/// What is left of a datagram beside a header, the firmware's token and an Echo option.
+const PAYLOAD_BYTES_MAX: usize = REQUEST_BYTES_MAX - 17;
+/// A gauge's kept path is as new as a round trip can make it, if the log has grown by fewer entries since.
+const RECENT_ENTRIES: u64 = 1 << 14;
 
 pub(super) struct Query {
     pub(super) subject: Subject,
@@ -49,13 +53,7 @@ impl Query {
         let payload = match self.subject {
             Subject::NewestMark => log.sealed_states().map(|(mark, _)| receipt(mark)),
             Subject::MarkAfter(index) => log.mark_after(index).map(receipt),
-            Subject::State(sensor) => {
-                log.state_proof(sensor).map(|StateProof { state, path, mark, .. }| {
-                    let numbers = [state.last, state.index].map(u64::to_le_bytes);
-                    let state = [numbers.as_flattened(), &state.chain, &state.payload_chain].concat();
-                    [&state[..], &[path.len() as u8], path.as_flattened(), &receipt(mark)].concat()
-                })
-            }
+            Subject::State(sensor) => log.state_proof(sensor).map(|it| encode_state(&it, self.known_index)),
         };
         match (payload, self.subject) {
             (Ok(payload), _) => Answer::Content(payload),
@@ -64,5 +62,45 @@ impl Query {
             }
             (Err(_), _) => Answer::refused(Reason::NotReady),
         }
+    }
+}
+
+/// The payload for `/s`. If that is too long for a datagram, it is the mark alone, whose path shortens the next answer.
+pub(super) fn state_or_mark(proof: &StateProof, known_index: Option<u64>) -> Vec<u8> {
+    let whole = [&[5][..], &encode_state(proof, known_index)].concat();
+    let is_recent = known_index.is_some_and(|known| known.abs_diff(proof.mark.index) < RECENT_ENTRIES);
+    if whole.len() <= PAYLOAD_BYTES_MAX || is_recent {
+        whole
+    } else {
+        encode(&proof.mark, false, known_index)
+    }
+}
+
+fn encode_state(StateProof { state, path, mark, .. }: &StateProof, known_index: Option<u64>) -> Vec<u8> {
+    let numbers = [state.last, state.index].map(u64::to_le_bytes);
+    let state = [numbers.as_flattened(), &state.chain, &state.payload_chain].concat();
+    [&state[..], &[path.len() as u8], path.as_flattened(), &encode(mark, false, known_index)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Head, Mark, Receipt, SensorState, Valley};
+
+    use super::*;
+
+    #[test]
+    fn a_state_that_overfills_a_datagram_gives_way_to_its_mark_if_that_shortens_the_next() {
+        let index = (1 << 30) - 1;
+        let seal =
+            Valley::new([1; 32], 4, 1).unwrap().seal(Head { round: 1, size: index + 1, root: [0; 32] });
+        let entry = Mark { round: 1, ..Mark::default() }.to_entry();
+        let mark = Receipt { entry, index, path: vec![[0; 32]; 30], seal };
+        let kind = |hashes, known_index| {
+            let (state, path) = (SensorState::default(), vec![[0; 32]; hashes]);
+            state_or_mark(&StateProof { sensor: SensorId(0), state, path, mark: mark.clone() }, known_index)
+                [0]
+        };
+        assert_eq!([None, Some(0), Some(index - 1_000)].map(|known| kind(12, known)), [3, 3, 5]);
+        assert_eq!([kind(2, Some(index - 100_000)), kind(20, Some(index - 1_000))], [5, 5]);
     }
 }
