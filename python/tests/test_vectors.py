@@ -113,7 +113,14 @@ def test_proofs_of_times_and_states_verify(roster, marks):
         StateProof.from_json(json).verify(roster)
 
 
-@pytest.mark.parametrize("kind, key", [(TimeProof, "false_time_proofs"), (StateProof, "false_state_proofs")])
+@pytest.mark.parametrize(
+    "kind, key",
+    [
+        (TimeProof, "false_time_proofs"),
+        (TimeProof, "false_bounded_proofs"),
+        (StateProof, "false_state_proofs"),
+    ],
+)
 def test_false_proofs_of_times_and_states_are_refused(roster, marks, kind, key):
     for case in marks[key]:
         with pytest.raises(Invalid):
@@ -167,3 +174,10 @@ def test_a_false_change_leaves_the_roster_as_it_was(published):
     assert (roster.epoch, roster.revoked) == (2, {0})
     with pytest.raises(Invalid, match="another epoch"):
         roster.follow(true)
+
+
+def test_a_later_mark_bounds_the_time_of_a_seal(roster, marks):
+    for case in marks["bounded_proofs"]:
+        proof = TimeProof.from_json(case["proof"])
+        proof.verify(roster)
+        assert (bits(proof.sealed_before), proof.to_json()) == (case["before"], case["proof"])
