@@ -91,7 +91,7 @@ impl Stretch {
     ) -> Vec<Alert> {
         let mut alerts = watch.pass(self.time);
         for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
-            if watch.rule().gauges.contains_key(&entry.sensor())
+            if watch.rule().watches(entry.sensor())
                 && let Some(payload) = &entry.payload()
             {
                 let record = Record { index, logged: self.time, payload };
@@ -107,7 +107,7 @@ impl Stretch {
 }
 
 /// So many seconds after a time, if it is one.
-pub(crate) fn later(time: LogTime, seconds: u64) -> LogTime {
+fn later(time: LogTime, seconds: u64) -> LogTime {
     time.seconds().and_then(|then| LogTime::new(time.era(), then + seconds)).unwrap_or_default()
 }
 

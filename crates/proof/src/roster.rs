@@ -188,6 +188,11 @@ impl Roster {
         self.past.epochs.iter().map(|ended| &ended.transition)
     }
 
+    /// For each earlier epoch, the index at which it ended and the number of its sensors.
+    pub fn earlier_sensor_counts(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.past.epochs.iter().map(|ended| (ended.transition.closing.size(), ended.params.sensors))
+    }
+
     /// What ended an earlier epoch.
     pub fn transition(&self, epoch: u32) -> Option<&Transition> {
         self.past.epoch(epoch).map(|ended| &ended.transition)

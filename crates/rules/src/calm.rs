@@ -20,6 +20,8 @@ pub(crate) struct Calm {
     /// The last reading, if it was a repeat that the next may show to be history, and how the last run began.
     repeat: Option<Judged>,
     run_began: Option<(i64, i64)>,
+    /// Whether the run before that began so too.
+    pub(crate) is_habit: bool,
     /// The log times of the last reading that was not sound or a repeat, and of the last that was not surely low.
     disordered: Option<i64>,
     wet: i64,
@@ -93,7 +95,7 @@ impl Calm {
         self.is_low = false;
     }
 
-    fn is_orderly(&self, rule: &Rule, logged: i64) -> bool {
+    pub(crate) fn is_orderly(&self, rule: &Rule, logged: i64) -> bool {
         self.disordered.is_none_or(|then| logged - then > rule.reach_ms())
     }
 
@@ -106,7 +108,10 @@ impl Calm {
             let print = (last.sample.at, last.sample.value);
             let was_in_run = last.class == Class::Repeat { continues: true };
             // A logger that sends all its history begins with the same reading each time.
-            let is_history = continues && (was_in_run || self.run_began.replace(print) == Some(print));
+            if continues && !was_in_run {
+                self.is_habit = self.run_began.replace(print) == Some(print);
+            }
+            let is_history = continues && (was_in_run || self.is_habit);
             if !is_history {
                 self.doubt(rule, &last, continues || was_in_run);
             }

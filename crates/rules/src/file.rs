@@ -36,6 +36,10 @@ pub struct Rule {
     /// The gauges watched, with their names.
     #[serde(default, deserialize_with = "gauges")]
     pub gauges: BTreeMap<SensorId, String>,
+    /// If the file names no gauges, it watches those that are enrolled later too. This then gives, for each earlier
+    /// roster, the index at which it ended and the number of its gauges.
+    #[serde(skip)]
+    rosters: Option<Vec<(u64, usize)>>,
     /// How many must be above the threshold together, or `None` for an alert from each alone.
     pub agree: Option<usize>,
     /// The measurement watched.
@@ -163,10 +167,33 @@ impl Rule {
 
     /// All that decides when it holds, as text to compare. Its name and wording are left out.
     pub fn condition(&self) -> String {
-        let (gauges, test) =
-            (Vec::from_iter(self.gauges.keys().map(|id| id.0)), (self.above.0, self.clear().0));
+        let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| self.rosters.is_none()));
+        let test = (self.above.0, self.clear().0);
         let times = (self.window_ms, self.hold_ms, self.silent_after_ms);
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
+    }
+
+    /// Whether it watches this gauge, which may be of a later roster than it knows.
+    pub fn watches(&self, sensor: SensorId) -> bool {
+        self.rosters.is_some() || self.gauges.contains_key(&sensor)
+    }
+
+    /// How many gauges it watched at this index. They are its first, since ids are given in turn.
+    pub(crate) fn gauges_at(&self, index: u64) -> usize {
+        let rosters = self.rosters.as_deref().unwrap_or_default();
+        let then = rosters.get(rosters.partition_point(|(end, _)| *end <= index));
+        then.map_or(self.gauges.len(), |(_, count)| *count)
+    }
+
+    pub(crate) fn follow(&mut self, roster: &Roster) {
+        if self.rosters.as_ref().is_some_and(|ended| ended.len() + 1 < roster.params().epoch as usize) {
+            self.watch_all(roster);
+        }
+    }
+
+    fn watch_all(&mut self, roster: &Roster) {
+        self.gauges = (0..).map(SensorId).zip(roster.sensors().iter().map(|it| it.name.clone())).collect();
+        self.rosters = Some(roster.earlier_sensor_counts().collect());
     }
 
     /// Whether a reading is neither invalid nor dated after its log time.
@@ -186,8 +213,7 @@ impl Rule {
 
     fn check(&mut self, roster: &Roster) -> Result<(), String> {
         if self.gauges.is_empty() {
-            self.gauges =
-                (0..).map(SensorId).zip(roster.sensors().iter().map(|it| it.name.clone())).collect();
+            self.watch_all(roster);
         }
         // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
         let is_misnamed = |(id, name): &(&SensorId, _)| roster.sensor(**id).map(|it| &it.name) != Some(*name);

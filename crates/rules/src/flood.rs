@@ -32,6 +32,8 @@ pub(crate) struct Detector {
     /// The last reading that counted, and whether none has come since.
     last: Option<(Judged, bool)>,
     has_stepped_back: bool,
+    /// The log time at which a date last failed to follow the one before.
+    muddled_at: Option<i64>,
     pub(crate) follows_gap: bool,
     floods: Vec<Flood>,
 }
@@ -40,14 +42,18 @@ impl Detector {
     /// Takes a reading. If it shows a flood, returns the figure and the readings behind it.
     pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, present: i64) -> Option<Vote> {
         self.add(rule, it, present)?;
-        let (sample, floods) = (it.sample, &self.floods);
+        let sample = it.sample;
         let turned = Sample { at: sample.at + self.shift, ..sample };
         self.by_date.keep_near([sample.at, present], if rule.take == Take::Latest { 0 } else { BUCKETS_MAX });
         self.in_turn.forget_before(turned.at - rule.window_ms);
 
-        let peak =
-            |at| floods.iter().filter(|it| (it.from_ms..=it.to_ms).contains(&at)).map(|it| it.peak).max();
-        let sure = |window: &Window<'_>| Millionths(window.figure().0.saturating_sub(window.unsure()));
+        let peak = |at| self.peak_at(at);
+        // Dates that are out of order are too rough to show that some rain fell just before the window.
+        let is_rough = self.muddled_at.is_some_and(|then| (0..=rule.window_ms).contains(&(it.logged - then)));
+        let sure = |window: &Window<'_>| {
+            let edge = window.rain_before_start().filter(|_| is_rough && rule.take == Take::Sum);
+            Millionths(window.figure().0.saturating_add(edge.unwrap_or(0)).saturating_sub(window.unsure()))
+        };
         let own = [self.in_turn.window(rule, turned), self.by_date.window(rule, sample)];
         let own = own.into_iter().filter(|window| !it.may_repeat || Some(sure(window)) > peak(sample.at));
         let later = self.by_date.affected(rule, sample.at).filter(|later| peak(later.at).is_none());
@@ -57,6 +63,17 @@ impl Detector {
         let evidence = window.evidence();
         self.note_flood(rule, at, figure);
         Some(Vote { figure, evidence })
+    }
+
+    /// The peak of the flood in which this date lies.
+    pub(crate) fn peak_at(&self, at: i64) -> Option<Millionths> {
+        self.floods.iter().filter(|it| (it.from_ms..=it.to_ms).contains(&at)).map(|it| it.peak).max()
+    }
+
+    /// The greater of the last reading's two figures.
+    pub(crate) fn most(&self, rule: &Rule, sample: Sample) -> Millionths {
+        let turned = Sample { at: sample.at + self.shift, ..sample };
+        self.in_turn.window(rule, turned).figure().max(self.by_date.window(rule, sample).figure())
     }
 
     /// `None` if the reading does not count.
@@ -71,6 +88,9 @@ impl Detector {
         if is_repeat && !may_be_new && !(is_adjacent && sample.at == last.at) {
             self.last = Some((before, false));
             return None;
+        }
+        if self.last.is_some() && sample.at <= last.at {
+            self.muddled_at = Some(it.logged);
         }
         self.last = Some((*it, true));
         self.turn(rule, &before, it);

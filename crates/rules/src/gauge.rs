@@ -1,9 +1,10 @@
 //! One gauge under one rule: what each of its records shows, and whether it is alive.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{LogTime, Payload};
+use tidewatch_proof::{Kind, LogTime, Payload, Reading};
 
 use crate::calm::Calm;
+use crate::ebb::Ebb;
 use crate::flood::Detector;
 use crate::history::{Class, History};
 use crate::window::Sample;
@@ -17,6 +18,7 @@ const DATE_MAX: u64 = 1 << 60;
 
 pub(crate) enum Shown {
     High(Vote),
+    Ebbed,
     Low(Vote),
 }
 
@@ -24,13 +26,21 @@ pub(crate) enum Shown {
 pub(crate) struct Gauge {
     history: History,
     detector: Detector,
+    pub(crate) ebb: Ebb,
     pub(crate) calm: Calm,
     /// Whether the log may hold records before its first.
     is_late: bool,
     /// The log time of its last record.
     logged: LogTime,
     life: Life,
+    company: Company,
+    /// Until when a flood that was sent again would last, if it was a new one after all. It bears on no document.
+    resent_until: i64,
 }
+
+/// The other kinds in its last reading of the rule's kind, and whether each was in the one before that too.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Company(Vec<(u8, bool)>);
 
 /// What its newest reading in order shows of when it was last alive.
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -43,7 +53,10 @@ enum Life {
         date: i64,
     },
     Misdated,
+    /// It was made `at` its date, or when it was logged if that may be earlier.
     Heard {
+        index: u64,
+        date: i64,
         era: u16,
         at: i64,
     },
@@ -64,6 +77,9 @@ impl Gauge {
             self.gap(rule);
             return None;
         };
+        if self.company.misses(rule.kind, reading) {
+            self.gap(rule);
+        }
         let measured = reading.measurements.iter().find(|it| it.kind == rule.kind)?;
         let sample = Sample { value: Millionths::of(measured).0, index, at: date(reading.time_ms) };
         if std::mem::take(&mut self.is_late) {
@@ -71,7 +87,7 @@ impl Gauge {
             self.calm.lose_until(millis(logged).unwrap_or(0));
             self.gap(rule);
         }
-        let room = (READINGS / rule.gauges.len()).clamp(SHARE.0, SHARE.1);
+        let room = (READINGS / rule.gauges_at(index).max(1)).clamp(SHARE.0, SHARE.1);
         let judged = self.history.judge(sample, millis(logged), room);
         if !rule.is_valid(measured) {
             if judged.class != (Class::Repeat { continues: true }) {
@@ -87,16 +103,44 @@ impl Gauge {
         }
         let high = self.detector.take(rule, &judged, self.history.sound_until);
         let low = self.calm.take(rule, &judged, high.is_some());
-        high.map(Shown::High).or(low.map(Shown::Low))
+        match judged.class {
+            Class::Repeat { continues } => {
+                if continues && !self.calm.is_habit && self.detector.peak_at(sample.at).is_some() {
+                    self.resent_until = judged.logged + rule.window_ms + rule.hold_ms;
+                }
+            }
+            class if class == Class::Stray || judged.may_repeat => self.ebb.break_off(),
+            _ => self.ebb.take(rule, sample.at, self.detector.most(rule, sample)),
+        }
+        if high.is_some() {
+            self.ebb.rise(sample.at);
+        } else if low.is_some() {
+            self.ebb.settle();
+        }
+        let has_ebbed = self.ebb.is_held(rule);
+        high.map(Shown::High).or(low.map(Shown::Low)).or(has_ebbed.then_some(Shown::Ebbed))
     }
 
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
         if let (Life::Unproved { index, date }, Some(latest)) = (self.life, millis(time))
             && index < end
         {
-            let heard = Life::Heard { era: time.era(), at: date.min(latest) };
+            let heard = Life::Heard { index, date, era: time.era(), at: date.min(latest) };
             self.life = if date <= latest + SLACK_MS { heard } else { Life::Misdated };
         }
+    }
+
+    pub(crate) fn logged_after(&mut self, first: u64, time_ms: u64) {
+        if let Life::Heard { index, date: dated, at, .. } = &mut self.life
+            && *index >= first
+        {
+            *at = date(time_ms).clamp(*at, *dated);
+        }
+    }
+
+    /// Whether it has ebbed, and nothing lately suggests that its clock is wrong.
+    pub(crate) fn seems_down(&self, rule: &Rule) -> bool {
+        self.ebb.is_held(rule) && self.calm.is_orderly(rule, millis(self.logged).unwrap_or(self.present()))
     }
 
     /// The date of its newest sound reading.
@@ -115,8 +159,10 @@ impl Gauge {
                 Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
             }
             (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
-            (Life::Heard { era, at }, Some(ms)) if era == now.era() && ms - at <= rule.silent_after_ms => {
-                (!self.calm.is_low_at(rule, at))
+            (Life::Heard { era, at, .. }, Some(ms))
+                if era == now.era() && ms - at <= rule.silent_after_ms =>
+            {
+                (!self.calm.is_low_at(rule, at) || ms < self.resent_until)
                     .then_some("has too few readings in order to show that it is low")
             }
             _ => Some("has no recent reading"),
@@ -130,6 +176,7 @@ impl Gauge {
             self.calm = Calm::default();
             self.calm.lose_until(millis(logged).unwrap_or(0));
             self.history.sound_until = 0;
+            self.resent_until = 0;
         }
         self.logged = logged;
     }
@@ -137,6 +184,22 @@ impl Gauge {
     fn gap(&mut self, rule: &Rule) {
         self.calm.gap(rule, millis(self.logged).unwrap_or(self.history.sound_until));
         self.detector.follows_gap = true;
+        self.ebb.break_off();
+    }
+}
+
+impl Company {
+    /// Takes a reading, and returns whether it is the rest of a row whose value of this kind has failed. A kind that
+    /// has a schedule of its own never shares two readings running with one that then comes alone.
+    fn misses(&mut self, kind: Kind, reading: &Reading) -> bool {
+        let kinds = || reading.measurements.iter().map(|it| it.kind.0);
+        if kinds().any(|it| it == kind.0) {
+            let was_there = |other| self.0.iter().any(|(it, _)| *it == other);
+            self.0 = kinds().filter(|it| *it != kind.0).map(|it| (it, was_there(it))).collect();
+            return false;
+        }
+        let alone = self.0.extract_if(.., |(other, _)| kinds().any(|it| it == *other));
+        alone.filter(|(_, is_usual)| *is_usual).count() > 0
     }
 }
 

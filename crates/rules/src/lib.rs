@@ -11,9 +11,11 @@
 //! | sound | none of those | at its date | at its date |
 //!
 //! `history` gives the class, `flood` says whether a gauge is surely high, and `calm` whether it is surely low.
+//! Between the two, `ebb` tells one flood from the next.
 //! A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
 mod calm;
+mod ebb;
 mod file;
 mod flood;
 mod gauge;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{LogTime, Payload, SensorId};
+use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
 
 use crate::gauge::{Gauge, Shown};
 use crate::{Millionths, Rule};
@@ -14,7 +14,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// It steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_LAYOUT: u32 = 2;
+const SNAPSHOT_LAYOUT: u32 = 3;
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -105,6 +105,8 @@ pub struct Watch {
     start: u64,
     gauges: BTreeMap<SensorId, Gauge>,
     high: BTreeMap<SensorId, Vote>,
+    /// Those of the high gauges that have ebbed since, and count toward no new alert until they rise again.
+    ebbed: BTreeSet<SensorId>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     changes: u64,
     /// The log time so far, the all-clears that wait for its end, and the gauges that have come down in it.
@@ -125,28 +127,35 @@ impl Alert {
 impl Watch {
     /// For the log from the index `start` on. If that is not 0, the readings before it count as a gap.
     pub fn new(rule: Rule, start: u64) -> Self {
-        let (gauges, high, raised, changes, time, ending, fallen, inherited) = Default::default();
-        Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited }
+        let (gauges, high, ebbed, raised, changes, time, ending, fallen, inherited) = Default::default();
+        Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited }
     }
 
     /// Appends all that it knows. This is for a cache, and no later release need read it.
     pub fn snapshot(&self, out: &mut Vec<u8>) {
-        let Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited } = self;
-        let known = (start, gauges, high, raised, changes, time, ending, fallen, inherited);
+        let Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited } =
+            self;
+        let known = (start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited);
         borsh::to_writer(out, &(snapshot_key(rule), known)).expect("writing to memory cannot fail");
     }
 
     /// `None` if the snapshot is of another condition, or of another version.
     pub fn restore(rule: Rule, snapshot: &[u8]) -> Option<Self> {
         let known = snapshot.strip_prefix(borsh::to_vec(&snapshot_key(&rule)).ok()?.as_slice())?;
-        let (start, gauges, high, raised, changes, time, ending, fallen, inherited) =
+        let (start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited) =
             borsh::from_slice(known).ok()?;
-        Some(Self { rule, start, gauges, high, raised, changes, time, ending, fallen, inherited })
+        Some(Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited })
     }
 
     /// Its rule.
     pub fn rule(&self) -> &Rule {
         &self.rule
+    }
+
+    /// Takes in the gauges of a newer roster, if its rule is over all gauges. It must know a record's roster before it
+    /// takes that record. A roster that is newer still changes no document.
+    pub fn follow(&mut self, roster: &Roster) {
+        self.rule.follow(roster);
     }
 
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
@@ -155,7 +164,7 @@ impl Watch {
             Payload::Reading(reading) => (reading.sensor, reading.time_ms),
             Payload::Gap(gap) => (gap.sensor, 0),
         };
-        if !self.rule.gauges.contains_key(&sensor) {
+        if !self.rule.watches(sensor) {
             return Vec::new();
         }
         let mut alerts = self.pass(record.logged);
@@ -172,7 +181,8 @@ impl Watch {
         match shown {
             Some(Shown::High(vote)) => alerts.extend(self.go_up(sensor, at, vote)),
             Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
-            None => {}
+            Some(Shown::Ebbed) if self.high.contains_key(&sensor) => _ = self.ebbed.insert(sensor),
+            Some(Shown::Ebbed) | None => {}
         }
         alerts.extend(self.pass(record.logged));
         alerts
@@ -198,13 +208,20 @@ impl Watch {
         }
     }
 
+    /// Takes proof that the entries from `index` on were logged after this time, which log time alone shows only to
+    /// within 10 s. It bears on no document.
+    pub fn logged_after(&mut self, index: u64, time_ms: u64) {
+        for gauge in self.gauges.values_mut() {
+            gauge.logged_after(index, time_ms);
+        }
+    }
+
     /// What it says if the log holds no more, and the time is `now` at the latest. It is clear only if it would not
     /// hold even if every gauge in doubt were high.
     pub fn state(&self, now: LogTime) -> RuleState {
         let rule = &self.rule;
         let doubt = |id| self.gauges.get(id).map_or(Some("has no recent reading"), |it| it.doubt(rule, now));
-        let (high, others): (Vec<_>, Vec<_>) =
-            rule.gauges.iter().partition(|(id, _)| self.high.contains_key(id));
+        let (high, others): (Vec<_>, Vec<_>) = rule.gauges.iter().partition(|(id, _)| self.is_high(**id));
         let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
         let answer = self.answer(high.len(), high.len() + doubts.len());
         let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
@@ -215,7 +232,7 @@ impl Watch {
     /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
     pub fn answer_for(&self, sensor: SensorId) -> Answer {
         let concerned = || self.rule.gauges.keys().filter(|id| self.subject(**id) == self.subject(sensor));
-        let high = concerned().filter(|id| self.high.contains_key(id)).count();
+        let high = concerned().filter(|id| self.is_high(**id)).count();
         self.answer(high, concerned().filter(|id| !self.is_low(**id)).count())
     }
 
@@ -261,6 +278,14 @@ impl Watch {
         }
     }
 
+    /// A gauge that has ebbed is high again whenever that is in doubt, for as long as its alert stands.
+    fn is_high(&self, sensor: SensorId) -> bool {
+        let seems_down = || self.gauges.get(&sensor).is_some_and(|it| it.seems_down(&self.rule));
+        self.high.contains_key(&sensor)
+            && (!self.ebbed.contains(&sensor)
+                || self.raised.contains_key(&self.subject(sensor)) && !seems_down())
+    }
+
     fn is_low(&self, sensor: SensorId) -> bool {
         self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low)
     }
@@ -274,9 +299,13 @@ impl Watch {
     }
 
     fn go_up(&mut self, sensor: SensorId, at: Moment, vote: Vote) -> Vec<Alert> {
+        if self.ebbed.remove(&sensor) {
+            self.high.remove(&sensor);
+        }
         let (gauge, is_new) = (self.subject(sensor), !self.high.contains_key(&sensor));
         self.high.entry(sensor).or_insert(vote);
-        let surplus = self.rule.agree.map_or(Some(0), |agree| self.high.len().checked_sub(agree));
+        let surplus =
+            self.rule.agree.map_or(Some(0), |agree| self.high.len().checked_sub(self.ebbed.len() + agree));
         // Gauges that were taken over can make a rule hold before it has had an alert.
         let is_untold = surplus.is_some() && !self.raised.contains_key(&gauge);
         if !(is_new && surplus == Some(0) || is_untold) {
@@ -288,7 +317,8 @@ impl Watch {
         raised.push(at);
         self.changes += 1;
         // Each gauge is cited once before any is cited twice.
-        let votes = Vec::from_iter(gauge.map_or(self.high.range(..), |own| self.high.range(own..=own)));
+        let votes = gauge.map_or(self.high.range(..), |own| self.high.range(own..=own));
+        let votes = Vec::from_iter(votes.filter(|(id, _)| !self.ebbed.contains(id)));
         let firsts = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().take(1));
         let rest = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().skip(1));
         let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
@@ -301,6 +331,7 @@ impl Watch {
     }
 
     fn come_down(&mut self, sensor: SensorId, at: Moment, Vote { figure, evidence }: Vote) {
+        self.ebbed.remove(&sensor);
         self.fallen.extend(self.high.remove_entry(&sensor));
         let gauge = self.subject(sensor);
         if let Some(raised) = self.raised.get(&gauge)
@@ -314,8 +345,10 @@ impl Watch {
 
     /// Whether too few gauges may be high to make up an agreement.
     fn are_too_few(&self, at: Moment) -> bool {
-        let low = || self.gauges.values().filter(|it| it.is_low_at(&self.rule, at.time_ms)).count();
-        self.rule.agree.is_none_or(|agree| self.high.len() < agree && self.rule.gauges.len() - low() < agree)
+        let is_low = |id| self.gauges.get(id).is_some_and(|it| it.is_low_at(&self.rule, at.time_ms));
+        let mut others =
+            self.rule.gauges.keys().take(self.rule.gauges_at(at.index)).filter(|id| !is_low(*id));
+        self.rule.agree.is_none_or(|agree| self.high.len() < agree && others.nth(agree - 1).is_none())
     }
 
     fn end(&mut self, all_clear: Alert) -> Alert {

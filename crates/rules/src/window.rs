@@ -180,7 +180,7 @@ impl Window<'_> {
         Some(before.value + self.share_before_start(next.first.value.saturating_sub(before.value))?)
     }
 
-    fn rain_before_start(&self) -> Option<i64> {
+    pub(crate) fn rain_before_start(&self) -> Option<i64> {
         let (before, next) = self.edge()?;
         let is_whole = !next.follows_gap && next.first.at - before.at <= self.rule.silent_after_ms;
         self.share_before_start(next.first.value).filter(|_| is_whole)

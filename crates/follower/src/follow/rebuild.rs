@@ -27,6 +27,7 @@ pub(super) struct Rebuild {
 
 /// The log, and how the follower is getting on with its head.
 pub(super) struct Source {
+    reader: Reader,
     pages: Pages,
     head: Receiver<u64>,
     is_at_ease: Receiver<bool>,
@@ -66,7 +67,9 @@ impl Rebuild {
     }
 
     pub(super) fn take(&mut self, stretch: &Stretch) {
+        let roster = self.source.reader.roster();
         for (watch, last) in &mut self.watches {
+            watch.follow(&roster);
             last.extend(stretch.run(watch, self.next).into_iter().map(|alert| (alert.gauge, alert)));
         }
         self.next = stretch.end();
@@ -75,7 +78,7 @@ impl Rebuild {
 
 impl Source {
     pub(super) fn new(reader: Reader, head: Receiver<u64>, is_at_ease: Receiver<bool>) -> Self {
-        Self { pages: Pages::new(reader), head, is_at_ease }
+        Self { pages: Pages::new(reader.clone()), reader, head, is_at_ease }
     }
 
     /// A page, however many tries that takes. The follower itself says when nodes fail.

@@ -243,3 +243,29 @@ fn a_gap_that_overtakes_a_recent_reading_still_counts_after_it() {
     log.live(0, &[(150, 1.0), (168, 1.0)]);
     assert_eq!(log.at_minute(191).gap().minutes(&[(175, 4.0), (191, 1.0)]), "!.");
 }
+
+#[test]
+fn each_flood_of_a_backlog_has_its_alert_though_a_row_is_out_of_order() {
+    let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
+    log.at_minute(600).minutes(&[(10, 1.0), (5, 1.0)]);
+    let river = every_two_minutes(12..300, |minute| if minute % 100 < 10 { 4.0 } else { 1.0 });
+    assert_eq!(log.minutes(&river).replace('.', ""), "!!");
+    assert_ne!(log.answer(), Answer::Clear);
+    let present = log.live(0, &every_two_minutes(602..620, |_| 1.0));
+    assert_eq!((&*present.replace('.', ""), log.answer()), ("o", Answer::Clear));
+}
+
+/// The answer is `unknown`. A late reading is tried only against the last reading of each later sixtieth of the window.
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_issue_a_spike_of_seconds_in_a_backlog_that_comes_newest_first_has_its_alert() {
+    let mut log = Log::new(RISE);
+    let story = log.at_minute(20).story(&[
+        (0, 700, "level=1"),
+        (0, 610, "level=1"),
+        (0, 600, "level=2"),
+        (0, 300, "level=1"),
+    ]);
+    assert_ne!(log.answer(), Answer::Clear);
+    assert!(story.contains('!'), "no alert");
+}

@@ -236,3 +236,14 @@ fn rain_that_is_dated_hours_ahead_counts_with_the_rain_around_it() {
     let story = log.live(0, &[(100, 12.0)]) + &log.live(300, &[(405, 12.0)]) + &log.live(0, &[(110, 12.0)]);
     assert_eq!(story, "..!");
 }
+
+#[test]
+fn rain_at_the_windows_edge_counts_whole_beside_a_wild_timestamp() {
+    for (dated, story) in [(330, "."), (5, "!")] {
+        let mut log = Log::new(SUM);
+        log.live(0, &[(285, 0.0), (300, 20.0), (315, 0.0)]);
+        log.at_minute(330).minutes(&[(dated, 1.0)]);
+        log.live(0, &[(345, 0.0)]);
+        assert_eq!(log.live(0, &[(360, 12.0)]), story);
+    }
+}

@@ -68,10 +68,13 @@ fn gauges_agree_until_their_backlogs_are_followed_by_a_window_in_order() {
 
 /// Or else a wrong clock has given new rain the very dates and values that the history has at that point.
 #[test]
-fn the_middle_of_a_history_that_comes_at_once_and_in_order_is_taken_for_history() {
+fn a_flood_in_the_middle_of_a_history_is_unknown_until_the_logger_has_begun_twice_alike() {
     let mut log = Log::new(SUM);
-    let history = every_two_minutes(0..90, |minute| if minute == 2 { 40.0 } else { 0.0 });
-    log.live(0, &history);
-    log.minutes(&history);
+    let history = |until| every_two_minutes(0..until, |minute| if minute == 2 { 40.0 } else { 0.0 });
+    log.live(0, &history(90));
+    log.minutes(&history(90));
+    assert_eq!(log.answer(), Answer::Unknown);
+    log.live(0, &every_two_minutes(90..200, |_| 0.0));
+    log.minutes(&history(200));
     assert_eq!(log.answer(), Answer::Clear);
 }

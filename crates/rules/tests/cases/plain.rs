@@ -142,3 +142,25 @@ fn a_gauge_that_was_heard_before_such_tips_is_not_clear_until_they_have_drained(
     log.live(0, &[(260, 0.0), (265, 0.0)]);
     assert_eq!(log.answer(), Answer::Clear);
 }
+
+/// `tidewatch gauge` sets a failed value aside, and signs the rest of its row.
+#[test]
+fn a_row_that_lacks_its_usual_rain_is_a_lost_reading() {
+    let mut log = Log::new(SUM);
+    (0..10).for_each(|step| _ = log.read(0, 600 * step, "level=1 rain=4"));
+    assert_eq!(log.answer(), Answer::Clear);
+    log.story(&[(0, 6_000, "level=1"), (0, 6_600, "level=1 rain=4")]);
+    assert_eq!(log.answer(), Answer::Unknown);
+}
+
+#[test]
+fn kinds_that_come_on_schedules_of_their_own_are_no_lost_readings() {
+    for rows in [["level=1", "level=1", "level=1 rain=0"], ["level=1 rain=0", "level=1 rain=0", "battery=12"]]
+    {
+        let mut log = Log::new(SUM);
+        for (step, row) in (0..60).zip(rows.iter().cycle()) {
+            log.read(0, 300 * step, row);
+            assert!(step < 20 || log.answer() == Answer::Clear, "{rows:?} at {step}");
+        }
+    }
+}

@@ -437,3 +437,16 @@ fn low_levels_that_come_newest_first_do_not_raise_a_rise_again_that_has_had_its_
     assert_eq!(log.minutes(&[(90, 1.0), (100, 1.0), (106, 1.4), (108, 1.0), (110, 1.0)]), ".....");
     assert_eq!(log.minutes(&[(104, 1.0), (103, 1.0), (102, 0.8)]), "..!");
 }
+
+/// Uploads repeat the first flood, which may be new, so no all-clear comes between the two.
+#[test]
+fn two_floods_in_uploads_that_overlap_have_an_alert_each_and_the_calm_between_them_has_none() {
+    let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
+    let level = |minute| if minute % 20 == 0 && minute >= 80 { 4.0 } else { 1.0 };
+    let mut story = String::new();
+    for now in (60..=100).step_by(2) {
+        story += &log.at_minute(now).minutes(&every_two_minutes(now - 10..now + 1, level));
+        assert!(now != 96 || log.answer() == Answer::Unknown);
+    }
+    assert_eq!(story.replace('.', ""), "!!");
+}

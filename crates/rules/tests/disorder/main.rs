@@ -125,7 +125,7 @@ fn no_times_or_values_crash_the_rules() {
     for seed in seeds().take(60) {
         let file = world(seed, Clock::Right, Logger::Once).0.file() + "\nvalid = [-inf, inf]";
         let mut watch = Watch::new(Rules::from_toml(&file, &roster).unwrap().rules.remove(0), seed % 2);
-        let (rng, mut time_ms, mut stands) = (&mut StdRng::seed_from_u64(seed), 0u64, false);
+        let (rng, mut time_ms, mut stands) = (&mut StdRng::seed_from_u64(seed), 0u64, Vec::new());
         for index in 0..1_500 {
             time_ms = match rng.random_range(0..200) {
                 0 => [0, u64::MAX - 3_000_000, rng.random()][rng.random_range(0..3)],
@@ -140,8 +140,12 @@ fn no_times_or_values_crash_the_rules() {
             let seconds = [0, 60 * index, LogTime::SECONDS_MAX, index][index as usize / 400];
             let logged = LogTime::new((index / 1_200) as u16, seconds).unwrap_or_default();
             for alert in watch.take(Record { index, logged, payload }) {
-                assert_eq!(alert.is_all_clear(), stands, "alerts and all-clears take turns");
-                stands = !stands;
+                if alert.is_all_clear() {
+                    assert_eq!(alert.clears, std::mem::take(&mut stands), "it ends the alerts that stand");
+                } else {
+                    stands.drain(..stands.len().saturating_sub(63));
+                    stands.push(alert.at);
+                }
             }
         }
     }

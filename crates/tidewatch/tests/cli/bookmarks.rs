@@ -105,6 +105,27 @@ fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
 }
 
 #[test]
+fn a_rule_that_gives_up_reading_the_log_again_keeps_its_alert_and_ends_it_with_the_flood() {
+    let site = site_with_rule("silent_after = '7s'");
+    let mut follower = site.spawn(FOLLOW);
+    site.submit(0, "level=4");
+    expect_document(&site, &mut follower, "high", 0);
+    follower.stop();
+    fs::remove_file(site.path("bookmark.cache")).unwrap();
+
+    let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
+    let mut follower = site.spawn(&format!("{FOLLOW} --roster lying.toml"));
+    follower.wait_for("have stopped reading the log again");
+    wait_for_answer(&site, "high --state state", ALERT, "");
+    site.submit(0, "level=1");
+    let all_clear = file_of(&follower.wait_for("All clear"));
+    assert!(site.read(&all_clear).contains(&format!("-{}-high,", site.index(0))));
+    site.run(&format!("verify --rules rules.toml {all_clear}"), "");
+    site.submit(0, "level=4");
+    expect_document(&site, &mut follower, "high", 2);
+}
+
+#[test]
 fn an_edit_forgets_no_alert_and_applies_to_the_readings_so_far() {
     let site = Site::start();
     let (follow, rules) = (format!("{FOLLOW} --from end"), site.read("rules.toml"));

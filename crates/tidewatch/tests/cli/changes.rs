@@ -8,6 +8,8 @@ use tidewatch_node::install::PublicPart;
 use tidewatch_node::{Condition, NodeStatus, free_addresses};
 use tidewatch_proof::{Receipt, Roster, SensorId, SensorRecord, Valley, secret_file};
 
+use crate::alerts::file_of;
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 
 const GUIDE: &str = include_str!("../../../../docs/rosters.md");
@@ -124,6 +126,33 @@ fn gauges_are_enrolled_revoked_and_rekeyed_as_the_guide_says() {
 
     site.run("roster update --roster first.toml", "");
     assert_eq!(Roster::load(&site.path("first.toml")).expect("a sound roster").hash(), roster(&site).hash());
+}
+
+#[test]
+fn a_running_rule_over_all_gauges_watches_a_new_one_and_its_earlier_documents_stay_true() {
+    let mut site = pilot();
+    let rule = |name: &str| format!("[[rule]]\nname = '{name}'\nkind = 'level'\nabove = 3\n");
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}{}agree = 1", rule("each"), rule("any")));
+    let follow =
+        "follow --roster first.toml --rules rules.toml --state state --alerts alerts --bookmark bookmark";
+    let mut follower = site.spawn(follow);
+    site.submit(0, "level=4");
+    (0..8).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    let mut documents = Vec::from_iter((0..2).map(|_| file_of(&follower.wait_for("-any:"))));
+    wait_for_answer(&site, "each --state state", CLEAR, "");
+
+    follow_guide(&mut site, "A new gauge", 0);
+    site.run("submit --key culvert.key level=4", "");
+    wait_for_answer(&site, "each --state state", ALERT, "culvert");
+    documents.push(file_of(&follower.wait_for("-any:")));
+    follower.stop();
+    let follower = site.spawn(follow);
+    site.write("mill.toml", &site.run("keygen sensor --key mill.key --name mill --km 13", ""));
+    enact(&site, "add mill.toml");
+    site.run("submit --key culvert.key level=1", "");
+    wait_for_answer(&site, "any --state state", UNKNOWN, "mill has no recent reading");
+    assert!(!follower.has_said("reading the log again"));
+    site.run(&format!("verify --rules rules.toml {}", documents.join(" ")), "");
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! Whether a gauge has come down if its new readings are taken at their word. That is too little for `clear`, since
+//! its repeats may be new and its dates wrong. But it is no longer surely high, so its next flood is news.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Millionths, Rule};
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ebb {
+    /// The first and the last date of the newest readings that came in order, with none missing.
+    run: Option<(i64, i64)>,
+    down_since: Option<i64>,
+    /// The latest date of a high reading since the gauge was last surely low. Earlier ones may be a backlog.
+    crest: i64,
+}
+
+impl Ebb {
+    /// Takes a new reading's date and figure.
+    pub(crate) fn take(&mut self, rule: &Rule, date: i64, figure: Millionths) {
+        if self.run.is_some_and(|(_, last)| !(0..=rule.silent_after_ms).contains(&(date - last))) {
+            self.break_off();
+        }
+        let first = self.run.map_or(date, |(first, _)| first);
+        self.run = Some((first, date));
+        let is_down = figure <= rule.clear() && date > self.crest && date - first >= rule.window_ms.max(1);
+        self.down_since = self.down_since.or(Some(date)).filter(|_| is_down);
+    }
+
+    pub(crate) fn rise(&mut self, date: i64) {
+        self.crest = self.crest.max(date);
+        self.down_since = None;
+    }
+
+    pub(crate) fn settle(&mut self) {
+        self.crest = 0;
+    }
+
+    pub(crate) fn break_off(&mut self) {
+        self.run = None;
+        self.down_since = None;
+    }
+
+    pub(crate) fn is_held(&self, rule: &Rule) -> bool {
+        self.down_since.zip(self.run).is_some_and(|(since, (_, last))| last - since >= rule.hold_ms)
+    }
+}

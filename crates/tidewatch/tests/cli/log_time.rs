@@ -1,0 +1,173 @@
+//! Gates on a valley whose time is missing, stands still or steps, and how soon and how closely a follower knows the time.
+
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tidewatch_follower::state::{Answer, Clocks, State};
+
+use crate::bookmarks::log_levels;
+use crate::gates::{ALERT, FORD, UNKNOWN, wait_for_answer};
+use crate::harness::{Program, Site, eventually};
+
+const FOLLOW: &str = "follow --rules rules.toml --state state --alerts alerts";
+const SCATTERED: [i64; 4] = [-7_200, -3_600, 3_600, 7_200];
+
+/// The wall clock is ahead by the seconds in the file that `AHEAD` names.
+const SETTABLE: &str = r#"
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int outcome = syscall(SYS_clock_gettime, clock, time);
+    if (clock != CLOCK_REALTIME) return outcome;
+    char text[32] = {0};
+    int file = open(getenv("AHEAD"), O_RDONLY);
+    if (read(file, text, 31) > 0) time->tv_sec += atol(text);
+    close(file);
+    return outcome;
+}"#;
+
+fn set_clock(site: &Site, name: &str, seconds: i64) {
+    site.write("ahead", &seconds.to_string());
+    std::fs::rename(site.path("ahead"), site.path(name)).expect("a rename");
+}
+
+fn set_clocks(site: &Site, seconds: [i64; 4]) {
+    (0..4).for_each(|node| set_clock(site, &format!("clock-{node}"), seconds[node]));
+}
+
+fn spawn_with_clock(site: &Site, name: &str, words: &str) -> Program {
+    Program::spawn(site.command(words).env("LD_PRELOAD", site.path("clock.so")).env("AHEAD", site.path(name)))
+}
+
+fn valley(seconds: [i64; 4], silent_after: &str) -> Site {
+    let mut site = Site::laid_out();
+    let rule = "[[rule]]\nname = 'ford-high'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 2";
+    site.write("rules.toml", &format!("sender = 'a@b'\n{rule}\nsilent_after = '{silent_after}'"));
+    site.write("clock.c", SETTABLE);
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]).current_dir(site.path(""));
+    assert!(compile.status().expect("a C compiler").success());
+    set_clocks(&site, seconds);
+    for node in 0..4 {
+        let words = format!("node --config node-{node}/node.toml");
+        site.nodes[node] = Some(spawn_with_clock(&site, &format!("clock-{node}"), &words));
+    }
+    site.wait_until_serving();
+    site
+}
+
+fn state(site: &Site) -> State {
+    let read = || serde_json::from_str(&std::fs::read_to_string(site.path("state")).ok()?).ok();
+    eventually(|| "a state".into(), read)
+}
+
+fn answer(site: &Site) -> Answer {
+    state(site).rules["ford-high"].answer
+}
+
+/// Reports a level every second, until the gate has this answer.
+fn report_until(site: &Site, level: u32, wanted: Answer) {
+    let report = || {
+        log_levels(site, [(Clocks::now().time_ms / 1_000, level)]);
+        thread::sleep(Duration::from_secs(1));
+        (answer(site) == wanted).then_some(())
+    };
+    eventually(|| format!("{wanted:?} in {:?}", state(site)), report);
+}
+
+fn verify_all(site: &Site, documents: usize) {
+    let list = || {
+        let names = std::fs::read_dir(site.path("alerts")).ok()?.flatten().map(|it| it.path());
+        let names = names.filter(|it| it.extension().is_some_and(|it| it == "xml"));
+        Some(Vec::from_iter(names.map(|it| it.display().to_string()))).filter(|it| it.len() == documents)
+    };
+    let files = eventually(|| format!("{documents} documents"), list);
+    site.run(&format!("verify --rules rules.toml {}", files.join(" ")), "");
+}
+
+#[test]
+fn a_valley_that_never_had_the_time_raises_each_flood_and_is_clear_only_once_it_has() {
+    let site = valley(SCATTERED, "20m");
+    let _follower = site.spawn(FOLLOW);
+    for _ in 0..2 {
+        report_until(&site, 3, Answer::Alert);
+        report_until(&site, 1, Answer::Unknown);
+    }
+    wait_for_answer(&site, FORD, UNKNOWN, "needs the nodes' clocks");
+    set_clocks(&site, [0; 4]);
+    report_until(&site, 1, Answer::Clear);
+    verify_all(&site, 4);
+}
+
+#[test]
+fn while_log_time_stands_still_a_flood_is_raised_and_a_dead_gauge_is_given_up() {
+    let site = valley([0; 4], "20s");
+    set_clock(&site, "own", 0);
+    let _follower = spawn_with_clock(&site, "own", FOLLOW);
+    report_until(&site, 1, Answer::Clear);
+    set_clocks(&site, SCATTERED);
+    report_until(&site, 3, Answer::Alert);
+    report_until(&site, 1, Answer::Clear);
+    // Its own clock stands still too.
+    for second in 1..=23 {
+        thread::sleep(Duration::from_secs(1));
+        set_clock(&site, "own", -second);
+    }
+    assert_eq!(answer(&site), Answer::Unknown);
+    set_clocks(&site, [0; 4]);
+    report_until(&site, 1, Answer::Clear);
+    verify_all(&site, 2);
+}
+
+#[test]
+fn a_flood_outlasts_steps_of_log_time_and_the_gate_is_clear_again_after_them() {
+    let site = valley([0; 4], "20m");
+    let _follower = site.spawn(FOLLOW);
+    for wrong_by in [3_600, -3_600] {
+        report_until(&site, 1, Answer::Clear);
+        set_clocks(&site, [wrong_by; 4]);
+        report_until(&site, 1, Answer::Unknown);
+        report_until(&site, 3, Answer::Alert);
+        set_clocks(&site, [0; 4]);
+        let stepped = Instant::now();
+        while stepped.elapsed() < Duration::from_secs(8) {
+            assert_ne!(answer(&site), Answer::Clear);
+            thread::sleep(Duration::from_millis(50));
+        }
+        wait_for_answer(&site, FORD, ALERT, "");
+    }
+    report_until(&site, 1, Answer::Clear);
+    verify_all(&site, 4);
+}
+
+/// Each state is judged by when it was issued, so a slow machine fails nothing.
+#[test]
+fn a_gauge_is_believed_for_silent_after_less_a_views_age_and_for_no_longer() {
+    let site = valley([0; 4], "8s");
+    let _follower = site.spawn(FOLLOW);
+    wait_for_answer(&site, FORD, UNKNOWN, "no recent reading");
+    let mut judged = [0; 2];
+    for _ in 0..2 {
+        eventually(|| "a fresh view".into(), || state(&site).stale.is_none().then_some(()));
+        let made = Clocks::now().time_ms;
+        let index = site.submit(0, "level=1")["index"].as_u64();
+        let saved = Clocks::now().time_ms;
+        while Clocks::now().time_ms < saved + 11_000 {
+            let state = state(&site);
+            let (at, answer) = (state.issued.time_ms, state.rules["ford-high"].answer);
+            if Some(state.index) > index && state.stale.is_none() && at < made + 2_000 {
+                assert_eq!(answer, Answer::Clear, "{state:?}");
+                judged[0] += 1;
+            } else if at > saved + 8_000 {
+                assert_eq!(answer, Answer::Unknown, "{state:?}");
+                judged[1] += 1;
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+    assert!(judged.iter().all(|count| *count > 0), "{judged:?}");
+}
