@@ -45,18 +45,40 @@ fn receipt(site: &Site, entry: Entry, proof: &[u8]) -> Receipt {
     Receipt { entry, index, path: proof[73..].as_chunks().0.to_vec(), seal }
 }
 
+/// What libcoap's client gets for these entries.
+fn post(site: &Site, address: SocketAddr, flags: &[&str], path: &str, entries: &[Entry]) -> Vec<u8> {
+    fs::write(site.path("request"), Vec::from_iter(entries.iter().flat_map(Entry::bytes).copied()))
+        .expect("room");
+    fs::write(site.path("answer"), "").expect("room on the disk");
+    let mut client = Command::new("coap-client-notls");
+    client.args(["-m", "post", "-f", "request", "-o", "answer"]).args(flags).current_dir(site.path(""));
+    Program::spawn(client.arg(format!("coap://{address}/{path}"))).exit_code();
+    fs::read(site.path("answer")).expect("the file is there")
+}
+
+#[test]
+fn libcoaps_client_may_send_in_blocks_and_name_a_format() {
+    let (site, addresses) = site();
+    // It cuts twelve entries into blocks unasked.
+    let ways: [(&[&str], _); 5] =
+        [(&[], 12), (&["-b", "512"], 1), (&["-b", "16"], 3), (&["-b", "256"], 12), (&["-A", "42"], 1)];
+    let mut numbers = 1..;
+    for ((flags, count), path) in ways.into_iter().flat_map(|way| [(way, "r"), (way, "w")]) {
+        let run = Vec::from_iter(numbers.by_ref().take(count).map(|number| reading(&site, number)));
+        let answer =
+            || Some(post(&site, addresses[1], flags, path, &run)).filter(|it| it.first() == Some(&2));
+        let answer = eventually(|| format!("a receipt at /{path} with {flags:?}"), answer);
+        receipt(&site, run[count - 1].clone(), &answer[1..])
+            .verify(&site.valley.roster)
+            .expect("it verifies");
+    }
+}
+
 #[test]
 fn libcoaps_client_hands_in_readings_proves_its_address_and_gets_a_receipt() {
     let (site, addresses) = site();
-    let post = |flags: &[&str], path: &str, entries: &[Entry]| {
-        fs::write(site.path("request"), Vec::from_iter(entries.iter().flat_map(Entry::bytes).copied()))
-            .expect("room");
-        fs::write(site.path("answer"), "").expect("room on the disk");
-        let mut client = Command::new("coap-client-notls");
-        client.args(["-m", "post", "-f", "request", "-o", "answer"]).args(flags).current_dir(site.path(""));
-        Program::spawn(client.arg(format!("coap://{}/{path}", addresses[1]))).exit_code();
-        fs::read(site.path("answer")).expect("the file is there")
-    };
+    let post =
+        |flags: &[&str], path: &str, entries: &[Entry]| post(&site, addresses[1], flags, path, entries);
     let run = [1, 2, 3].map(|number| reading(&site, number));
     assert_eq!(post(&["-N"], "e", &run[..1]).first(), Some(&0));
     let answer = || Some(post(&[], "r", &run[1..])).filter(|answer| answer.first() == Some(&2));
@@ -77,9 +99,12 @@ fn libcoaps_client_hands_in_readings_proves_its_address_and_gets_a_receipt() {
 #[test]
 fn libcoaps_client_gets_a_mark_and_a_sensors_state() {
     let (site, addresses) = site();
-    let get = |path: &str| {
+    let get = |flags: &[&str], path: &str| {
         let mut client = Command::new("coap-client-notls");
-        client.args(["-o", "answer", &format!("coap://{}/{path}", addresses[1])]).current_dir(site.path(""));
+        client
+            .args(flags)
+            .args(["-o", "answer", &format!("coap://{}/{path}", addresses[1])])
+            .current_dir(site.path(""));
         let ask = || {
             fs::write(site.path("answer"), "").expect("room on the disk");
             Program::spawn(&mut client).exit_code();
@@ -95,12 +120,12 @@ fn libcoaps_client_gets_a_mark_and_a_sensors_state() {
     site.wait_for_logs(&[site.submit(5, "level=1"), site.submit(2, "level=1"), site.submit(5, "level=2")]);
 
     let [dating, newest] =
-        [format!("marks/after/{}", site.index(0)), "marks/newest".into()].map(|path| mark(&get(&path)));
+        [format!("marks/after/{}", site.index(0)), "marks/newest".into()].map(|path| mark(&get(&[], &path)));
     assert!(dating.entry.mark().expect("a mark").dates(dating.index, site.index(0)));
     assert!(newest.index > site.index(2));
     assert_eq!([dating, newest].map(|it| it.verify(&site.valley.roster)), [Ok(()), Ok(())]);
 
-    let answer = get("sensors/5/state");
+    let answer = get(&["-b", "64"], "sensors/5/state");
     let ([last, index], [chain, payload_chain]) = (
         [0, 1].map(|place| u64::from_le_bytes(answer.as_chunks().0[place])),
         [0, 1].map(|place| answer[16..].as_chunks().0[place]),

@@ -9,6 +9,7 @@ use tidewatch_client::api::Reason;
 use tidewatch_proof::{Entry, FreshProof, Hash, NonceStep, Receipt, SensorId};
 
 use super::admission::{Echo, Offer};
+use super::blocks::Blocks;
 use super::query::{Query, Subject};
 use super::short;
 use crate::http::failure::RETRY_AFTER_S;
@@ -29,6 +30,9 @@ pub(super) struct Request {
     header: Header,
     token: Vec<u8>,
     echo: Option<Echo>,
+    pub(super) blocks: Option<Blocks>,
+    /// Whether it has an Accept option, and so is told the answer's format.
+    names_format: bool,
     bytes: usize,
 }
 
@@ -82,10 +86,8 @@ pub(super) enum Answer {
         is_as_sent: bool,
         known_index: Option<u64>,
     },
-    /// The payload for `/s`.
-    State(Vec<u8>),
-    /// What a query asked for.
-    Content(Vec<u8>),
+    /// A success whose payload is written already.
+    Payload(ResponseType, Vec<u8>),
     /// A nonce is sealed.
     Fresh {
         proof: Box<FreshProof>,
@@ -104,24 +106,19 @@ pub(super) enum Answer {
 }
 
 impl Request {
-    /// `None` for a datagram that gets no answer at all. `latest` gives a sensor's latest entry in the log.
-    pub(super) fn parse(
-        datagram: &[u8],
-        latest: impl Fn(SensorId) -> Option<Entry>,
-    ) -> Option<(Self, Result<Purpose, Answer>)> {
+    /// `None` for a datagram that gets no answer at all. The packet is left for [`purpose`], unless it is refused already.
+    pub(super) fn parse(datagram: &[u8]) -> Option<(Self, Result<Packet, Answer>)> {
         let packet = Packet::from_bytes(datagram).ok().filter(|packet| packet.header.get_version() == 1)?;
         let is_request = u8::from(packet.header.code) >> 5 == 0 && packet.header.code != MessageClass::Empty;
-        let purpose = match packet.header.get_type() {
-            MessageType::Confirmable if !is_request => Err(Answer::Reset),
+        let refusal = match packet.header.get_type() {
+            MessageType::Confirmable if !is_request => Some(Answer::Reset),
             MessageType::NonConfirmable if !is_request || has_unknown_critical_option(&packet) => {
                 return None;
             }
-            MessageType::Confirmable | MessageType::NonConfirmable => {
-                purpose(&packet, datagram.len(), latest)
-            }
+            MessageType::Confirmable | MessageType::NonConfirmable => refusal(&packet, datagram.len()),
             MessageType::Acknowledgement | MessageType::Reset => return None,
         };
-        Some((Self::of(packet, datagram.len()), purpose))
+        Some((Self::of(&packet, datagram.len()), refusal.map_or(Ok(packet), Err)))
     }
 
     /// A well-formed request to `/n`, with its nonce and the index of a receipt whose path the sender has kept.
@@ -132,14 +129,16 @@ impl Request {
             && packet.header.code == MessageClass::Request(RequestType::Post)
             && matches!(packet.header.get_type(), MessageType::Confirmable | MessageType::NonConfirmable)
             && path(&packet) == [b"n"]
-            && !has_unknown_critical_option(&packet);
-        is_request.then(|| (Self::of(packet, datagram.len()), nonce, known_index))
+            && refusal(&packet, datagram.len()).is_none()
+            && Blocks::of(&packet).is_none_or(|blocks| blocks.is_whole());
+        is_request.then(|| (Self::of(&packet, datagram.len()), nonce, known_index))
     }
 
-    fn of(packet: Packet, bytes: usize) -> Self {
+    fn of(packet: &Packet, bytes: usize) -> Self {
         let echo = packet.get_first_option(ECHO).and_then(|echo| echo.as_slice().try_into().ok());
         let token = packet.get_token().to_vec();
-        Self { header: packet.header, token, echo, bytes }
+        let (blocks, names_format) = (Blocks::of(packet), packet.get_option(CoapOption::Accept).is_some());
+        Self { header: packet.header.clone(), token, echo, blocks, names_format, bytes }
     }
 
     pub(super) fn id(&self) -> u16 {
@@ -157,8 +156,14 @@ impl Request {
         self.empty(MessageType::Acknowledgement).filter(|_| is_confirmable)
     }
 
-    /// The datagram to send back. Unless the address `is_proved`, it is no longer than the request was.
-    pub(super) fn answer(&self, answer: Answer, offer: Option<Offer>, is_proved: bool) -> Option<Vec<u8>> {
+    /// The datagram to send back. Unless the address `is_proved`, it is no longer than the request was. `cut` makes a block of it.
+    pub(super) fn answer(
+        &self,
+        answer: Answer,
+        offer: Option<Offer>,
+        is_proved: bool,
+        cut: impl FnOnce(&Blocks, &mut Packet),
+    ) -> Option<Vec<u8>> {
         let mut packet = Packet::new();
         // A gauge's own message IDs do not repeat for a while, so they serve for non-confirmable answers too.
         packet.header.message_id = self.id();
@@ -181,8 +186,7 @@ impl Request {
                 }
                 (ResponseType::Unauthorized, progress(logged))
             }
-            Answer::State(payload) => (ResponseType::Changed, payload),
-            Answer::Content(payload) => (ResponseType::Content, payload),
+            Answer::Payload(code, payload) => (code, payload),
             Answer::NeedsFullForm => (ResponseType::PreconditionFailed, Vec::new()),
             Answer::Error(code, why) => (code, why.into_bytes()),
             Answer::Reset => return self.empty(MessageType::Reset),
@@ -201,6 +205,12 @@ impl Request {
         }
         if code == ResponseType::ServiceUnavailable {
             packet.add_option(CoapOption::MaxAge, vec![RETRY_AFTER_S as u8]);
+        }
+        if self.names_format && !code.is_error() && !packet.payload.is_empty() {
+            packet.set_content_format(ContentFormat::ApplicationOctetStream);
+        }
+        if let Some(blocks) = &self.blocks {
+            cut(blocks, &mut packet);
         }
         let fits = |datagram: &Vec<u8>| is_proved || datagram.len() <= self.bytes;
         packet.to_bytes_unlimited().ok().filter(fits).or_else(|| {
@@ -248,15 +258,28 @@ impl Answer {
     }
 }
 
-fn purpose(
+/// What is wrong with a request, whatever it is for.
+fn refusal(packet: &Packet, bytes: usize) -> Option<Answer> {
+    let error = |code, why: &str| Some(Answer::Error(code, why.into()));
+    let octets = [usize::from(ContentFormat::ApplicationOctetStream) as u8];
+    let accept = packet.get_first_option(CoapOption::Accept);
+    if has_unknown_critical_option(packet) {
+        error(ResponseType::BadOption, "a critical option is not known")
+    } else if accept.is_some_and(|format| format.iter().skip_while(|&&byte| byte == 0).ne(&octets)) {
+        error(ResponseType::NotAcceptable, "answers are application/octet-stream")
+    } else if bytes > REQUEST_BYTES_MAX {
+        error(ResponseType::RequestEntityTooLarge, "a request holds 1,152 bytes at most")
+    } else {
+        None
+    }
+}
+
+/// `latest` gives a sensor's latest entry in the log.
+pub(super) fn purpose(
     packet: &Packet,
-    bytes: usize,
     latest: impl Fn(SensorId) -> Option<Entry>,
 ) -> Result<Purpose, Answer> {
     let error = |code, why: &str| Err(Answer::Error(code, why.into()));
-    if has_unknown_critical_option(packet) {
-        return error(ResponseType::BadOption, "only Uri-Host, Uri-Port and Uri-Path may be critical");
-    }
     let (path, known_index) = (path(packet), known_index(packet));
     if let Some(subject) = Subject::at(&path) {
         if packet.header.code != MessageClass::Request(RequestType::Get) {
@@ -276,9 +299,6 @@ fn purpose(
     };
     if packet.header.code != MessageClass::Request(RequestType::Post) {
         return error(ResponseType::MethodNotAllowed, "this path takes POST");
-    }
-    if bytes > REQUEST_BYTES_MAX {
-        return error(ResponseType::RequestEntityTooLarge, "a request holds 1,152 bytes at most");
     }
     let (mut entries, mut has_short_form, mut rest) = (Vec::new(), false, &packet.payload[..]);
     while !rest.is_empty() {
@@ -310,7 +330,14 @@ fn known_index(packet: &Packet) -> Option<u64> {
 
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
 fn has_unknown_critical_option(packet: &Packet) -> bool {
-    let known = [CoapOption::UriHost, CoapOption::UriPort, CoapOption::UriPath];
+    let known = [
+        CoapOption::UriHost,
+        CoapOption::UriPort,
+        CoapOption::UriPath,
+        CoapOption::Accept,
+        CoapOption::Block1,
+        CoapOption::Block2,
+    ];
     packet.options().any(|(&number, _)| number % 2 == 1 && !known.contains(&number.into()))
 }
 

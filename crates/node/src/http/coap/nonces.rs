@@ -68,7 +68,7 @@ impl Nonces {
     /// The job's answer, and where it goes.
     pub(super) fn finish(
         &mut self,
-        gate: &Gate,
+        gate: &mut Gate,
         now: Duration,
         NonceJob { request, sender, known_index, .. }: NonceJob,
         proof: Option<FreshProof>,

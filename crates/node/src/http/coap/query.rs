@@ -56,7 +56,7 @@ impl Query {
             Subject::State(sensor) => log.state_proof(sensor).map(|it| encode_state(&it, self.known_index)),
         };
         match (payload, self.subject) {
-            (Ok(payload), _) => Answer::Content(payload),
+            (Ok(payload), _) => Answer::Payload(ResponseType::Content, payload),
             (Err(ReadError::Damaged), Subject::MarkAfter(_)) => {
                 Answer::Error(ResponseType::NotFound, "so old a mark is served only over HTTP".into())
             }
