@@ -60,7 +60,7 @@ typedef struct {
 } tw_config;
 
 typedef struct {
-    uint64_t opaque[652];
+    uint64_t opaque[739];
 } tw_gauge;
 
 /* Each number is settled once and in order, by one of the three kinds after TW_NOTHING. */
@@ -73,7 +73,7 @@ enum {
     /* The spool has lost this reading. The log holds a gap for it, unless it got through before. */
     TW_LOST,
     /* The node says that it will never take the entries, or its receipt does not verify. The gauge turns to the next.
-     * One node can cause these at will, but if all do, the gauge was fitted wrongly. */
+     * One node can cause these at will, but if all do, the gauge was fitted wrongly or has yet to follow a change of nodes. */
     TW_REJECTED,
     TW_FALSE_RECEIPT,
 };
@@ -89,6 +89,30 @@ typedef struct {
 bool tw_expand_key(const uint8_t key[96], uint8_t expanded[192]);
 
 void tw_init(tw_gauge *gauge, const tw_config *config, const tw_spool *spool);
+
+/* What a gauge needs of a roster, beside its nodes' keys, to check the change that ends it. */
+typedef struct {
+    uint32_t epoch, seated_in;
+    uint8_t authority[32];
+} tw_edition;
+
+/* Flash with room for two sets of the nodes' keys. */
+typedef struct {
+    void *context;
+    /* The edition that was committed last, or the first. The config's vote_keys must be that edition's. */
+    tw_edition edition;
+    /* Writes one of the next roster's keys beside the present ones. They come in order, and may begin again at 0. False if there is no room. */
+    bool (*stage)(void *context, size_t node, const uint8_t key[192]);
+    /* Puts an edition in force with so many staged keys, or with the present ones if that is 0. Returns where those keys are, or
+     * NULL if it failed. A power cut must leave the old edition and its keys, or the new one and its keys. */
+    const void *(*commit)(void *context, const tw_edition *edition, size_t staged);
+} tw_key_store;
+
+/* The edition of a valley's first roster, from its authority. If that has no holders, its nodes alone vouch for the first change. */
+tw_edition tw_first_edition(uint8_t threshold, const uint8_t (*holder_keys)[96], size_t count);
+
+/* As tw_init, for a gauge that follows changes of the valley's nodes by itself. */
+void tw_init_following(tw_gauge *gauge, const tw_config *config, const tw_spool *spool, const tw_key_store *keys);
 
 /* Signs and stores a reading of 1 to 16 measurements. Returns its number, or 0 if it was not recorded. */
 uint64_t tw_record(tw_gauge *gauge, uint64_t unix_ms, const tw_measurement *measurements, size_t count);

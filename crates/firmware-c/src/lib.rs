@@ -3,21 +3,25 @@
 #![cfg_attr(target_os = "none", no_std)]
 #![allow(unsafe_code, missing_docs, clippy::missing_safety_doc)]
 
+mod store;
+
 use core::ffi::c_void;
 use core::mem::MaybeUninit;
 use core::slice;
 use core::time::Duration;
 
 use tidewatch_firmware::{
-    BadAnswer, Bookmark, ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settings, Settled,
+    BadAnswer, Bookmark, ENTRY_BYTES_MAX, Edition, Entry, Measurement, REQUEST_BYTES_MAX, Settings, Settled,
     SoftwareKeys, Spool, Valley, VoteKey, expand_key,
 };
 
-type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static>, Callbacks>;
+use self::store::{Flash, Store};
+
+type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static, Store>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 652]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 739]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]
@@ -72,6 +76,23 @@ pub extern "C" fn tw_expand_key(key: &[u8; 96], expanded: &mut MaybeUninit<VoteK
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tw_init(gauge: &mut MaybeUninit<Gauge>, config: &Config, spool: &Callbacks) {
+    // SAFETY: both functions ask the same of their callers.
+    unsafe { tw_init_following(gauge, config, spool, None) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tw_first_edition(threshold: u8, holders: *const [u8; 96], count: usize) -> Edition {
+    // SAFETY: the caller gives so many keys.
+    Edition::first(threshold, unsafe { slice::from_raw_parts(holders, count) })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tw_init_following(
+    gauge: &mut MaybeUninit<Gauge>,
+    config: &Config,
+    spool: &Callbacks,
+    flash: Option<&Flash>,
+) {
     // SAFETY: the caller gives so many keys, which outlive the gauge.
     let vote_keys = unsafe { slice::from_raw_parts(config.vote_keys, config.vote_key_count) };
     let valley = Valley { network: config.network, epoch: config.epoch, vote_keys };
@@ -83,7 +104,8 @@ pub unsafe extern "C" fn tw_init(gauge: &mut MaybeUninit<Gauge>, config: &Config
         receipt_interval: Duration::from_millis(config.receipt_interval_ms.into()),
         first_id: config.first_id,
     };
-    gauge.write(Gauge::new(settings, SoftwareKeys::new(valley, &config.secret), *spool));
+    let store = Store { valley, flash: flash.copied() };
+    gauge.write(Gauge::new(settings, SoftwareKeys::new(store, &config.secret), *spool));
 }
 
 #[unsafe(no_mangle)]

@@ -2,6 +2,7 @@
 
 use crate::collector::Question;
 use crate::receipt::{MARK, Mark, State};
+use crate::succession::Part;
 use crate::{Entry, REQUEST_BYTES_MAX};
 
 /// A message's first byte has the version and the type. Its low four bits are the token's length.
@@ -9,8 +10,10 @@ const CONFIRMABLE: u8 = 0x40;
 const NON_CONFIRMABLE: u8 = 0x50;
 const ACKNOWLEDGEMENT: u8 = 0x60;
 const EMPTY: u8 = 0;
+const GET: u8 = 0x01;
 const POST: u8 = 0x02;
 const CHANGED: u8 = 0x44;
+const CONTENT: u8 = 0x45;
 const UNAUTHORIZED: u8 = 0x81;
 const PRECONDITION_FAILED: u8 = 0x8c;
 /// The codes of class 4, which blame the request.
@@ -27,6 +30,8 @@ const TAG_KEY: u16 = 65_004;
 const PAYLOAD_MARKER: u8 = 0xff;
 /// The header, a token, four options and the payload's marker.
 const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 3 + 1;
+/// A crowded node's challenge. It is sent only if the request was as long.
+const CHALLENGE_BYTES_MAX: usize = 4 + 10 + 36;
 
 /// What a request has room for.
 pub(crate) const ENTRIES_BYTES_MAX: usize = REQUEST_BYTES_MAX - HEAD_BYTES_MAX;
@@ -66,6 +71,8 @@ pub(crate) enum Answer<'a> {
     /// With the entry that holds the number, if that is not the one that was sent.
     Proof(Option<Entry>, &'a [u8]),
     State(State<'a>),
+    /// What a `GET` asked for.
+    Content(&'a [u8]),
     /// In place of a state that would not fit in a datagram. With this mark's hashes kept, the next one will.
     Mark(Mark<'a>),
     /// The node wants a proof of address. It says how far the log has come, if entries before the request's are missing.
@@ -119,6 +126,45 @@ impl Head {
     }
 }
 
+/// Writes the request for a part of the change that ended this epoch, and returns its length.
+pub(crate) fn write_get(datagram: &mut [u8], id: u16, echo: Option<Echo>, epoch: u32, part: Part) -> usize {
+    let mut length = 0;
+    let mut extend = |bytes: &[u8]| {
+        datagram[length..][..bytes.len()].copy_from_slice(bytes);
+        length += bytes.len();
+    };
+    extend(&[CONFIRMABLE, GET]);
+    extend(&id.to_be_bytes());
+    let [epoch_digits, place_digits] = &mut [[0; 10]; 2];
+    let (name, place): (&[u8], &[u8]) = match part {
+        Part::Order => (b"order", &[]),
+        Part::Closing => (b"closing", &[]),
+        Part::Holders(from) => (b"holders", decimal(from.into(), place_digits)),
+        Part::Nodes(from) => (b"nodes", decimal(from.into(), place_digits)),
+    };
+    let path = [b"rosters", decimal(epoch, epoch_digits), name, place];
+    for (segment, delta) in path.into_iter().filter(|it| !it.is_empty()).zip([URI_PATH, 0, 0, 0]) {
+        extend(&[delta << 4 | segment.len() as u8]);
+        extend(segment);
+    }
+    let Some(echo) = echo else {
+        extend(&[PAYLOAD_MARKER; CHALLENGE_BYTES_MAX]);
+        return CHALLENGE_BYTES_MAX;
+    };
+    extend(&[13 << 4 | 8, ECHO - URI_PATH - 13]);
+    extend(&echo);
+    length
+}
+
+fn decimal(mut number: u32, room: &mut [u8; 10]) -> &[u8] {
+    let digits = &mut room[..=number.max(1).ilog10() as usize];
+    for digit in digits.iter_mut().rev() {
+        *digit = b'0' + (number % 10) as u8;
+        number /= 10;
+    }
+    digits
+}
+
 /// `None` for anything that a gauge has no use for.
 pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
     let (&[first, code, high, low], mut rest) = datagram.split_first_chunk()?;
@@ -153,6 +199,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
             Answer::Proof(Some(logged), proof)
         }
         (CHANGED, _) => Answer::Acknowledged(Some(progress(rest)?)),
+        (CONTENT, _) => Answer::Content(rest),
         (UNAUTHORIZED, _) if echo.is_some() => Answer::Challenge(progress(rest)),
         (PRECONDITION_FAILED, _) => Answer::NeedsFullForm,
         _ if CLIENT_ERRORS.contains(&code) => Answer::Rejected,

@@ -18,12 +18,13 @@ mod others;
 mod queue;
 mod receipt;
 mod retry;
+mod succession;
 
 use core::time::Duration;
 
 pub use self::entry::{ENTRY_BYTES_MAX, Entry, Measurement};
 pub use self::gauge::Gauge;
-pub use self::keys::{Keys, Seal, SoftwareKeys, Valley, VoteKey, expand_key};
+pub use self::keys::{Edition, KeyStore, Keys, Seal, SoftwareKeys, Valley, VoteKey, expand_key};
 pub use self::receipt::Verifier;
 
 /// The longest request.
@@ -106,6 +107,6 @@ pub enum Settled {
 pub enum BadAnswer {
     /// The node says that it will never take the entries.
     Rejected,
-    /// Its receipt does not verify.
+    /// Its receipt does not verify. After a change of nodes none does, until the gauge has followed that.
     FalseReceipt,
 }

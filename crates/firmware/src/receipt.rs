@@ -33,6 +33,11 @@ impl<'a> Mark<'a> {
         (entry[0] == MARK && entry.len() >= 135).then_some(Self { entry, proof })
     }
 
+    /// The hash of the roster that holds from the next index on.
+    pub(crate) fn roster(&self) -> &[u8] {
+        &self.entry[39..71]
+    }
+
     fn states_root(&self) -> &[u8] {
         &self.entry[71..103]
     }

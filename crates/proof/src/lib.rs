@@ -33,8 +33,8 @@ mod valley;
 pub use bls::VoteSignature;
 pub use entry::{Entry, Gap, Payload, Reading};
 pub use epoch::{
-    Authority, Change, ChangeText, Closing, Directory, Holder, HolderSecret, Order, Peer, Purpose, Staged,
-    Staging, Successor, Terms, TextId, Transition,
+    Authority, Change, ChangeText, Closing, Directory, Edition, Holder, HolderSecret, Order, Peer, Purpose,
+    Staged, Staging, Successor, Terms, TextId, Transition,
 };
 pub use error::{Error, Result};
 pub use ids::{Hash, NodeId, Round, SensorId};

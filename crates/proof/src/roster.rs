@@ -32,7 +32,7 @@ pub struct Roster {
 
 /// The vote keys of one set of nodes, which all its epochs share.
 pub(crate) struct VoteKeys {
-    bytes: Vec<[u8; 96]>,
+    pub(crate) bytes: Vec<[u8; 96]>,
     decoded: OnceLock<Option<bls::Voters>>,
 }
 

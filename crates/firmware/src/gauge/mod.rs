@@ -10,12 +10,14 @@
 
 mod hedge;
 mod spread;
+mod walk;
 
 use core::ops::RangeInclusive;
 use core::time::Duration;
 
 use self::hedge::Hedge;
 use self::spread::Spread;
+use self::walk::Walk;
 use crate::chain::Chain;
 use crate::coap::{self, Answer, ENTRIES_BYTES_MAX, Echo, Head, ReceiptRequest, Response};
 use crate::collector::{Ask, Collector, Overdue, Question};
@@ -47,6 +49,7 @@ pub struct Gauge<K, S> {
     others: Others,
     hedge: Hedge,
     spread: Spread,
+    walk: Walk,
     /// The request that is under way, and its message ID. A repeat keeps its ID.
     request: Option<Request>,
     id: u16,
@@ -126,7 +129,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             true => Collector::within(answer_wait.saturating_mul(bytes_per_s).as_secs()),
             false => Collector::default(),
         };
-        Self {
+        let mut gauge = Self {
             settings,
             keys,
             queue,
@@ -137,6 +140,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             others: Others::default(),
             hedge: Hedge::default(),
             spread: Spread::default(),
+            walk: Walk::default(),
             request: None,
             id: settings.first_id,
             last_id: settings.first_id,
@@ -148,7 +152,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             logged: released,
             inherited,
             receipt_at: Some(Duration::ZERO),
-        }
+        };
+        gauge.begin_walk();
+        gauge
     }
 
     /// Signs the next reading, stores it, and returns its number. Nothing is ever sent but from the spool.
@@ -168,7 +174,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// If a request is due, writes it, and returns which of the nodes it is for and its length. Call it until there is none.
     pub fn poll(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
         let own = self.poll_own(now, datagram).inspect(|_| self.session.has_new_tag = false);
-        own.or_else(|| match self.has_interval() {
+        own.or_else(|| self.poll_walk(now, datagram)).or_else(|| match self.has_interval() {
             true => self.poll_spread(now, datagram),
             false => self.poll_hedge(now, datagram),
         })
@@ -243,7 +249,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let collector = Some(&self.session.collector).filter(|_| !self.retry.has_left());
         let asks_at = collector.and_then(Collector::room_at).filter(|_| self.next_question().is_some());
         let others_at = if self.has_interval() { self.spread_at() } else { self.hedge_at() };
-        [self.request_deadline(), collector.and_then(Collector::deadline), asks_at, others_at]
+        [self.request_deadline(), collector.and_then(Collector::deadline), asks_at, others_at, self.walk.due]
             .into_iter()
             .flatten()
             .min()
@@ -258,11 +264,19 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         datagram: &[u8],
     ) -> Result<Option<Settled>, BadAnswer> {
         let Some(response) = coap::parse(datagram) else { return Ok(None) };
+        if self.take_walked(now, node, &response) {
+            return Ok(None);
+        }
         match self.others.hear(node, &response) {
             true if self.has_interval() => self.take_spread(node, &response),
             true => self.take_hedged(now, node, &response),
             false if node != self.retry.node() || self.retry.has_left() => return Ok(None),
-            false => self.take(now, response).inspect_err(|_| self.retry.leave(now))?,
+            false => self.take(now, response).inspect_err(|&answer| {
+                self.retry.leave(now);
+                if answer == BadAnswer::FalseReceipt {
+                    self.begin_walk();
+                }
+            })?,
         }
         Ok(self.next_settled(now))
     }
@@ -501,7 +515,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
                 self.verifier.verify_mark(&self.keys, mark).ok_or(BadAnswer::FalseReceipt)?;
             }
             (Answer::Mark(_), _) => {}
-            (Answer::Unavailable, _) => self.retry.leave(now),
+            (Answer::Unavailable | Answer::Content(_), _) => self.retry.leave(now),
             (Answer::Rejected, _) => return Err(BadAnswer::Rejected),
             (Answer::Acknowledged(_), None) => self.session.collector.acknowledge(now, id),
             // The collector's next repeat has the new Echo value, if there is one.

@@ -174,15 +174,14 @@ impl Successor {
         change.check_keys(roster).map_err(Error::Change)?;
 
         // Firmware can follow from these few fields and the keys that have changed, without the text.
-        let vote_keys = Vec::from_iter(file.nodes.iter().flat_map(|node| node.keys.vote_key));
-        let authority = file.authority.as_ref().map(Authority::to_bytes).unwrap_or_default();
-        let fields: [&[u8]; 8] = [
+        let vote_keys = Vec::from_iter(file.nodes.iter().map(|node| node.keys.vote_key));
+        let digests = super::edition::digests(&vote_keys, file.authority.as_ref());
+        let fields: [&[u8]; 7] = [
             &params.network,
             &params.epoch.to_le_bytes(),
             &roster.hash(),
             &seated_in.to_le_bytes(),
-            &Sha256::digest(vote_keys),
-            &Sha256::digest(authority),
+            digests.as_flattened(),
             &text.id().root,
             &text.id().bytes.to_le_bytes(),
         ];

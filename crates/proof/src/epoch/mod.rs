@@ -7,6 +7,7 @@
 mod authority;
 mod change;
 mod directory;
+mod edition;
 mod order;
 mod past;
 mod staging;
@@ -16,6 +17,7 @@ mod transition;
 pub use authority::{Authority, Holder, HolderSecret};
 pub use change::{Change, Successor};
 pub use directory::{Directory, Peer};
+pub use edition::Edition;
 pub use order::{Order, Purpose, Terms};
 pub(crate) use past::Past;
 pub use staging::{Staged, Staging};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewatch_ed25519 as ed25519;
 
 use crate::roster::VoteKeys;
-use crate::{Params, Roster, RosterFile, SensorId, SensorPublic, Transition};
+use crate::{Authority, Params, Roster, RosterFile, SensorId, SensorPublic, Transition};
 
 /// The epochs before a roster's own.
 #[derive(Clone, Default)]
@@ -22,6 +22,7 @@ pub(crate) struct Past {
 pub(crate) struct Ended {
     pub(crate) params: Params,
     pub(crate) vote_keys: Arc<VoteKeys>,
+    pub(crate) authority: Option<Authority>,
     pub(crate) transition: Transition,
 }
 
@@ -30,7 +31,8 @@ impl Past {
     pub(crate) fn after(roster: &Roster, transition: Transition, next: &RosterFile) -> Self {
         let (mut past, params) = (roster.past.clone(), roster.params());
         past.first.get_or_insert_with(|| Arc::new(roster.file().clone()));
-        past.epochs.push(Arc::new(Ended { params, vote_keys: roster.vote_keys.clone(), transition }));
+        let (vote_keys, authority) = (roster.vote_keys.clone(), roster.authority().cloned());
+        past.epochs.push(Arc::new(Ended { params, vote_keys, authority, transition }));
         for ((old, new), id) in roster.sensors().iter().zip(&next.sensors).zip(0..) {
             if old.active_key() != new.active_key() {
                 let key = old.active_key().map(|key| (key, ed25519::Key::new(key.0)));

@@ -1,13 +1,14 @@
-//! What can be asked with `GET`: a mark, or a sensor's state. Each is answered at once, from memory.
+//! What can be asked with `GET`: a mark, a sensor's state, or a change of the roster. Each is answered at once, from memory.
 //!
 //! The paths are long enough that a challenge is no longer than the request, or it could not be sent.
 
 use coap_lite::ResponseType;
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{Params, SensorId, StateProof};
+use tidewatch_proof::{Params, Roster, SensorId, StateProof};
 use tidewatch_store::{ReadError, Reader};
 
 use super::message::{Answer, REQUEST_BYTES_MAX, encode};
+use super::rosters::{self, Part};
 
 /// What a query takes from its sender's allowance.
 pub(super) const COST_ENTRIES: usize = 4;
@@ -30,6 +31,8 @@ pub(super) enum Subject {
     MarkAfter(u64),
     /// `/sensors/ID/state`.
     State(SensorId),
+    /// `/rosters/EPOCH/…`.
+    Change(u32, Part),
 }
 
 impl Subject {
@@ -41,16 +44,30 @@ impl Subject {
             [b"sensors", id, b"state"] => number(id)
                 .filter(|&id| id < Params::SENSORS_MAX as u64)
                 .map(|id| Self::State(SensorId(id as u32))),
+            [b"rosters", epoch, ref rest @ ..] => {
+                let part = match *rest {
+                    [b"order"] => Part::Order,
+                    [b"closing"] => Part::Closing,
+                    [b"holders", from] => Part::Holders(number(from)?.try_into().ok()?),
+                    [b"nodes", from] => Part::Nodes(number(from)?.try_into().ok()?),
+                    _ => return None,
+                };
+                Some(Self::Change(number(epoch)?.try_into().ok()?, part))
+            }
             _ => None,
         }
     }
 }
 
 impl Query {
-    pub(super) fn answer(&self, log: &Reader) -> Answer {
+    pub(super) fn answer(&self, log: &Reader, roster: Option<&Roster>) -> Answer {
         let log = log.in_memory();
         let receipt = |mark| encode(&mark, false, self.known_index);
         let payload = match self.subject {
+            Subject::Change(epoch, part) => match roster.and_then(|it| rosters::payload(it, epoch, part)) {
+                Some(payload) => Ok(payload),
+                None => return Answer::Error(ResponseType::NotFound, "that epoch has not ended".into()),
+            },
             Subject::NewestMark => log.sealed_states().map(|(mark, _)| receipt(mark)),
             Subject::MarkAfter(index) => log.mark_after(index).map(receipt),
             Subject::State(sensor) => log.state_proof(sensor).map(|it| encode_state(&it, self.known_index)),
