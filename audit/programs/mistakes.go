@@ -45,7 +45,7 @@ var mistakes = []struct{ setup, command string }{
 	{`true`, `$T follow --rules rules.toml --state ../state`},
 	{`cp gauge.key rules.toml`, aFollower},
 	{`true`, `TIDEWATCH_MQTT=mqtt://user:` + password + `@host:port ` + aFollower},
-	{`true`, `TIDEWATCH_MQTT=mqtts://user:` + password + `@host ` + aFollower},
+	{`true`, `TIDEWATCH_MQTT=wss://user:` + password + `@host ` + aFollower},
 	{`sed -i 's/^name = "audit/&x/' roster.toml`, aGauge},
 	{`chmod 644 gauge.key`, aGauge},
 	{`sed -i 's/.$/x/' gauge.key`, aGauge},
@@ -57,7 +57,7 @@ func (p *Programs) unsoundRosters() []string {
 	edits := []string{
 		`s/^epoch = .*/epoch = 2/`, `s/^lanes = .*/lanes = 0/`, `s/^lanes = .*/lanes = 17/`, `s/^pace_ms = .*/pace_ms = 0/`, `s/^pace_ms = .*/pace_ms = 10001/`,
 		`s/^name = "audit.*/name = ""/`, `s/^name = "g1"/name = "g0"/`, `s/^name = "g1"/name = ""/`, `s/^name = "g1"/name = "g\\n"/`,
-		`s|//10.91.0.2:7700|//10.91.0.1:7700/|`, `s|http://10.91.0.2|https://10.91.0.2|`, `s|//10.91.0.2:|//a@10.91.0.2:|`,
+		`s|//10.91.0.2:7700|//10.91.0.1:7700/|`, `s|http://10.91.0.2|ftp://10.91.0.2|`, `s|//10.91.0.2:|//a@10.91.0.2:|`,
 		`s|//10.91.0.2:7700|&?a|`, `s|//10.91.0.2:7700|&#a|`,
 	}
 	for _, address := range []string{"10.91.0.1:7700", "10.91.0.2:0", "0.0.0.0:7700", "224.0.0.1:7700", "255.255.255.255:7700", "localhost:7700"} {

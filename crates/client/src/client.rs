@@ -26,9 +26,9 @@ pub trait Transport: Send + Sync {
     /// Sends a request once the stream is first polled.
     fn submit(&self, request: Request) -> Answers;
 
-    /// Whether a node's requests fail because it says that it is in another network.
-    fn has_other_roster(&self, _node: NodeId) -> bool {
-        false
+    /// Why a node's requests fail, if more is known than that it cannot be reached.
+    fn explain(&self, _node: NodeId) -> Option<Trouble> {
+        None
     }
 }
 
@@ -111,7 +111,7 @@ impl Future for Pending {
 impl State {
     fn of(submitter: &Submitter, transport: &dyn Transport) -> Self {
         let trouble = submitter.trouble().map(|trouble| match trouble {
-            Trouble::Unreachable(node) if transport.has_other_roster(node) => Trouble::OtherRoster(node),
+            Trouble::Unreachable(node) => transport.explain(node).unwrap_or(trouble),
             other => other,
         });
         Self { node: submitter.node(), unsaved: submitter.unsaved(), trouble }

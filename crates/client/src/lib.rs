@@ -6,6 +6,7 @@
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
 //!   A follower's policy for proving its view new is [`Freshness`], which is pure too.
 //! - [`Http`] talks to one node at a time, and checks nothing.
+//! - For a private CA, a client certificate or a token, [install](Dialer::install) a [`Dialer`] before the first request.
 
 pub mod api;
 pub mod audit;
@@ -26,4 +27,5 @@ pub use http::{Http, HttpError};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
 pub use reader::{ReadError, Reader};
 pub use sensor::Sensor;
+pub use tidewatch_net::{Credentials, Dialer, TlsFault};
 pub use verify::{SealCache, Verifier};

@@ -49,7 +49,7 @@ pub struct Settings {
     /// The port's speed [default: as it is set]
     #[arg(long, requires = "port")]
     pub(crate) baud: Option<u32>,
-    /// Take values from this broker: `mqtt://[user:password@]host[:port]`
+    /// Take values from this broker: `mqtt[s]://[user:password@]host[:port]`
     #[arg(long, value_name = "BROKER", env = "TIDEWATCH_GAUGE_MQTT", hide_env_values = true)]
     #[serde(deserialize_with = "broker")]
     pub mqtt: Option<Broker>,

@@ -36,8 +36,47 @@ pub struct Config {
     /// The operator's order to treat a lost journal as sound, at the risk of a fork.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_lost_journal: bool,
+    /// A file of the tokens that let a client read the API. With neither this nor [`Tls::client_ca`], anyone may.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<PathBuf>,
+    /// The API's TLS, if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<Tls>,
+    /// A listener that takes the page, the status, the metrics and the probes away from the API's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operators: Option<Operators>,
     /// What clients may take.
     pub limits: Limits,
+}
+
+/// A listener's TLS. The files are PEM, and are read again when they change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The node's certificate, and then any intermediates.
+    pub cert: PathBuf,
+    /// That certificate's key.
+    pub key: PathBuf,
+    /// The CAs whose certificates let a client read.
+    pub client_ca: Option<PathBuf>,
+    /// Those CAs' lists of revoked certificates.
+    pub client_crl: Option<PathBuf>,
+    /// Serves plain HTTP at the same port too, so that no client is cut off while a valley moves to TLS. It is off
+    /// since it hides a client that has not moved. See `journal/tls.md`.
+    #[serde(default)]
+    pub allow_plain: bool,
+}
+
+/// The operators' listener. Its keys mean what they do for the API's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operators {
+    /// Where it listens.
+    pub http: SocketAddr,
+    /// A file of the tokens that it takes.
+    pub tokens: Option<PathBuf>,
+    /// Its TLS.
+    pub tls: Option<Tls>,
 }
 
 /// What HTTP clients may take of a node.
@@ -63,10 +102,40 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
         let mut config: Self = redact::from_toml(&text).map_err(Error::file(path))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.roster, &mut config.secret, &mut config.data] {
+        for path in config.paths() {
             *path = folder.join(&*path);
         }
+        config.check().map_err(Error::file(path))?;
         Ok(config)
+    }
+
+    fn paths(&mut self) -> Vec<&mut PathBuf> {
+        let mut paths = vec![&mut self.roster, &mut self.secret, &mut self.data];
+        let operators = self.operators.as_mut().map(|it| (&mut it.tokens, &mut it.tls));
+        for (tokens, tls) in operators.into_iter().chain([(&mut self.tokens, &mut self.tls)]) {
+            paths.extend(tokens);
+            if let Some(Tls { cert, key, client_ca, client_crl, .. }) = tls {
+                paths.extend([cert, key].into_iter().chain(client_ca).chain(client_crl));
+            }
+        }
+        paths
+    }
+
+    /// Refuses keys that together would protect less than they seem to.
+    fn check(&self) -> std::result::Result<(), &'static str> {
+        let mut all = self.tls.iter().chain(self.operators.iter().flat_map(|it| &it.tls));
+        if all.any(|tls| tls.client_crl.is_some() && tls.client_ca.is_none()) {
+            return Err("`client_crl` needs `client_ca`");
+        }
+        let is_restricted = |tokens: &Option<PathBuf>, tls: &Option<Tls>| {
+            tokens.is_some() || tls.as_ref().is_some_and(|tls| tls.client_ca.is_some())
+        };
+        let is_open = |it: &Operators| !it.http.ip().is_loopback() && !is_restricted(&it.tokens, &it.tls);
+        if is_restricted(&self.tokens, &self.tls) && self.operators.as_ref().is_some_and(is_open) {
+            return Err("anyone could read the log at `operators.http`: keep that on loopback, or set \
+                        `operators.tokens` or `operators.tls.client_ca`");
+        }
+        Ok(())
     }
 
     /// Writes a config file, with its paths as they are.
@@ -86,6 +155,9 @@ impl Default for Config {
             coap: None,
             udp: None,
             trust_lost_journal: false,
+            tokens: None,
+            tls: None,
+            operators: None,
             limits: Limits::default(),
         }
     }

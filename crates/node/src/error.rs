@@ -25,6 +25,9 @@ pub enum Error {
     /// The same, from a part that names the file itself.
     #[error("{0}")]
     Named(io::Error),
+    /// A certificate, its key or a file of tokens cannot be used.
+    #[error(transparent)]
+    Credentials(#[from] tidewatch_net::FileError),
     /// A roster cannot be made of these parts.
     #[error(transparent)]
     Roster(#[from] tidewatch_proof::Error),

@@ -27,7 +27,7 @@ mod transport;
 pub use bridge::Stop;
 pub use clock::Clock;
 pub use condition::Condition;
-pub use config::{Config, HTTP_DEFAULT, Limits};
+pub use config::{Config, HTTP_DEFAULT, Limits, Operators, Tls};
 pub use diary::init_logging;
 pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};

@@ -7,7 +7,7 @@ use http::Uri;
 
 use crate::redact;
 
-const FORM: &str = "it must look like http://host:7700";
+const FORM: &str = "it must look like http://host:7700 or https://host:7700";
 
 /// Checks an address at which peers are to reach a node.
 pub fn check_udp(address: SocketAddr) -> Result<(), &'static str> {
@@ -17,10 +17,8 @@ pub fn check_udp(address: SocketAddr) -> Result<(), &'static str> {
 
 /// Checks a URL at which clients are to reach a node. It may have a path, for a node behind a proxy.
 pub fn check_http(url: &str) -> Result<(), &'static str> {
-    if url.starts_with("https://") {
-        return Err("Tidewatch does not speak TLS, so it must start with http://");
-    }
-    let uri: Uri = url.parse().ok().filter(|_| url.starts_with("http://")).ok_or(FORM)?;
+    let has_scheme = url.starts_with("http://") || url.starts_with("https://");
+    let uri: Uri = url.parse().ok().filter(|_| has_scheme).ok_or(FORM)?;
     let authority = uri.authority().filter(|authority| !authority.host().is_empty()).ok_or(FORM)?;
     if authority.as_str().contains('@') {
         return Err("a roster is public, so it cannot hold a user or a password");

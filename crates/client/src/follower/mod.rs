@@ -80,6 +80,12 @@ pub enum Stale {
     /// Most of them say that they are in another network.
     #[error("the nodes hold another roster: compare what `tidewatch roster check` prints there and here")]
     OtherRoster,
+    /// TLS fails with most of them, in this way.
+    #[error("TLS fails with node after node: {0}")]
+    Tls(crate::TlsFault),
+    /// Most of them want credentials that this client lacks.
+    #[error("the nodes do not let this client read: check its --token-file or --cert")]
+    Denied,
     /// Most of them do not know the question.
     #[error("the nodes run an older version of Tidewatch: upgrade them before their followers")]
     OlderVersion,

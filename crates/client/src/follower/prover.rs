@@ -32,10 +32,7 @@ impl Report {
             let count = self.failures.values().filter(|&other| other == why).count();
             count >= nodes.min(3) && 3 * count > 2 * self.failures.len()
         };
-        [Stale::OtherRoster, Stale::OlderVersion, Stale::Unreachable]
-            .into_iter()
-            .find(is_most)
-            .unwrap_or(Stale::Halted)
+        self.failures.values().copied().find(is_most).unwrap_or(Stale::Halted)
     }
 }
 
@@ -76,6 +73,8 @@ fn explain(error: &HttpError) -> Stale {
     match error {
         HttpError::OtherNetwork { .. } => Stale::OtherRoster,
         HttpError::OlderVersion => Stale::OlderVersion,
+        HttpError::Tls(fault) => Stale::Tls(*fault),
+        HttpError::Status { status: 401, .. } => Stale::Denied,
         HttpError::Status { .. } => Stale::Halted,
         HttpError::Connection(_) | HttpError::TimedOut | HttpError::Malformed(_) => Stale::Unreachable,
     }

@@ -73,6 +73,9 @@ pub enum Trouble {
     /// The node says that it is in another network.
     #[error("node {0} holds another roster: compare what `tidewatch roster check` prints there and here")]
     OtherRoster(NodeId),
+    /// The node was reached, and TLS failed.
+    #[error("node {0}: {1}")]
+    Tls(NodeId, crate::TlsFault),
     /// Requests get no answer.
     #[error("node {0} does not answer")]
     Silent(NodeId),

@@ -158,8 +158,8 @@ impl<P: FnMut(&Progress)> Application<P> {
         let terms = change.order.terms;
         let is_in_force = roster.hash() == terms.roster;
         let (mut old, mut new, mut reports, mut tasks) = (Vec::new(), Vec::new(), Vec::new(), JoinSet::new());
-        let http = Http::at(directory.peers().iter().map(|it| it.record.http.clone()))
-            .in_network(roster.params().network);
+        let http =
+            Http::of(directory.peers().iter().map(|it| &it.record)).in_network(roster.params().network);
         let pause = LOOK_EVERY + PAUSE_PER_NODE * roster.params().nodes as u32;
         let parcel = Arc::new(Parcel::new(http, roster, terms.epoch, terms.roster, json(&change.staging)));
         for (number, peer) in directory.iter() {

@@ -37,7 +37,7 @@ pub enum Next {
 /// Asks a roster's nodes for the roster that follows it. No liar can lead this astray.
 pub async fn next(roster: &Roster) -> Next {
     let params = roster.params();
-    let http = &Http::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(params.network);
+    let http = &Http::of(roster.nodes()).in_network(params.network);
     let mut nodes = Vec::from_iter((0..params.nodes as u16).map(NodeId));
     nodes.shuffle(&mut rand::rng());
     let ask = |node| async move {

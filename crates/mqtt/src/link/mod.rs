@@ -11,16 +11,16 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tidewatch_net::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::time::{Instant, sleep_until};
 
 use self::frames::Frames;
 pub use self::frames::PAYLOAD_BYTES_MAX;
-use crate::{Broker, KEEP_ALIVE_S};
+use crate::{Broker, KEEP_ALIVE_S, PATIENCE};
 
-/// How long a broker may leave a connection or a ping unanswered.
-const PATIENCE: Duration = Duration::from_secs(2 * KEEP_ALIVE_S as u64);
+/// How a read fails when the broker has gone without a word.
+const HANG_UPS: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof];
 
 /// Who connects, and on what terms.
 #[derive(Debug, Clone)]
@@ -140,7 +140,10 @@ pub struct Welcome {
 
 /// One connection. Nothing is sent or received but within [`Self::next`].
 pub struct Link {
-    stream: TcpStream,
+    reader: ReadHalf<Stream>,
+    writer: WriteHalf<Stream>,
+    /// Whether TLS holds nothing back of what was written.
+    is_flushed: bool,
     version: Version,
     frames: Frames,
     unsent: BytesMut,
@@ -148,11 +151,6 @@ pub struct Link {
     ping_at: Instant,
     pings_unanswered: u32,
     heard_at: Instant,
-}
-
-async fn connect(broker: &Broker) -> io::Result<TcpStream> {
-    let stream = timeout(PATIENCE, TcpStream::connect(broker.to_string())).await??;
-    stream.set_nodelay(true).map(|()| stream)
 }
 
 impl Link {
@@ -163,14 +161,14 @@ impl Link {
         hello: &Hello,
         ready: impl Future<Output = ()>,
     ) -> Result<(Self, Welcome), LinkError> {
-        let mut stream = connect(broker).await?;
+        let mut stream = broker.connect().await?;
         ready.await;
         // Some brokers refuse a version by hanging up. But so does one that is just being stopped.
         for _ in 0..2 {
             match Self::open_in(Version::V5, stream, broker, hello).await {
-                Err(LinkError::Closed) => stream = connect(broker).await?,
+                Err(LinkError::Closed) => stream = broker.connect().await?,
                 Err(LinkError::Version) => {
-                    stream = connect(broker).await?;
+                    stream = broker.connect().await?;
                     break;
                 }
                 other => return other,
@@ -181,10 +179,11 @@ impl Link {
 
     async fn open_in(
         version: Version,
-        stream: TcpStream,
+        stream: Stream,
         broker: &Broker,
         hello: &Hello,
     ) -> Result<(Self, Welcome), LinkError> {
+        let (reader, writer) = tokio::io::split(stream);
         let mut unsent = BytesMut::new();
         match version {
             Version::V5 => v5::write_hello(broker, hello, &mut unsent)?,
@@ -192,7 +191,9 @@ impl Link {
         }
         let (now, frames) = (Instant::now(), Frames::default());
         let mut link = Self {
-            stream,
+            reader,
+            writer,
+            is_flushed: true,
             version,
             frames,
             unsent,
@@ -243,10 +244,11 @@ impl Link {
             }
             // A broker that reads nothing must not make the acknowledgements pile up.
             let may_read = has_room && self.unsent.len() < 16 * PAYLOAD_BYTES_MAX;
-            let (mut reader, mut writer) = self.stream.split();
+            self.is_flushed &= self.unsent.is_empty();
             tokio::select! {
                 biased;
-                written = writer.write_buf(&mut self.unsent), if !self.unsent.is_empty() => {
+                written = write_out(&mut self.writer, &mut self.unsent), if !self.is_flushed => {
+                    self.is_flushed = true;
                     // What has come must still be read, since nobody repeats a message at QoS 0.
                     if written.is_err() {
                         self.unsent.clear();
@@ -256,9 +258,9 @@ impl Link {
                     self.ping_at = Instant::now() + self.ping_period;
                     self.send(Request::Ping)?;
                 }
-                read = reader.read_buf(self.frames.room()), if may_read => match read {
+                read = self.reader.read_buf(self.frames.room()), if may_read => match read {
                     Ok(1..) => self.heard_at = Instant::now(),
-                    Err(error) if error.kind() != io::ErrorKind::ConnectionReset => return Err(error.into()),
+                    Err(error) if !HANG_UPS.contains(&error.kind()) => return Err(error.into()),
                     _ => return Err(LinkError::Closed),
                 },
                 () = sleep_until(self.heard_at + PATIENCE), if has_room => {
@@ -267,6 +269,12 @@ impl Link {
             }
         }
     }
+}
+
+/// If it is cancelled, `unsent` holds just what is left to write.
+async fn write_out(writer: &mut WriteHalf<Stream>, unsent: &mut BytesMut) -> io::Result<()> {
+    writer.write_all_buf(unsent).await?;
+    writer.flush().await
 }
 
 /// How many whole packets a broker's bytes hold. This lets a fuzzer reach all that reads them.

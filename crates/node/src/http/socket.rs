@@ -1,4 +1,4 @@
-//! A client's socket, as the HTTP library sees it.
+//! A client's socket, as the HTTP and TLS libraries see it.
 
 use std::io::{self, IoSlice};
 use std::net::TcpListener;
@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use socket2::SockRef;
 use tidewatch_client::api::Problem;
+use tidewatch_net::{Duplex, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -22,11 +23,17 @@ const KERNEL_BYTES_MAX: u32 = 64 << 10;
 const READ_BYTES_MAX: usize = 2 << 10;
 
 /// It is read only in its connection's turn, and notes when its client last took bytes.
-pub(super) struct Socket {
-    stream: TcpStream,
+pub(super) struct Socket<S: Layer> {
+    stream: S,
     pace: Arc<Pace>,
     /// Whether the last write found the client's buffers full.
     is_blocked: bool,
+}
+
+/// TCP, or TLS over a [`Socket`] of TCP.
+pub(super) trait Layer: Duplex {
+    /// Has what the client has not taken thrown away at the close.
+    fn discard_unsent(&self);
 }
 
 /// Sets the options that accepted sockets inherit.
@@ -40,8 +47,8 @@ pub(super) fn prepare(listener: &TcpListener) -> io::Result<()> {
     listener.listen(BACKLOG)
 }
 
-impl Socket {
-    pub(super) fn new(stream: TcpStream, pace: Arc<Pace>) -> Self {
+impl<S: Layer> Socket<S> {
+    pub(super) fn new(stream: S, pace: Arc<Pace>) -> Self {
         Self { stream, pace, is_blocked: false }
     }
 }
@@ -63,7 +70,7 @@ fn with_problem(written: &[u8]) -> Option<String> {
     ))
 }
 
-impl AsyncRead for Socket {
+impl<S: Layer> AsyncRead for Socket<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         ready!(self.pace.poll_turn(cx));
         let mut piece = [0; READ_BYTES_MAX];
@@ -74,7 +81,7 @@ impl AsyncRead for Socket {
     }
 }
 
-impl AsyncWrite for Socket {
+impl<S: Layer> AsyncWrite for Socket<S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
@@ -113,11 +120,22 @@ impl AsyncWrite for Socket {
     }
 }
 
-impl Drop for Socket {
+impl<S: Layer> Drop for Socket<S> {
     fn drop(&mut self) {
         if self.is_blocked {
-            // Otherwise the kernel would keep the unsent answer for minutes. It fails only on a dead socket.
-            let _ = self.stream.set_zero_linger();
+            self.stream.discard_unsent();
         }
     }
+}
+
+impl Layer for TcpStream {
+    fn discard_unsent(&self) {
+        // Otherwise the kernel would keep the unsent answer for minutes. It fails only on a dead socket.
+        let _ = self.set_zero_linger();
+    }
+}
+
+impl Layer for Stream {
+    /// The socket beneath it is blocked too, and sees to that.
+    fn discard_unsent(&self) {}
 }

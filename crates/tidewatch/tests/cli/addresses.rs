@@ -14,7 +14,7 @@ fn an_address_that_nobody_could_use_is_refused_everywhere() {
     let site = Site::laid_out();
     let (roster, first) = (site.read("roster.toml"), site.address(0));
     for (url, why) in [
-        ("https://10.0.0.7", "TLS"),
+        ("https://", "https://host"),
         ("ftp://10.0.0.7", "http://"),
         ("http://", "http://"),
         ("http://10.0.0.7:77000", "port"),
@@ -46,7 +46,7 @@ fn an_address_that_nobody_could_use_is_refused_everywhere() {
     site.write("bad.toml", &roster.replace(&format!("//{first}"), &format!("//{}/", site.address(1))));
     assert_refused(&site, "roster check bad.toml", "node 1 has the same `http` address as node 0");
     assert_refused(&site, "keygen node --udp 10.0.0.7:7700 --km nan", "km");
-    assert_refused(&site, "follow --mqtt mqtts://broker", "TLS");
+    assert_refused(&site, "follow --mqtt wss://broker", "mqtt[s]://");
     assert!(!site.path("node.key").exists(), "a command that is refused makes no key");
 }
 

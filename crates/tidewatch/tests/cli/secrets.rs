@@ -154,7 +154,7 @@ fn a_secret_in_place_of_an_argument_is_not_repeated() {
 fn the_password_in_an_unusable_address_is_not_repeated() {
     let site = Site::laid_out();
     let mut leaks = Vec::new();
-    for broker in ["mqtts://gate:#@host", "mqtt://gate:#@host:port", "gate:#@", "mqtt://gate:#", "#@host"] {
+    for broker in ["wss://gate:#@host", "mqtt://gate:#@host:port", "gate:#@", "mqtt://gate:#", "#@host"] {
         let broker = broker.replace('#', PASSWORD);
         let gauge = "gauge --key sensors/0.key --spool spool --topic weir";
         leaks.extend(leak(&site, &format!("follow --mqtt {broker}"), &[]));

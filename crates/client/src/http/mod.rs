@@ -1,7 +1,10 @@
-//! Talking to nodes over HTTP/2. Nothing here checks what they say, beyond its size and shape.
+//! Talking to nodes over HTTP. Nothing here checks what they say, beyond its size and shape.
 
-use std::collections::BTreeSet;
+mod pool;
+
+use std::collections::BTreeMap;
 use std::error::Error;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -12,20 +15,19 @@ use hex::FromHex;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
-use hyper::{HeaderMap, Method, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper::{HeaderMap, Method, Response, StatusCode, Uri};
 use serde::de::DeserializeOwned;
+use tidewatch_net::TlsFault;
 use tidewatch_proof::{
-    ChangeText, FreshProof, Hash, NodeId, Receipt, Roster, SensorId, StateProof, TimeProof, Transition,
-    epoch_of,
+    ChangeText, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof, TimeProof,
+    Transition, epoch_of,
 };
 use tokio::time::timeout;
 
+use self::pool::Pool;
 use crate::api::{self, path};
 use crate::roster::Tracker;
-use crate::{Answers, Request, SealCache, Transport};
+use crate::{Answers, Request, SealCache, Transport, Trouble};
 
 /// The longest that a read may take, and a stream may take to begin.
 const READ_TIME_MAX: Duration = Duration::from_secs(10);
@@ -40,8 +42,6 @@ const PROOF_BYTES_MAX: usize = 32 << 10;
 const OUTCOME_BYTES_MAX: usize = 4 << 10;
 /// The most characters of a node's words that an error repeats.
 const QUOTED_MAX: usize = 200;
-/// A connection that has been silent this long is pinged, and closed if as long again brings no reply.
-const PING_AFTER: Duration = Duration::from_secs(5);
 
 /// The values of a streamed answer, one to a line.
 type Values<T> = BoxStream<'static, Result<T, HttpError>>;
@@ -49,14 +49,23 @@ type Values<T> = BoxStream<'static, Result<T, HttpError>>;
 /// Connections to a valley's nodes: one to each, made when first needed. Clones share them.
 #[derive(Clone)]
 pub struct Http {
-    urls: Arc<[String]>,
-    client: Client<HttpConnector, Full<Bytes>>,
-    /// The network that answers must be from, if it is known, and the nodes whose last answer named another.
+    places: Arc<[Place]>,
+    pools: Arc<Mutex<BTreeMap<Place, Arc<Pool>>>>,
+    /// The network that answers must be from, if it is known.
     network: Option<Hash>,
-    foreign: Arc<Mutex<BTreeSet<NodeId>>>,
+    /// The nodes whose last request failed for a reason that a person must mend.
+    troubles: Arc<Mutex<BTreeMap<NodeId, Trouble>>>,
     takes_old: bool,
     /// What keeps the roster up to date, if the nodes are to be those of the newest.
     tracker: Option<Arc<Tracker>>,
+}
+
+/// Where a node is reached.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    url: String,
+    /// Where its peers reach it, which is tried when its name cannot be looked up.
+    likely_ip: Option<IpAddr>,
 }
 
 /// Why a node's answer could not be read.
@@ -65,6 +74,9 @@ pub enum HttpError {
     /// The connection could not be made, or broke.
     #[error("{0}")]
     Connection(String),
+    /// The node was reached, and TLS failed.
+    #[error(transparent)]
+    Tls(TlsFault),
     /// The answer took too long.
     #[error("no answer in time")]
     TimedOut,
@@ -99,29 +111,22 @@ pub enum HttpError {
 impl Http {
     /// Connects to nothing yet.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(roster.params().network)
+        Self::of(roster.nodes()).in_network(roster.params().network)
     }
 
-    /// For nodes known only by their URLs. Each one's id is its place among them.
+    /// For these nodes. Each one's id is its place among them.
+    pub fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeRecord>) -> Self {
+        Self::with_places(nodes.into_iter().map(Place::of).collect())
+    }
+
+    /// The same for nodes known only by their URLs.
     pub fn at(urls: impl IntoIterator<Item = String>) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(Duration::from_secs(3)));
-        let client = Client::builder(TokioExecutor::new())
-            .http2_only(true)
-            .timer(TokioTimer::new())
-            .pool_timer(TokioTimer::new())
-            .http2_keep_alive_interval(PING_AFTER)
-            .http2_keep_alive_timeout(PING_AFTER)
-            .build(connector);
-        Self {
-            urls: urls.into_iter().collect(),
-            client,
-            network: None,
-            foreign: Arc::default(),
-            takes_old: false,
-            tracker: None,
-        }
+        Self::with_places(urls.into_iter().map(|url| Place { url, likely_ip: None }).collect())
+    }
+
+    fn with_places(places: Arc<[Place]>) -> Self {
+        let (pools, troubles) = Default::default();
+        Self { places, pools, network: None, troubles, takes_old: false, tracker: None }
     }
 
     /// Follows the roster's changes. From then on it talks to the nodes of the newest roster, which `seals` has too.
@@ -138,11 +143,6 @@ impl Http {
     /// Takes answers about the log's end from nodes that may be cut off too, for a caller that allows for that.
     pub fn taking_old_answers(self) -> Self {
         Self { takes_old: true, ..self }
-    }
-
-    /// The nodes whose last answer named another network.
-    fn foreign(&self) -> MutexGuard<'_, BTreeSet<NodeId>> {
-        self.foreign.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The node's status.
@@ -307,7 +307,7 @@ impl Http {
     where
         T: Line,
     {
-        let url = self.url(node).unwrap_or_default();
+        let place = self.place(node)?;
         let call = self.call(method, node, &path, api::LINES, body);
         let (headers, body) = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
         let values =
@@ -315,7 +315,7 @@ impl Http {
                 let Some(line) = lines.next().await? else { return Ok(None) };
                 Ok(Some((decode(&line)?, lines)))
             });
-        let source = Arc::new((self, url));
+        let source = Arc::new((self, place));
         let values = futures_util::TryStreamExt::and_then(values, move |value: T| {
             let source = source.clone();
             async move {
@@ -334,61 +334,116 @@ impl Http {
         accept: &str,
         body: Bytes,
     ) -> Result<(HeaderMap, Incoming), HttpError> {
-        let url = self.url(node);
-        let url = url.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))?;
+        let place = self.place(node)?;
         let mut request = hyper::Request::builder();
         if self.takes_old {
             request = request.header(CACHE_CONTROL, api::TAKES_OLD);
         }
         let request = request
             .method(method)
-            .uri(format!("{}{path}", url.trim_end_matches('/')))
+            .uri(format!("{}{path}", place.url.trim_end_matches('/')))
             .header(ACCEPT, accept)
             .header(CONTENT_TYPE, "application/json")
             .body(Full::new(body))
             .map_err(|error| broken(&error))?;
-        let response = self.client.request(request).await.map_err(|error| broken(&error))?;
-        self.check_network(node, response.headers())?;
-        let epoch = response.headers().get(api::EPOCH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        self.catch_up(&url, epoch).await;
-        let status = response.status();
-        if status == StatusCode::OK {
-            let (head, body) = response.into_parts();
-            return Ok((head.headers, body));
+        let pool = self.pool(&place, request.uri());
+        let response = pool.send(request).await;
+        // A node names its network in every answer but a refusal of the client's credentials.
+        let is_in_doubt = match &response {
+            Ok(it) => it.status() != StatusCode::OK && !it.headers().contains_key(api::NETWORK_HEADER),
+            Err(_) => !pool.is_http2(),
+        };
+        let answer = async { self.open(&place, response?).await }.await;
+        // New connections find out anew where the node is and what it speaks, and show the newest certificate.
+        if is_in_doubt || matches!(answer, Err(HttpError::OtherNetwork { .. })) {
+            lock(&self.pools).retain(|_, other| !Arc::ptr_eq(other, &pool));
         }
-        let problem = decode::<api::Problem>(&collect(response.into_body(), PROOF_BYTES_MAX).await?);
-        let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(&problem.error));
-        Err(HttpError::Status { status: status.as_u16(), message })
+        match &answer {
+            Err(HttpError::OtherNetwork { .. }) => {
+                lock(&self.troubles).insert(node, Trouble::OtherRoster(node))
+            }
+            Err(HttpError::Tls(fault)) => lock(&self.troubles).insert(node, Trouble::Tls(node, *fault)),
+            _ => lock(&self.troubles).remove(&node),
+        };
+        answer
+    }
+
+    fn pool(&self, place: &Place, uri: &Uri) -> Arc<Pool> {
+        let new = || Arc::new(Pool::new(uri, place.likely_ip));
+        lock(&self.pools).entry(place.clone()).or_insert_with(new).clone()
+    }
+
+    /// The headers and the body of an answer that is no refusal.
+    async fn open(
+        &self,
+        place: &Place,
+        response: Response<Incoming>,
+    ) -> Result<(HeaderMap, Incoming), HttpError> {
+        let (head, body) = response.into_parts();
+        self.check_network(&head.headers)?;
+        let epoch = head.headers.get(api::EPOCH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        self.catch_up(place, epoch).await;
+        match head.status {
+            StatusCode::OK => Ok((head.headers, body)),
+            StatusCode::UPGRADE_REQUIRED => Err(HttpError::Tls(TlsFault::Required)),
+            StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {
+                Err(HttpError::Connection(format!("HTTP {}, from a proxy that cannot reach it", head.status)))
+            }
+            status => {
+                let message = match decode::<api::Problem>(&collect(body, PROOF_BYTES_MAX).await?) {
+                    Ok(problem) => printable(&problem.error),
+                    Err(_) => status.canonical_reason().unwrap_or("no reason given").into(),
+                };
+                Err(HttpError::Status { status: status.as_u16(), message })
+            }
+        }
     }
 
     /// Where a node is reached.
     pub fn url(&self, node: NodeId) -> Option<String> {
-        match &self.tracker {
-            Some(tracker) => tracker.seals.roster().node(node).map(|record| record.http.clone()),
-            None => self.urls.get(node.index()).cloned(),
-        }
+        self.place(node).ok().map(|place| place.url)
     }
 
-    async fn catch_up(&self, url: &str, epoch: Option<u32>) {
+    fn place(&self, node: NodeId) -> Result<Place, HttpError> {
+        let place = match &self.tracker {
+            Some(tracker) => tracker.seals.roster().node(node).map(Place::of),
+            None => self.places.get(node.index()).cloned(),
+        };
+        place.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))
+    }
+
+    async fn catch_up(&self, place: &Place, epoch: Option<u32>) {
         if let Some((tracker, epoch)) = self.tracker.as_ref().zip(epoch)
             && epoch > tracker.seals.roster().params().epoch
         {
-            let source =
-                Self { urls: [url.into()].into(), tracker: None, foreign: Arc::default(), ..self.clone() };
-            tracker.catch_up(url.into(), source, epoch).await;
+            let source = Self {
+                places: [place.clone()].into(),
+                tracker: None,
+                troubles: Arc::default(),
+                ..self.clone()
+            };
+            tracker.catch_up(place.url.clone(), source, epoch).await;
         }
     }
 
     /// The header only explains a failure, so an answer may do without it.
-    fn check_network(&self, node: NodeId, headers: &HeaderMap) -> Result<(), HttpError> {
+    fn check_network(&self, headers: &HeaderMap) -> Result<(), HttpError> {
         let named = headers.get(api::NETWORK_HEADER).and_then(|hex| Hash::from_hex(hex).ok());
-        if let Some((theirs, ours)) = named.zip(self.network).filter(|(theirs, ours)| theirs != ours) {
-            self.foreign().insert(node);
-            return Err(HttpError::OtherNetwork { theirs, ours });
+        match named.zip(self.network).filter(|(theirs, ours)| theirs != ours) {
+            Some((theirs, ours)) => Err(HttpError::OtherNetwork { theirs, ours }),
+            None => Ok(()),
         }
-        self.foreign().remove(&node);
-        Ok(())
     }
+}
+
+impl Place {
+    fn of(node: &NodeRecord) -> Self {
+        Self { url: node.http.clone(), likely_ip: Some(node.udp.ip()) }
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Transport for Http {
@@ -408,8 +463,8 @@ impl Transport for Http {
         lines.scan((), |(), line| future::ready(line.ok())).boxed()
     }
 
-    fn has_other_roster(&self, node: NodeId) -> bool {
-        self.foreign().contains(&node)
+    fn explain(&self, node: NodeId) -> Option<Trouble> {
+        lock(&self.troubles).get(&node).copied()
     }
 }
 

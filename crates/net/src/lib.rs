@@ -1,0 +1,41 @@
+//! TCP connections for HTTP and MQTT.
+//!
+//! A client makes them with a [`Dialer`], which holds its [`Credentials`]. A server takes them with a [`ServerTls`],
+//! and knows its clients by a [`ClientCa`] or by [`Tokens`]. All of these come from files, and can be [`Reloading`].
+
+mod dial;
+mod fault;
+mod files;
+mod lookup;
+mod reload;
+mod server;
+mod tcp;
+mod token;
+
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use self::dial::{Credentials, Dialer, Target};
+pub use self::fault::TlsFault;
+pub use self::files::FileError;
+pub use self::reload::Reloading;
+pub use self::server::{Chain, ClientCa, ServerTls};
+pub use self::token::{Token, TokenDigest, Tokens};
+
+/// What both ends of an HTTP connection offer by ALPN, the better first.
+const HTTP_PROTOCOLS: [&[u8]; 2] = [b"h2", b"http/1.1"];
+
+/// A connection, with or without TLS. What is written may stay in it until it is flushed.
+pub type Stream = Box<dyn Duplex>;
+
+/// What a [`Stream`] can do.
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for S {}
+
+#[expect(deprecated, reason = "it lacks post-quantum key exchange, which journal/tls.md weighs")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}

@@ -1,0 +1,133 @@
+//! A server's side of TLS.
+//!
+//! The handshake only proves that a client holds the key of the certificate that it shows. Whether that certificate
+//! is any good is asked apart, of a [`ClientCa`]. So a gauge whose certificate has expired can still hand in readings,
+//! and a certificate can be judged again while its connection lasts.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{Duplex, FileError, HTTP_PROTOCOLS, Stream, files, provider};
+
+/// The most that a connection holds of encrypted answers: one record.
+const UNSENT_BYTES_MAX: usize = 16 << 10;
+/// The search for a path to the CA grows with the factorial of this, and a stranger chooses the certificates.
+const INTERMEDIATES_MAX: usize = 3;
+
+/// A server's certificate and key.
+pub struct ServerTls(TlsAcceptor);
+
+/// A certificate whose key a client holds, and its intermediates. Nothing else about them has been checked.
+pub struct Chain {
+    own: CertificateDer<'static>,
+    intermediates: Vec<CertificateDer<'static>>,
+}
+
+/// The CAs whose certificates let a client in.
+pub struct ClientCa(Arc<dyn ClientCertVerifier>);
+
+/// Asks for a certificate, and checks only the client's signature under it.
+#[derive(Debug)]
+struct Possession(WebPkiSupportedAlgorithms);
+
+impl ServerTls {
+    /// Reads two PEM files. If it `asks_clients` for certificates, they may still come without.
+    pub fn load(cert: &Path, key: &Path, asks_clients: bool) -> Result<Self, FileError> {
+        let builder = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has ciphers for both versions");
+        let builder = if asks_clients {
+            builder
+                .with_client_cert_verifier(Arc::new(Possession(provider().signature_verification_algorithms)))
+        } else {
+            builder.with_no_client_auth()
+        };
+        let mut config = builder.with_cert_resolver(Arc::new(files::identity(cert, key)?));
+        config.alpn_protocols = HTTP_PROTOCOLS.map(Vec::from).into();
+        // No session is resumed, so nothing of a client outlasts its connection.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Shakes hands. The caller limits the time.
+    pub async fn accept(&self, socket: impl Duplex + 'static) -> io::Result<(Stream, Option<Chain>)> {
+        let mut stream = self.0.accept(socket).await?;
+        let (_, session) = stream.get_mut();
+        session.set_buffer_limit(Some(UNSENT_BYTES_MAX));
+        let chain = session.peer_certificates().and_then(<[_]>::split_first).map(|(own, rest)| Chain {
+            own: own.clone(),
+            intermediates: rest.iter().take(INTERMEDIATES_MAX).cloned().collect(),
+        });
+        Ok((Box::new(stream), chain))
+    }
+}
+
+impl ClientCa {
+    /// Reads the CAs' certificates, and their lists of revoked ones.
+    pub fn load(ca: &Path, crl: Option<&Path>) -> Result<Self, FileError> {
+        let lists = crl.map(|crl| files::sections(crl, "revocation list")).transpose()?;
+        WebPkiClientVerifier::builder_with_provider(files::roots(ca)?.into(), provider())
+            .with_crls(lists.unwrap_or_default())
+            .only_check_end_entity_revocation()
+            .build()
+            .map(Self)
+            .map_err(|error| FileError::at(crl.unwrap_or(ca), error))
+    }
+
+    /// Says why the certificate is no good at present, if it is not.
+    pub fn check(&self, chain: &Chain) -> Result<(), String> {
+        let verdict = self.0.verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now());
+        verdict.map(drop).map_err(|error| error.to_string())
+    }
+}
+
+impl ClientCertVerifier for Possession {
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}
