@@ -47,7 +47,7 @@ def test_a_secret_in_place_of_an_argument_is_not_repeated(roster, roster_toml):
 @pytest.mark.parametrize(
     ("sound", "unsound"),
     [
-        (FIRST_URL, "https://127.0.0.1"),
+        (FIRST_URL, "ftp://127.0.0.1"),
         (FIRST_URL, "127.0.0.1:17000"),
         (FIRST_URL, "http://0.0.0.0:7700"),
         (FIRST_URL, "http://host:0"),

@@ -32,6 +32,8 @@ class Edition:
 
         self.epoch: int = before.epoch + 1 if before else 1
         self.urls: list[str] = [node["http"] for node in nodes]
+        # For each URL, the address to try if its host cannot be looked up.
+        self.likely_ips = {node["http"]: urlsplit(f"//{node['udp']}").hostname for node in nodes}
         self.quorum = (len(nodes) + (len(nodes) - 1) // 3) // 2 + 1
         self.vote_keys = [self._possessed(node["vote_key"], node["possession"]) for node in nodes]
         self.threshold: int = authority["threshold"]
@@ -127,7 +129,9 @@ def _is_name(name: str) -> bool:
 
 
 def _check_addresses(udp: str, http: str) -> None:
-    require(re.fullmatch(r"http://[^@?#\s]+", http), "an `http` address must be http://HOST[:PORT][/PATH]")
+    require(
+        re.fullmatch(r"https?://[^@?#\s]+", http), "an `http` address must be http[s]://HOST[:PORT][/PATH]"
+    )
     peer, url = urlsplit(f"//{udp}"), urlsplit(http)
     require(peer.port and url.port != 0 and url.hostname, "an address lacks its host or its port")
     addresses = [ip_address(peer.hostname or "")]

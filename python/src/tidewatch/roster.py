@@ -69,7 +69,7 @@ class Roster:
     def _show(self, edition: Edition) -> None:
         self.network = edition.network
         self.hash = edition.hash
-        self.urls = edition.urls
+        self.urls, self.likely_ips = edition.urls, edition.likely_ips
         self.quorum = edition.quorum
         self.sensor_keys = edition.sensor_keys
         self.revoked = edition.revoked
