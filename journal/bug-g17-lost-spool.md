@@ -75,7 +75,7 @@ A gauge that can reach too few of its nodes waits ten minutes before a true wide
 ## What is left
 
 Two cases log a reading twice, and lose nothing. In each, the gauge sees just what it would see in another history, in which it must sign the reading again or lose it. It takes the side that loses nothing.
-Their tests are `known_issue_a_copy_of_a_spool_from_before_a_reading_was_signed_again_doubles_nothing` and `known_issue_a_gap_over_a_saved_reading_doubles_nothing_if_only_a_liar_answers_for_ten_minutes`.
+Their tests are `known_issue_a_copy_of_a_spool_from_before_a_reading_was_signed_again_doubles_nothing` and `known_issue_a_gap_among_foreign_entries_doubles_nothing_if_only_a_liar_answers_for_ten_minutes`.
 
 **A copy of the spool is put back that is from before one of its readings was signed again.** A spool that loses both the new copy's slot and its note of what is released is the same. An empty spool is safe.
 In both of these histories the gauge starts on a spool that holds reading X as number 1, and the log holds five other readings, and then X's time and values as number 6.
@@ -91,6 +91,6 @@ and the log holds a copy of a number 1 with those. Spool and log are again those
 And the log would have to refuse a second entry of that name, for ever. A search by the gauge would not do even then:
 a liar may hold the first copy back, under a number that the log has not reached, and hand it in after the second.
 
-**A wide gap overlaps a saved reading, and for ten minutes only liars answer the gauge.** That is outside the promises, which need 2f + 1 correct nodes. If most of a short list lie, one lap in which the others miss their turns is enough.
+**A wide gap overlaps a saved reading, and for ten minutes only liars answer the gauge.** [The sealed chain](one-proof-for-many-readings.md) has since settled this where the gap is the only foreign entry. What remains is outside the promises, which need 2f + 1 correct nodes. If most of a short list lie, one lap in which the others miss their turns is enough.
 The other history has a correct node that truly shows the gap, and other nodes that are gone for good. A gauge that waited for those would fill its spool, and lose every later reading.
 `a_gauge_with_one_node_left_believes_a_wide_gap_after_ten_minutes` has that side.

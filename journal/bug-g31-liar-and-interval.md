@@ -83,9 +83,9 @@ With 16 simulated nodes, a quarter of them dead, and 20% loss, a reading takes 2
 A gauge that checks no seal must hand a reading to f + 1 nodes. Any f of them could give just the answers of correct nodes and drop it, and the gauge would see the same until its receipt is due.
 A copy takes about 130 bytes, and f is 333 in the largest valley, which no radio link carries. So the gauge stops at 15 copies, or at one for each 1,000 bytes a second, but makes four on any link.
 If a third lie and the list is random, one gauge in 43 million has 16 liars in a row, and one in 243 has five.
-`known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it. On a link of under 8,000 bytes a second, one liar can also hold new readings while the gauge collects old receipts: `known_issue_one_liar_holds_no_reading_back_while_old_receipts_are_collected`.
-Under 3,000 bytes a second, loss or a slow disk can also keep a new reading out of the log for over 3 s while old receipts are collected, as the table shows. `known_issue_with_a_receipt_a_minute_a_very_thin_link_and_a_slow_disk_hold_no_reading_back` shows it. [G32](bug-g32-slow-radio-links.md#what-is-left) has the limits of such links.
-At two readings a second such a gauge can also collect receipts more slowly than it makes readings, so that its spool fills. Since the fix, that holds even if the way down is wide: `known_issue_an_intervals_receipts_keep_up_where_only_the_way_up_is_thin`.
+`known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it.
+Under 3,000 bytes a second, loss or a slow disk can also keep a new reading out of the log for over 3 s while old receipts are collected, as the table shows. `known_issue_old_receipts_from_a_slow_disk_hold_no_reading_back_on_a_very_thin_link` shows it. [G32](bug-g32-slow-radio-links.md#what-is-left) has the limits of such links.
+[The sealed chain](one-proof-for-many-readings.md) has made such collecting rare. That ended two more cases: one liar could hold new readings meanwhile on a link of under 8,000 bytes a second, and at two readings a second the receipts fell ever further behind.
 
 While the log lags by over 0.9 s, correct nodes refuse the copies beyond four, so five liars in a row are enough on any link. `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_while_the_log_lags` shows it.
 If they took those copies, up to 16 nodes would work on each reading just when a valley is overloaded, as in [G35](bug-g35-retries-keep-a-valley-slow.md). That was not tried.

@@ -54,6 +54,6 @@ Readings are reported in order, so a new one that is in the log is called saved 
 
 ## What is left
 
-The aim of 250 bytes cannot be met with this log. After an interval, the gauge must tell a log that holds its reading N from one that holds a rival N of an earlier life, which a liar handed in. All its later readings can be the same in both,
+The aim of 250 bytes could not be met with the log of that time. After an interval, the gauge must tell a log that holds its reading N from one that holds a rival N of an earlier life, which a liar handed in. All its later readings can be the same in both,
 so no chain of hashes in them helps. Only the path from that leaf to a sealed root differs, and in a busy valley two readings of one gauge share none of its twelve lowest hashes, which take 384 bytes.
-It would take a log that seals a hash of each sensor's own entries. `radio-minute` keeps its limit, and fails it. `known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it.
+It would take a log that seals a hash of each sensor's own entries. [The sealed chain](one-proof-for-many-readings.md) has since brought that, and says what is still missed.

@@ -135,7 +135,7 @@ tw_news tw_next_settled(tw_gauge *gauge, uint64_t now_ms);
 void tw_bookmark(const tw_gauge *gauge, uint8_t bookmark[TW_BOOKMARK_BYTES]);
 void tw_resume(tw_gauge *gauge, const uint8_t bookmark[TW_BOOKMARK_BYTES]);
 
-/* Optional. With a receipt interval, each reading also goes to as many further nodes as may lie, at about 165 bytes each. This
+/* Optional. With a receipt interval, each reading also goes to as many further nodes as may lie, at 130 bytes or more each. This
  * lowers that number. One more liar than `copies`, in a row of the list, can then hold readings back for a whole interval. */
 void tw_limit_copies(tw_gauge *gauge, uint8_t copies);
 

@@ -1,4 +1,4 @@
-//! Whether to believe that a wide gap holds the oldest number.
+//! Whether to believe that a wide gap holds the oldest number, where the sensor's chain cannot tell.
 //!
 //! A gap that goes on past a number may lie after that number's reading in the log, and no receipt can show that it does
 //! not. A correct node shows the reading if it is there. So the gauge goes round its list, and believes the gap only if
