@@ -127,7 +127,7 @@ impl Fleet {
         self.start_counts.get(&node).copied().unwrap_or(0)
     }
 
-    /// Lays out a node that is to replace another. It has only the `first` roster. The next [`Fleet::align`] starts it.
+    /// Lays out a node that is to replace another. The next [`Fleet::align`] starts it.
     pub(super) fn add_newcomer(
         &mut self,
         first: &Roster,
@@ -140,9 +140,15 @@ impl Fleet {
         Ok(())
     }
 
-    /// Kills the nodes that have been replaced.
-    pub(super) fn release_leavers(&mut self) {
+    /// Kills the nodes that have been replaced. A blank node may then know no live peer, so all are given the new roster.
+    pub(super) fn release_leavers(&mut self, roster: &Roster) -> io::Result<()> {
+        if !self.newcomers.is_empty() {
+            let draft = self.layout.roster().with_extension("new");
+            fs::write(&draft, roster.to_toml())?;
+            fs::rename(draft, self.layout.roster())?;
+        }
         self.members.append(&mut self.newcomers);
+        Ok(())
     }
 
     /// Tells a liar that its time has come, at the next [`Fleet::align`].

@@ -28,6 +28,7 @@ const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 /// Where the node stands among the rosters
 #[utoipa::path(get, path = path::ROSTER, tag = "roster", responses(
     (status = 200, description = "Its word on that", body = RosterStatus),
+    (status = 400, description = "The request is malformed", body = Problem),
 ))]
 pub(super) async fn roster_status(State(api): State<Arc<Api>>, _: NoQuery) -> Json<RosterStatus> {
     Json(api.roster_status())
@@ -38,6 +39,7 @@ pub(super) async fn roster_status(State(api): State<Arc<Api>>, _: NoQuery) -> Js
 /// The change, and the proof that it is in force. It can be checked against that epoch's roster.
 #[utoipa::path(get, path = path::CHANGE, tag = "roster", params(("epoch" = u32, Path)), responses(
     (status = 200, description = "The transition to the next roster", body = Transition),
+    (status = 400, description = "The request is malformed", body = Problem),
     (status = 404, description = "As far as this node knows, the epoch has not ended", body = Problem),
 ))]
 pub(super) async fn change(
@@ -54,7 +56,11 @@ pub(super) async fn change(
 /// For a node that is yet to join, or that has slept until all the peers that it knew had left.
 #[utoipa::path(post, path = path::CHANGES, tag = "roster", request_body = Transition, responses(
     (status = 200, description = "Where it stands now", body = RosterStatus),
+    (status = 400, description = "The request is malformed", body = Problem),
+    (status = 408, description = "The body came too slowly", body = Problem),
+    (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "The transition does not end the node's epoch", body = Problem),
+    (status = 503, description = "The node is too busy", body = Problem),
 ))]
 pub(super) async fn follow_change(
     State(api): State<Arc<Api>>,
@@ -74,7 +80,11 @@ pub(super) async fn follow_change(
 /// The node checks the authority's permit and the change, and keeps them on its disk. Nothing is in force yet.
 #[utoipa::path(post, path = path::STAGED, tag = "roster", request_body = Staging, responses(
     (status = 200, description = "Where it stands now. `staged` names the change once it is durable", body = RosterStatus),
+    (status = 400, description = "The request is malformed", body = Problem),
+    (status = 408, description = "The body came too slowly", body = Problem),
+    (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "The change is stale, unsound or short of signatures", body = Problem),
+    (status = 503, description = "The node is too busy", body = Problem),
 ))]
 pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
     let known = api.bridge.place().standing.staged.clone();
@@ -97,7 +107,10 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
 /// Handing it in again is harmless. It is in force once the node's `epoch` has moved on.
 #[utoipa::path(post, path = path::ORDER, tag = "roster", request_body = OrderSubmission, responses(
     (status = 200, description = "The order is on its way to the log", body = RosterStatus),
+    (status = 400, description = "The request is malformed", body = Problem),
     (status = 409, description = "The change is not staged at this node", body = Problem),
+    (status = 408, description = "The body came too slowly", body = Problem),
+    (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "The order is stale, forged or short of signatures", body = Problem),
     (status = 503, description = "The node is starting, catching up or too busy", body = Problem),
 ))]

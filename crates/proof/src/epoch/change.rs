@@ -142,7 +142,9 @@ impl Change {
         let revoked = roster.sensors().iter().filter(|sensor| !sensor.is_active()).map(|sensor| sensor.key);
         let spent: HashSet<_> = revoked.chain(roster.past.spent_keys()).collect();
         for (id, sensor) in &self.sensors {
-            sensor.check_key(id.index())?;
+            if roster.sensor(*id).is_none_or(|old| old.key != sensor.key) {
+                sensor.check_key(id.index())?;
+            }
             if sensor.is_active() && spent.contains(&sensor.key) {
                 return Err(format!(
                     "the key for sensor {id} was revoked or replaced, so it needs a new one"

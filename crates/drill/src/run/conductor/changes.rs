@@ -74,8 +74,8 @@ impl Conductor {
                 Ok(roster) => {
                     let (now, epoch) = (self.witness.now().as_secs_f64(), roster.params().epoch);
                     self.stage.progress.say(&format!("{now:6.1} s  roster {epoch} is in force"));
+                    self.stage.fleet.release_leavers(&roster)?;
                     authority.seals.advance(roster);
-                    self.stage.fleet.release_leavers();
                     for (sensor, home) in planned.enrolled {
                         authority.errands.send(home, Errand::Enrol(sensor, home));
                     }
