@@ -140,6 +140,7 @@ impl Sensors {
             return set_alarm(now, id, alarm, radio.deadline().map(|deadline| self.origin + deadline), post);
         }
         let Some(Sensor { submitter, spool, alarm }) = self.honest.get_mut(&id) else { return };
+        submitter.set_params(&self.verifier.params().unwrap_or(self.params));
         for entry in spool.drain(..spool.len().min(UNSAVED_MAX - submitter.unsaved())) {
             submitter.push(entry).expect("it has room");
         }

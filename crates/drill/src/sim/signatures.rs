@@ -88,6 +88,10 @@ impl Verifier for Signatures {
         self.clients.read().get(epoch_of(seal.head.round) as usize - 1)?.seal(seal)
     }
 
+    fn params(&self) -> Option<Params> {
+        self.clients.read().last()?.params()
+    }
+
     fn entry(&self, entry: &Entry) -> bool {
         self.clients.read().iter().any(|verifier| verifier.entry(entry))
     }

@@ -109,6 +109,10 @@ impl tidewatch_client::Verifier for StandIn {
             .then(|| seal.clone())
     }
 
+    fn params(&self) -> Option<Params> {
+        Some(self.params)
+    }
+
     fn entry(&self, entry: &Entry) -> bool {
         self.check_entry(entry)
     }

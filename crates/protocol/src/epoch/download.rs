@@ -15,7 +15,7 @@ pub(super) struct Downloads {
     sources: BTreeMap<NodeId, Source>,
     /// How many subjects may be on their way at once.
     width: usize,
-    /// How long a first part, and a whole subject, have lately taken.
+    /// The least time that a first part has lately taken, and the usual time of a whole subject.
     round_trip: Time,
     duration: Time,
 }
@@ -99,7 +99,8 @@ impl Downloads {
         }
         let took = now - download.began_at;
         if download.parts.is_empty() {
-            self.round_trip = blend(self.round_trip, took);
+            // A lost request or a peer's queue makes a sample long. To follow those would make each retry later than the last.
+            self.round_trip = took.min(self.round_trip * 9 / 8 + DOWNLOAD_RETRY_MIN / 4);
         }
         download.parts.resize(part.count.into(), None);
         if download.parts[usize::from(part.index)].replace(part.bytes).is_none() {
@@ -155,7 +156,7 @@ impl Downloads {
     }
 
     fn retry(&self) -> Time {
-        (self.round_trip * 2).max(DOWNLOAD_RETRY_MIN)
+        (self.round_trip * 3 / 2).max(DOWNLOAD_RETRY_MIN)
     }
 
     fn hedge(&self) -> Time {

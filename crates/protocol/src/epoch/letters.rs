@@ -174,9 +174,13 @@ impl Member {
 
     fn step_uploads(&mut self, post: &mut Post) -> Option<Subject> {
         let can_read = !self.chain.is_saving();
-        match &self.role {
+        match &mut self.role {
             Some(Role::Seated(seat)) => self.uploads.step(post, seat.machine().link(), can_read),
-            _ => self.uploads.step(post, &mut self.idle_link, can_read),
+            Some(Role::Learner(learner)) => {
+                let link = learner.legacy.estimates.as_mut().map_or(&mut self.idle_link, |it| it.link());
+                self.uploads.step(post, link, can_read)
+            }
+            None => None,
         }
     }
 

@@ -104,7 +104,7 @@ pub struct Member {
     survey: Survey,
     downloads: Downloads,
     uploads: Uploads,
-    /// Paces the uploads while there is no machine. With no probes, it keeps to its first rate.
+    /// Paces the uploads of a node that knows nothing of its link. With no probes, it keeps to its first rate.
     idle_link: Congestion,
     /// What has come for an epoch whose machine is about to start, by the sender's key.
     early: BTreeMap<[u8; 32], Vec<(u32, Vec<u8>)>>,

@@ -117,7 +117,12 @@ impl Uploads {
         if parts.is_empty() {
             parts.push(Part { subject, index: 0, count: 0, bytes: Vec::new() });
         }
-        *self.served.entry(from).or_default() += (parts.len() * PART_BYTES) as u64;
+        // A subject is of no use without its last parts, and each loss among them costs a round trip.
+        if parts.len() <= UPLOAD_DOUBLED_PARTS_MAX {
+            parts.extend_from_within(..);
+        }
+        *self.served.entry(from).or_default() +=
+            parts.iter().map(|part| part.bytes.len().max(REPLY_BYTES_MIN) as u64).sum::<u64>();
         parts
     }
 }

@@ -45,17 +45,27 @@ pub(crate) struct Estimates {
     clock: WallClock,
 }
 
+impl Estimates {
+    pub(crate) fn link(&mut self) -> &mut Congestion {
+        &mut self.cx.congestion
+    }
+}
+
 impl Opening {
     /// The authors of the closing round keep their lanes, if they are still nodes. A public draw would hand a third of
-    /// the lanes back to the dead and to liars.
+    /// the lanes back to the dead and to liars. Other lanes go to nodes that stay, since newcomers start a little later.
     fn first_authors(&self, params: &Params) -> Vec<NodeId> {
         let seat = |old| self.seats.iter().position(|&it| it == Some(NodeId(u16::from_le_bytes(old))));
         let hinted = self.hint.as_chunks().0.iter().take(params.lanes.into());
-        let kept = Vec::from_iter(hinted.map(|&old| seat(old).map(|at| NodeId(at as u16))));
-        let drawn = first_authors(params);
-        let mut free = drawn.iter().copied().filter(|&node| !kept.contains(&Some(node)));
-        let author = |lane| kept.get(lane).copied().flatten().or_else(|| free.next()).unwrap_or(drawn[lane]);
-        (0..drawn.len()).map(author).collect()
+        let mut authors = Vec::from_iter(hinted.map(|&old| seat(old).map(|at| NodeId(at as u16))));
+        authors.resize(params.lanes.into(), None);
+        for (lane, drawn) in first_authors(params).into_iter().enumerate() {
+            let mut onward = (0..params.nodes).map(|by| NodeId(((drawn.index() + by) % params.nodes) as u16));
+            let is_free =
+                |&node: &NodeId| self.seats[node.index()].is_some() && !authors.contains(&Some(node));
+            authors[lane] = authors[lane].or_else(|| onward.find(is_free)).or(Some(drawn));
+        }
+        authors.into_iter().flatten().collect()
     }
 
     /// What a journal can speak for in this epoch. A fence that reaches an earlier epoch's closing round does not show

@@ -10,8 +10,8 @@ pub(crate) const EARLY_DATAGRAMS: usize = 1024;
 pub(crate) const PEER_EARLY_DATAGRAMS_MIN: usize = 4;
 
 /// A node that is not voting asks this many peers where they stand, this often.
-pub(crate) const PINGS_MAX: usize = 64;
-pub(crate) const PING_PAUSE: Duration = Duration::from_millis(250);
+pub(crate) const PINGS_MAX: usize = 32;
+pub(crate) const PING_PAUSE: Duration = Duration::from_millis(100);
 
 /// A peer that speaks of an epoch that has ended is told so at most this often.
 pub(crate) const TELLING_PAUSE: Duration = Duration::from_millis(20);
@@ -47,6 +47,9 @@ pub(crate) const UPLOAD_REQUEST_LIFE: Duration = Duration::from_secs(1);
 
 /// Uploads go only while the link's queue is shorter than this, which leaves all other traffic ahead of them.
 pub(crate) const UPLOAD_QUEUE_MAX: Duration = Duration::from_millis(4);
+
+/// An answer of up to this many parts is sent twice.
+pub(crate) const UPLOAD_DOUBLED_PARTS_MAX: usize = 4;
 
 /// The least time between two reads for uploads.
 pub(crate) const UPLOAD_PAUSE: Duration = Duration::from_millis(2);

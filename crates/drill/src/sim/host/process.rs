@@ -166,6 +166,9 @@ impl Process {
             }
         }
         if let Some(standing) = line.standing.take() {
+            if standing.directory.peers().get(line.number.index()).is_none_or(|me| me.seat.is_none()) {
+                std::mem::take(&mut self.desk).close(line.now(), line.post);
+            }
             self.standing = standing;
         }
         stepped?;

@@ -33,7 +33,7 @@ pub(super) struct Line<'a> {
     uplink: &'a mut Uplink,
     pub(super) sent: &'a mut Sent,
     /// The node's number in the directory.
-    number: NodeId,
+    pub(super) number: NodeId,
     /// Whether the node lies. A trick sees only its epoch's own messages, so its letters are falsified here.
     pub(super) is_lying: bool,
     /// The node's standing, if this step has changed it.
