@@ -15,7 +15,7 @@ NODES, CHANGES = 7, 50
 
 def main(program: Path, port: str, folder: Path) -> None:
     def run(*words: str) -> str:
-        return subprocess.run([program, *words], cwd=folder, check=True, capture_output=True, text=True).stdout
+        return subprocess.check_output([program, *words], cwd=folder, stderr=subprocess.DEVNULL, text=True)
 
     def timed(*words: str) -> float:
         began = time.monotonic()
@@ -43,7 +43,8 @@ def main(program: Path, port: str, folder: Path) -> None:
         for count in (1, 1000):
             for turn in range(3):
                 names = [f"new-{count}-{turn}-{place}" for place in range(count)]
-                print(f"{count} gauges: enrolled in {enrol(names):.2f} s, revoked in {enact('revoke', *names):.2f} s")
+                enrolled, revoked = enrol(names), enact("revoke", *names)
+                print(f"{count} gauges: enrolled in {enrolled:.2f} s, revoked in {revoked:.2f} s")
         waits = sorted(enact("revoke", str(gauge)) for gauge in range(1, CHANGES + 1))
         print(f"{CHANGES} more changes: median {waits[CHANGES // 2]:.2f} s, longest {waits[-1]:.2f} s")
         print(f"checking the last roster: {timed('roster', 'check'):.2f} s")

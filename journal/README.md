@@ -22,6 +22,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
+| [epochs](epochs.md) | How do gauges and nodes change while the log goes on, and how long does it pause? |
 | [opening-old-journals](opening-old-journals.md) | How does a round that an old release left open get finished by a new one? |
 | [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
