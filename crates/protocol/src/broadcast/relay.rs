@@ -46,7 +46,7 @@ fn bypass(cx: &mut Context, assembly: &Assembly) {
     let is_peer = |it| it != cx.me && cx.is_active(it);
     let relays = (0..shape.total).map(|index| (index, layout.group_of(cx.me).relay(slot, index, is_peer)));
     let distant = Vec::from_iter(relays.filter(|&(_, relay)| cx.is_worth_a_shortcut(relay)));
-    let Some(trip) = distant.iter().map(|&(_, relay)| cx.timers.trip_to(relay)).min() else { return };
+    let Some(trip) = distant.iter().map(|&(_, relay)| cx.timers.trip.to(relay)).min() else { return };
     let peers = Vec::from_iter(cx.peers.all().filter(|&it| is_peer(it)));
     let bytes = peers.len().saturating_sub(1) * distant.len() * shape.shard_bytes();
     if bytes as f64 <= cx.congestion.rate() * SHORTCUT_SENDING_MAX.min(trip / 4).as_secs_f64() {
@@ -166,7 +166,7 @@ mod tests {
     #[test]
     fn no_copies_are_sent_for_some_seconds_after_shards_have_queued() {
         let mut cx = Context::first_of_seven(Time::ZERO);
-        cx.timers.measured(NodeId(1), Time::from_millis(300), Time::MAX, cx.now);
+        cx.timers.trip.measured(NodeId(1), Time::from_millis(300), Time::MAX, cx.now);
         cx.congestion.on_sent(12_500, cx.now);
         cx.now += Time::from_millis(1);
         cx.congestion.on_queue(cx.now, Time::from_millis(100), cx.now);

@@ -211,7 +211,7 @@ impl Inflow {
 /// The longest that an answer takes without a queue. Asking for less would cure neither a wait for the processor nor a
 /// delay that most peers have too.
 fn prompt(path: Time, timers: &Timers) -> Time {
-    let path = path.max(timers.peers_trip().min(timers.round_trip()));
+    let path = path.max(timers.trip.of_peers().min(timers.round_trip()));
     path * 5 / 4 + QUEUE_MIN + timers.lateness()
 }
 

@@ -77,7 +77,7 @@ impl SyncOnly {
             .filter(|_| !keeps_up && cx.now < self.off_at + SAMPLE_LIFE)
             .map_or(present, |path| path.min(present));
         self.path = (!known.is_zero()).then_some(known);
-        known.max(cx.timers.peers_trip().min(cx.timers.round_trip()))
+        known.max(cx.timers.trip.of_peers().min(cx.timers.round_trip()))
     }
 }
 

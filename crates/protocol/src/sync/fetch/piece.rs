@@ -122,7 +122,7 @@ impl Piece {
         let retry = cx.inflow.retry(&cx.timers);
         let patience = |retries| (retry * retries + QUEUE_MIN) * (1 + (self.failures / 2).min(8));
         let mut ends_at = (transfer.since + patience(12)).min(transfer.heard_at + patience(4));
-        if !cx.timers.is_measured() {
+        if !cx.timers.trip.is_measured() {
             // On long links the first guess of the round trip would fail every peer before any could answer.
             ends_at = ends_at.max(transfer.since + TARGET_EXPIRY);
         }

@@ -16,7 +16,7 @@ fn far_fetch() -> (Context, Fetch) {
     let (mut cx, mut fetch) = (Context::first_of_seven(Time::from_secs(10)), Fetch::default());
     for peer in (1..7).map(NodeId) {
         cx.peers.heard(peer, cx.now);
-        cx.timers.measured(peer, Time::from_millis(600), Time::from_millis(2), cx.now);
+        cx.timers.trip.measured(peer, Time::from_millis(600), Time::from_millis(2), cx.now);
     }
     fetch.aim(&cx, seal_of(1));
     fetch.plan(0);
@@ -63,9 +63,9 @@ fn a_longer_round_trip_does_not_stretch_an_old_rest() {
     let (mut cx, mut fetch) = (Context::first_of_seven(start), Fetch::default());
     fetch.aim(&cx, seal_of(2 * PIECE_ENTRIES));
     fetch.plan(0);
-    (1..7).for_each(|peer| _ = cx.timers.measured(NodeId(peer), ms(2), ms(2), cx.now));
+    (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), ms(2), ms(2), cx.now));
     (0..30).for_each(|_| tick(&mut cx, &mut fetch));
-    (1..7).for_each(|peer| _ = cx.timers.measured(NodeId(peer), ms(600), ms(2), cx.now));
+    (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), ms(600), ms(2), cx.now));
     cx.now += ms(3000);
     let turns = (1..7).filter_map(|_| fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true));
     assert_eq!(std::collections::BTreeSet::from_iter(turns).len(), 6);

@@ -1,0 +1,192 @@
+//! The estimate of the round trip, from the replies to probes. Every wait for a vote or an author is derived from it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewatch_proof::NodeId;
+
+use crate::Time;
+use crate::tuning::{FAR_MIN, PANEL_MAX, ROUND_TRIP_FIRST, ROUND_TRIP_SLACK, SAMPLE_LIFE, SPELL_MIN};
+
+struct Sample {
+    peer: NodeId,
+    round_trip: Time,
+    /// The round trip that the peer's own timers follow.
+    its_trip: Time,
+    at: Time,
+}
+
+/// The latest round trip to one peer, and one that had ended before that began. No single pause can have spanned both.
+struct Trips {
+    latest: Time,
+    earlier: Time,
+    earlier_until: Time,
+}
+
+/// What a reply to a probe shows of the end of a slow spell.
+pub(crate) enum Relief {
+    /// The way to this one peer has turned far quicker than the timers expect.
+    Hinted,
+    /// The round trip has fallen, after a spell that was too long for a queue of this node's own.
+    Sure,
+}
+
+pub(crate) struct RoundTrip {
+    samples: VecDeque<Sample>,
+    round_trip: Time,
+    /// The median of the samples, which no quick one caps.
+    median: Time,
+    /// For each peer that has ever replied.
+    trips: BTreeMap<NodeId, Trips>,
+    /// What it was when it last turned far slower or far quicker, and when that was.
+    level: (Time, Time),
+    /// Since when this node's round trip has been far longer than most peers', and whether that is long enough to be sure.
+    far_since: Option<Time>,
+    is_far: bool,
+    /// The median of what the peers say of their own.
+    peers_trip: Time,
+    /// When the node last went on after a pause of its own.
+    resumed_at: Time,
+}
+
+impl RoundTrip {
+    pub(super) fn new(now: Time) -> Self {
+        Self {
+            samples: VecDeque::new(),
+            round_trip: ROUND_TRIP_FIRST,
+            median: ROUND_TRIP_FIRST,
+            trips: BTreeMap::new(),
+            level: (ROUND_TRIP_FIRST, now),
+            far_since: None,
+            is_far: false,
+            peers_trip: ROUND_TRIP_FIRST,
+            resumed_at: Time::ZERO,
+        }
+    }
+
+    pub(super) fn inherit(&mut self, old: &Self) {
+        self.round_trip = old.round_trip;
+        self.median = old.median;
+        self.peers_trip = old.peers_trip;
+        self.level = old.level;
+    }
+
+    /// Whether any round trip is known, so that the waits are more than a guess.
+    pub(crate) fn is_measured(&self) -> bool {
+        !self.samples.is_empty()
+    }
+
+    /// The median over the panel, which liars can stretch only to about three of the quickest replies.
+    pub(super) fn usual(&self) -> Time {
+        self.round_trip
+    }
+
+    /// What it may well be. When all links turn slow as peers die, old samples from the dead keep the estimate too low
+    /// for seconds. Liars can raise this one further, so no timeout follows it.
+    pub(crate) fn likely(&self) -> Time {
+        self.median.min(self.round_trip * 3)
+    }
+
+    /// What most peers say of theirs.
+    pub(crate) fn of_peers(&self) -> Time {
+        self.peers_trip
+    }
+
+    /// The one that timeouts and elections follow. A quorum that needs a far node must not wait for its timers too.
+    pub(super) fn common(&self) -> Time {
+        if self.is_far { self.peers_trip } else { self.round_trip }
+    }
+
+    /// The latest to one peer, or the usual one if that peer has never replied.
+    pub(crate) fn to(&self, peer: NodeId) -> Time {
+        self.trips.get(&peer).map_or(self.round_trip, |trips| trips.latest)
+    }
+
+    /// The same, unless only a pause made it so long.
+    pub(super) fn steady_to(&self, peer: NodeId) -> Time {
+        self.trips.get(&peer).map_or(self.round_trip, |trips| trips.latest.min(trips.earlier))
+    }
+
+    /// The longest of those on the panel.
+    pub(super) fn slowest(&self) -> Time {
+        self.samples.iter().map(|sample| self.steady_to(sample.peer)).max().unwrap_or_default()
+    }
+
+    /// Whether most nodes are much nearer to each other than to this one. It would then be late for every election.
+    pub(crate) fn is_far(&self) -> bool {
+        self.is_far
+    }
+
+    /// Whether it looks that way, though perhaps only because its peers have yet to notice that all links are slow.
+    pub(crate) fn seems_far(&self) -> bool {
+        self.far_since.is_some()
+    }
+
+    /// Notes that the node runs, and that a step was due at `due_at`. Replies that waited out a pause come before that step.
+    pub(crate) fn runs(&mut self, due_at: Time, now: Time) {
+        if now.saturating_sub(due_at) > SPELL_MIN {
+            self.resumed_at = now;
+        }
+    }
+
+    /// Notes a peer's reply to a probe.
+    pub(crate) fn measured(
+        &mut self,
+        peer: NodeId,
+        round_trip: Time,
+        its_trip: Time,
+        now: Time,
+    ) -> Option<Relief> {
+        let last = self.samples.iter().find(|sample| sample.peer == peer);
+        // When a slow spell ends, the replies that it held up come after those to later probes.
+        if last.is_some_and(|last| now + last.round_trip < last.at + round_trip) {
+            return None;
+        }
+        let has_sped_up = last.is_none_or(|last| is_far_quicker(round_trip, last.round_trip));
+        // A reply that waited out this node's own pause says nothing of the way to that peer.
+        if now >= self.resumed_at + round_trip {
+            self.note_trip(peer, round_trip, now);
+        }
+        self.samples.retain(|sample| sample.peer != peer && now < sample.at + SAMPLE_LIFE);
+        self.samples.truncate(PANEL_MAX - 1);
+        self.samples.push_front(Sample { peer, round_trip, its_trip, at: now });
+        let mut sorted: Vec<_> = self.samples.iter().map(|sample| sample.round_trip).collect();
+        sorted.sort_unstable();
+        // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
+        let quick = sorted.get(1).unwrap_or(&sorted[0]);
+        self.median = sorted[sorted.len() / 2];
+        self.round_trip = self.median.min(*quick * 3 + ROUND_TRIP_SLACK);
+
+        let mut theirs: Vec<_> = self.samples.iter().map(|sample| sample.its_trip).collect();
+        theirs.sort_unstable();
+        let usual = theirs[theirs.len() / 2];
+        self.peers_trip = usual;
+        // When the whole valley turns slow, its peers' word is out of date until their samples have been replaced.
+        let is_far = self.round_trip.saturating_sub(FAR_MIN) / 2 > usual;
+        self.far_since = is_far.then(|| self.far_since.unwrap_or(now));
+        self.is_far = self.far_since.is_some_and(|since| now >= since + SAMPLE_LIFE);
+
+        let (level, since) = self.level;
+        let has_fallen = is_far_quicker(self.round_trip, level);
+        if has_fallen || is_far_quicker(level, self.round_trip) {
+            self.level = (self.round_trip, now);
+        }
+        if has_fallen && now >= since + SAMPLE_LIFE {
+            return Some(Relief::Sure);
+        }
+        (has_sped_up && is_far_quicker(round_trip, self.round_trip)).then_some(Relief::Hinted)
+    }
+
+    fn note_trip(&mut self, peer: NodeId, round_trip: Time, now: Time) {
+        let first = Trips { latest: round_trip, earlier: round_trip, earlier_until: now };
+        let trips = self.trips.entry(peer).or_insert(first);
+        if now >= trips.earlier_until + round_trip {
+            (trips.earlier, trips.earlier_until) = (trips.latest, now);
+        }
+        trips.latest = round_trip;
+    }
+}
+
+/// Late replies can stretch the estimate only to three of the quickest round trips, which is less than this.
+fn is_far_quicker(round_trip: Time, than: Time) -> bool {
+    round_trip * 4 + SPELL_MIN < than
+}
