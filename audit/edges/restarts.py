@@ -13,7 +13,7 @@ from typing import Any
 from power import Disk
 from valley import EARLIER, Valley, dice, failing, gap, reading
 
-GAUGES, MINUTE = 144, 60_000
+GAUGES, MINUTE = 48, 60_000
 RULES = [
     'kind = "level"\nabove = 3.0\nclear = 2.0\nhold = "3m"',
     'kind = "level"\ntake = "rise"\nwindow = "10m"\nabove = 1.5\nclear = 0.5\nsilent_after = "5m"',

@@ -29,8 +29,7 @@ func (p *Programs) runGauge() {
 		}
 		if isLast {
 			p.Record.Add(record.Event{Kind: record.Given, Text: string(record.Gauge), Value: value})
-			input.Close()
-			gauge.await(p.Patience(20_000))
+			gauge.finish(input, p.Patience(20_000))
 			return
 		}
 		gauge.stop(syscall.SIGKILL)
@@ -79,8 +78,7 @@ func (p *Programs) feed(kind record.Kind, dice *rand.Rand, gauge func(*rand.Rand
 			kit.Sleep(kit.Pick(dice, 0, dice.IntN(50), dice.IntN(400)))
 		}
 		if kills == 0 {
-			in.Close()
-			running.await(60_000)
+			running.finish(in, 60_000)
 			out.Close()
 			return value
 		}

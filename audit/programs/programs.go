@@ -4,6 +4,7 @@ package programs
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -130,9 +131,15 @@ func (j *job) stop(signal syscall.Signal) {
 	j.await(30_000)
 }
 
-// await wants the program to finish well. If it does not in time, it is killed, and that counts against it.
-func (j *job) await(limitMs int) {
+// finish ends the program's input, after which it must end well.
+func (j *job) finish(input io.Closer, limitMs int) {
 	j.isAwaited.Store(true)
+	input.Close()
+	j.await(limitMs)
+}
+
+// await kills a program that has not ended in time, and that counts against it.
+func (j *job) await(limitMs int) {
 	select {
 	case <-j.ended:
 	case <-time.After(kit.Ms(limitMs)):
