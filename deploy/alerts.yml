@@ -62,6 +62,10 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has a wrong time of day, or none." }
+      - alert: CertificateExpiring
+        expr: (tidewatch_certificate_expiry_seconds > 0) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has a TLS certificate with less than two weeks left." }
       - alert: NodeRestarting
         expr: resets(tidewatch_uptime_seconds[15m]) >= 3
         labels: { severity: ticket }

@@ -72,7 +72,11 @@ impl Dialer {
         let tell = move |outcome: Result<(), FileError>| outcome.unwrap_or_else(warn);
         let roots = ca.map(|ca| Reloading::start(vec![ca.clone()], move || files::roots(&ca), tell));
         let identity = identity.map(|(cert, key)| {
-            Reloading::start(vec![cert.clone(), key.clone()], move || files::identity(&cert, &key), tell)
+            Reloading::start(
+                vec![cert.clone(), key.clone()],
+                move || Ok(files::identity(&cert, &key)?.into()),
+                tell,
+            )
         });
         let token = token.map(|path| Reloading::start(vec![path.clone()], move || Token::load(&path), tell));
         Ok(Self(Arc::new(Parts {

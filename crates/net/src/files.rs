@@ -8,7 +8,7 @@ use std::path::Path;
 use rustls::RootCertStore;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::sign::CertifiedKey;
 
 /// Many times a system's whole bundle of CAs.
 const FILE_BYTES_MAX: u64 = 4 << 20;
@@ -75,14 +75,14 @@ pub(crate) fn roots(path: &Path) -> Result<RootCertStore, FileError> {
 }
 
 /// A certificate with its intermediates, and its key.
-pub(crate) fn identity(cert: &Path, key: &Path) -> Result<SingleCertAndKey, FileError> {
+pub(crate) fn identity(cert: &Path, key: &Path) -> Result<CertifiedKey, FileError> {
     let of_key = |problem: &str| FileError::at(cert, format!("its key's file: {problem}"));
     let chain = sections(cert, "certificate")?;
     let key = read_secret(key).map_err(|error| of_key(&error.to_string()))?;
     let key = PrivateKeyDer::from_pem_slice(&key)
         .map_err(|_| of_key("it holds no private key as PEM text, or only one under a passphrase"))?;
     match CertifiedKey::from_der(chain, key, &crate::provider()) {
-        Ok(identity) => Ok(identity.into()),
+        Ok(identity) => Ok(identity),
         Err(rustls::Error::InconsistentKeys(_)) => Err(of_key("it is not the key of the first certificate")),
         Err(error @ rustls::Error::InvalidCertificate(_)) => Err(unusable(cert, &error)),
         Err(_) => Err(of_key("a key must be P-256, P-384, Ed25519, or RSA of 2,048 to 4,096 bits")),

@@ -13,8 +13,11 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::SingleCertAndKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use tokio_rustls::TlsAcceptor;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 use crate::{Duplex, FileError, HTTP_PROTOCOLS, Stream, files, provider};
 
@@ -24,7 +27,10 @@ const UNSENT_BYTES_MAX: usize = 16 << 10;
 const INTERMEDIATES_MAX: usize = 3;
 
 /// A server's certificate and key.
-pub struct ServerTls(TlsAcceptor);
+pub struct ServerTls {
+    acceptor: TlsAcceptor,
+    expiry_s: u64,
+}
 
 /// A certificate whose key a client holds, and its intermediates. Nothing else about them has been checked.
 pub struct Chain {
@@ -51,17 +57,25 @@ impl ServerTls {
         } else {
             builder.with_no_client_auth()
         };
-        let mut config = builder.with_cert_resolver(Arc::new(files::identity(cert, key)?));
+        let identity = files::identity(cert, key)?;
+        let own = Certificate::from_der(&identity.cert[0]).map_err(|error| FileError::at(cert, error))?;
+        let expiry_s = own.tbs_certificate.validity.not_after.to_unix_duration().as_secs();
+        let mut config = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         config.alpn_protocols = HTTP_PROTOCOLS.map(Vec::from).into();
         // No session is resumed, so nothing of a client outlasts its connection.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { acceptor: Arc::new(config).into(), expiry_s })
+    }
+
+    /// The Unix time at which the certificate expires.
+    pub fn expiry_s(&self) -> u64 {
+        self.expiry_s
     }
 
     /// Shakes hands. The caller limits the time.
     pub async fn accept(&self, socket: impl Duplex + 'static) -> io::Result<(Stream, Option<Chain>)> {
-        let mut stream = self.0.accept(socket).await?;
+        let mut stream = self.acceptor.accept(socket).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(UNSENT_BYTES_MAX));
         let chain = session.peer_certificates().and_then(<[_]>::split_first).map(|(own, rest)| Chain {

@@ -1,6 +1,7 @@
 //! Talking to nodes over HTTP. Nothing here checks what they say, beyond its size and shape.
 
 mod pool;
+mod silence;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -370,7 +371,12 @@ impl Http {
 
     fn pool(&self, place: &Place, uri: &Uri) -> Arc<Pool> {
         let new = || Arc::new(Pool::new(uri, place.likely_ip));
-        lock(&self.pools).entry(place.clone()).or_insert_with(new).clone()
+        let mut pools = lock(&self.pools);
+        let pool = pools.entry(place.clone()).or_insert_with(new);
+        if pool.seems_dead() {
+            *pool = new();
+        }
+        pool.clone()
     }
 
     /// The headers and the body of an answer that is no refusal.

@@ -8,7 +8,7 @@ use std::error::Error;
 use std::io;
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -23,8 +23,10 @@ use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tidewatch_net::{Dialer, Stream, Target, TlsFault};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
-use super::{HttpError, broken};
+use super::silence::Silence;
+use super::{HttpError, broken, lock};
 
 /// A connection that has been silent this long is pinged, and closed if as long again brings no reply.
 const PING_AFTER: Duration = Duration::from_secs(5);
@@ -47,6 +49,7 @@ struct Server {
     target: Target,
     /// What the server has shown that it speaks, if that is not HTTP/2.
     dialect: OnceLock<Dialect>,
+    silence: Mutex<Silence>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +64,7 @@ struct Connector {
     is_http2: bool,
 }
 
-/// A connection that notes what its first byte says of the server.
+/// A connection that notes when the server speaks, and what its first byte says of it.
 struct Watched {
     stream: Stream,
     server: Arc<Server>,
@@ -74,7 +77,7 @@ impl Pool {
         let (host, port) = (uri.host().unwrap_or_default().into(), uri.port_u16());
         let port = port.unwrap_or(if is_tls { 443 } else { 80 });
         let target = Target { host, port, likely_ip, is_tls, patience: CONNECT_TIME_MAX };
-        let server = Arc::new(Server { target, dialect: OnceLock::new() });
+        let server = Arc::new(Server { target, dialect: OnceLock::new(), silence: Mutex::default() });
         let http2 = Client::builder(TokioExecutor::new())
             .http2_only(true)
             .timer(TokioTimer::new())
@@ -94,6 +97,21 @@ impl Pool {
             value.set_sensitive(true);
             request.headers_mut().insert(AUTHORIZATION, value);
         }
+        lock(&self.server.silence).ask(Instant::now());
+        let response = self.send_in_its_dialect(request).await?;
+        lock(&self.server.silence).has_served |= response.status().is_success();
+        Ok(response)
+    }
+
+    /// Whether new requests had better take a new connection. Those under way may still get their answers.
+    pub(super) fn seems_dead(&self) -> bool {
+        lock(&self.server.silence).is_too_long(Instant::now())
+    }
+
+    async fn send_in_its_dialect(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>, HttpError> {
         let dialect = match self.server.dialect.get() {
             Some(dialect) => dialect,
             None => match self.http2.request(request.clone()).await {
@@ -165,9 +183,9 @@ impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        if let Some(&first) = buffer.filled().get(before)
-            && !std::mem::replace(&mut self.has_spoken, true)
-        {
+        let Some(&first) = buffer.filled().get(before) else { return Poll::Ready(Ok(())) };
+        lock(&self.server.silence).hear(Instant::now());
+        if !std::mem::replace(&mut self.has_spoken, true) {
             // HTTP/2 begins with a zero, which is the top byte of a short frame's length.
             let dialect = match first {
                 b'H' => Some(Dialect::Http1),

@@ -40,10 +40,17 @@ pub(super) async fn metrics(
     labelled(ours, &api, &status);
     gauges(ours, &api, &status);
     counters(ours, &api, &status);
+    certificate(ours, &api);
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(Failure::unavailable)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+fn certificate(registry: &mut Registry, api: &Api) {
+    let all = api.access.iter().filter_map(|access| Some(access.tls.as_ref()?.get().expiry_s()));
+    let help = "The Unix time at which its first TLS certificate expires: 0 if it has none";
+    registry.register("certificate_expiry_seconds", help, ConstGauge::new(all.min().unwrap_or(0) as f64));
 }
 
 fn labelled(registry: &mut Registry, api: &Api, status: &NodeStatus) {

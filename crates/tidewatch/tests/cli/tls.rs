@@ -126,6 +126,14 @@ fn a_certificate_is_renewed_without_a_restart_and_a_bad_one_is_not_taken() {
     let mut site = Site::with_certificates();
     site.start_with_tls("");
     let live = format!("https://{}/livez --cacert", site.address(0));
+    let days_left = |site: &Site, ca: &str| {
+        let metrics = site.curl(&format!("--cacert {ca} https://{}/metrics", site.address(0)));
+        let expiry =
+            metrics.lines().find_map(|line| line.strip_prefix("tidewatch_certificate_expiry_seconds "));
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        ((expiry.unwrap().parse::<f64>().unwrap() - now) / 86_400.0).round()
+    };
+    assert_eq!(days_left(&site, "ca.pem"), 365.0);
     site.make_ca("next");
     site.issue("new", "next", 1);
     site.shell("cp new.pem tls.pem");
@@ -134,7 +142,7 @@ fn a_certificate_is_renewed_without_a_restart_and_a_bad_one_is_not_taken() {
 
     site.shell("mv new.key tls.key");
     (0..4).for_each(|node| drop(site.node(node).wait_for("The new certificate is in use")));
-    assert!(site.curl(&format!("{live} next.pem")).ends_with("200"));
+    assert_eq!(days_left(&site, "next.pem"), 1.0);
     let mut follower = site.spawn("follow --ca ca.pem");
     follower.wait_for("a CA that is not trusted");
     site.submit(0, "--ca next.pem level=1.25");
