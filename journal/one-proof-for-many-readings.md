@@ -35,6 +35,7 @@ These are `tidewatch sim SCENARIO --nodes 16 --sensors N`, in seeds 1 to 3. `rad
 
 So the chain saves 960 bytes by itself, and G31's five copies cost 1,400. Their number is now the owner's choice, and the default stays safe. With none, one reading was out of the log for 3.3 s.
 On scripted nodes, 63 readings take 3 proofs again, where they took 63. The pairings are as they were: two for an interval, or at most two for a reading without one.
+On four real nodes, of which one died, 400 gauges ran that scenario for 70 s with their one copy. In three alternating runs a reading took 1,500 to 1,502 bytes before, and 569 to 573 after. All readings were saved.
 
 ## A gap over a reading
 
