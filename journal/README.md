@@ -19,6 +19,8 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [overlay](overlay.md) | How does gossip get past liars without judging anyone, and which old rules could go? |
 | [slots-or-lottery](slots-or-lottery.md) | Would a secret lottery in every round beat standing authors, and where does the wait go under liars? |
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
+| [laggards](laggards.md) | Why did a node that fell behind on a narrow link never come back, and what brings it back now? |
+| [spare-work](spare-work.md) | Which work does an overloaded node leave out, and which cures for a flood did not help? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
@@ -252,7 +254,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
 | [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
 | [T18](bug-t18-retries-after-a-stall.md) | After a stall, gauges' retries keep a valley late that has little processor time to spare | open |
-| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
+| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | fixed |
 | [O19](bug-o19-short-slow-spell.md) | A short spell of slow links can leave the sending rate low | open |
 | [O20](bug-o20-sudden-satellite.md) | A small valley is late when all its links turn very slow at once | open |
 | [O21](bug-o21-refusals-after-a-pause.md) | A node that wakes from a pause can say for a moment that it is catching up | fixed |

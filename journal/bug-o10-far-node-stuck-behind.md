@@ -1,6 +1,6 @@
 # O10. A far node fell behind, and its fetch stood still for 20 s
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -87,7 +87,10 @@ These are the median and the p99 of the seconds until a correct peer served the 
 On round trips of 20 and 150 ms the second row was the same either way. So the fix traded one delay for another as long, and was undone. `a_piece_waits_for_peers_that_were_slow_once_and_does_not_go_back_to_liars` fails with it.
 The two cases look alike to the node: some peers have failed it often before, and the others are failing it now. Either group may be the liars.
 
-## What is left
+## What was left, and its fix
 
 While every correct peer is in a long backoff, liars can put off the fetch, as the third reader found: two of them by up to 23 s.
 In `known_issue_liars_that_take_turns_do_not_put_off_a_fetch`, each holds the piece for 3 s and then declines it, and a correct peer is asked after 24 s.
+
+[The fetch's redesign](laggards.md) replaced the backoff by a rest of twice the time that a peer has wasted, and 10 s at most. Liars that hold a piece so go to the back themselves.
+A correct peer is now asked within 10 s, and the test is an ordinary one, `liars_that_take_turns_do_not_put_off_a_fetch`.

@@ -67,3 +67,5 @@ That took the median p99 of ten seeds from 5.1 to 4.3 s, and all still missed. I
 At 0.5 Mbit/s the link brings about 52 kB/s of fragments, and the log grows by 29. In the trace the hush began 1.9 s after the link shrank, and a whole piece takes another second. The first piece also waited for a peer that was cut off.
 Three more trials, of six seeds each, left every seed over the limit: a hushed node serves no history (4.9 s); it asks for ten fragments of one piece at a time (4.5 to 4.6 s); it gives up a silent peer once others reply promptly (4.8 s).
 A follower asks several nodes, so one late node does not delay a gate.
+
+[Sync-only mode](laggards.md) has since replaced the hush, at every size. The median of three seeds of `large-and-thin` fell from 9.7 to 3.6 s, and two of them still miss. `flapping` is as it was, with one miss in ten seeds.
