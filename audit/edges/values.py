@@ -101,8 +101,12 @@ with Valley(2) as valley:
     for at, line, cells in rows:
         valley.need(logged.get(at) == cells, "reads-exactly", f"{line} gave {logged.get(at)}")
     strays = [exact(measurements) for _, _, at, measurements in map(parse, valley.log()) if at not in sound]
-    # A bad value is set aside alone.
-    valley.need(strays == [[("level", Decimal(7))]], "reads-exactly", f"the wrong lines gave {strays}")
+    # A bad value is set aside alone, and a line that may have held rain leaves a gap.
+    valley.need(
+        list(filter(None, strays)) == [[("level", Decimal(7))]] and 0 < strays.count([]) <= len(WRONG),
+        "reads-exactly",
+        f"the wrong lines gave {strays}",
+    )
 
     odd = [
         (kind, exponent, value)
@@ -117,8 +121,10 @@ with Valley(2) as valley:
         [json.loads(line, parse_float=Decimal) for line in export(format)] for format in ("json", "senml")
     )
     table = list(csv.DictReader(export("csv")))
-    for place, (index, entry) in enumerate(log[:-1]):
+    for place, (index, entry) in enumerate(log):
         _, _, at, measurements = parse(entry)
+        if not measurements:
+            continue
         own, pack = [r for r in table if r["index"] == str(index)], packs[place]
         for format, cells in [
             ("csv", [(r["kind"], Decimal(r["value"])) for r in own]),
