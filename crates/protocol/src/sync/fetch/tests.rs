@@ -163,3 +163,14 @@ fn no_peer_is_blamed_by_a_guess_of_the_round_trip() {
     (0..10).for_each(|_| tick(&mut cx, &mut fetch));
     assert!(holder(&fetch).is_some() && fetch.pieces[0].failures == 0);
 }
+
+/// The seal's signers have since been cut off, and the other peers have the log too.
+#[test]
+fn signers_that_have_failed_are_not_preferred_once_they_have_rested() {
+    let (mut cx, mut fetch) = far_fetch();
+    let signers = Signers::of(7, [1, 2].map(NodeId));
+    wear_out(&cx, &mut fetch, 1..3);
+    cx.now += *SOURCE_REST.end();
+    let chosen = fetch.sources.choose(&mut cx, Some(&signers), &fetch.pieces[0], true);
+    assert!(!signers.contains(chosen.unwrap()));
+}
