@@ -1,17 +1,17 @@
 //! A change's text, hashed as a tree, so that each part can be fetched from another peer and checked alone.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Error, Hash, Result, merkle};
+use crate::{Error, Hash, NonceStep, NonceTree, Result, merkle};
 
 /// The text of a change, byte for byte as it was signed. Cheap to clone.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ChangeText {
     text: Arc<str>,
-    leaves: Arc<[Hash]>,
+    /// All its levels are kept, since any peer can ask for paths. An empty text has none.
+    tree: Option<Arc<NonceTree>>,
     id: TextId,
 }
 
@@ -39,12 +39,9 @@ impl ChangeText {
                 "it has {bytes} bytes, and may have {most}: make it in parts"
             )));
         }
-        let leaves: Arc<[Hash]> = text.as_bytes().chunks(Self::PART_BYTES).map(merkle::leaf_hash).collect();
-        Ok(Self {
-            id: TextId { root: merkle::root(&leaves), bytes: bytes as u32 },
-            text: text.into(),
-            leaves,
-        })
+        let tree = NonceTree::new(text.as_bytes().chunks(Self::PART_BYTES).map(merkle::leaf_hash).collect());
+        let root = tree.as_ref().map_or_else(|| merkle::root(&[]), NonceTree::root);
+        Ok(Self { id: TextId { root, bytes: bytes as u32 }, text: text.into(), tree: tree.map(Arc::new) })
     }
 
     /// The text.
@@ -60,9 +57,8 @@ impl ChangeText {
     /// One part with its audit path, if there is such a part.
     pub fn part(&self, index: usize) -> Option<(&[u8], Vec<Hash>)> {
         let bytes = self.text.as_bytes().chunks(Self::PART_BYTES).nth(index)?;
-        let subtree =
-            |range: Range<u64>| self.leaves.get(range.start as usize..range.end as usize).map(merkle::root);
-        Some((bytes, merkle::inclusion_path(index as u64, self.leaves.len() as u64, subtree)?))
+        let sibling = |(NonceStep::Left(hash) | NonceStep::Right(hash))| hash;
+        Some((bytes, self.tree.as_ref()?.steps(index).map(sibling).collect()))
     }
 }
 
