@@ -31,6 +31,8 @@ impl Keys for Credulous {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
-        entries.iter().all(|entry| entry.sensor().index() < PARAMS.sensors && entry.signature()[0] == 0)
+        let is_known =
+            |entry: &Entry| entry.sensor().index() < PARAMS.sensors || entry.order_body().is_some();
+        entries.iter().all(|entry| is_known(entry) && entry.signature()[0] == 0)
     }
 }

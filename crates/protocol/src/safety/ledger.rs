@@ -210,7 +210,11 @@ impl Ledger {
     ) -> io::Result<Vec<Logged>> {
         let mut logged = Vec::new();
         for seal in seals {
-            let Some(head) = self.head(seal.head.round) else { break };
+            // No round after an order changes the log, so the seal of any of them is one of the tail.
+            let is_closing = self.last_speculated.orders > self.last.orders;
+            let through = if is_closing { seal.head.round.min(self.speculated()) } else { seal.head.round };
+            let Some(head) = self.head(through) else { break };
+            let head = Head { round: seal.head.round, ..head };
             if head != seal.head {
                 // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
                 // liars, and the quorum's log wins.
@@ -220,7 +224,7 @@ impl Ledger {
                 break;
             }
             for Ordered { kept, room, nonces, entries, leaves, state, head, .. } in
-                self.tail.drain(..(head.round - self.applied) as usize)
+                self.tail.drain(..(through - self.applied) as usize)
             {
                 log.append_round(&entries, &leaves, state)?;
                 entries.iter().for_each(|entry| self.last.note(entry));
