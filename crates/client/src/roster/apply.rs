@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rand::seq::IteratorRandom;
 use tidewatch_proof::{Directory, NodeId, Order, Params, Purpose, Roster, Staging};
 use tokio::sync::watch;
@@ -81,6 +82,9 @@ pub enum ApplyError {
     /// The change is stale, unsound or short of signatures.
     #[error("the change was refused, and nothing has changed: {0}")]
     Refused(tidewatch_proof::Error),
+    /// A rival change ended the epoch.
+    #[error("another change came into force first, so this one never will: propose and sign it again")]
+    Overtaken,
     /// Too few nodes took a step.
     #[error("{} of the {} nodes that are needed {}\n{}", .progress.done, .progress.needed, .progress.step.failure(), .laggards.join("\n"))]
     Stuck {
@@ -140,7 +144,15 @@ pub async fn apply(
     let newest = run.parcel.roster.subscribe();
     let has_crossed =
         |it: &RosterStatus| it.epoch.min(newest.borrow().params().epoch) > terms.epoch && it.serving;
-    run.wait(Step::Ordering, new.quorum(), |it, _| has_crossed(it)).await?;
+    let is_rival = |it: &Arc<Roster>| it.transition(terms.epoch).is_some_and(|it| it.text.id() != terms.text);
+    let mut rosters = newest.clone();
+    tokio::select! {
+        () = rosters.wait_for(is_rival).map(drop) => {}
+        crossed = run.wait(Step::Ordering, new.quorum(), |it, _| has_crossed(it)) => crossed?,
+    }
+    if is_rival(&newest.borrow()) {
+        return Err(ApplyError::Overtaken);
+    }
     if run.old.iter().any(|node| !run.new.contains(node)) {
         run.wait(Step::Releasing, needed, |it, _| has_crossed(it) && it.damaged_pieces == 0).await?;
     }

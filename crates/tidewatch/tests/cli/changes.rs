@@ -336,3 +336,24 @@ fn a_valley_of_c020446c_adopts_an_authority_at_its_upgrade_and_then_changes() {
     check_everywhere(&site, &receipts);
     site.run("audit --node 0,1,2,3,4", "");
 }
+
+#[test]
+fn of_two_rival_changes_only_the_one_in_force_is_said_to_be() {
+    let site = &pilot();
+    for gauge in [3, 4] {
+        site.run(&format!("roster revoke gauge-{gauge}"), "");
+        site.run("roster sign --key holder-0.key --yes", "");
+        std::fs::rename(site.path("change.toml"), site.path(&format!("change-{gauge}.toml")))
+            .expect("a change");
+        site.write(&format!("roster-{gauge}.toml"), &site.read("roster.toml"));
+    }
+    let apply =
+        |gauge| site.output(&format!("roster apply change-{gauge}.toml --roster roster-{gauge}.toml"), "");
+    let applied = std::thread::scope(|scope| {
+        let rivals = [3, 4].map(|gauge| scope.spawn(move || apply(gauge).status.success()));
+        rivals.map(|rival| rival.join().expect("the command ran"))
+    });
+    site.run("roster update", "");
+    assert_eq!(applied, [3, 4].map(|gauge| !roster(site).sensors()[gauge].is_active()));
+    assert_ne!(applied[0], applied[1]);
+}
