@@ -150,6 +150,16 @@ def test_receipts_are_judged_across_epochs(published):
             page.verify(roster)
 
 
+def test_only_seals_from_before_a_change_of_nodes_are_outdated(published):
+    roster, vectors = Roster(published("rosters.toml")), loads(published("rosters.json"))
+    for seal in (Seal.from_json(case["receipt"]["seal"]) for case in vectors["receipts"]):
+        is_present = seal.round >> 40 >= vectors["seated_in"] - 1
+        with nullcontext() if is_present else pytest.raises(Invalid, match="older"):
+            roster.refuse_outdated(seal)
+    for change in tomllib.loads(published("rosters.toml"))["change"]:
+        roster.refuse_outdated(Seal.from_json(change["closing"]["mark"]["seal"]))
+
+
 def test_a_false_change_leaves_the_roster_as_it_was(published):
     toml = published("rosters.toml")
     first_toml, (true, second, _) = toml.split("[[change]]")[0], tomllib.loads(toml)["change"]

@@ -163,7 +163,7 @@ impl Pass<'_, '_> {
         while self.frontier.size() < self.head.size {
             let from = self.frontier.size();
             let page = http.page(node, from, PAGE_ENTRIES_MAX).await?;
-            if page.from != from || page.entries.is_empty() || page.verify(seals).is_none() {
+            if page.from != from || page.entries.is_empty() || page.verify(&seals.of_any_age()).is_none() {
                 return Err(Flaw::FalsePage(from));
             }
             let wanted = (self.head.size - from).min(page.entries.len() as u64);

@@ -19,6 +19,11 @@ pub trait Verifier: Send + Sync {
     /// known one spares a pairing, and still never lets an unchecked signature into a receipt.
     fn seal(&self, seal: &Seal) -> Option<Seal>;
 
+    /// Whether [`Verifier::seal`] refuses this one [for its age](Seal::is_outdated), so that a node which is only late may show it.
+    fn is_outdated(&self, _seal: &Seal) -> bool {
+        false
+    }
+
     /// Whether the entry is signed by its sensor.
     fn entry(&self, entry: &Entry) -> bool;
 
@@ -90,6 +95,11 @@ impl SealCache {
         }
     }
 
+    /// A verifier that takes [outdated](Seal::is_outdated) seals too, for those who compare the nodes' logs.
+    pub fn of_any_age(&self) -> impl Verifier {
+        AnyAge(self)
+    }
+
     /// The remembered check that `fits`, or else a new one of `seal`.
     fn check_for(&self, seal: &Seal, fits: impl Fn(&Check) -> bool) -> Arc<Check> {
         let mut checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);
@@ -107,15 +117,35 @@ impl SealCache {
     fn outcome(&self, check: &Check) -> Option<Seal> {
         check.valid.get_or_init(|| check.seal.verify(&self.roster()).is_ok()).then(|| check.seal.clone())
     }
-}
 
-impl Verifier for SealCache {
-    fn seal(&self, seal: &Seal) -> Option<Seal> {
+    fn valid(&self, seal: &Seal) -> Option<Seal> {
         let same_head = self.check_for(seal, |check| {
             check.seal.head == seal.head && (check.valid.get() != Some(&false) || check.seal == *seal)
         });
         // A false seal of this head, still being checked when we came, must not condemn a true one.
         self.outcome(&same_head).or_else(|| self.outcome(&self.check_for(seal, |check| check.seal == *seal)))
+    }
+}
+
+struct AnyAge<'a>(&'a SealCache);
+
+impl Verifier for AnyAge<'_> {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        self.0.valid(seal)
+    }
+
+    fn entry(&self, entry: &Entry) -> bool {
+        self.0.entry(entry)
+    }
+}
+
+impl Verifier for SealCache {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        self.valid(seal).filter(|seal| !self.is_outdated(seal))
+    }
+
+    fn is_outdated(&self, seal: &Seal) -> bool {
+        seal.is_outdated(&self.roster.borrow())
     }
 
     fn entry(&self, entry: &Entry) -> bool {

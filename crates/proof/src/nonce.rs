@@ -86,7 +86,7 @@ impl FreshProof {
     pub fn verify(&self, nonce: &Hash, roster: &Roster) -> Result<Mark> {
         let mark = self.verify_paths(nonce)?;
         self.mark.seal.verify(roster)?;
-        Ok(mark)
+        if self.mark.seal.is_outdated(roster) { Err(Error::NotFresh) } else { Ok(mark) }
     }
 
     /// The same, for a caller that checks the seal itself.

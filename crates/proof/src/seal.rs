@@ -76,6 +76,15 @@ impl Seal {
         Ok(())
     }
 
+    /// Whether its nodes have changed since, and it is of a shorter log than they ended their epoch with. A quorum of
+    /// retired keys can forge such a seal. A kept receipt may rest on one, but no answer of a node should.
+    pub fn is_outdated(&self, roster: &Roster) -> bool {
+        roster.past.epoch(epoch_of(self.head.round)).is_some_and(|ended| {
+            ended.params.seated_in != roster.params().seated_in
+                && self.head.size < ended.transition.closing.size()
+        })
+    }
+
     /// A roster that is out of date cannot tell a forgery from a signature under a new key.
     fn explain(&self, roster: &Roster, why: Error) -> Error {
         let epoch = epoch_of(self.head.round);

@@ -203,6 +203,7 @@ class FreshnessProof:
         for left, right in self.steps:
             node = hashlib.sha256(b"\x01" + left + node + right).digest()
         require(node == self.mark.entry.nonces != _ZEROS, "the mark does not hold this nonce")
+        roster.refuse_outdated(self.mark.seal)
         self.mark.verify(roster)
 
 

@@ -98,6 +98,12 @@ class Roster:
             require(fits, "the seal contradicts the end of its epoch")
         return self._editions[epoch - 1]
 
+    def refuse_outdated(self, seal: Seal) -> None:
+        """Raises `Invalid` for a seal that retired keys could forge. Only a kept receipt may rest on one."""
+        if self.sealers(seal).seated_in != self._editions[-1].seated_in:
+            closing = self._closings[epoch_of(seal.round) - 1]
+            require(seal.size == closing.seal.size, "the seal is older than the last change of nodes")
+
 
 class Sensor:
     """One sensor's secret. The caller keeps count: never sign two payloads for one number."""

@@ -38,6 +38,7 @@ pub(super) fn verdict(
         Some(receipt) if displaces(&receipt.entry, entry) => {
             Verdict::Settled(Err(Refused::NumberTaken(Box::new(receipt))))
         }
+        None if seal.is_some_and(|seal| verifier.is_outdated(seal)) => Verdict::Deferred(Reason::NotReady),
         _ => Verdict::False,
     }
 }

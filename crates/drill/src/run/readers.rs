@@ -130,7 +130,7 @@ impl Readers {
             checker.served(node, shown.from, &shown.entries);
         });
         // The checker has one thread for all nodes, so the hashing is done here.
-        if !page.entries.is_empty() && page.verify(&*self.seals).is_none() {
+        if !page.entries.is_empty() && page.verify(&self.seals.of_any_age()).is_none() {
             let what = format!("node {node} serves entries from index {} without proof", page.from);
             self.witness.tell(|checker, _| checker.violation(Promise::Certified, what));
         }

@@ -184,7 +184,7 @@ impl Sensors {
                     Some(Outcome::Saved(logged) | Outcome::Refused { logged: Some(logged), .. }),
                     Some(seal),
                 ) = (outcomes.pop(), seal)
-                    && let Some(receipt) = seals.receipt(logged.with_seal(seal))
+                    && let Some(receipt) = seals.of_any_age().receipt(logged.with_seal(seal))
                 {
                     witness.tell(move |checker, now| checker.receipt(now, &receipt));
                 }
