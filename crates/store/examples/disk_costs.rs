@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{
     Entry, Head, Kind, Measurement, NodeId, Params, Payload, Reading, Seal, SensorId, Signers, VoteSignature,
 };
-use tidewatch_protocol::{Journal, Log};
+use tidewatch_protocol::{Journal, Log, is_worth_a_checkpoint};
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
@@ -28,7 +28,6 @@ const PARAMS: Params = Params {
 };
 /// A round is a quarter of a second at 2,000 readings a second.
 const ROUND_ENTRIES: u64 = 500;
-const CHECKPOINT_ROUNDS: u64 = 16;
 const SAMPLES: u32 = 300;
 
 fn main() -> Result {
@@ -74,7 +73,8 @@ fn run_round(store: &mut Store, round: u64) -> Result {
     store.append(&entries, &entries.iter().map(Entry::leaf).collect::<Vec<_>>())?;
     let head = Head { round, size: store.frontier().size(), root: store.frontier().root() };
     store.publish(Seal { head, signers: Signers::new(PARAMS.nodes), signature: VoteSignature([0; 48]) })?;
-    if round.is_multiple_of(CHECKPOINT_ROUNDS) {
+    let spacing = (1..=round).find(|&rounds| is_worth_a_checkpoint(&PARAMS, rounds, rounds * ROUND_ENTRIES));
+    if spacing.is_some_and(|rounds| round.is_multiple_of(rounds)) {
         store.begin_checkpoint()?;
         store.prune(round)?;
     }

@@ -36,6 +36,14 @@ impl LogState {
         }
     }
 
+    /// A copy that has taken those in.
+    #[must_use]
+    pub fn after(&self, start: u64, entries: &[Entry]) -> Self {
+        let mut state = self.clone();
+        state.extend(start, entries);
+        state
+    }
+
     /// Takes in one entry. If it is a mark, it must name the mark before it, and hold the root of the states.
     pub fn check(&mut self, index: u64, entry: &Entry) -> Result<()> {
         let previous = self.mark.as_ref().map(|(index, _)| *index);

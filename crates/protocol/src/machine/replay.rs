@@ -52,7 +52,7 @@ pub(super) fn replay(
             }
             Record::Certificate(aggregate) if dag.is_news(&aggregate.statement) => {
                 let certificate = Certificate::recall(aggregate);
-                certificate.to_seal().into_iter().for_each(|seal| seals.add(seal, &ledger, now));
+                certificate.to_seal().into_iter().for_each(|seal| seals.recall(seal, &ledger, now));
                 dag.add_certificate(certificate);
             }
             Record::Head(head) => safety.recall_head(head),

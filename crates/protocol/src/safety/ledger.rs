@@ -5,8 +5,8 @@
 //! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
 //! derives it again. So the log on disk holds sealed entries only, and is never cut back.
 //!
-//! A round that brings entries, nonces or a new time ends with a [`Mark`]. Each round of the tail keeps the [`LogState`]
-//! after it, and hands that to the log with its entries, so the sensors' chains are hashed here alone.
+//! A round that brings entries, nonces or a new time ends with a [`Mark`]. Each recent round of the tail keeps the
+//! [`LogState`] after it, and hands that to the log with its entries, so the sensors' chains are hashed only once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -17,10 +17,12 @@ use tidewatch_proof::{Entry, Hash, Head, LogState, Mark, NonceTree, Order, Param
 use crate::safety::dag::Dag;
 use crate::safety::order::{Verdict, decide, fast_path, lane_order};
 use crate::safety::time::Dating;
-use crate::tuning::crowded_bytes;
+use crate::tuning::{TAIL_STATES_MAX, crowded_bytes};
 use crate::wire::vertex::{Vertex, sort_key};
 use crate::wire::vote::{Lanes, Slot};
 use crate::{Keys, Log};
+
+const STATE_IS_KEPT: &str = "no round is undone up to the last decided one, which keeps its state";
 
 pub(crate) struct Ledger {
     /// The round of the log's own seal, or the one before the epoch's first.
@@ -72,9 +74,9 @@ struct Ordered {
     /// All that it appends, its mark included.
     entries: Vec<Entry>,
     leaves: Vec<Hash>,
-    /// The tree and the state after this round.
+    /// The tree and the state after this round. Far back in a long tail, the log must work the state out again.
     frontier: Frontier,
-    state: LogState,
+    state: Option<LogState>,
     head: Head,
 }
 
@@ -226,6 +228,7 @@ impl Ledger {
             for Ordered { kept, room, nonces, entries, leaves, state, head, .. } in
                 self.tail.drain(..(through - self.applied) as usize)
             {
+                let state = state.unwrap_or_else(|| log.state().after(log.frontier().size(), &entries));
                 log.append_round(&entries, &leaves, state)?;
                 entries.iter().for_each(|entry| self.last.note(entry));
                 self.recalled.remove(&head.round);
@@ -268,7 +271,7 @@ impl Ledger {
             }
         }
         let (mut frontier, mut state) = match self.tail.back() {
-            Some(before) => (before.frontier.clone(), before.state.clone()),
+            Some(before) => (before.frontier.clone(), before.state.clone().expect(STATE_IS_KEPT)),
             None => (log.frontier().clone(), log.state().clone()),
         };
         let previous = state.mark.as_ref().map(|(_, mark)| mark);
@@ -287,7 +290,21 @@ impl Ledger {
         };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
         let nonces = nonces_of(&vertices);
-        self.tail.push_back(Ordered { kept, room, nonces, entries, leaves, frontier, state, head });
+        self.tail.push_back(Ordered {
+            kept,
+            room,
+            nonces,
+            entries,
+            leaves,
+            frontier,
+            state: Some(state),
+            head,
+        });
+        if let Some(old) = self.tail.iter_mut().nth_back(TAIL_STATES_MAX)
+            && old.head.round < self.decided
+        {
+            old.state = None;
+        }
         true
     }
 

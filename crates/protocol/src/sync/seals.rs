@@ -15,8 +15,15 @@ pub(crate) struct PendingSeals(VecDeque<(Seal, Time)>);
 impl PendingSeals {
     /// Takes a seal that is newer than all before.
     pub(crate) fn add(&mut self, seal: Seal, ledger: &Ledger, now: Time) {
+        if self.0.len() >= SEALS_MAX {
+            self.0.pop_back();
+        }
+        self.recall(seal, ledger, now);
+    }
+
+    /// The same from the journal. All of those are kept, since any may be the newest that its rounds reach.
+    pub(crate) fn recall(&mut self, seal: Seal, ledger: &Ledger, now: Time) {
         if seal.head.round > ledger.applied() {
-            self.0.truncate(SEALS_MAX - 1);
             self.0.push_back((seal, now));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Round;
+use tidewatch_proof::{Params, Round};
 
 /// Records are synced once they take this much memory, though nothing waits for them.
 pub(crate) const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
@@ -28,10 +28,27 @@ pub(crate) const LINGER_RETRIES: u32 = 4;
 /// In a busy valley, a seal that added entries waits this many paces for a vote's sync to take it along.
 pub(crate) const SEAL_SYNC_PACES: u32 = 4;
 
-/// The time from the end of one checkpoint to the beginning of the next. A restart replays about that much.
+/// The least and the most time from the end of one checkpoint to the beginning of the next.
 pub(crate) const CHECKPOINT_PAUSE: Duration = Duration::from_secs(4);
+pub(crate) const CHECKPOINT_PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// A checkpoint writes every sensor's number, however little has changed. So in a quiet valley it waits for this many
-/// rounds, or this much longer.
+/// Within those, a quiet valley waits for this many rounds.
 pub(crate) const QUIET_CHECKPOINT_ROUNDS: Round = 32;
-pub(crate) const QUIET_CHECKPOINT_DELAY: Duration = Duration::from_secs(56);
+
+/// A checkpoint writes 168 bytes for each sensor, which is a twelfth of what so many entries take.
+const CHECKPOINT_ENTRIES_PER_SENSOR: u64 = 20;
+
+/// A restart replays all that came since the last checkpoint. This bounds its time and its memory.
+const REPLAY_ENTRIES_MAX: u64 = 1 << 17;
+
+/// A round counts as so many entries, which bounds the rounds of a replay too.
+const REPLAY_ENTRIES_PER_ROUND: u64 = 128;
+
+/// The decided rounds that keep their own copies of the sensors' states. Each can take megabytes, and a replay has hundreds.
+pub(crate) const TAIL_STATES_MAX: usize = 8;
+
+/// Whether so many rounds and entries are worth a checkpoint, which writes every sensor's state however little has changed.
+pub fn is_worth_a_checkpoint(params: &Params, rounds: Round, entries: u64) -> bool {
+    let enough = (CHECKPOINT_ENTRIES_PER_SENSOR * params.sensors as u64).min(REPLAY_ENTRIES_MAX);
+    entries + REPLAY_ENTRIES_PER_ROUND * rounds >= enough
+}

@@ -24,7 +24,7 @@ pub(crate) use self::aggregation::*;
 pub(crate) use self::authors::*;
 pub(crate) use self::broadcast::*;
 pub(crate) use self::clock::*;
-pub(crate) use self::disk::*;
+pub use self::disk::*;
 pub(crate) use self::epochs::*;
 pub(crate) use self::fetch::*;
 pub(crate) use self::freshness::*;

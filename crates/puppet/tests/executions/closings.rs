@@ -8,7 +8,7 @@ use crate::{JOINED, NEXT};
 
 /// An order to end the first epoch, for the roster with a hash of these bytes.
 fn order(roster: u8) -> Entry {
-    Entry::new_order(1, &[&[roster; 32][..], &[0; 86]].concat()).unwrap()
+    Entry::new_order(1, &[&[roster; 32][..], &[0; 86]].concat()).expect("an order has 118 bytes")
 }
 
 /// The log whose first round brings a reading and that order.
