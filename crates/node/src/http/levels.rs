@@ -66,6 +66,7 @@ impl Search {
         let size = log.size();
         step_back(&mut self.gauges, log);
         self.sweep(log, size);
+        log.recall_backfills();
         let shown = |(sensor, gauge): (_, &Gauge)| {
             let (overtaken, interval_s) = log.newest_and_interval(SensorId(sensor));
             let overtaken = overtaken.as_ref().and_then(time_and_level);

@@ -2,24 +2,42 @@
 
 use tidewatch_proof::{Entry, LogTime};
 
-/// A reading that is dated further after log time is from a wrong clock, and hides no later one.
-const AHEAD_MS_MAX: u64 = 120_000;
-/// If dates stay behind the newest for longer, the gauge's clock has been set back.
-const BACKFILL_MS_MAX: u64 = 3_600_000;
+use super::recall::is_timely;
 
-/// It knows only the readings that were sealed since the node started.
+/// A reading that is dated further after log time is from a wrong clock, and hides no later one.
+pub(super) const AHEAD_MS_MAX: u64 = 120_000;
+/// If dates stay behind the newest for longer, the gauge's clock has been set back.
+pub(super) const BACKFILL_MS_MAX: u64 = 3_600_000;
+
+/// How far the search has come among the readings that this run of the node has not seen.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Recall {
+    #[default]
+    Due,
+    /// It goes on below this number, and back to this log time.
+    Below {
+        number: u64,
+        since_ms: u64,
+    },
+    Done,
+}
+
 #[derive(Debug, Clone, Default)]
 pub(super) struct Dates {
     /// The newest reading and its index, if older ones were logged after it, and the log time of the first of those.
     overtaken: Option<Box<((u64, Entry), u64)>>,
     /// The seconds between its last readings.
     steps: [u32; 8],
+    pub(super) recall: Recall,
 }
 
 impl Dates {
     /// Takes the entry that follows `last`.
     pub(super) fn take(&mut self, last: Option<(u64, Entry)>, entry: &Entry, logged: LogTime) {
         let now_ms = logged.unix_ms().unwrap_or(0);
+        if entry.number() == 1 || is_timely(entry, now_ms) {
+            self.recall = Recall::Done;
+        }
         let newest = self.overtaken.take().map(|it| *it).or(last.map(|last| (last, now_ms)));
         let (Some((newest, since_ms)), Some(date)) = (newest, entry.time_ms()) else { return };
         let Some(newest_date) = newest.1.time_ms() else { return };
@@ -32,6 +50,14 @@ impl Dates {
             && logged != LogTime::NONE
         {
             self.overtaken = Some(Box::new((newest, since_ms)));
+        }
+    }
+
+    /// Takes an earlier reading that the search has found, if it is dated after all that are known.
+    pub(super) fn restore(&mut self, found: ((u64, Entry), u64), last: &Entry) {
+        let known = self.overtaken.as_ref().map_or(last, |it| &it.0.1);
+        if known.time_ms().is_some_and(|date| Some(date) < found.0.1.time_ms()) {
+            self.overtaken = Some(Box::new(found));
         }
     }
 

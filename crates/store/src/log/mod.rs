@@ -15,6 +15,7 @@ mod marks;
 mod mend;
 mod piece;
 mod reader;
+mod recall;
 mod scan;
 mod tables;
 mod unwritten;
