@@ -28,6 +28,8 @@ pub(crate) struct RollCall {
     /// When the last recount began, and the last that has ended.
     recount_at: Time,
     counted_at: Time,
+    /// When the newest nonce that has been answered was drawn.
+    answered_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,6 +68,7 @@ impl RollCall {
             is_open: false,
             recount_at: Time::ZERO,
             counted_at: Time::ZERO,
+            answered_at: Time::ZERO,
         }
     }
 
@@ -97,8 +100,18 @@ impl RollCall {
         *seen_at = (*seen_at).max(Some(at));
     }
 
+    /// The same, by a vote that has just been read. It may have waited in the socket through a pause of this machine, so a
+    /// recount takes it only if it came after the answer to one of that recount's probes.
+    pub(crate) fn saw_vote(&mut self, peer: NodeId, now: Time) {
+        if self.answered_at.max(self.counted_at) >= self.recount_at {
+            self.saw_fit(peer, now);
+        } else {
+            self.saw(peer, now);
+        }
+    }
+
     /// The same, if it was free to vote then.
-    pub(crate) fn saw_fit(&mut self, peer: NodeId, at: Time) {
+    fn saw_fit(&mut self, peer: NodeId, at: Time) {
         self.saw(peer, at);
         let Peer { fit_at, question, .. } = &mut self.peers[peer.index()];
         *fit_at = (*fit_at).max(Some(at));
@@ -117,7 +130,9 @@ impl RollCall {
     /// When the nonce was drawn, if it is the one that awaits this peer's answer.
     fn take_nonce(&mut self, from: NodeId, nonce: u64) -> Option<Time> {
         let question = self.peers[from.index()].question.as_mut()?;
-        question.nonce.take_if(|it| it.0 == nonce).map(|(_, drawn_at)| drawn_at)
+        let (_, drawn_at) = question.nonce.take_if(|it| it.0 == nonce)?;
+        self.answered_at = self.answered_at.max(drawn_at);
+        Some(drawn_at)
     }
 
     /// Whether a peer has been asked in vain, and has not been free to vote in the `span` before `at`, or since. Or whether the

@@ -46,7 +46,7 @@ impl Turnout {
     pub(crate) fn record(&mut self, statement: &Statement, signers: &Signers, now: Time) {
         // A timeout vote needs no sync, and passes any fence.
         let saw =
-            if matches!(statement, Statement::Timeout { .. }) { RollCall::saw } else { RollCall::saw_fit };
+            if matches!(statement, Statement::Timeout { .. }) { RollCall::saw } else { RollCall::saw_vote };
         signers.iter().for_each(|signer| saw(&mut self.roll_call, signer, now));
         let Some((kind, round)) = kind_and_round(statement) else { return };
         for signer in signers.iter() {
