@@ -273,9 +273,11 @@ impl Replay {
                 found.answer != Answer::Alert && draft.is_none_or(|it| it.description == claim.description)
             }
             (true, false) => {
+                // The dates of two gauges are by two clocks.
+                let is_others = |at: u64| run.found[&at].as_ref().is_some_and(|it| it.sensor != found.sensor);
                 found.answer != Answer::Alert
                     || found.is_latest
-                    || claim.clears.last().is_some_and(|at| at.1 <= claim.at.1)
+                    || claim.clears.last().is_some_and(|at| at.1 <= claim.at.1 || is_others(at.0))
             }
         };
         let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;

@@ -245,3 +245,18 @@ fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
         assert_eq!(log.verdicts(2, Some(1), 1), [None; 2]);
     }
 }
+
+#[test]
+fn an_earlier_releases_all_clear_is_not_belied_by_another_gauges_clock() {
+    let log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(10, 4.0), (100, 4.0)]);
+    let log = log.read(1, &[(90, 4.0)]).read(0, &[(20, 1.0)]);
+    assert_eq!(log.verdicts(3, Some(2), 1), [Some(Wording), None]);
+}
+
+/// Only that release's own rules could derive it.
+#[test]
+#[should_panic(expected = "it is not verified")]
+fn known_issue_an_earlier_releases_all_clear_after_disorder_is_verified() {
+    let log = Log::new(LEVEL).read(0, &[(10, 4.0), (100, 4.0), (20, 1.0)]);
+    assert!(log.verdicts(2, Some(0), 1)[0].unwrap() == Whole, "it is not verified");
+}
