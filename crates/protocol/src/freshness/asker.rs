@@ -19,7 +19,6 @@ pub(crate) struct Asker {
     /// Oldest first. Each holds all that waited when it was made, so a proof of one makes the earlier ones needless.
     offers: VecDeque<Offer>,
     offered_at: Option<Time>,
-    offered_to: Vec<NodeId>,
     /// The author that gave the last true path, and how many further ones have been asked since.
     helper: Option<NodeId>,
     misses: usize,
@@ -59,8 +58,6 @@ pub(crate) struct Asking {
     /// Messages for authors, of which the node may be one.
     pub(crate) letters: Vec<(NodeId, Message)>,
     pub(crate) needs_round: bool,
-    /// Whether an author has taken office since the last offer. The nonces may have waited long for that.
-    pub(crate) has_new_author: bool,
 }
 
 impl Asker {
@@ -127,13 +124,10 @@ impl Asker {
             return asking;
         }
         let pause = if self.has_new { nonce_pause(&cx.params) } else { NONCE_REPEAT };
-        asking.has_new_author =
-            self.offered_at.is_some() && authors.iter().any(|it| !self.offered_to.contains(it));
-        let is_offer_due = asking.has_new_author || self.offered_at.is_none_or(|at| cx.is_due(at + pause));
+        let is_offer_due = self.offered_at.is_none_or(|at| cx.is_due(at + pause));
         if is_offer_due {
-            authors.clone_into(&mut self.offered_to);
             // A round that is under way may be carrying the offer that is repeated.
-            asking.needs_round = self.has_new || asking.has_new_author || entered <= applied;
+            asking.needs_round = self.has_new || entered <= applied;
             self.renew_offer(entered);
             self.offered_at = Some(cx.now);
             cx.after(NONCE_REPEAT);
@@ -201,11 +195,11 @@ impl Asker {
         self.offers.iter_mut().for_each(|offer| offer.passed_over = None);
     }
 
-    /// Whether every author has left an offer out, or kept its path back, for so many inclusion timeouts.
-    pub(crate) fn is_wronged(&self, cx: &mut Context, timeouts: u32) -> bool {
+    /// Whether every author has long left an offer out, or kept its path back.
+    pub(crate) fn is_wronged(&self, cx: &mut Context) -> bool {
         self.offers.front().and_then(|offer| offer.passed_over).is_some_and(|(since, weight)| {
             weight >= DROPPED_ROUNDS * CROWDED_DISCOUNT
-                && cx.is_due(since + cx.timers.inclusion_timeout() * timeouts)
+                && cx.is_due(since + cx.timers.inclusion_timeout() * 2)
         })
     }
 

@@ -109,11 +109,6 @@ impl Demand {
             .then(|| (self.spent_until + pause).saturating_sub(PROMPT_ROUNDS_SAVED.max(pause)))
     }
 
-    /// Adds two rounds to the ration. Only a certified dismissal may cause this, or liars could keep a valley from resting.
-    pub(crate) fn refund_ration(&mut self, params: &Params) {
-        self.spent_until = self.spent_until.saturating_sub(2 * prompt_round_pause(params));
-    }
-
     /// Notes that nonces have cut a rest short.
     pub(crate) fn spend_ration(&mut self, params: &Params, now: Time) {
         self.spent_until = self.spent_until.max(now) + prompt_round_pause(params);

@@ -48,9 +48,6 @@ impl Machine {
             Standing { authors: &authors, entered: self.pace.entered(), applied: self.ledger.applied() };
         let asking = self.freshness.asker.step(&mut self.cx, &standing);
         let me = self.cx.me;
-        if asking.has_new_author {
-            self.demand.refund_ration(&self.cx.params);
-        }
         if asking.needs_round {
             self.demand.call_for_nonces(&mut self.cx, me, self.pace.entered() + 1);
         }
@@ -74,9 +71,8 @@ impl Machine {
         if self.cx.outbox.is_full() {
             asker.forgive();
         }
-        // Loss alone can outlast one timeout. A lone vote then does no harm, but a plea would cost every node some work.
-        self.blame.drops_nonces = asker.is_wronged(&mut self.cx, 1);
-        if asker.is_wronged(&mut self.cx, 2) {
+        self.blame.drops_nonces = asker.is_wronged(&mut self.cx);
+        if self.blame.drops_nonces {
             self.on_nonce_plea(self.cx.me, self.ledger.applied());
         }
     }
