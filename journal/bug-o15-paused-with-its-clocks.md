@@ -67,4 +67,5 @@ The status and the metrics [count only voters that are heard after the request](
 Those who need a quick status, as the page and the drills do, send `Cache-Control: max-stale`. Both expected failures are ordinary tests now.
 On four real nodes, with one killed and a second frozen a moment before, the status said `stale` after 3.0 s, and `/readyz` 503 after 4.5 s. No clock was stopped in that run.
 
-By reading, certificates that waited in the socket through a pause count as heard when they are read, so a status in the first milliseconds after it can still be too kind. `/readyz` cannot.
+Certificates that had waited in the socket through a pause still counted as heard when they were read: a scripted node listed all six of its dead peers.
+A recount now takes votes only once one of its own probes has been answered, since that answer queues behind all that waited.

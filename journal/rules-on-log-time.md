@@ -77,6 +77,7 @@ Someone who relays both the challenge and the answer to another follower with th
 
 ## What is left
 
-- After a reading out of order, no all-clear comes until the dates reach the present or log time has passed. So the floods of one disordered backlog share an alert: four such hours of 48 gauges gave 210 documents, where 0.1.0 gave over 500.
-- A node keeps a gauge's newest reading by date only in memory. Finding it after a restart would take a search of unbounded length for each gauge, or a field in the sealed state.
+[A second look](breaking-the-gate.md) changed the rules further, and has the newer figures.
+
+- After a reading out of order, no all-clear comes until the dates reach the present or log time has passed.
 - The MQTT export sends one acknowledged message for each entry. At 60 ms and Mosquitto's default of 20 in flight, that was 140 entries a second.
