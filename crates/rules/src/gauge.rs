@@ -36,6 +36,8 @@ pub(crate) struct Gauge {
     company: Company,
     /// Until when a flood that was sent again would last, if it was a new one after all. It bears on no document.
     resent_until: i64,
+    /// The log time of its last high reading.
+    high_at: i64,
 }
 
 /// The other kinds in its last reading of the rule's kind, and whether each was in the one before that too.
@@ -105,7 +107,10 @@ impl Gauge {
         let low = self.calm.take(rule, &judged, high.is_some());
         match judged.class {
             Class::Repeat { continues } => {
-                if continues && !self.calm.is_habit && self.detector.peak_at(sample.at).is_some() {
+                // Old floods are remembered as one, which can span the present if some were dated ahead.
+                let is_of_flood =
+                    sample.at <= self.high_at + SLACK_MS && self.detector.peak_at(sample.at).is_some();
+                if continues && !self.calm.is_habit && is_of_flood {
                     self.resent_until = judged.logged + rule.window_ms + rule.hold_ms;
                 }
             }
@@ -114,6 +119,7 @@ impl Gauge {
         }
         if high.is_some() {
             self.ebb.rise(sample.at);
+            self.high_at = judged.logged;
         } else if low.is_some() {
             self.ebb.settle();
         }

@@ -14,7 +14,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// It steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_LAYOUT: u32 = 3;
+const SNAPSHOT_LAYOUT: u32 = 4;
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]

@@ -450,3 +450,14 @@ fn two_floods_in_uploads_that_overlap_have_an_alert_each_and_the_calm_between_th
     }
     assert_eq!(story.replace('.', ""), "!!");
 }
+
+#[test]
+fn uploads_that_overlap_are_clear_after_many_floods_of_which_one_was_dated_ahead() {
+    let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
+    log.at_minute(0).minutes(&[(30 * DAY_MINUTES, 4.0)]);
+    log.live(0, &every_two_minutes(2..1_000, |minute| if minute % 50 == 0 { 4.0 } else { 1.0 }));
+    for now in (1_000..1_100).step_by(2) {
+        log.at_minute(now).minutes(&every_two_minutes(now - 10..now + 1, |_| 1.0));
+    }
+    assert_eq!(log.answer(), Answer::Clear);
+}

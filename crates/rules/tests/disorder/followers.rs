@@ -110,5 +110,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 7_515_253_332_296_853_019);
+    assert_eq!(digest, 16_606_869_677_774_359_352);
 }
