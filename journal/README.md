@@ -74,6 +74,7 @@ In the order of their writing: the later ones revise the earlier.
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
 | [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
+| [breaking-the-gate](breaking-the-gate.md) | How could a gate still be told wrong, and what tells one flood from the next while the all-clear waits? |
 | [gate-state](gate-state.md) | How is a gate never told that all is well in a flood, and how does a follower keep up on a thin link? |
 | [whole-answers](whole-answers.md) | How is no answer cut short in silence, and no secret printed in an error? |
 

@@ -7,12 +7,12 @@
 | Trial | What happened | Mend |
 |---|---|---|
 | A gauge is enrolled under a running rule over all gauges, and floods | `clear`, until a restart | A watch follows the roster. An agreement counts the gauges of the roster at its own index, so a later roster changes no document |
-| A row's rain is a failure code, and its level is good | `clear` on too low a sum. The gauge sets the code aside, so the rule's valid range never sees it | A row that lacks its usual kind is a lost reading. A gap from the gauge was only reasoned about: a broken battery sensor would then close the gate |
+| A row's rain is a failure code, and its level is good | `clear` on too low a sum. The gauge sets the code aside, so the rule's valid range never sees it | A row that lacks its usual kind is a lost reading. `tidewatch gauge` now also signs a gap for lost rain, but other kinds and other senders need the rule |
 | A follower is paused with its clocks, and challenged as it wakes | `clear` from the view before the pause | A challenge from a clock that has gained on the follower's waits for a newer proof. Making every challenge wait would add up to 3 s to each question |
 | A node restarts after a backfill | It listed the backfilled row | It steps back through readings that were logged late, for 200 ms a request. A field in the checkpoint would not have helped a node that catches up |
 
 These gave no wrong answer, and are now tests: a valley that never had log time, one whose time stands still, steps of an hour both ways in a flood, and a rule that gives up reading the log again.
-THIN
+A follower behind a proxy of 32 kbit/s stayed fresh for 48 s, and had each of eight changes within 1.2 s. In `scenarios/gates.toml`, on real nodes at 20% loss, no view passed 2.9 s.
 Two rules over 4,000 real gauges wrote all 4,001 alerts of a flood, and the view stayed fresh. With full memories, copying such a rise for its cache took 0.16 s.
 
 ## A flood with no document
@@ -21,7 +21,8 @@ Four disordered hours of 48 gauges gave 210 documents, where `audit/edges/restar
 But in the worlds of `crates/rules/tests/disorder`, right clocks and overlapping uploads gave 6,079 alerts for 7,807 floods. Doubt rightly held an all-clear back, and the next flood then had nothing to raise.
 
 A gauge now *ebbs* when its new readings alone have been down for the window and the hold. That ends no alert, but the next rise is news. Those floods now have 7,806 alerts.
-The trial passes unchanged, with 1,315 alerts against 1,417 from 0.1.0. It still has next to no all-clears, since its dates never reach the present in order.
+The trial now has 435 alerts; with 144 gauges it has 1,315, against 1,417 from 0.1.0. It rightly has next to no all-clears, since its dates never reach the present in order.
+So it no longer tested those, and has twelve orderly gauges beside the 48.
 
 Each row is the same 72,000 worlds from seed 1,000,000, with 249,361 floods. None has `clear` or an all-clear in a flood but the first.
 
@@ -36,7 +37,9 @@ Each row is the same 72,000 worlds from seed 1,000,000, with 249,361 floods. Non
 | **And in disorder, the rain at the window's edge counts whole** | 542 | 31 | 3 | 8.6% |
 
 The two rows before the last also had two changes that were dropped, both told below: a peak in each bucket, and doubt from the middle of a history.
-UNSEEN
+
+The last change was made for the floods that these very worlds lost, so they flatter it. In 36,000 unseen worlds with 126,142 floods, the last three columns were 27, 11 and 9.2%.
+Another 72,000 had no `clear` in a flood, but 11 that were never `clear`: old floods are remembered as one, which spanned the present if one was dated ahead. That is mended.
 
 ## Floods that only 0.1.0 alerts in
 
@@ -50,7 +53,7 @@ A gauge that drowned after a low reading, and a low reading held back until its 
 
 A flood in the middle of a history that is sent again differs. Counting every such reading as new left a logger that always sends its whole history without `clear` for ever.
 Counting them only the first time held back the all-clear of an old file. So such a flood now gives `unknown` for the window and the hold, and bears on no document.
-A logger that has twice begun with the same reading is still believed. Calm answers that are `clear` fell from 44.0% to 42.7%, against 42.0% in 0.1.0.
+A logger that has twice begun with the same reading is still believed. Calm answers that are `clear` fell from 44.0% to 42.9%, against 42.0% in 0.1.0.
 
 ## The follower's own clock
 
@@ -66,7 +69,7 @@ These are three runs each, with a gauge that reports every 2 s.
 
 ## Documents of 0.1.0
 
-That release wrote 2,278 documents for the four disordered hours. After the upgrade, `verify` passed 1,409, left 868 `UNVERIFIED`, and called one false: it had compared an agreement's all-clear with the date that another gauge gave the alert.
+That release wrote 2,278 documents for four disordered hours of 144 gauges. After the upgrade, `verify` passed 1,409, left 868 `UNVERIFIED`, and called one false: it had compared an agreement's all-clear with the date that another gauge gave the alert.
 That is mended. To verify the rest would take the old rules, which gave all-clears in floods, so they stay `UNVERIFIED`.
 
 ## When every author drops nonces
