@@ -13,7 +13,8 @@ from typing import Any
 from power import Disk
 from valley import EARLIER, Valley, dice, failing, gap, reading
 
-GAUGES, MINUTE = 48, 60_000
+# A backlog that is out of order has no all-clears, so further gauges keep theirs in order.
+DISORDERLY, ORDERLY, MINUTE = 48, 12, 60_000
 RULES = [
     'kind = "level"\nabove = 3.0\nclear = 2.0\nhold = "3m"',
     'kind = "level"\ntake = "rise"\nwindow = "10m"\nabove = 1.5\nclear = 0.5\nsilent_after = "5m"',
@@ -22,18 +23,20 @@ RULES = [
 ]
 
 
-def samples(at: int) -> Iterator[tuple[int, ...] | None]:
+def samples(at: int, is_orderly: bool) -> Iterator[tuple[int, ...] | None]:
     """A logger's times, levels and rain, and None for a gap."""
     sent: list[tuple[int, ...]] = []
     held: list[tuple[int, ...]] = []
     level, wet = 1000, False
     while True:
-        at += dice.choice([MINUTE] * 6 + [0, 1000, dice.randrange(4 * MINUTE)])
+        at += MINUTE if is_orderly else dice.choice([MINUTE] * 6 + [0, 1000, dice.randrange(4 * MINUTE)])
         wet ^= dice.random() < 0.08
         level = max(0, min(5000, level + dice.randrange(-100, 600) * (1 if wet else -1)))
         sent.append((at, level, dice.choice([2, 2, 5, 9]) if wet else dice.choice([0, 0, 0, 1])))
         fault, jump = dice.randrange(120), dice.choice([2, 7, 30, 200, 3000, 600_000]) * MINUTE
-        if fault < 2:
+        if is_orderly:
+            yield sent[-1]
+        elif fault < 2:
             yield from sent[-dice.choice([2, 5, 30, 70]) :][:: dice.choice([1, 1, -1])]
         elif fault == 2:
             at += jump * dice.choice([1, -1])
@@ -77,7 +80,7 @@ def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dic
     }
 
 
-with Valley(GAUGES) as valley:
+with Valley(DISORDERLY + ORDERLY) as valley:
     text = 'sender = "check@example.org"\n'
     for i, rule in enumerate(RULES):
         text += f'[[rule]]\nname = "each-{i}"\nheadline = "High"\n{rule}\n'
@@ -87,7 +90,8 @@ with Valley(GAUGES) as valley:
             text += f"gauges = {{ {gauges} }}\n{rule}\n"
     (valley.dir / "rules.toml").write_text(text)
     valley.up()
-    loggers, size = [samples(int(time.time() * 1000) - 240 * MINUTE) for _ in range(GAUGES)], 0
+    start = int(time.time() * 1000) - 240 * MINUTE
+    loggers, size = [samples(start, g >= DISORDERLY) for g in range(DISORDERLY + ORDERLY)], 0
     follow(valley, "steady")
     restarted, ailing = follow(valley, "restarted"), follow(valley, "ailing")
     upgraded, power = follow(valley, "upgraded", program=EARLIER), valley.preload("power")
@@ -139,6 +143,9 @@ with Valley(GAUGES) as valley:
             f"{name} ends with other states: {[r for r in rules if rules[r] != own[r]]}",
         )
     valley.need(len(steady) > 500, "same-alerts", "the run did next to nothing")
+    alerts = sum("<msgType>Alert<" in text for text in steady.values())
+    valley.need(alerts > 450, "same-alerts", f"only {alerts} alerts, so floods have shared them")
+    valley.need(len(steady) - alerts > 50, "same-alerts", "next to no all-clears")
     verdict = valley.run(
         "verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200
     )
