@@ -53,10 +53,11 @@ fn a_crowd_of_nonces_is_twenty_a_second_to_the_protocol_and_each_gets_its_proof(
     rig.script().nonce_time = PATIENCE;
     let (before, began) = (rig.script().nonces_seen, Instant::now());
     let nonces = Vec::from_iter((0..3_000).map(|_| rand::random()));
-    let proofs = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let http = Http::at([rig.url("")]);
-        join_all(nonces.iter().map(|nonce| http.prove(NodeId(0), nonce))).await
-    });
+    let proofs =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let http = Http::at([rig.url("")]);
+            join_all(nonces.iter().map(|nonce| http.prove(NodeId(0), nonce))).await
+        });
     for (nonce, proof) in nonces.iter().zip(proofs) {
         proof.unwrap().verify_paths(nonce).unwrap();
     }
