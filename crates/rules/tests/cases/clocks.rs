@@ -247,3 +247,14 @@ fn rain_at_the_windows_edge_counts_whole_beside_a_wild_timestamp() {
         assert_eq!(log.live(0, &[(360, 12.0)]), story);
     }
 }
+
+#[test]
+#[should_panic(expected = "the alert outlasts the flood")]
+fn known_issue_an_alert_ends_at_once_though_two_readings_have_shared_a_timestamp() {
+    let mut log = Log::new(LEVEL);
+    log.story(&[(0, 0, "level=1"), (0, 0, "level=2"), (0, 60, "level=4"), (0, 66, "level=1")]);
+    let answer = log.answer();
+    log.read(0, 71, "level=1");
+    assert_eq!(log.answer(), Answer::Clear);
+    assert_eq!(answer, Answer::Clear, "the alert outlasts the flood");
+}
