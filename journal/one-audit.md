@@ -55,15 +55,13 @@ Three bugs are mended: `verify` refused the receipts of marks, `--follow` lost r
 
 ## What is left
 
-None of these is traced.
-
-- **`restarts.py` misses its floor.** It wants over 500 documents from 48 gauges with every fault of time. With seed 1, 0.1.0 writes about 700, and `406b4c37` writes 436.
-  All five followers agree, and `verify` passes. Whether a flood lacks an alert is not known: compare the two programs' documents, gauge by gauge.
-- **A last entry over CoAP once took 6.05 s,** where 2 s are promised. That was in the plan `quiet-power`, in a resting valley of four, 1.6 s after another node had restarted. Four rounds with nonces were sealed meanwhile.
-- **A follower once kept `alert` for 5.5 s** after low readings were saved, where `gate-true` allows 5 s. It was restarted on its bookmark a second after them. A later run overwrote the record.
+- **The 48 disorderly gauges of `restarts.py` no longer reach its floor of 500 documents alone.** With seed 1 the earlier rules write about 700, and `406b4c37` writes 435 alerts and one all-clear,
+  since a backlog that is out of order now gets none. So the trial also has 12 orderly gauges, and a floor for each kind of document.
+- **A last entry over CoAP once took 6.05 s,** where 2 s are promised. That was in the plan `quiet-power`, in a resting valley of four, 1.6 s after another node had restarted. Four rounds with nonces were sealed meanwhile. It is not traced.
 
 ## Wrong guesses
 
 - The merge gave every wait 30 s, the stricter of the two limits. `quiet` then failed twice, waiting for a rest: after an empty disk and a restart, rounds went on every 1.5 s for longer than that. That wait has its two minutes back.
 - A forged threshold in the vectors' roster passed the Go verifier, which looked like its bug. All three holders had signed, so a threshold of three was met.
 - When `restarts.py` fell to 210 documents, it was given three times the gauges, on the guess that the new rules only wrote fewer. That hid a bug: floods had no alert of their own while doubt held an all-clear back. It has its 48 again.
+- An `alert` that outlasted low readings by 5.5 s was put down to the follower's restart. The audit's own gauge had dated two readings alike, which [delays the end of an alert](../docs/alerts.md).

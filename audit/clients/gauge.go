@@ -66,13 +66,14 @@ func (c *Clients) startGauges() {
 
 // river gives a level that wanders. If it floods, it also changes sides of the rules' threshold every few seconds.
 func river(dice *rand.Rand, floods bool) func() []sample {
-	value, turn := int32(calmLevel), 0.0
+	value, turn, timeMs := int32(calmLevel), 0.0, int64(0)
 	return func() []sample {
 		value += dice.Int32N(7) - 3
 		if floods && record.Now() > turn {
 			value, turn = kit.If[int32](value < record.FloodLevel, 5000, calmLevel), record.Now()+3000+12000*dice.Float64()
 		}
-		return []sample{{int64(record.Now()), value}}
+		timeMs = max(timeMs+1, int64(record.Now())) // Equal dates would delay the end of an alert.
+		return []sample{{timeMs, value}}
 	}
 }
 
