@@ -21,7 +21,7 @@ Four disordered hours of 48 gauges gave 210 documents, where `audit/edges/restar
 But in the worlds of `crates/rules/tests/disorder`, right clocks and overlapping uploads gave 6,079 alerts for 7,807 floods. Doubt rightly held an all-clear back, and the next flood then had nothing to raise.
 
 A gauge now *ebbs* when its new readings alone have been down for the window and the hold. That ends no alert, but the next rise is news. Those floods now have 7,806 alerts.
-The trial now has 435 alerts; with 144 gauges it has 1,315, against 1,417 from 0.1.0. It rightly has next to no all-clears, since its dates never reach the present in order.
+The trial now has 435 alerts; with 144 gauges it has 1,315, against 1,417 from 0.1.0. Those 144 get 3 all-clears where 0.1.0 gave 861, since their dates never reach the present in order.
 So it no longer tested those, and has twelve orderly gauges beside the 48.
 
 Each row is the same 72,000 worlds from seed 1,000,000, with 249,361 floods. None has `clear` or an all-clear in a flood but the first.

@@ -143,9 +143,10 @@ with Valley(DISORDERLY + ORDERLY) as valley:
             f"{name} ends with other states: {[r for r in rules if rules[r] != own[r]]}",
         )
     valley.need(len(steady) > 500, "same-alerts", "the run did next to nothing")
-    alerts = sum("<msgType>Alert<" in text for text in steady.values())
-    valley.need(alerts > 450, "same-alerts", f"only {alerts} alerts, so floods have shared them")
-    valley.need(len(steady) - alerts > 50, "same-alerts", "next to no all-clears")
+    alerts = [re.findall(r"gauge-(\d+)", text)[0] for text in steady.values() if "<msgType>Alert<" in text]
+    count = sum(int(gauge) < DISORDERLY for gauge in alerts)
+    valley.need(count > 400, "same-alerts", f"only {count} alerts in disorder, so floods have shared them")
+    valley.need(len(steady) - len(alerts) > 50, "same-alerts", "next to no all-clears")
     verdict = valley.run(
         "verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200
     )

@@ -47,6 +47,7 @@ fn search(clock: Clock) {
             let place = || format!("{logger:?}, outages {has_outages}, seed {seed}, index {index}: {what}");
             faults.extend((!is_right).then(place));
         };
+        let mut is_told = false;
         let mut uploads = uploads(&log, has_outages, rng).into_iter().peekable();
         while let Some(upload) = uploads.next() {
             let holds = upload.iter().fold(false, |_, event| truth.take(&terms, event));
@@ -65,6 +66,10 @@ fn search(clock: Clock) {
             if uploads.peek().is_none_or(|next| next[next.len() - 1].now > last.now) {
                 alerts.extend(watch.pass(last.time(5)));
             }
+            let is_raised = alerts.iter().any(|it| !it.is_all_clear());
+            let is_exact = clock == Clock::Right && !has_outages;
+            check(!(is_exact && holds && is_told && is_raised), index, "two alerts for one flood");
+            is_told = holds && (is_told || is_raised);
             stands = alerts.last().map_or(stands, |it| !it.is_all_clear());
             answer = watch.state(last.time(5)).answer;
             check(!holds || answer != Clear, index, "clear in a flood");
