@@ -45,7 +45,7 @@ A node's whole processor time was too noisy to show it: 140, 193 and 171 ms a se
 Fetching got dearer, since the first tree hashed only at a fetch's end. We took the blocks, because every node orders all the time, and a fetch at 50 Mbit/s still spends only 5% of a core here.
 A store that worked the states out again, and did not take the ledger's, would double the cost.
 
-The disk pays more: each checkpoint writes all states twice, so the store writes 4.14 bytes for each byte logged, where it wrote 3.24. By arithmetic, 40,000 sensors would make that 1.7 MB a second.
+The disk pays more: each checkpoint writes all states twice, so the store writes 4.14 bytes for each byte logged, where it wrote 3.24. By arithmetic, 40,000 sensors would make that 1.7 MB a second. [Spacing the checkpoints](checkpoint-spacing.md) took most of it back.
 To write only the states that changed would help a large valley that is mostly quiet, and is not built.
 
 On thin links, the simulated `flood-at-once` had a median p99 of 2.4 s over 60 seeds, both with marks and in release 0.1.0. Eight seeds missed 3 s with marks, and 11 without.
