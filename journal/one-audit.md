@@ -58,6 +58,9 @@ Three bugs are mended: `verify` refused the receipts of marks, `--follow` lost r
 - **The 48 disorderly gauges of `restarts.py` no longer reach its floor of 500 documents alone.** With seed 1 the earlier rules write about 700, and `406b4c37` writes 435 alerts and one all-clear,
   since a backlog that is out of order now gets none. So the trial also has 12 orderly gauges, and a floor for each kind of document.
 - **A last entry over CoAP once took 6.05 s,** where 2 s are promised. That was in the plan `quiet-power`, in a resting valley of four, 1.6 s after another node had restarted. Four rounds with nonces were sealed meanwhile. It is not traced.
+- **The plan `known` failed twice at `406b4c37`,** with seven nodes and the audit on four cores that were about 5% idle. In the better run 688 of 134,761 answers were late, 477 of 70,923 over CoAP were,
+  and `coap-once` saw 6 second answers. The cases that were printed came just after all nodes had started, when the audit itself ran 520 ms late. `coap-once` also goes by how long the first answer took,
+  so full cores may explain all three. That is not shown: run it on an idle machine with a release build.
 
 ## Wrong guesses
 
