@@ -40,4 +40,6 @@ A kept receipt must stay valid, so `verify` can still be fooled. [SECURITY.md](.
 - A node that was handed an order can keep it, and put it in force at any time until another change ends the epoch.
 - One change can take a key from one gauge and give it to another. Only later changes are refused that key.
 
-These three are from reading, and were not tried.
+All three were found by reading. The first and the last are [open bugs](../docs/known-issues/rosters.md), shown by
+`known_issue_a_request_for_no_part_of_a_piece_is_charged_for_the_read` and `known_issue_one_change_cannot_move_a_key_between_gauges`.
+The second was not tried. It is a limit of the design, since an order names an epoch and no time, and [the guide](../docs/rosters.md) says what to do.

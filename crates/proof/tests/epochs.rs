@@ -235,6 +235,16 @@ fn an_unsound_change_is_refused_with_its_reason() {
 }
 
 #[test]
+#[should_panic(expected = "a replaced key was given to another gauge")]
+fn known_issue_one_change_cannot_move_a_key_between_gauges() {
+    let story = Story::new();
+    let heir = SensorRecord { key: story.roster().sensors()[1].key, ..gauge(2, "culvert") };
+    let change = story.change(|it| it.sensors.extend([(SensorId(1), gauge(1, "weir")), (SensorId(2), heir)]));
+    let successor = Successor::new(story.roster(), &change.to_text().unwrap());
+    assert!(successor.is_err(), "a replaced key was given to another gauge");
+}
+
+#[test]
 fn each_part_of_a_text_proves_itself() {
     let text = ChangeText::new(&String::from_iter((0..1000).map(|it| format!("{it} ")))).unwrap();
     let id = text.id();

@@ -126,3 +126,29 @@ impl Uploads {
         parts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A fetch is charged for its read, however little is sent. An upload is not.
+    #[test]
+    #[should_panic(expected = "more pieces were read than the peer's allowance pays for")]
+    fn known_issue_a_request_for_no_part_of_a_piece_is_charged_for_the_read() {
+        let (mut uploads, size) = (Uploads::default(), crate::PIECE_ENTRIES);
+        let (subject, bytes) = (Subject::Piece { start: 0, size }, size * ENTRY_BYTES_USUAL);
+        let request = Request { from: NodeId(1), subject, wanted: 0, at: Time::ZERO };
+        let paid_for = (UPLOAD_COPIES_MAX * bytes + UPLOAD_BYTES_FIRST).div_ceil(READING_COST_BYTES as u64);
+        let mut reads = 0;
+        while uploads.on_ask(request, size).is_ok()
+            && let Some(taken) = uploads.queue.pop_front()
+        {
+            uploads.taken = Some(taken);
+            uploads.answer(Some(vec![0; bytes as usize]));
+            // A request is ignored until its last answer has left.
+            uploads.parts.clear();
+            reads += 1;
+            assert!(reads <= paid_for, "more pieces were read than the peer's allowance pays for");
+        }
+    }
+}
