@@ -1,7 +1,7 @@
 //! Turns what a data logger writes into rows, as its [`Declaration`] says. Nothing here does I/O or reads a clock.
 //!
-//! Each format only finds the cells of a record, and says which [role](declaration::Role) each has. What a time or
-//! a value then means is the same in all of them, and is decided in [`row`].
+//! Each format only finds the cells of a record, and says which role each has. What a time or
+//! a value then means is the same in all of them, and is decided in `row`.
 
 mod counter;
 mod declaration;
