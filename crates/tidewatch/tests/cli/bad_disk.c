@@ -93,6 +93,6 @@ ssize_t pread64(int file, void *to, size_t count, off64_t at) {
 
 ssize_t write(int file, const void *bytes, size_t count) {
     struct fault fault;
-    if (file == 1 && is_set("fault-slow", -1, &fault)) usleep(500000);
+    if (count > 5 && !memcmp(bytes, "saved", 5) && is_set("fault-slow", -1, &fault)) usleep(500000);
     return syscall(SYS_write, file, bytes, count);
 }

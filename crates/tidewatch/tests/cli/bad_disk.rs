@@ -30,7 +30,7 @@ pub(crate) enum Fault<'a> {
     Kill(&'a str, u32),
     /// The file `synced` gets what a power cut would leave of the intake, whose first sync never ends.
     RecordIntake,
-    /// Each write to standard output takes half a second.
+    /// Each receipt takes half a second to print.
     SlowOutput,
 }
 
