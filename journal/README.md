@@ -70,6 +70,7 @@ In the order of their writing: the later ones revise the earlier.
 | [mqtt-sessions](mqtt-sessions.md) | What does a gauge do about bridges, lost sessions, old brokers and topics that cannot be left? |
 | [many-gauges](many-gauges.md) | How does one process serve a thousand gauges? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
+| [losing-a-row](losing-a-row.md) | What still made a gauge lose, change or double a row, and when is a loss signed as a gap? |
 | [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [freshness](freshness.md) | How does one node's answer prove that a view is new, and what does that cost a resting valley? |
