@@ -59,7 +59,7 @@ The median p99 of `needed-laggard` went from 8.9 to 7.5 s, and the time to resum
 
 ## What failed
 
-All of these were simulated, in three to ten seeds each.
+All of these were simulated, in three to ten seeds each. The design's first form is `19143c4c`, and the last row is `a8e052aa`.
 
 | Tried | What happened | Now |
 |---|---|---|

@@ -44,6 +44,8 @@ It verified 6,492 entries a second for 6,730, and 8.9 sums of votes for 8.5. Rea
 
 ## What was not kept
 
+Most of these trials, and the two merged round trips below, are behind switches in `5c4f7d47`.
+
 | Tried | Result |
 |---|---|
 | Counting late shards as arrived under overload | We expected most from this, and the flood was better without it. With it, `rolling-reboot` on 26 cores took 9.9 and 7.7 s, against 6.0 and 9.7 with no cure, perhaps because liars that relay late lower the parity. Only a queue on the node's own links excuses a shard |
