@@ -42,3 +42,7 @@ pub use peers::schedule;
 pub use safety::order;
 pub use storage::*;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};
+
+#[macro_export]
+#[doc(hidden)]
+macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).ok().and_then(|v| v.parse().ok()).unwrap_or(if std::env::var("K_OFF").is_ok() { 0 } else { $d })); *V }} }

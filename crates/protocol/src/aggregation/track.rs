@@ -136,7 +136,7 @@ impl Track {
         let vote = Message::Vote(statement.clone(), signature);
         // An aggregator that must make the certificate alone needs nearly every vote. A quiet valley saves the copy if
         // it can spare a fifth of them.
-        if is_one_level && cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()) {
+        if !(crate::k!("VCOPY", 0) == 1 && cx.is_strained()) && is_one_level && cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()) {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
@@ -152,6 +152,7 @@ impl Track {
             1 => retry * 2,
             _ => retry * 7 / 2,
         };
+        let usual = if crate::k!("VOTES", 1) == 1 && cx.is_strained() { usual.max((cx.timers.voting() * 3 / 2).min(retry * 8)) + cx.timers.lateness() * 2 } else { usual };
         usual * (self.attempts as u32 / 2).clamp(1, 4)
     }
 

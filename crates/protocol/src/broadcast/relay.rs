@@ -66,11 +66,11 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() + queueing(cx);
-    if hop == Hop::Push && from == relay && is_timely {
+    if hop == Hop::Push && (from == relay && is_timely || crate::k!("LATE", 1) == 2 || crate::k!("LATE", 1) == 1 && cx.is_strained()) && relay != cx.me {
         assembly.pushed.insert(index);
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
-    let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
+    let is_stale = !(crate::k!("STALE", 1) == 1 && cx.is_strained()) && assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
     if relay != cx.me || !matches!(hop, Hop::FirstRelay | Hop::GroupRelay) || is_stale {
         return;
     }
@@ -93,7 +93,7 @@ pub(super) fn make_up(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
     let Header { slot, author, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
     // In a valley of one group, a single request for repair reaches a good part of all nodes.
-    if 2 * assembly.pushed.count() >= shape.needed.into() || layout.groups().len() == 1 {
+    if 2 * assembly.pushed.count() >= shape.needed.into() || layout.groups().len() == 1 || crate::k!("MAKEUP", 0) == 1 && cx.is_strained() {
         return;
     }
     for index in 0..shards {

@@ -113,6 +113,8 @@ impl Machine {
         }
         let room =
             if self.blame.has_wasted(slot.lane) { crowded_bytes(&self.cx.params) } else { self.room() };
+        let over = (slot.round - self.dag.sealed()).saturating_sub(crate::k!("ROOM", 0).into());
+        let room = if crate::k!("ROOM", 0) > 0 && self.cx.is_strained() { (room >> over.min(3)).max(crowded_bytes(&self.cx.params)) } else { room };
         let (entered, window) = (self.pace.entered(), self.window());
         let (cx, progress) =
             (&mut self.cx, Progress { dag: &self.dag, ledger: &self.ledger, entered, window });

@@ -123,7 +123,9 @@ impl Forwarder {
             rounds.map(move |round| Slot { round, lane }).find_map(|slot| dag.likely_vertex(slot))
         };
         let is_crowded = |lane| latest(lane).is_some_and(|vertex| vertex.is_crowded(&cx.params));
-        let crowded = (0..cx.params.lanes).map(is_crowded).collect();
+        let mut crowded: Vec<bool> = (0..cx.params.lanes).map(is_crowded).collect();
+        let full = crowded.iter().filter(|&&it| it).count();
+        if crate::k!("STAY", 2) == 1 && 2 * full > crowded.len() || crate::k!("STAY", 2) == 2 && full > 0 && cx.is_strained() { crowded.fill(true); }
         let mut pass = Pass {
             dag,
             entered,
@@ -264,7 +266,7 @@ impl Forwarder {
                 .and_then(|author| self.shunned.get(&author))
                 .map_or(cx.now, |&until| until.max(cx.now));
             let is_overdue = self.deserted.contains(&lane)
-                || pass.awaited.iter().any(|slot| slot.lane == lane)
+                || !(crate::k!("STAY", 2) >= 1 && !pass.crowded.contains(&false)) && pass.awaited.iter().any(|slot| slot.lane == lane)
                 || pass.entered + 1 >= election.end();
             let is_crowded = has_choice && pass.crowded[usize::from(lane)];
             let is_spared = pass.dag.is_new_term(lane) && are_new_terms_spared(cx, pass.dag);
@@ -279,7 +281,7 @@ impl Forwarder {
 /// Offers an entry that has been in no vertex through a dismissal or a timeout to the other authors too, once each, if
 /// there is room for copies. Authors that fail in turn could otherwise each cost it a timeout.
 fn hedge(cx: &Context, pass: &mut Pass, held: &mut Waiting, dismissed_at: Time) {
-    let has_room = cx.congestion.has_headroom() && !pass.crowded.contains(&true);
+    let has_room = !(crate::k!("OCOPY", 1) == 1 && cx.is_strained()) && cx.congestion.has_headroom() && !pass.crowded.contains(&true);
     let is_due = has_room && (held.since < dismissed_at || cx.now > held.since + cx.timers.vertex_timeout());
     let Some(offer) = held.offer.as_mut().filter(|_| is_due) else { return };
     for (lane, &author) in (0..).zip(&pass.authors) {
@@ -309,7 +311,7 @@ fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
     for chunk in entries.chunks(per_datagram) {
         let offer = Message::Offer(chunk.to_vec());
         cx.outbox.send(author, &offer);
-        if cx.lossy && entries.len() <= per_datagram && cx.outbox.shard_delay() < COPIES_SHARD_DELAY_MAX {
+        if !(crate::k!("OCOPY", 1) == 1 && cx.is_strained()) && cx.lossy && entries.len() <= per_datagram && (crate::k!("OCOPY", 1) == 1 || cx.outbox.shard_delay() < COPIES_SHARD_DELAY_MAX) {
             cx.outbox.send_copy([author], &offer);
         }
     }

@@ -157,10 +157,12 @@ impl Mempool {
         let chain_of = |(&sensor, run)| Run::chain(run, last(sensor)).take(SENSOR_ENTRIES_MAX);
         let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
         let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
+        let mut head = (crate::k!("OWN", 0) as usize).max(2);
         for turn in 0.. {
-            if turn == HEAD_START_TURNS {
+            if chains.is_empty() { head = head.min(turn); }
+            if turn == head {
                 chains.splice(..0, others.iter().copied().map(chain_of));
-            } else if turn > HEAD_START_TURNS && chains.is_empty() {
+            } else if turn > head && chains.is_empty() {
                 break;
             }
             chains.retain_mut(|chain| {
