@@ -36,11 +36,14 @@ pub(super) struct Meter {
     factor: f64,
     spent_ns: AtomicU64,
     datagrams: AtomicU64,
+    pairings: AtomicU64,
+    entries: AtomicU64,
 }
 
 impl Meter {
     pub(super) fn new(factor: f64) -> Self {
-        Self { factor, spent_ns: AtomicU64::new(0), datagrams: AtomicU64::new(0) }
+        let [spent_ns, datagrams, pairings, entries] = Default::default();
+        Self { factor, spent_ns, datagrams, pairings, entries }
     }
 
     pub(super) fn charge(&self, nanoseconds: u64) {
@@ -55,6 +58,11 @@ impl Meter {
     /// The time that its datagrams have cost the machine.
     pub(super) fn tunnelled(&self) -> Duration {
         Duration::from_nanos(self.datagrams.load(Relaxed) * TUNNEL_NS)
+    }
+
+    /// The sums of votes and the entries that have been verified since this was last asked.
+    pub(super) fn take_checks(&self) -> (u64, u64) {
+        (self.pairings.swap(0, Relaxed), self.entries.swap(0, Relaxed))
     }
 
     /// All the processor time used so far.
@@ -75,6 +83,7 @@ impl Keys for Metered {
     }
 
     fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        self.meter.pairings.fetch_add(1, Relaxed);
         self.meter.charge(PAIRING_NS + ADD_KEY_NS * signers.count() as u64);
         self.keys.check_votes(signers, message, signature)
     }
@@ -90,6 +99,7 @@ impl Keys for Metered {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
+        self.meter.entries.fetch_add(entries.len() as u64, Relaxed);
         if !entries.is_empty() {
             self.meter.charge(CHECK_ONE_NS + CHECK_IN_BATCH_NS * (entries.len() as u64 - 1));
         }

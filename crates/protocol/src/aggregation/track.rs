@@ -152,7 +152,10 @@ impl Track {
             1 => retry * 2,
             _ => retry * 7 / 2,
         };
-        usual * (self.attempts as u32 / 2).clamp(1, 4)
+        // Under overload a vote is more likely to wait in a queue than to be lost. Liars can slow the quorum, hence the cap.
+        let queued = usual.max((cx.timers.voting() * 3 / 2).min(retry * 8)) + cx.timers.lateness() * 2;
+        let first = if cx.is_overloaded() { queued } else { usual };
+        first * (self.attempts as u32 / 2).clamp(1, 4)
     }
 
     /// As an aggregator: whether to send the group's aggregate now. The first waits until the group has had time to

@@ -20,11 +20,9 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     // With one group, one lost datagram costs everyone the shard, so it goes twice if that takes under half a hop.
     // That holds on clean links too, since the first vertices that meet a loss are sent before anyone has seen it.
     // On a full link the queues lengthen the round trip, and the copies would lengthen the queues.
-    // Shards also wait while a quick link's rate is being learned, and that link has room for copies.
-    let is_full = cx.outbox.is_full() && !cx.congestion.has_headroom();
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
     let is_doubled = layout.groups().len() == 1
-        && !is_full
+        && !cx.is_uplink_full()
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
@@ -65,7 +63,8 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let layout = cx.schedule.layout(slot.round);
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
-    let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() + queueing(cx);
+    let is_timely =
+        cx.now <= assembly.first_at + cx.inflow.retry(&cx.timers) * 2 + cx.timers.lateness() + queueing(cx);
     if hop == Hop::Push && from == relay && is_timely {
         assembly.pushed.insert(index);
     }

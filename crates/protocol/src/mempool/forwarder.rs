@@ -24,6 +24,7 @@ use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::tuning::*;
 use crate::wire::message::Message;
+use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Lane, Slot};
 use crate::{PAYLOAD_BYTES_MAX, Time};
 
@@ -51,7 +52,7 @@ struct Pass<'a> {
     authors: Vec<Option<NodeId>>,
     /// The slots whose vertices are overdue.
     awaited: &'a [Slot],
-    /// Whether each lane's latest vertex was crowded.
+    /// Whether each lane is [`crowded`].
     crowded: Vec<bool>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
@@ -122,8 +123,9 @@ impl Forwarder {
             let rounds = (dag.office(lane).start.max(dag.floor() + 1)..=entered).rev();
             rounds.map(move |round| Slot { round, lane }).find_map(|slot| dag.likely_vertex(slot))
         };
-        let is_crowded = |lane| latest(lane).is_some_and(|vertex| vertex.is_crowded(&cx.params));
-        let crowded = (0..cx.params.lanes).map(is_crowded).collect();
+        let fill = |vertex: &Vertex| (vertex.is_crowded(&cx.params), vertex.header().entry_bytes as usize);
+        let fills = Vec::from_iter((0..cx.params.lanes).map(|lane| latest(lane).map_or((false, 0), fill)));
+        let crowded = crowded(&fills, body_bytes_max(&cx.params));
         let mut pass = Pass {
             dag,
             entered,
@@ -263,8 +265,9 @@ impl Forwarder {
             let shunned_until = author
                 .and_then(|author| self.shunned.get(&author))
                 .map_or(cx.now, |&until| until.max(cx.now));
+            // Full vertices are all slow by turns, and the nodes that hold one entry must choose the same lane.
             let is_overdue = self.deserted.contains(&lane)
-                || pass.awaited.iter().any(|slot| slot.lane == lane)
+                || pass.crowded.contains(&false) && pass.awaited.iter().any(|slot| slot.lane == lane)
                 || pass.entered + 1 >= election.end();
             let is_crowded = has_choice && pass.crowded[usize::from(lane)];
             let is_spared = pass.dag.is_new_term(lane) && are_new_terms_spared(cx, pass.dag);
@@ -276,10 +279,19 @@ impl Forwarder {
     }
 }
 
+/// Which lanes have no room for the entries of another, given whether each one's latest vertex was full, and its size.
+///
+/// An author keeps an entry that has moved on, so a move mostly has it carried twice. Near the valley's limit the lanes
+/// fill by turns, and moves would fill them all. So beside a full lane, one that is over half full has no room either.
+fn crowded(fills: &[(bool, usize)], bytes_max: usize) -> Vec<bool> {
+    let is_any_full = fills.iter().any(|&(is_full, _)| is_full);
+    fills.iter().map(|&(is_full, bytes)| is_full || is_any_full && 2 * bytes > bytes_max).collect()
+}
+
 /// Offers an entry that has been in no vertex through a dismissal or a timeout to the other authors too, once each, if
 /// there is room for copies. Authors that fail in turn could otherwise each cost it a timeout.
 fn hedge(cx: &Context, pass: &mut Pass, held: &mut Waiting, dismissed_at: Time) {
-    let has_room = cx.congestion.has_headroom() && !pass.crowded.contains(&true);
+    let has_room = cx.congestion.has_headroom() && !cx.is_overloaded() && !pass.crowded.contains(&true);
     let is_due = has_room && (held.since < dismissed_at || cx.now > held.since + cx.timers.vertex_timeout());
     let Some(offer) = held.offer.as_mut().filter(|_| is_due) else { return };
     for (lane, &author) in (0..).zip(&pass.authors) {
@@ -306,10 +318,11 @@ fn repeat_at(cx: &Context, offer: Offer) -> Time {
 fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
     let largest = entries.iter().map(|entry| entry.bytes().len()).max().unwrap_or(1);
     let per_datagram = (PAYLOAD_BYTES_MAX - 5) / largest;
+    let has_room = cx.outbox.shard_delay() < QUEUE_MIN && !cx.is_overloaded();
     for chunk in entries.chunks(per_datagram) {
         let offer = Message::Offer(chunk.to_vec());
         cx.outbox.send(author, &offer);
-        if cx.lossy && entries.len() <= per_datagram && cx.outbox.shard_delay() < COPIES_SHARD_DELAY_MAX {
+        if cx.lossy && entries.len() <= per_datagram && has_room {
             cx.outbox.send_copy([author], &offer);
         }
     }
@@ -323,7 +336,7 @@ mod tests {
     use crate::Wire;
     use crate::safety::order::Edges;
     use crate::wire::message::Hop;
-    use crate::wire::vertex::{Body, Seat, Vertex};
+    use crate::wire::vertex::{Body, Seat};
 
     const AUTHOR: NodeId = NodeId(1);
 
@@ -356,6 +369,13 @@ mod tests {
         cx.outbox.send_all(std::iter::repeat_n(NodeId(2), count), &shard);
     }
 
+    /// A censor that claims to be full must not keep entries from lanes that are nearly empty.
+    #[test]
+    fn only_a_lane_that_is_half_empty_takes_the_entries_of_a_full_one() {
+        assert_eq!(crowded(&[(true, 25), (false, 90), (false, 50)], 100), [true, true, false]);
+        assert_eq!(crowded(&[(false, 99), (false, 90)], 100), [false, false]);
+    }
+
     #[test]
     fn an_offer_goes_twice_on_a_lossy_link_but_once_while_shards_wait_for_it() {
         let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
@@ -370,5 +390,11 @@ mod tests {
         };
         // A short burst is no queue, and a queue that has drained is forgotten.
         assert_eq!([0, 30, 300, 0].map(&mut offers_behind), [2, 2, 1, 2]);
+        cx.timers.stepped(cx.now - Time::from_millis(40), cx.now);
+        cx.timers.weigh_lateness(Time::from_millis(30), cx.now);
+        for offers in [1, 2] {
+            send(&mut cx, AUTHOR, &entries);
+            assert_eq!(run(&mut cx, 3000), offers, "after a wait for the processor");
+        }
     }
 }

@@ -181,6 +181,14 @@ impl Inflow {
         }
     }
 
+    /// Takes the present delay for the path's own. If it is even, the window was cut for nothing.
+    pub(crate) fn accept_delay(&mut self) {
+        self.path = self.delay;
+        if !self.is_uneven_since(Time::ZERO) {
+            self.window = self.window.max(WINDOW_FIRST);
+        }
+    }
+
     /// Times the reply to a probe that was sent then, or would have been had it not waited on its way out.
     pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, timers: &Timers, now: Time) {
         // No peer gives more than a third of the answers, or a liar could save up its own and hand them in together.
@@ -195,10 +203,7 @@ impl Inflow {
         self.path = self.path();
         if self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE {
             // A queue would have drained by now, unless pushes keep it standing.
-            self.path = self.delay;
-            if !self.is_uneven_since(Time::ZERO) {
-                self.window = self.window.max(WINDOW_FIRST);
-            }
+            self.accept_delay();
         }
         if self.has_queue(timers) {
             self.queued_at = Some(now);

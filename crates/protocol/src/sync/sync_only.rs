@@ -67,9 +67,13 @@ impl SyncOnly {
     }
 
     /// The round trip that answers are held against. Leaving the rounds is no cure for a delay that most peers have too.
-    fn path(&mut self, cx: &Context, keeps_up: bool) -> Time {
+    fn path(&mut self, cx: &mut Context, keeps_up: bool) -> Time {
         if !self.is_on() {
             self.off_at = cx.now;
+        } else if cx.inflow.has_queue(&cx.timers) && !cx.inflow.is_uneven_since(Time::ZERO) {
+            // A queue would be draining.
+            cx.inflow.accept_delay();
+            self.path = None;
         }
         let present = cx.inflow.path();
         let known = self

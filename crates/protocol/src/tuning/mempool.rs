@@ -46,9 +46,6 @@ pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
 /// Further rounds that an author gets while every lane is crowded, since an entry would wait as long in any other.
 pub(crate) const CROWDED_ROUNDS: Round = 4;
 
-/// While shards wait this long for the link, an offer goes only once. Its copy would take room that vertices lack.
-pub(crate) const COPIES_SHARD_DELAY_MAX: Duration = Duration::from_millis(50);
-
 /// Entries offered in one pass, so that a backlog does not make a step long.
 pub(crate) const PASS_ENTRIES_MAX: usize = 512;
 

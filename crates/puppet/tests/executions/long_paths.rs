@@ -193,6 +193,23 @@ fn a_peer_that_only_fetches_is_passed_over_unless_it_signs() {
     assert!(served[10..].iter().all(|&[_, laggard]| !laggard), "{served:?}");
 }
 
+/// Its votes come too late for every certificate, and someone replays all that it sent while it only fetched.
+#[test]
+fn replays_keep_no_node_out_of_the_rounds() {
+    let mut node = Puppet::serving(JOINED);
+    let peer = node.peers()[PARAMS.quorum()];
+    let is_served = |&round: &Round| {
+        _ = node.hear(peer, &tidewatch_puppet::probe(round, round - 1, round..round + 1));
+        _ = node.hear(peer, &tidewatch_puppet::probe(1, 1, 0..0));
+        _ = node.hear(peer, &Message::Fetch(Span { start: 0, end: 1, size: 1 }, 1));
+        node.said.clear();
+        node.seal_round(round, &[], &[]);
+        node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
+    };
+    let served = Vec::from_iter((NEXT..NEXT + 40).filter(is_served));
+    assert!(served.iter().filter(|&&round| round >= NEXT + 20).count() >= 10, "{served:?}");
+}
+
 /// It gave the certificate the time of its peers' round trip, and helped to dismiss the authors that had not failed.
 #[test]
 fn a_far_node_waits_its_own_round_trip_for_a_certificate() {

@@ -343,7 +343,8 @@ impl Host {
         let totals = (now, self.meter.spent(), self.disk.counts().written_bytes);
         let (since, cpu, disk_bytes) = std::mem::replace(&mut self.reported, totals);
         let fresh = Sent { conduct: self.sent.conduct.take(), ..Sent::default() };
-        let Sent { bytes, packets, traffic, .. } = std::mem::replace(&mut self.sent, fresh);
+        let Sent { bytes, packets, mut traffic, .. } = std::mem::replace(&mut self.sent, fresh);
+        (traffic.pairings, traffic.entries) = self.meter.take_checks();
         let usage = Usage {
             up: now - since,
             cpu: totals.1 - cpu,
