@@ -37,3 +37,10 @@ pub use peers::schedule;
 pub use safety::order;
 pub use storage::*;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, link, message, vertex, vote};
+
+pub(crate) fn knob(name: &str, default: u32) -> u32 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
+    });
+    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

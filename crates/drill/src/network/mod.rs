@@ -15,7 +15,7 @@ use tidewatch_proof::NodeId;
 use crate::plan::{Fault, Faults};
 use crate::scenario::{Act, Effect, Scenario, Weather, WeatherChange};
 
-/// A datagram that would wait longer than this for an uplink, or for a downlink, is dropped.
+/// A datagram that would wait longer than this for an uplink is dropped.
 pub const QUEUE_MAX: Duration = Duration::from_millis(250);
 
 /// The IPv4 and UDP headers, which take their share of a link too.
@@ -62,10 +62,13 @@ impl Network {
         change.applied_to(&self.usual)
     }
 
-    /// The rate at which a node can receive, or 0 for no cap.
-    fn downlink_mbit(&self, node: NodeId) -> f64 {
+    /// The rate at which a node can receive, or 0 for no cap, and the depth of its queue.
+    fn downlink(&self, node: NodeId) -> (f64, Duration) {
         let own = self.changes[node.index()].applied_to(&self.usual);
-        own.downlink_mbit.unwrap_or(own.uplink_mbit)
+        (
+            own.downlink_mbit.unwrap_or(own.uplink_mbit),
+            Duration::from_micros((own.downlink_queue_ms * 1e3) as u64),
+        )
     }
 
     /// Whether nothing passes from one node to another.
@@ -118,11 +121,11 @@ struct Queue {
 
 impl Queue {
     /// When the datagram's last bit leaves, or `None` if the queue is full.
-    fn admit(&mut self, now: Duration, bytes: usize, mbit: f64) -> Option<Duration> {
+    fn admit(&mut self, now: Duration, bytes: usize, mbit: f64, depth: Duration) -> Option<Duration> {
         if mbit == 0.0 {
             return Some(now);
         }
-        if self.free_at > now + QUEUE_MAX {
+        if self.free_at > now + depth {
             self.dropped_bytes += bytes as u64;
             return None;
         }
@@ -165,16 +168,16 @@ impl Downlink {
         from: NodeId,
         bytes: usize,
     ) -> Option<Duration> {
-        let mbit = network.downlink_mbit(self.me);
+        let (mbit, depth) = network.downlink(self.me);
         if self.is_held_back.get(from.index()) == Some(&true) {
-            self.liars_half.admit(at, bytes, mbit / 2.0)?;
+            self.liars_half.admit(at, bytes, mbit / 2.0, depth)?;
         }
-        self.queue.admit(at, bytes, mbit)
+        self.queue.admit(at, bytes, mbit, depth)
     }
 
     /// The least time that a datagram takes to pass.
     pub fn least_time(&self, network: &Network, bytes: usize) -> Duration {
-        transmission_time(bytes, network.downlink_mbit(self.me))
+        transmission_time(bytes, network.downlink(self.me).0)
     }
 
     /// The bytes that found the queue full since this was last asked. What liars sent past their half is not counted.
@@ -231,7 +234,7 @@ impl Uplink {
     ) -> impl Iterator<Item = Delivery> + use<> {
         let weather = network.link(self.me, to);
         let mut deliveries = [None; 2];
-        if let Some(left) = self.queue.admit(now, bytes, weather.uplink_mbit)
+        if let Some(left) = self.queue.admit(now, bytes, weather.uplink_mbit, QUEUE_MAX)
             && !network.is_cut(self.me, to)
             && !self.loses(to, &weather)
         {

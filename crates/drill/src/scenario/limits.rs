@@ -114,6 +114,7 @@ fn validate_weather(weather: &Weather) -> Checked {
     within("loss_burst", weather.loss_burst, 1.0..=1e6)?;
     within("duplicate", weather.duplicate, SHARE)?;
     within("corrupt", weather.corrupt, SHARE)?;
+    within("downlink_queue_ms", weather.downlink_queue_ms, MILLISECONDS)?;
     let cap = |key, mbit| if mbit == 0.0 { Ok(()) } else { within(key, mbit, 1e-6..=1e6) };
     cap("uplink_mbit", weather.uplink_mbit)?;
     cap("downlink_mbit", weather.downlink_mbit.unwrap_or_default())

@@ -22,6 +22,8 @@ pub struct Weather {
     pub uplink_mbit: f64,
     /// The receiver's rate, or 0 for no cap. It is the same as its uplink's if left out.
     pub downlink_mbit: Option<f64>,
+    /// The longest that a datagram waits for the receiver's link. One that would wait longer is dropped.
+    pub downlink_queue_ms: f64,
 }
 
 impl Default for Weather {
@@ -35,6 +37,7 @@ impl Default for Weather {
             corrupt: 0.0,
             uplink_mbit: 0.0,
             downlink_mbit: None,
+            downlink_queue_ms: 250.0,
         }
     }
 }
@@ -51,6 +54,7 @@ pub struct WeatherChange {
     pub corrupt: Option<f64>,
     pub uplink_mbit: Option<f64>,
     pub downlink_mbit: Option<f64>,
+    pub downlink_queue_ms: Option<f64>,
 }
 
 impl WeatherChange {
@@ -65,6 +69,7 @@ impl WeatherChange {
             corrupt: self.corrupt.unwrap_or(usual.corrupt),
             uplink_mbit: self.uplink_mbit.unwrap_or(usual.uplink_mbit),
             downlink_mbit: self.downlink_mbit.or(usual.downlink_mbit),
+            downlink_queue_ms: self.downlink_queue_ms.unwrap_or(usual.downlink_queue_ms),
         }
     }
 
@@ -80,6 +85,7 @@ impl WeatherChange {
             corrupt: merge(self.corrupt, other.corrupt, f64::max),
             uplink_mbit: merge(self.uplink_mbit, other.uplink_mbit, tighter_cap),
             downlink_mbit: merge(self.downlink_mbit, other.downlink_mbit, tighter_cap),
+            downlink_queue_ms: merge(self.downlink_queue_ms, other.downlink_queue_ms, f64::max),
         }
     }
 }

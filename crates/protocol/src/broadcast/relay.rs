@@ -66,7 +66,7 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() + queueing(cx);
-    if hop == Hop::Push && from == relay && is_timely {
+    if hop == Hop::Push && from == relay && (is_timely || crate::knob("LATE", 0) == 2 || crate::knob("LATE", 0) == 1 && cx.inflow.has_queue(&cx.timers)) {
         assembly.pushed.insert(index);
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.

@@ -5,8 +5,10 @@ use std::io;
 use super::Machine;
 use crate::safety::ledger::Ledger;
 use crate::sync::retention::usual_floor;
+use crate::tuning::{REPAIR_ROUND_TRIPS, ROUND_TRIP_FIRST};
 use crate::wire::vote::{Certificate, Statement};
-use crate::{Phase, Time};
+use crate::Time;
+use crate::sync::sync_only::Standing;
 
 impl Machine {
     /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
@@ -34,27 +36,43 @@ impl Machine {
             self.order()?;
             self.cx.after(Time::ZERO);
         }
-        let is_fetching = self.fetch.target().is_some() && self.rejoin.phase() == Phase::Serving;
-        self.hush.step(&mut self.cx, &mut self.prober, is_fetching, self.dag.sealed(), self.pace.sealed_at());
-        self.cx.is_hushed = self.hush.is_on(self.cx.now);
         if let Some(logged) = self.storage.seal()
             && let Some(&Statement::Seal(newest)) = self.dag.seal().map(Certificate::statement)
         {
             self.behind.step(&self.cx.params, logged.head, newest, self.cx.now);
         }
+        self.choose_mode();
         self.rejoin.step(&mut self.cx, &self.dag, &self.pace, &mut self.safety, self.ledger.applied());
         self.rejoin.ask_for_rounds(self.pace.entered().max(self.dag.sealed()), &mut self.demand);
         self.safety.set_fence(self.rejoin.fence());
         Ok(())
     }
 
+    /// Leaves the rounds in order to fetch, or goes back to them.
+    fn choose_mode(&mut self) {
+        let standing = Standing {
+            logged: self.ledger.applied(),
+            sealed: self.dag.sealed(),
+            sealed_at: self.pace.sealed_at(),
+            answered_at: self.prober.answered_at(),
+            is_far: self.behind.is_far(),
+        };
+        self.sync_only.step(&mut self.cx, standing);
+        self.cx.is_sync_only = self.sync_only.is_on();
+        if self.sync_only.is_in_doubt(&self.cx) {
+            self.prober.ask_panel(&mut self.cx);
+        }
+    }
+
     /// Whether to give up on the DAG for a seal that the log has lacked since then. A fetch keeps the node from voting for
     /// seals, so repair gets its round trips first, however many rounds the valley seals meanwhile.
     fn is_past_repair(&mut self, since: Time) -> bool {
         let (cx, ordered) = (&mut self.cx, self.ledger.speculated());
+        // On a short path a fetch costs too little to put it off.
+        let repair_time = cx.inflow.path().saturating_sub(ROUND_TRIP_FIRST) * REPAIR_ROUND_TRIPS;
         ordered < self.dag.floor()
-            || cx.is_hushed
-            || cx.is_due(since + cx.timers.repair_timeout())
+            || cx.is_sync_only
+            || cx.is_due(since + repair_time)
                 && (ordered < usual_floor(&cx.params, &self.dag)
                     || cx.is_due(since + cx.timers.vertex_timeout()))
     }

@@ -117,7 +117,7 @@ impl Machine {
             cx.outbox.send_copy(cx.peers.all(), &message);
         }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
-        cx.peers.heard(ticket.holder, cx.now);
+        cx.peers.took_part(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);
         self.forwarder.review();
     }

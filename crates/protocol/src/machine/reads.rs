@@ -8,7 +8,7 @@ use tidewatch_proof::{NodeId, Seal};
 
 use super::Machine;
 use super::fork::is_foreign;
-use crate::sync::fetch::{Proof, Request};
+use crate::sync::serve::{Proof, Request};
 use crate::tuning::PEER_READS_MAX;
 use crate::wire::message::Span;
 use crate::wire::vote::{Aggregate, Certificate, Statement};

@@ -33,7 +33,7 @@ impl Machine {
         let has_work = self.demand.has_work(&self.mempool, &self.dag, &self.ledger);
         self.voter.hold_timers(!has_work && !self.cx.is_due(self.pace.sealed_at() + REST_MIN), self.cx.now);
         // An author whose log is behind could carry nobody's entries.
-        if self.rejoin.phase() < Phase::Rejoining || self.cx.is_hushed {
+        if self.rejoin.phase() < Phase::Rejoining || self.cx.is_sync_only {
             return;
         }
         (0..self.cx.params.lanes).for_each(|lane| self.stand(lane));

@@ -1,10 +1,11 @@
 //! What a node knows of its peers and of its own link. It steers whom to send to, and never what to believe.
 //!
-//! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has shown no sign of life
-//! at all, has asked for that, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
+//! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has taken no part
+//! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
 pub(crate) mod contact;
+pub(crate) mod inflow;
 pub(crate) mod outbox;
 pub mod schedule;
 pub(crate) mod shares;
@@ -13,13 +14,14 @@ pub(crate) mod wariness;
 use std::collections::VecDeque;
 
 use rand::Rng;
-use tidewatch_proof::{NodeId, Round, Signers};
+use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
 use crate::tuning::{
-    BANNED_FOR, DRAWS_MAX, HUSH_HONOURED_FOR, HUSH_LULL_MAX, LIVE_FOR, SILENCE_MIN, SILENT_CERTIFICATES,
+    BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENCE_MIN, SILENT_CERTIFICATES,
     SILENT_FOR,
 };
+use crate::wire::message::Message;
 
 pub(crate) struct Peers {
     me: NodeId,
@@ -27,10 +29,8 @@ pub(crate) struct Peers {
     /// Whether each was silent when it was dismissed as an author, and has been ever since.
     has_deserted: Vec<bool>,
     banned_until: Vec<Time>,
-    /// Until when each has asked to be passed over.
-    hushed_until: Vec<Time>,
-    /// The newest seal that each has named in asking.
-    hushed_in: Vec<Round>,
+    /// When each last took part in the rounds.
+    active_at: Vec<Option<Time>>,
     /// When the latest certificates came, newest first.
     certified_at: VecDeque<Time>,
     /// What a peer did before this no longer counts.
@@ -48,8 +48,7 @@ impl Peers {
             heard_at: vec![None; nodes],
             has_deserted: vec![false; nodes],
             banned_until: vec![Time::ZERO; nodes],
-            hushed_until: vec![Time::ZERO; nodes],
-            hushed_in: vec![0; nodes],
+            active_at: vec![None; nodes],
             certified_at: VecDeque::new(),
             stale_before: None,
             active: nodes,
@@ -62,6 +61,23 @@ impl Peers {
         (self.heard_at[peer.index()], self.has_deserted[peer.index()]) = (Some(now), false);
     }
 
+    /// Notes a peer's message. One that only fetches the log still asks, answers and offers, which shows no part in the rounds.
+    pub(crate) fn said(&mut self, peer: NodeId, message: &Message, now: Time) {
+        let takes_part = match message {
+            Message::Probe(probe) => !probe.known.is_empty(),
+            Message::Certificate(_) | Message::Ticket(_) | Message::Taken(..) | Message::Hello(_) => true,
+            _ => message.is_work(),
+        };
+        if takes_part {
+            self.took_part(peer, now);
+        }
+    }
+
+    pub(crate) fn took_part(&mut self, peer: NodeId, now: Time) {
+        self.heard(peer, now);
+        self.active_at[peer.index()] = Some(now);
+    }
+
     /// Notes that an author has been dismissed. A silent one is inactive at once: all nodes learn of that at about one
     /// moment, and the next vertices, which carry all that has waited, must not have it for a relay.
     pub(crate) fn dismissed(&mut self, author: NodeId, now: Time) {
@@ -71,7 +87,7 @@ impl Peers {
 
     /// Takes the signers of a new certificate as signs of life.
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
-        signers.iter().for_each(|peer| self.heard(peer, now));
+        signers.iter().for_each(|peer| self.took_part(peer, now));
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
         if let Some(&at) = self.certified_at.get(SILENT_CERTIFICATES - 1) {
@@ -114,29 +130,9 @@ impl Peers {
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_active(&self, peer: NodeId, now: Time) -> bool {
         peer == self.me
-            || self.heard_at[peer.index()] >= self.stale_before
+            || self.active_at[peer.index()] >= self.stale_before
                 && !self.has_deserted[peer.index()]
-                && !self.is_shut_out(peer, now)
-    }
-
-    /// Notes that a peer asks to be passed over. A liar gains nothing by that, since it could as well drop what it gets.
-    ///
-    /// A node stays hushed only while new seals come, so a request that names no newer one than the last is a repeat or a replay.
-    pub(crate) fn hush(&mut self, peer: NodeId, sealed: Round, now: Time) {
-        if sealed > self.hushed_in[peer.index()] {
-            self.hushed_in[peer.index()] = sealed;
-            self.hushed_until[peer.index()] = now + HUSH_HONOURED_FOR;
-        }
-    }
-
-    fn is_shut_out(&self, peer: NodeId, now: Time) -> bool {
-        let is_spared = || self.certified_at.front().is_some_and(|&at| now < at + HUSH_LULL_MAX);
-        self.is_banned(peer, now) || now < self.hushed_until[peer.index()] && is_spared()
-    }
-
-    /// Whether a sign of life at this moment still counts.
-    pub(crate) fn is_recent(&self, at: Option<Time>) -> bool {
-        at >= self.stale_before
+                && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
@@ -151,6 +147,12 @@ impl Peers {
     /// Whether a peer has been silent for seconds, while the valley went on without it.
     pub(crate) fn is_gone(&self, peer: NodeId, now: Time) -> bool {
         !self.is_active(peer, now) && !self.is_live(peer, now)
+    }
+
+    /// Whether a peer is worth a request. In a stall most peers have nothing to say, so a sign of life counts until the
+    /// valley goes on without them.
+    pub(crate) fn seems_up(&self, peer: NodeId, now: Time) -> bool {
+        self.heard_at[peer.index()].is_some() && !self.is_gone(peer, now) && !self.is_banned(peer, now)
     }
 
     /// Every node, this one included.

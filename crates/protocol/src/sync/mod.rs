@@ -3,8 +3,9 @@
 
 pub(crate) mod behind;
 pub(crate) mod fetch;
-pub(crate) mod hush;
 pub(crate) mod probe;
 pub(crate) mod rejoin;
 pub(crate) mod retention;
 pub(crate) mod seals;
+pub(crate) mod serve;
+pub(crate) mod sync_only;

@@ -1,0 +1,225 @@
+//! Catch-up and mending: pieces of the log, from many peers at once, each checked against a seal as it
+//! arrives. A liar can therefore only be slow, and a slow peer is dropped.
+//!
+//! The [window](crate::peers::inflow) decides how much is asked for at once, and the oldest piece has the first claim on it.
+
+mod copies;
+mod piece;
+mod sources;
+
+use std::collections::VecDeque;
+use std::io;
+
+use tidewatch_proof::{Head, NodeId, Seal};
+
+use self::copies::Copies;
+use self::piece::{Piece, State};
+use self::sources::Sources;
+use crate::context::Context;
+use crate::peers::inflow::Subject;
+use crate::sync::serve::piece_end;
+use crate::tuning::{PIECES_MAX, TARGET_EXPIRY, WINDOW_MIN};
+use crate::wire::message::Fragment;
+use crate::{Basis, Log, Rejected, Time};
+
+#[derive(Default)]
+pub(crate) struct Fetch {
+    /// The seal that the log is being fetched up to.
+    target: Option<Seal>,
+    progress_at: Time,
+    /// The pieces that follow the log, in order.
+    pieces: VecDeque<Piece>,
+    mending: Option<Piece>,
+    /// The damage before this index could not be mended, and waits until the rest has been tried.
+    mend_from: u64,
+    /// Whether that has happened since the log was last whole.
+    is_mend_retried: bool,
+    /// A target that was given up, because its log does not begin with this node's.
+    foreign: Option<Seal>,
+    sources: Sources,
+}
+
+impl Fetch {
+    pub(crate) fn target(&self) -> Option<Head> {
+        self.target.as_ref().map(|seal| seal.head)
+    }
+
+    /// Whether there is no target, or one that nobody serves.
+    pub(crate) fn needs_target(&self, now: Time) -> bool {
+        self.target.is_none() || now >= self.progress_at + TARGET_EXPIRY
+    }
+
+    /// Fetches the log up to this seal. Pieces that have been asked for stay good, as the tree only grows.
+    pub(crate) fn aim(&mut self, cx: &Context, seal: Seal) {
+        (self.target, self.progress_at) = (Some(seal), cx.now);
+    }
+
+    /// Gives up the target, since the log has moved on without it.
+    pub(crate) fn cancel(&mut self) {
+        self.target = None;
+        self.pieces.clear();
+    }
+
+    /// The seal of a log that has just turned out not to begin with this node's. None of it has been appended.
+    pub(crate) fn take_foreign(&mut self) -> Option<Seal> {
+        self.foreign.take()
+    }
+
+    /// Appends what has arrived and asks for more. Returns whether the log has just reached its target.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        log: &mut dyn Log,
+        newest: Option<Head>,
+    ) -> io::Result<bool> {
+        self.mend(log, newest)?;
+        while let Some(Piece { root, state: State::Checked(entries, leaves, before), .. }) =
+            self.pieces.front()
+            && !log.is_backed_up()
+        {
+            if *before != Some(log.frontier().root()) {
+                // A piece of an earlier target says nothing of the present one, and is asked for again.
+                self.foreign = self.target.take_if(|seal| seal.head.root == *root);
+                self.pieces.clear();
+                break;
+            }
+            log.append(entries, leaves)?;
+            self.pieces.pop_front();
+            self.progress_at = cx.now;
+        }
+        let frontier = log.frontier();
+        let is_reached =
+            |seal: &mut Seal| seal.head.size == frontier.size() && seal.head.root == frontier.root();
+        if let Some(seal) = self.target.take_if(is_reached) {
+            log.publish(seal)?;
+            return Ok(true);
+        }
+        self.plan(log.frontier().size());
+        self.ask(cx);
+        Ok(false)
+    }
+
+    pub(crate) fn on_fragment(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        fragment: Fragment,
+    ) -> Result<(), Rejected> {
+        let subject = Subject::Fragments(fragment.span.start);
+        let outcome = self.take(cx, from, fragment);
+        cx.inflow.arrived(from, subject, &cx.timers, cx.now);
+        outcome
+    }
+
+    fn take(&mut self, cx: &mut Context, from: NodeId, fragment: Fragment) -> Result<(), Rejected> {
+        let mut asked = None;
+        for piece in self.pieces.iter_mut().chain(&mut self.mending) {
+            // A peer sends one piece after another, so it is not silent on those that wait their turn.
+            if let State::Asked(transfer) = &mut piece.state
+                && transfer.peer == from
+            {
+                transfer.heard_at = cx.now;
+                if piece.span == fragment.span {
+                    asked = Some((*transfer, piece));
+                }
+            }
+        }
+        let Some((transfer, piece)) = asked else { return Ok(()) };
+        if fragment.count == 0 {
+            // A copy without a proof counts only if one peer sent all of it, so that peer has until it expires.
+            if transfer.has_answered && piece.copies.as_ref().is_some_and(Copies::are_wanted) {
+                return Ok(());
+            }
+            if crate::knob("LOG", 0) > 1 { eprintln!("{:?} {} declined {} by {from}", cx.now, cx.me, piece.span.start); }
+            cx.inflow.revise(from, Subject::Fragments(piece.span.start), 1);
+            self.sources.failed(from, transfer.since, cx.now);
+            piece.copies.iter_mut().for_each(Copies::note_refusal);
+            piece.unassign();
+            return Ok(());
+        }
+        piece.add(cx, fragment)?;
+        if let State::Checked(entries, _, before) = &piece.state
+            && (before.is_some()
+                || piece.copies.as_ref().is_some_and(|copies| copies.basis() != Basis::Hearsay))
+        {
+            cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
+            self.sources.served(from);
+        }
+        Ok(())
+    }
+
+    fn mend(&mut self, log: &mut dyn Log, newest: Option<Head>) -> io::Result<()> {
+        if let Some(piece) = &mut self.mending
+            && let (State::Checked(entries, _, before), Some(copies)) = (&piece.state, &piece.copies)
+        {
+            let (span, basis) = (piece.span, if before.is_some() { Basis::Proof } else { copies.basis() });
+            if !log.poll_mend(span.start, entries, basis)? {
+                return Ok(());
+            }
+            match log.damage(span.start).is_some_and(|range| range.start == span.start) {
+                true if basis == Basis::Hearsay => piece.state = State::Unassigned,
+                // Its place in the file may hang on an earlier piece that is still damaged.
+                true => (self.mend_from, self.mending) = (span.end, None),
+                false => self.mending = None,
+            }
+        }
+        let is_hopeless = |piece: &mut Piece| {
+            piece.copies.as_ref().is_some_and(|copies| copies.is_hopeless(piece.has_begun()))
+        };
+        if let Some(piece) = self.mending.take_if(is_hopeless) {
+            (self.mend_from, self.is_mend_retried) = (piece.span.end, true);
+        }
+        if let Some(head) = newest.filter(|_| self.mending.is_none()) {
+            let damage = |from| log.damage(from).filter(|range| range.end <= head.size);
+            if damage(self.mend_from).is_none() {
+                self.mend_from = 0;
+                self.is_mend_retried &= damage(0).is_some();
+            }
+            let copies = Some(Copies::new(self.is_mend_retried));
+            self.mending = damage(self.mend_from).map(|range| Piece::new(range.start, range.end, head, copies));
+        }
+        Ok(())
+    }
+
+    /// Lists the next pieces up to the target.
+    fn plan(&mut self, log_size: u64) {
+        let Some(head) = self.target() else { return };
+        let mut start = self.pieces.back().map_or(log_size, |piece| piece.span.end);
+        while start < head.size && self.pieces.len() < PIECES_MAX {
+            let end = piece_end(start).min(head.size);
+            self.pieces.push_back(Piece::new(start, end, head, None));
+            start = end;
+        }
+    }
+
+    /// Sends the requests that are due, as far as the window allows.
+    fn ask(&mut self, cx: &mut Context) {
+        let (head, holders) = (self.target(), self.target.as_ref().map(|seal| &seal.signers));
+        let (mut is_full, mut has_sources) = (false, true);
+        // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
+        for (place, piece) in self.mending.iter_mut().enumerate().chain(self.pieces.iter_mut().enumerate()) {
+            if let Some(transfer) = piece.expire(cx) {
+                if crate::knob("LOG", 0) > 1 { eprintln!("{:?} {} expired {} by {}", cx.now, cx.me, piece.span.start, transfer.peer); }
+                self.sources.failed(transfer.peer, transfer.since, cx.now);
+            }
+            let is_assigned = piece.transfer().is_some();
+            let Some(need) = piece.need(cx).filter(|_| is_assigned || has_sources) else { continue };
+            let room = if is_full { 0 } else { cx.inflow.room_for(need, &cx.timers, cx.now) };
+            // Each request costs its peer a read, so none is made for a sliver of the window.
+            is_full = place > 0 && room < need.min(cx.inflow.window() / crate::knob("SLIV", 4) as usize);
+            if is_full {
+                piece.hold(cx.now);
+                continue;
+            }
+            if !is_assigned {
+                let is_urgent = piece.copies.is_none() && (place == 0 || piece.failures > 0);
+                match self.sources.choose(cx, holders, is_urgent) {
+                    Some(peer) => piece.assign(peer, head, cx.now),
+                    None => has_sources = false,
+                }
+            }
+            if crate::knob("LOG", 0) > 1 && let Some(t) = piece.transfer() { eprintln!("{:?} {} ask {}/{} of {} need {need} room {room} win {} path {:?} retry {:?}", cx.now, cx.me, piece.span.start, piece.span.size, t.peer, cx.inflow.window(), cx.inflow.path(), cx.inflow.retry(&cx.timers)); }
+            piece.ask(cx, if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room });
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Whom to ask for a piece of the log.
+//!
+//! Each peer gives only its share, so peers take turns. One that declines a piece or lets it time out *rests* for twice
+//! the time that it has wasted, and for twice as long again each further time. A rest only puts others first: nothing
+//! tells a liar from a correct peer whose answers were lost, so it is short, and never leaves the node with nobody to ask.
+
+use std::collections::VecDeque;
+
+use rand::seq::SliceRandom;
+use tidewatch_proof::{NodeId, Signers};
+
+use crate::Time;
+use crate::context::Context;
+use crate::tuning::{SOURCE_REST, TARGET_EXPIRY};
+
+/// The peers, in the order of their turns.
+#[derive(Default)]
+pub(super) struct Sources(VecDeque<Source>);
+
+struct Source {
+    peer: NodeId,
+    asked_at: Time,
+    failed_at: Time,
+    /// Zero unless it has failed since it last served a piece.
+    rest: Time,
+}
+
+impl Sources {
+    /// Takes the turn of the best peer for a piece, or gives `None` if that one is worth waiting for.
+    ///
+    /// The `holders` signed the log's seal. A piece that `is_urgent` holds up others, so it goes to a peer that is answering.
+    pub(super) fn choose(
+        &mut self,
+        cx: &mut Context,
+        holders: Option<&Signers>,
+        is_urgent: bool,
+    ) -> Option<NodeId> {
+        if self.0.is_empty() {
+            let source = |peer| Source { peer, asked_at: Time::ZERO, failed_at: Time::ZERO, rest: Time::ZERO };
+            self.0.extend(cx.peers.all().filter(|&peer| peer != cx.me).map(source));
+            self.0.make_contiguous().shuffle(&mut cx.rng);
+        }
+        let rank = |source: &Source| {
+            let has_log = holders.map_or(cx.is_active(source.peer), |holders| holders.contains(source.peer));
+            let is_answering = source.rest.is_zero() && cx.inflow.has_answered(source.peer);
+            let doubts = u8::from(!has_log) + u8::from(is_urgent && !is_answering);
+            (source.free_at().max(cx.now), doubts, source.free_at().max(source.asked_at))
+        };
+        let candidates = self.0.iter().enumerate().filter(|(_, source)| cx.peers.seems_up(source.peer, cx.now));
+        let (place, best) = candidates.min_by_key(|(_, source)| rank(source))?;
+        if !cx.is_due(best.failed_at + best.rest.min(TARGET_EXPIRY)) {
+            return None;
+        }
+        let source = Source { asked_at: cx.now, ..self.0.remove(place)? };
+        self.0.push_back(source);
+        self.0.back().map(|source| source.peer)
+    }
+
+    /// Notes that a peer has declined a piece, or has let it time out, which it was first asked for then.
+    pub(super) fn failed(&mut self, peer: NodeId, since: Time, now: Time) {
+        // All that it was asked for at one time may be declined or lost together, which counts once.
+        if let Some(source) = self.of(peer).filter(|source| since >= source.failed_at) {
+            source.rest = (source.rest.max(now - since) * 2).clamp(*SOURCE_REST.start(), *SOURCE_REST.end());
+            source.failed_at = now;
+        }
+    }
+
+    /// Notes that it has served one.
+    pub(super) fn served(&mut self, peer: NodeId) {
+        if let Some(source) = self.of(peer) {
+            source.rest = Time::ZERO;
+        }
+    }
+
+    fn of(&mut self, peer: NodeId) -> Option<&mut Source> {
+        self.0.iter_mut().find(|source| source.peer == peer)
+    }
+}
+
+impl Source {
+    fn free_at(&self) -> Time {
+        self.failed_at + self.rest
+    }
+}
