@@ -102,7 +102,7 @@ impl Uploads {
         }
     }
 
-    /// The parts that a request wants, for which its peer is charged.
+    /// The parts that a request wants, for which its peer is charged. Even one part of a piece costs reading it all.
     fn cut(&mut self, Request { from, subject, wanted, .. }: Request, bytes: Option<Vec<u8>>) -> Vec<Part> {
         let bytes = bytes.unwrap_or_default();
         let count = bytes.len().div_ceil(PART_BYTES) as u8;
@@ -121,8 +121,9 @@ impl Uploads {
         if parts.len() <= UPLOAD_DOUBLED_PARTS_MAX {
             parts.extend_from_within(..);
         }
-        *self.served.entry(from).or_default() +=
-            parts.iter().map(|part| part.bytes.len().max(REPLY_BYTES_MIN) as u64).sum::<u64>();
+        let read = if matches!(subject, Subject::Piece { .. }) { READING_COST_BYTES } else { 0 };
+        let sent: usize = parts.iter().map(|part| part.bytes.len().max(REPLY_BYTES_MIN)).sum();
+        *self.served.entry(from).or_default() += (read + sent) as u64;
         parts
     }
 }
@@ -131,10 +132,8 @@ impl Uploads {
 mod tests {
     use super::*;
 
-    /// A fetch is charged for its read, however little is sent. An upload is not.
     #[test]
-    #[should_panic(expected = "more pieces were read than the peer's allowance pays for")]
-    fn known_issue_a_request_for_no_part_of_a_piece_is_charged_for_the_read() {
+    fn a_request_for_no_part_of_a_piece_is_charged_for_the_read() {
         let (mut uploads, size) = (Uploads::default(), crate::PIECE_ENTRIES);
         let (subject, bytes) = (Subject::Piece { start: 0, size }, size * ENTRY_BYTES_USUAL);
         let request = Request { from: NodeId(1), subject, wanted: 0, at: Time::ZERO };
