@@ -34,12 +34,10 @@ A kept receipt must stay valid, so `verify` can still be fooled. [SECURITY.md](.
 
 `sim --swarm --changing` broke no promise in 7,086 seeds from 770000 before the mends, or in 3,044 from 880000 after them. It found none of the four faults.
 
-## What is left
+## Found by reading
 
-- A peer that asks a node for no part of a piece is charged for one part, and the node reads the whole. That is off the protocol's thread, and at most 500 reads a second.
-- A node that was handed an order can keep it, and put it in force at any time until another change ends the epoch.
-- One change can take a key from one gauge and give it to another. Only later changes are refused that key.
-
-All three were found by reading. The first and the last are [open bugs](../docs/known-issues/rosters.md), shown by
-`known_issue_a_request_for_no_part_of_a_piece_is_charged_for_the_read` and `known_issue_one_change_cannot_move_a_key_between_gauges`.
-The second was not tried. It is a limit of the design, since an order names an epoch and no time, and [the guide](../docs/rosters.md) says what to do.
+- **A peer that asked for no part of a piece was charged for one part,** and the node read the whole. A request for a piece now pays 4 KiB for the read, as a fetch does.
+- **One change could take a key from one gauge and give it to another.** A gauge may now gain only a key that no gauge has or had.
+  Such rules apply when a change is signed or staged, and no longer to one that is in force. Otherwise each new rule would strand the valleys whose past breaks it.
+- **A node that was handed an order can keep it,** and put it in force at any time until another change ends the epoch.
+  That is a limit of the design, since an order names an epoch and no time, and [the guide](../docs/rosters.md) says what to do.

@@ -83,11 +83,15 @@ impl NodeRecord {
 
     /// Makes the dear checks: a pairing and a subgroup check.
     pub(crate) fn check_keys(&self, id: usize) -> Result<(), String> {
-        check_ed25519(self.keys.key, "node", id)?;
+        self.check_link_key(id)?;
         if !bls::is_possessed(&self.keys.vote_key, &self.keys.possession) {
             return Err(format!("node {id} does not prove possession of its vote key"));
         }
         Ok(())
+    }
+
+    pub(crate) fn check_link_key(&self, id: usize) -> Result<(), String> {
+        check_ed25519(self.keys.key, "node", id)
     }
 }
 

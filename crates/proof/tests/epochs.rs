@@ -235,13 +235,28 @@ fn an_unsound_change_is_refused_with_its_reason() {
 }
 
 #[test]
-#[should_panic(expected = "a replaced key was given to another gauge")]
-fn known_issue_one_change_cannot_move_a_key_between_gauges() {
+fn one_change_cannot_move_a_key_between_gauges() {
     let story = Story::new();
     let heir = SensorRecord { key: story.roster().sensors()[1].key, ..gauge(2, "culvert") };
-    let change = story.change(|it| it.sensors.extend([(SensorId(1), gauge(1, "weir")), (SensorId(2), heir)]));
-    let successor = Successor::new(story.roster(), &change.to_text().unwrap());
-    assert!(successor.is_err(), "a replaced key was given to another gauge");
+    let [first, second] = [0, 1].map(|id| story.roster().sensors()[id].clone());
+    let swapped =
+        [SensorRecord { key: second.key, ..first.clone() }, SensorRecord { key: first.key, ..second }];
+    for records in [[(1, gauge(1, "weir")), (2, heir)], [0, 1].map(|id| (id, swapped[id as usize].clone()))] {
+        let refusal = story.refusal(|it| it.sensors.extend(records.map(|(id, it)| (SensorId(id), it))));
+        assert!(refusal.contains("revoked or replaced"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_node_stages_no_key_without_proof_of_possession_even_under_a_permit() {
+    let Story { valley, first, .. } = Story::new();
+    let mut rogue = Valley::new([1; 32], 5, 0).unwrap().roster.nodes()[4].clone();
+    rogue.keys.possession = first.nodes()[0].keys.possession;
+    let text = Change { nodes: [(NodeId(4), rogue)].into(), ..Change::to(&first) }.to_text().unwrap();
+    let permit =
+        valley.order(Purpose::Stage, Terms { epoch: 1, roster: [0; 32], text: text.id() }).to_entry();
+    let refusal = Staging { text, permit }.verify(&first).unwrap_err().to_string();
+    assert!(refusal.contains("does not prove possession"), "{refusal}");
 }
 
 #[test]

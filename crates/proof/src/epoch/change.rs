@@ -139,13 +139,16 @@ impl Change {
     fn check_keys(&self, roster: &Roster) -> Result<(), String> {
         self.authority.as_ref().map_or(Ok(()), Authority::check_keys)?;
         self.nodes.iter().try_for_each(|(id, node)| node.check_keys(id.index()))?;
-        let revoked = roster.sensors().iter().filter(|sensor| !sensor.is_active()).map(|sensor| sensor.key);
-        let spent: HashSet<_> = revoked.chain(roster.past.spent_keys()).collect();
+        let present = roster.sensors().iter().map(|sensor| sensor.key);
+        let used: HashSet<_> = present.chain(roster.past.spent_keys()).collect();
         for (id, sensor) in &self.sensors {
-            if roster.sensor(*id).is_none_or(|old| old.key != sensor.key) {
+            let old = roster.sensor(*id);
+            if old.is_none_or(|old| old.key != sensor.key) {
                 sensor.check_key(id.index())?;
             }
-            if sensor.is_active() && spent.contains(&sensor.key) {
+            let gained =
+                sensor.active_key().filter(|&key| old.and_then(SensorRecord::active_key) != Some(key));
+            if gained.is_some_and(|key| used.contains(&key)) {
                 return Err(format!(
                     "the key for sensor {id} was revoked or replaced, so it needs a new one"
                 ));
@@ -156,9 +159,37 @@ impl Change {
 }
 
 impl Successor {
-    /// Applies a change to a roster, and checks the result.
+    /// Applies a change to a roster, and checks the result and each new key. A holder signs, and a node stages, only
+    /// what passes this.
     pub fn new(roster: &Roster, text: &ChangeText) -> Result<Self> {
-        let (change, old) = (Change::from_text(text)?, roster.params());
+        let change = Change::from_text(text)?;
+        let successor = Self::of(roster, &change, text)?;
+        change.check_keys(roster).map_err(Error::Change).map(|()| successor)
+    }
+
+    /// What a change that is in force has led to, if it is what these terms say.
+    ///
+    /// The authority has vouched for its keys, so only those that links are derived from are checked again. A proof of
+    /// possession would cost every start of every program a pairing for each node that has ever joined.
+    pub fn ordered(roster: &Roster, text: &ChangeText, terms: Terms) -> Result<Self> {
+        if terms.text != text.id() {
+            return Err(Error::ForgedOrder);
+        }
+        let change = Change::from_text(text)?;
+        change
+            .nodes
+            .iter()
+            .try_for_each(|(id, node)| node.check_link_key(id.index()))
+            .map_err(Error::Change)?;
+        Self::of(roster, &change, text)?.named_by(terms)
+    }
+
+    pub(super) fn named_by(self, terms: Terms) -> Result<Self> {
+        if self.terms == terms { Ok(self) } else { Err(Error::ForgedOrder) }
+    }
+
+    fn of(roster: &Roster, change: &Change, text: &ChangeText) -> Result<Self> {
+        let old = roster.params();
         if change.epoch != old.epoch {
             return Err(Error::OtherEpoch { named: change.epoch, present: old.epoch });
         }
@@ -173,7 +204,6 @@ impl Successor {
         let are_nodes_same = file.nodes.iter().map(|it| it.keys).eq(roster.nodes().iter().map(|it| it.keys));
         let seated_in = if are_nodes_same { old.seated_in } else { file.epoch };
         let params = Params { network: old.network, seated_in, ..file.params()? };
-        change.check_keys(roster).map_err(Error::Change)?;
 
         // Firmware can follow from these few fields and the keys that have changed, without the text.
         let vote_keys = Vec::from_iter(file.nodes.iter().map(|node| node.keys.vote_key));
@@ -189,14 +219,6 @@ impl Successor {
         ];
         let hash = Sha256::digest(tagged("tidewatch/2/roster", &fields)).into();
         Ok(Self { file, params, terms: Terms { epoch: old.epoch, roster: hash, text: text.id() } })
-    }
-
-    /// The same, if it is what these terms say.
-    pub fn ordered(roster: &Roster, text: &ChangeText, terms: Terms) -> Result<Self> {
-        if terms.text != text.id() {
-            return Err(Error::ForgedOrder);
-        }
-        Some(Self::new(roster, text)?).filter(|successor| successor.terms == terms).ok_or(Error::ForgedOrder)
     }
 }
 

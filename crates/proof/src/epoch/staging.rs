@@ -31,6 +31,9 @@ impl Staging {
     pub fn verify(self, roster: &Roster) -> Result<Staged> {
         let permit = Order::of(&self.permit).ok_or(Error::ForgedOrder)?;
         permit.verify(roster, Purpose::Stage)?;
-        Ok(Staged { successor: Successor::ordered(roster, &self.text, permit.terms)?, staging: self })
+        if permit.terms.text != self.text.id() {
+            return Err(Error::ForgedOrder);
+        }
+        Ok(Staged { successor: Successor::new(roster, &self.text)?.named_by(permit.terms)?, staging: self })
     }
 }
