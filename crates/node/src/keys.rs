@@ -1,10 +1,14 @@
 //! The keys that a node's threads share, so that a submitted entry's signature is checked once.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, SensorId, Signers, VoteSignature};
 use tidewatch_protocol::{Keys, RosterKeys};
+
+/// The signatures of entries that this process has checked, under any roster.
+pub(crate) static CHECKED_ENTRIES: AtomicU64 = AtomicU64::new(0);
 
 /// The roster's keys, with a memory of each sensor's last entry that was checked alone and found true.
 ///
@@ -18,6 +22,11 @@ pub(crate) struct SharedKeys {
 impl SharedKeys {
     pub(crate) fn new(roster: Arc<Roster>, secret: NodeSecret) -> Self {
         Self { keys: RosterKeys::new(roster, secret), verified: Mutex::default() }
+    }
+
+    fn check_anew(&self, entries: &[Entry]) -> bool {
+        CHECKED_ENTRIES.fetch_add(entries.len() as u64, Relaxed);
+        self.keys.check_entries(entries)
     }
 }
 
@@ -43,12 +52,12 @@ impl Keys for SharedKeys {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
-        let [entry] = entries else { return self.keys.check_entries(entries) };
+        let [entry] = entries else { return self.check_anew(entries) };
         let verified = || self.verified.lock().unwrap_or_else(PoisonError::into_inner);
         if verified().get(&entry.sensor()) == Some(entry) {
             return true;
         }
-        let is_true = self.keys.check_entries(entries);
+        let is_true = self.check_anew(entries);
         if is_true {
             verified().insert(entry.sensor(), entry.clone());
         }

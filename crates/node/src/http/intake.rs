@@ -30,6 +30,7 @@ pub struct Waits {
 
 pub(super) struct Intake {
     pub(super) submitted: Family<[(&'static str, &'static str); 1], Counter>,
+    pub(super) submissions: Counter,
     pub(super) wait_seconds: Histogram,
     recent_waits: Mutex<VecDeque<(Instant, Duration)>>,
     /// No larger than the roster, since each was caught by its own signature.
@@ -84,6 +85,7 @@ impl Default for Intake {
     fn default() -> Self {
         Self {
             submitted: Family::default(),
+            submissions: Counter::default(),
             wait_seconds: Histogram::new(WAIT_BUCKETS),
             recent_waits: Mutex::default(),
             equivocators: Mutex::default(),

@@ -141,6 +141,9 @@ fn counters(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     counter("syncs", "Syncs of the disk", disk.syncs);
     counter("scrubbed_pieces", "Pieces of the log read back and checked", disk.scrubbed_pieces);
     counter("mended_pieces", "Damaged pieces fetched again", disk.mended_pieces);
+    counter("checked_entries", "Entries' signatures checked", crate::keys::CHECKED_ENTRIES.load(Relaxed));
+    counter("submissions", "Requests that handed in entries", api.intake.submissions.get());
+    counter("http_bytes", "Bytes to and from HTTP clients", super::socket::CLIENT_BYTES.load(Relaxed));
     counter(
         "http_evicted",
         "Connections closed because the node was short of connections or of memory",

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::net::TcpListener;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use socket2::SockRef;
@@ -22,6 +23,9 @@ const KERNEL_BYTES_MAX: u32 = 64 << 10;
 /// The library works through all that it has read, and this much can hold as many HTTP/2 requests as fill a turn.
 const READ_BYTES_MAX: usize = 2 << 10;
 
+/// The bytes of TCP payload that this process has exchanged with its clients.
+pub(super) static CLIENT_BYTES: AtomicU64 = AtomicU64::new(0);
+
 /// It is read only in its connection's turn, and notes when its client last took bytes.
 pub(super) struct Socket<S: Layer> {
     stream: S,
@@ -34,6 +38,9 @@ pub(super) struct Socket<S: Layer> {
 pub(super) trait Layer: Duplex {
     /// Has what the client has not taken thrown away at the close.
     fn discard_unsent(&self);
+
+    /// Notes bytes that were read or written.
+    fn count(_bytes: usize) {}
 }
 
 /// Sets the options that accepted sockets inherit.
@@ -76,6 +83,7 @@ impl<S: Layer> AsyncRead for Socket<S> {
         let mut piece = [0; READ_BYTES_MAX];
         let mut piece = ReadBuf::new(&mut piece[..buffer.remaining().min(READ_BYTES_MAX)]);
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut piece))?;
+        S::count(piece.filled().len());
         buffer.put_slice(piece.filled());
         Poll::Ready(Ok(()))
     }
@@ -104,7 +112,10 @@ impl<S: Layer> AsyncWrite for Socket<S> {
         if written.is_ready() {
             self.pace.note_write();
         }
-        written
+        written.map_ok(|bytes| {
+            S::count(bytes);
+            bytes
+        })
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -132,6 +143,10 @@ impl Layer for TcpStream {
     fn discard_unsent(&self) {
         // Otherwise the kernel would keep the unsent answer for minutes. It fails only on a dead socket.
         let _ = self.set_zero_linger();
+    }
+
+    fn count(bytes: usize) {
+        CLIENT_BYTES.fetch_add(bytes as u64, Relaxed);
     }
 }
 
