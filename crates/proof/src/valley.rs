@@ -9,7 +9,6 @@ use crate::{
     Successor, Terms, Transition, VoteSignature, merkle,
 };
 
-const RIVER_KM: f64 = 100.0;
 const FIRST_PORT: u16 = 17_000;
 
 /// A roster with all its secrets, for demonstrations, drills and tests.
@@ -26,6 +25,14 @@ pub struct Valley {
 }
 
 impl Valley {
+    /// The length of its river.
+    pub const RIVER_KM: f64 = 100.0;
+
+    /// Where one of so many devices stands, if they are spread evenly.
+    pub fn km(place: usize, count: usize) -> f64 {
+        (1000.0 * Self::RIVER_KM * (place as f64 + 0.5) / count as f64).round() / 1000.0
+    }
+
     /// A valley spread evenly along a river, with its nodes on loopback.
     pub fn new(seed: [u8; 32], nodes: usize, sensors: usize) -> Result<Self> {
         Self::with(seed, nodes, sensors, |_| {})
@@ -42,8 +49,6 @@ impl Valley {
         edit: impl FnOnce(&mut RosterFile),
     ) -> Result<Self> {
         RosterFile::check_size(nodes, sensors)?;
-        let km =
-            |id: usize, count: usize| (1000.0 * RIVER_KM * (id as f64 + 0.5) / count as f64).round() / 1000.0;
         let node_secrets: Vec<_> = (0..nodes).map(|id| Self::node_secret(&seed, NodeId(id as u16))).collect();
         let sensor_secrets: Vec<_> =
             (0..sensors).map(|id| Self::sensor_secret(&seed, SensorId(id as u32))).collect();
@@ -54,13 +59,12 @@ impl Valley {
                 keys: secret.public(),
                 udp,
                 http: format!("http://{udp}"),
-                km: km(id, nodes),
+                km: Self::km(id, nodes),
             }
         });
-        let sensor_records = sensor_secrets
-            .iter()
-            .enumerate()
-            .map(|(id, secret)| SensorRecord::new(secret.public(), format!("gauge-{id}"), km(id, sensors)));
+        let sensor_records = sensor_secrets.iter().enumerate().map(|(id, secret)| {
+            SensorRecord::new(secret.public(), format!("gauge-{id}"), Self::km(id, sensors))
+        });
         let mut file = RosterFile::new("valley", node_records.collect(), sensor_records.collect());
         let keys = |file: &RosterFile| -> (Vec<_>, Vec<_>) {
             (

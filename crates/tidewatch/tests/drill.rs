@@ -67,6 +67,21 @@ fn machines_end_with_one_log_though_one_of_them_has_only_a_liar() {
 }
 
 #[test]
+fn two_machines_grow_renew_and_shrink_a_valley_together() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("growth.toml"), folder.path().join("report.json"));
+    let text = "name='growth'\nnodes=7\nfounders=4\nseconds=9\nload.sensors=280
+        liars=[{nodes='reach:0.8-1', act=['equivocate']}]
+        event=[{at=0, do='add', nodes='all'}, {at=1, do='revoke', nodes='reach:0.5-0.7'},
+        {at=2, do='replace', nodes='reach:0.2-0.7'}, {at=3, do='remove', nodes='reach:0.1-0.4'}]";
+    fs::write(&file, text).unwrap();
+    let (records, logs) = drill_on_machines::<2>(&file, &folder);
+    assert!(logs.iter().all(|log| log.contains("roster 5 is in force")), "{logs:?}");
+    assert!(tidewatch("judge", &file).args(records).arg("--report").arg(&report).status().unwrap().success());
+    assert_eq!(["add", "replace", "remove"].map(|what| kept_promises(&report).faults[what]), [3, 3, 2]);
+}
+
+#[test]
 fn radio_gauges_get_true_receipts_through_a_power_cut_and_a_lost_disk() {
     let (_turn, folder) = take_turn();
     let (file, report) = (folder.path().join("radio.toml"), folder.path().join("report.json"));
@@ -184,14 +199,14 @@ fn kept_promises(path: &Path) -> Report {
     report
 }
 
-/// Hosts on loopback, each with room for its bulletin and five nodes.
+/// Hosts on loopback, each with room for its bulletin and ten more addresses.
 fn free_hosts(count: u16) -> String {
     let is_free =
         |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..9000_u16)).take(1000);
-    let first = firsts.find(|&first| (first..first + 6 * count).all(is_free)).unwrap();
+    let first = firsts.find(|&first| (first..first + 11 * count).all(is_free)).unwrap();
     let hosts = (0..count).zip(["127.0.0.1", "localhost"].iter().cycle());
-    hosts.map(|(index, name)| format!("{name}:{}", first + 6 * index)).collect::<Vec<_>>().join(",")
+    hosts.map(|(index, name)| format!("{name}:{}", first + 11 * index)).collect::<Vec<_>>().join(",")
 }
 
 /// The processes that have not ended, among those whose parent fits.

@@ -96,9 +96,8 @@ pub struct Progress {
 
 /// One machine's witness to a drill. Times count from the load's start.
 pub struct Checker {
-    /// Each epoch's first index, and its keys.
-    epochs: Vec<(u64, Arc<dyn Verifier>)>,
-    nodes: usize,
+    /// Each epoch's first index, its keys and the number of its nodes.
+    epochs: Vec<(u64, Arc<dyn Verifier>, usize)>,
     load_end: Duration,
     record: Record,
     ledger: Ledger,
@@ -126,8 +125,7 @@ impl Checker {
         let blank = |node| NodeRecord { watched: watched.contains(&node), ..NodeRecord::default() };
         let nodes = correct_here.iter().map(|&node| (node, blank(node))).collect();
         Self {
-            epochs: vec![(0, verifier)],
-            nodes: scenario.nodes,
+            epochs: vec![(0, verifier, scenario.founders())],
             load_end: scenario.duration(),
             record: Record { drill: identity(scenario), nodes, ..Record::default() },
             ledger: Ledger::default(),
@@ -140,10 +138,10 @@ impl Checker {
         }
     }
 
-    /// The next roster is in force from this index on. It has as many nodes as the last.
-    pub fn follow(&mut self, first_index: u64, verifier: Arc<dyn Verifier>) {
-        self.epochs.push((first_index, verifier));
-        self.ledger.opened(first_index);
+    /// The next roster is in force.
+    pub fn follow(&mut self, roster: &Roster, verifier: Arc<dyn Verifier>) {
+        self.epochs.push((roster.first_index(), verifier, roster.nodes().len()));
+        self.ledger.opened(roster.first_index());
     }
 
     /// Whether one of this sensor's honest readings has no receipt yet.
@@ -235,11 +233,11 @@ impl Checker {
     pub fn served(&mut self, node: NodeId, start: u64, entries: &[Entry]) {
         let (mut start, mut entries) = (start, entries);
         while !entries.is_empty() {
-            let next = self.epochs.partition_point(|(first, _)| *first <= start);
+            let next = self.epochs.partition_point(|(first, ..)| *first <= start);
             let count = self
                 .epochs
                 .get(next)
-                .map_or(entries.len(), |(end, _)| entries.len().min((end - start) as usize));
+                .map_or(entries.len(), |(end, ..)| entries.len().min((end - start) as usize));
             self.ledger.served(node, start, &entries[..count], &*self.epochs[next - 1].1);
             (start, entries) = (start + count as u64, &entries[count..]);
         }
@@ -421,11 +419,12 @@ impl Checker {
         if self.good_seals.contains(&digest) {
             return true;
         }
-        // Any two quorums must share more than f nodes.
-        let faults = (self.nodes - 1) / 3;
-        let is_quorum = seal.signers.fits(self.nodes) && 2 * seal.signers.count() > self.nodes + faults;
         let epoch = self.epochs.get(epoch_of(seal.head.round) as usize - 1).or(self.epochs.last());
-        let is_good = is_quorum && epoch.is_some_and(|(_, verifier)| verifier.seal(seal));
+        let is_good = epoch.is_some_and(|&(_, ref verifier, nodes)| {
+            // Any two quorums must share more than f nodes.
+            let faults = (nodes - 1) / 3;
+            seal.signers.fits(nodes) && 2 * seal.signers.count() > nodes + faults && verifier.seal(seal)
+        });
         if is_good {
             self.good_seals.insert(digest);
             self.ledger.sealed(seal.head);

@@ -1,9 +1,10 @@
 //! What all the liars of a valley know in advance.
 
-use tidewatch_proof::{NodeId, Params};
+use tidewatch_proof::{NodeId, Params, Roster};
 use tidewatch_protocol::Time;
 
 use crate::network;
+use crate::plan::Seating;
 use crate::scenario::{Act, Scenario};
 
 /// The rate of a flood on a link with no cap.
@@ -27,15 +28,20 @@ pub struct Band {
 impl Band {
     /// The band of a scenario, from each node's act.
     pub fn new(scenario: &Scenario, acts: Vec<Option<Act>>) -> Self {
-        let correct = (0..).map(NodeId).zip(&acts).filter(|(_, act)| act.is_none());
         let (cap, [near_ms, far_ms]) = (scenario.network.uplink_mbit, scenario.network.delay_ms);
         Self {
-            correct: correct.map(|(node, _)| node).collect(),
+            correct: correct(&acts),
             acts,
             seed: scenario.seed,
             delay_range: Time::from_secs_f64((far_ms - near_ms).abs() / 1e3),
             link_mbit: if cap > 0.0 { cap } else { UNCAPPED_MBIT },
         }
+    }
+
+    /// The same band by the ids of a roster, where this one goes by sites.
+    pub fn under(&self, roster: &Roster) -> Self {
+        let acts = Seating::new(roster, self.acts.len()).by_seat(&self.acts);
+        Self { correct: correct(&acts), acts, ..*self }
     }
 
     /// Each node's act, if it has one.
@@ -86,4 +92,8 @@ impl Band {
         let [a, b, c, d, ..] = *hash.as_bytes();
         f64::from(u32::from_le_bytes([a, b, c, d])) / (f64::from(u32::MAX) + 1.0)
     }
+}
+
+fn correct(acts: &[Option<Act>]) -> Vec<NodeId> {
+    (0..).map(NodeId).zip(acts).filter(|(_, act)| act.is_none()).map(|(node, _)| node).collect()
 }

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{NodeId, Params, Round};
+use tidewatch_proof::{NodeId, Params, Roster, Round};
 use tidewatch_protocol::schedule::{Schedule, first_authors};
 use tidewatch_protocol::vote::{Lane, Statement, Term};
 use tidewatch_protocol::{SlotState, Status};
 
+use super::Seating;
 use crate::scenario::Choice;
 
 /// What any node tells anyone of where the valley stands. The newer of two is the greater.
@@ -34,7 +35,14 @@ impl From<Status> for PublicState {
 }
 
 impl PublicState {
-    /// Ranks the nodes for an event, given the bytes that each sent in the last second.
+    /// Ranks the sites for an event, given the bytes that each sent in the last second.
+    pub fn ranked_sites(&self, choice: Choice, roster: &Roster, sent_bytes: &[u64]) -> Vec<NodeId> {
+        let seating = Seating::new(roster, sent_bytes.len());
+        let seats = self.ranking(choice, roster.params(), &seating.by_seat(sent_bytes));
+        seats.into_iter().filter_map(|seat| seating.site(seat)).collect()
+    }
+
+    /// The same by the roster's ids.
     pub fn ranking(&self, choice: Choice, params: Params, sent_bytes: &[u64]) -> Vec<NodeId> {
         match choice {
             Choice::Next(_) => self.next_nodes(params),

@@ -1,18 +1,20 @@
 //! What the authority does for each event that changes the roster.
 
+use std::net::SocketAddr;
+
 use tidewatch_client::roster::SignedChange;
 use tidewatch_proof::{
-    Change, NodeId, NodeRecord, NodeSecret, Purpose, Roster, SensorId, SensorRecord, SensorStatus, Staging,
-    Successor, Valley,
+    Change, NodeId, NodeRecord, NodeSecret, Params, Purpose, Roster, SensorId, SensorRecord, SensorStatus,
+    Staging, Successor, Valley,
 };
 
-use super::Fault;
+use super::{Fault, Seating};
 use crate::scenario::{Effect, Scenario};
 
 /// Turns events into changes. All keys come from the scenario's seed.
 #[derive(Debug, Clone)]
 pub struct Registry {
-    seed: [u8; 32],
+    scenario: Scenario,
     /// The node that each gauge is wired to, those enrolled so far included.
     homes: Vec<NodeId>,
 }
@@ -25,14 +27,18 @@ pub struct Planned {
     pub enrolled: Vec<(SensorId, NodeId)>,
     /// The same for those that are revoked.
     pub revoked: Vec<(SensorId, NodeId)>,
-    /// The new nodes. Each takes the id of the node that it replaces, so ids never shift in a drill.
+    /// The new nodes, in the order of their numbers.
     pub newcomers: Vec<Newcomer>,
+    /// The sites that it leaves vacant.
+    pub vacated: Vec<NodeId>,
 }
 
-/// A node that is to replace another.
+/// A node that is to join.
 pub struct Newcomer {
-    /// Its id.
-    pub seat: NodeId,
+    /// Where it stands.
+    pub site: NodeId,
+    /// Its address, for UDP and HTTP both.
+    pub address: SocketAddr,
     /// Its number in the directory.
     pub number: NodeId,
     /// Its keys.
@@ -57,31 +63,52 @@ impl Registry {
     /// The registry before any change.
     pub fn new(scenario: &Scenario) -> Self {
         let homes = (0..scenario.load.sensors).map(|sensor| NodeId(scenario.home(sensor) as u16));
-        Self { seed: scenario.key_seed(), homes: homes.collect() }
+        Self { scenario: scenario.clone(), homes: homes.collect() }
     }
 
-    /// The change for a fault. It must be in force before the next is planned.
-    pub fn plan(&mut self, roster: &Roster, fault: &Fault) -> Planned {
-        let (enrolled, revoked, newcomers) = Default::default();
-        let mut planned = Planned { change: Change::to(roster), enrolled, revoked, newcomers };
-        for &node in &fault.nodes {
-            match fault.effect {
-                Effect::Enrol => self.enrol(roster, node, &mut planned),
-                Effect::Revoke => self.revoke(roster, node, &mut planned),
-                Effect::Replace => self.replace(roster, node, &mut planned),
+    /// The change for a fault. It must be in force before the next is planned. `addresses` gives two for a site, since
+    /// a newcomer runs beside the node that it replaces.
+    pub fn plan(
+        &mut self,
+        roster: &Roster,
+        fault: &Fault,
+        addresses: impl Fn(NodeId) -> [SocketAddr; 2],
+    ) -> Planned {
+        let (enrolled, revoked, newcomers, vacated) = Default::default();
+        let mut planned = Planned { change: Change::to(roster), enrolled, revoked, newcomers, vacated };
+        let (seating, size) = (Seating::new(roster, self.scenario.nodes), roster.nodes().len());
+        let mut sites = Vec::from_iter(fault.nodes.iter().map(|&site| (seating.seat(site), site)));
+        sites.sort_unstable();
+        for (seat, site) in sites {
+            match (fault.effect, seat) {
+                (Effect::Enrol, _) => self.enrol(site, &mut planned),
+                (Effect::Revoke, _) => self.revoke(roster, site, &mut planned),
+                (Effect::Replace, Some(_)) | (Effect::Add, None) => {
+                    let seat = seat.unwrap_or(NodeId((size + planned.newcomers.len()) as u16));
+                    self.admit(roster, (seat, site), addresses(site), &mut planned);
+                }
+                (Effect::Remove, Some(seat)) => {
+                    planned.change.leavers.insert(seat);
+                    planned.vacated.push(site);
+                }
                 _ => {}
             }
+        }
+        if fault.effect.resizes() {
+            let size = size + planned.newcomers.len() - planned.vacated.len();
+            planned.change.lanes = self.scenario.lanes.or(Some(Params::default_lanes(size)));
+            planned.change.pace_ms = self.scenario.pace_ms.or(Some(Params::default_pace_ms(size)));
         }
         planned
     }
 
-    fn enrol(&mut self, roster: &Roster, home: NodeId, planned: &mut Planned) {
+    fn enrol(&mut self, home: NodeId, planned: &mut Planned) {
         let id = SensorId(self.homes.len() as u32);
-        let key = Valley::sensor_secret(&self.seed, id).public();
-        planned
-            .change
-            .sensors
-            .insert(id, SensorRecord::new(key, format!("gauge-{id}"), roster.nodes()[home.index()].km));
+        let key = Valley::sensor_secret(&self.scenario.key_seed(), id).public();
+        planned.change.sensors.insert(
+            id,
+            SensorRecord::new(key, format!("gauge-{id}"), Valley::km(home.index(), self.scenario.nodes)),
+        );
         planned.enrolled.push((id, home));
         self.homes.push(home);
     }
@@ -98,13 +125,24 @@ impl Registry {
         }
     }
 
-    fn replace(&self, roster: &Roster, seat: NodeId, planned: &mut Planned) {
+    fn admit(
+        &self,
+        roster: &Roster,
+        (seat, site): (NodeId, NodeId),
+        [first, second]: [SocketAddr; 2],
+        planned: &mut Planned,
+    ) {
         let number = NodeId((roster.directory().peers().len() + planned.newcomers.len()) as u16);
-        let secret = Valley::node_secret(&self.seed, number);
-        planned
-            .change
-            .nodes
-            .insert(seat, NodeRecord { keys: secret.public(), ..roster.nodes()[seat.index()].clone() });
-        planned.newcomers.push(Newcomer { seat, number, secret });
+        let secret = Valley::node_secret(&self.scenario.key_seed(), number);
+        let address = if roster.node(seat).is_some_and(|old| old.udp == first) { second } else { first };
+        let record = NodeRecord {
+            name: None,
+            keys: secret.public(),
+            udp: address,
+            http: format!("http://{address}"),
+            km: Valley::km(site.index(), self.scenario.nodes),
+        };
+        planned.change.nodes.insert(seat, record);
+        planned.newcomers.push(Newcomer { site, address, number, secret });
     }
 }

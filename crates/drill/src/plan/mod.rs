@@ -5,21 +5,24 @@ mod aim;
 mod changes;
 mod faults;
 mod forecast;
+mod seating;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{NodeId, Params};
 
+use crate::check;
 use crate::scenario::{Act, Choice, Effect, Scenario};
 pub use aim::PublicState;
 pub use changes::{Newcomer, Planned, Registry};
 pub use faults::{Fault, Faults};
 pub use forecast::{Forecast, Turn};
+pub use seating::{Seating, site_of};
 
 /// The faults of one run, handed out in the order of time.
 #[derive(Debug, Clone)]
@@ -29,6 +32,8 @@ pub struct Plan {
     firings: Vec<Firing>,
     agenda: VecDeque<(Duration, Stage, usize)>,
     faults: Faults,
+    /// The sites that have a node, once the changes so far are in force.
+    seated: BTreeSet<NodeId>,
 }
 
 /// What one node does wrong on purpose.
@@ -80,6 +85,7 @@ impl Plan {
             agenda: agenda(&firings, scenario.duration()),
             firings,
             faults: Faults::default(),
+            seated: (0..scenario.nodes as u16).map(NodeId).collect(),
         };
         for (index, group) in scenario.liars.iter().enumerate() {
             let from = Duration::from_secs_f64(group.from);
@@ -89,7 +95,33 @@ impl Plan {
                 plan.liars[node.index()] = Some(Liar { act, from });
             }
         }
+        plan.seated.retain(|site| site.index() < scenario.founders());
         plan
+    }
+
+    /// The sites that have a node: now, and after each `add` and `remove` to come.
+    pub fn rosters(&self) -> Vec<BTreeSet<NodeId>> {
+        let (mut plan, mut rosters) = (self.clone(), vec![self.seated.clone()]);
+        for &(_, stage, id) in &self.agenda {
+            if stage == Stage::Begin && self.firings[id].fault.effect.resizes() {
+                plan.resize(id);
+                rosters.push(plan.seated.clone());
+            }
+        }
+        rosters
+    }
+
+    /// The sites that have a correct node at the end. Each must then serve the whole log.
+    pub fn finishers(&self) -> Vec<NodeId> {
+        let last = self.rosters().pop().unwrap_or_default();
+        last.into_iter().filter(|site| self.liars[site.index()].is_none()).collect()
+    }
+
+    /// The correct nodes on which `seen_ms` is measured. Their sites are never vacant.
+    pub fn watched(&self) -> Vec<NodeId> {
+        let rosters = self.rosters();
+        let is_ever_vacant = |site| rosters.iter().any(|roster| !roster.contains(&site));
+        check::watched(self.liars.len(), |site| self.liars[site.index()].is_some() || is_ever_vacant(site))
     }
 
     /// Each node's lie, if it has one.
@@ -124,7 +156,11 @@ impl Plan {
         Some(match stage {
             Stage::Snapshot => Step::Snapshot { id },
             Stage::Begin => {
-                let mut nodes = self.choose(self.firings[id].choice, key_nodes, "event", id);
+                let Firing { choice, fault: Fault { effect, .. } } = self.firings[id];
+                let mut nodes = match effect.resizes() {
+                    true => self.resize(id),
+                    false => self.choose(choice, key_nodes, "event", id),
+                };
                 nodes.sort_unstable();
                 let fault = &mut self.firings[id].fault;
                 fault.nodes = nodes;
@@ -158,10 +194,23 @@ impl Plan {
                 key_nodes.iter().position(|key| key == node).unwrap_or(usize::MAX)
             });
         }
-        order.retain(|&node| self.liars[node.index()].is_none() && !self.faults.is_absent(node));
-        let spare = self.scenario.faults().saturating_sub(nodes - order.len());
-        order.truncate(choice.count(nodes, spare));
+        let is_fit = |node: NodeId| self.liars[node.index()].is_none() && !self.faults.is_absent(node);
+        order.retain(|&node| self.seated.contains(&node) && is_fit(node));
+        let size = self.seated.len();
+        order.truncate(choice.count(size, (size.saturating_sub(1) / 3).saturating_sub(size - order.len())));
         order
+    }
+
+    /// Fills or vacates sites. It heeds no other fault, so every roster is known from the start.
+    fn resize(&mut self, id: usize) -> Vec<NodeId> {
+        let (choice, adds) = (self.firings[id].choice, self.firings[id].fault.effect == Effect::Add);
+        let nodes = self.scenario.nodes;
+        let sites = choice.stretch(nodes).unwrap_or(0..nodes).map(|site| NodeId(site as u16));
+        let mut sites = Vec::from_iter(sites.filter(|site| self.seated.contains(site) != adds));
+        sites.shuffle(&mut self.scenario.rng("event", id as u64));
+        sites.truncate(choice.count(nodes, 0));
+        self.seated = &self.seated ^ &sites.iter().copied().collect();
+        sites
     }
 }
 

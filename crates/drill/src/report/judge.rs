@@ -81,7 +81,7 @@ impl<'a> Drill<'a> {
             self.violations.add(None, format!("a record is of {}, not of {drill}", other.drill));
         }
         let plan = Plan::new(self.scenario, None);
-        let correct = plan.liars().iter().filter(|liar| liar.is_none()).count();
+        let correct = plan.finishers().len();
         let recorded: usize = self.records.iter().map(|record| record.nodes.len()).sum();
         if (recorded, self.nodes.len()) != (correct, correct) {
             let what =

@@ -1,6 +1,6 @@
 //! This machine's node processes, kept in line with the faults in force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -28,9 +28,11 @@ const POWER_FAILING: Duration = Duration::from_millis(50);
 pub struct Fleet {
     /// Declared first, so that the processes are gone before their folder.
     members: BTreeMap<NodeId, Member>,
-    /// The nodes that are about to replace some of them. Faults strike both alike.
+    /// The nodes that are about to join, or to replace some of them. Faults strike both alike.
     newcomers: BTreeMap<NodeId, Member>,
-    /// How often a node has been started under each id.
+    /// The sites whose liars have begun.
+    lying: BTreeSet<NodeId>,
+    /// How often a node has been started at each site.
     start_counts: BTreeMap<NodeId, u64>,
     program: PathBuf,
     layout: Layout,
@@ -44,15 +46,14 @@ struct Member {
     /// Its number in the directory, which names its folder.
     number: NodeId,
     process: Option<Process>,
-    lying: bool,
     /// Its disk was full at some time in this life, which gives it the right to stop.
     lacked_room: bool,
     beats: Arc<Beats>,
 }
 
 impl Member {
-    fn new(number: NodeId, lying: bool) -> Self {
-        Self { number, process: None, lying, lacked_room: false, beats: Arc::default() }
+    fn new(number: NodeId) -> Self {
+        Self { number, process: None, lacked_room: false, beats: Arc::default() }
     }
 }
 
@@ -78,7 +79,7 @@ impl Fleet {
         let layout = Layout::new(scratch.path());
         layout.write_roster(&valley.roster)?;
         let mut members = BTreeMap::new();
-        for node in ids(machines.here()) {
+        for node in ids(machines.here()).take_while(|node| node.index() < scenario.founders()) {
             layout.write_node(
                 &valley.roster,
                 node,
@@ -89,13 +90,13 @@ impl Fleet {
                     .link
                     .map(|_| machines.listen_at(machines.coap_addresses()[node.index()].port())),
             )?;
-            members.insert(node, Member::new(node, false));
+            members.insert(node, Member::new(node));
         }
         let machine = (machines.index(), machines.count());
         let part = Part {
             scenario: scenario.clone(),
             config: PathBuf::new(),
-            seat: NodeId(0),
+            site: NodeId(0),
             machine,
             start_count: 0,
             acts,
@@ -103,6 +104,7 @@ impl Fleet {
         Ok(Self {
             members,
             newcomers: BTreeMap::new(),
+            lying: BTreeSet::new(),
             start_counts: BTreeMap::new(),
             program: std::env::current_exe()?,
             layout,
@@ -127,7 +129,7 @@ impl Fleet {
         self.start_counts.get(&node).copied().unwrap_or(0)
     }
 
-    /// Lays out a node that is to replace another. The next [`Fleet::align`] starts it.
+    /// Lays out a node that is to join. The next [`Fleet::align`] starts it.
     pub(super) fn add_newcomer(
         &mut self,
         first: &Roster,
@@ -135,33 +137,31 @@ impl Fleet {
         address: SocketAddr,
     ) -> Result<()> {
         self.layout.write_node(first, newcomer.number, &newcomer.secret, address, None)?;
-        let lying = self.members.get(&newcomer.seat).is_some_and(|member| member.lying);
-        self.newcomers.insert(newcomer.seat, Member::new(newcomer.number, lying));
+        self.newcomers.insert(newcomer.site, Member::new(newcomer.number));
         Ok(())
     }
 
-    /// Kills the nodes that have been replaced. A blank node may then know no live peer, so all are given the new roster.
-    pub(super) fn release_leavers(&mut self, roster: &Roster) -> io::Result<()> {
-        if !self.newcomers.is_empty() {
+    /// Kills the nodes that have left. A blank node may then know no live peer, so all are given the new roster.
+    pub(super) fn release_leavers(&mut self, roster: &Roster, vacated: &[NodeId]) -> io::Result<()> {
+        if roster.params().seated_in == roster.params().epoch {
             let draft = self.layout.roster().with_extension("new");
             fs::write(&draft, roster.to_toml())?;
             fs::rename(draft, self.layout.roster())?;
         }
         self.members.append(&mut self.newcomers);
+        self.retain(|site| !vacated.contains(&site));
         Ok(())
     }
 
     /// Tells a liar that its time has come, at the next [`Fleet::align`].
     pub fn begin_lying(&mut self, node: NodeId) {
-        for members in [&mut self.members, &mut self.newcomers] {
-            members.entry(node).and_modify(|member| member.lying = true);
-        }
+        self.lying.insert(node);
     }
 
     /// Kills a liar, which the next [`Fleet::align`] starts as a correct node.
     pub fn end_lying(&mut self, node: NodeId) {
-        if let Some(member) = self.members.get_mut(&node).filter(|member| member.lying) {
-            (member.process, member.lying) = (None, false);
+        if let Some(member) = self.members.get_mut(&node).filter(|_| self.lying.remove(&node)) {
+            member.process = None;
         }
     }
 
@@ -181,14 +181,14 @@ impl Fleet {
         }
         self.kill(dying);
         for (&node, member) in self.members.iter_mut().chain(&mut self.newcomers) {
-            let situation = Situation { faults: felt_by(node, faults), lying: member.lying };
+            let situation = Situation { faults: felt_by(node, faults), lying: self.lying.contains(&node) };
             if let Some(process) = &mut member.process {
                 member.lacked_room |= faults.is_disk_full(node);
                 process.set_paused(faults.is_paused(node))?;
                 process.tell(situation);
             } else if !(faults.is_down(node) || faults.is_paused(node) || faults.is_disk_full(node)) {
                 let start_count = self.start_counts.entry(node).or_default();
-                (self.part.config, self.part.seat, self.part.start_count) =
+                (self.part.config, self.part.site, self.part.start_count) =
                     (self.layout.config(member.number), node, *start_count);
                 member.process =
                     Some(Process::start(&self.program, &self.part, situation, member.beats.clone())?);
@@ -265,7 +265,7 @@ impl Fleet {
             if self.faults.is_losing_power(*node) {
                 process.tell(Situation {
                     faults: felt_by(*node, &self.faults),
-                    lying: self.members[node].lying,
+                    lying: self.lying.contains(node),
                 });
                 power_fails = true;
             }
@@ -283,7 +283,11 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        self.members.values_mut().filter_map(|member| member.process.as_mut()).for_each(Process::kill);
+        self.members
+            .values_mut()
+            .chain(self.newcomers.values_mut())
+            .filter_map(|member| member.process.as_mut())
+            .for_each(Process::kill);
     }
 }
 

@@ -9,7 +9,7 @@ use tidewatch_proof::{NodeId, RosterFile, Valley};
 
 use crate::scenario::Scenario;
 
-/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it, and then as many again for CoAP.
+/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it, and then as many again for CoAP or newcomers.
 const PORT_DEFAULT: u16 = 7800;
 
 /// The machines of a drill, as one of them sees them. Each runs one stretch of the valley.
@@ -20,7 +20,7 @@ pub struct Machines {
     index: usize,
     /// Each node's address, for UDP and HTTP both.
     addresses: Vec<SocketAddr>,
-    /// Each node's address for CoAP. It listens there only if gauges have a radio link.
+    /// Each node's address for CoAP. It listens there only if gauges have a radio link. Otherwise its successor may.
     coap: Arc<[SocketAddr]>,
 }
 
@@ -79,15 +79,17 @@ impl Machines {
 
     /// The same, after `edit` has set its names and places.
     pub fn valley_with(&self, scenario: &Scenario, edit: impl FnOnce(&mut RosterFile)) -> Result<Valley> {
-        Ok(Valley::with(scenario.key_seed(), scenario.nodes, scenario.load.sensors, |file| {
-            file.lanes = scenario.lanes.unwrap_or(file.lanes);
-            file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
+        Ok(scenario.valley(|file| {
             for (node, &address) in file.nodes.iter_mut().zip(&self.addresses) {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
             edit(file);
-        })?
-        .with_authority(&scenario.key_seed(), 1, None)?)
+        })?)
+    }
+
+    /// The two addresses that a site's nodes take in turn.
+    pub(super) fn addresses(&self, site: NodeId) -> [SocketAddr; 2] {
+        [self.addresses[site.index()], self.coap[site.index()]]
     }
 
     pub(super) fn hosts(&self) -> &[SocketAddr] {

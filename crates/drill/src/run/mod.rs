@@ -13,6 +13,7 @@ mod host;
 mod interrupt;
 mod machines;
 pub mod node;
+mod places;
 mod process;
 mod progress;
 mod radios;
@@ -21,6 +22,7 @@ mod sensor_thread;
 mod sensors;
 mod witness;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -37,6 +39,7 @@ pub use self::fleet::{Death, Fleet};
 pub use self::folder::Scratch;
 pub(crate) use self::interrupt::Interrupt;
 pub use self::machines::Machines;
+use self::places::Places;
 use self::progress::Progress;
 use self::radios::RadioTasks;
 use self::readers::Readers;
@@ -44,7 +47,7 @@ use self::sensor_thread::SensorThread;
 pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Errands, Sensors};
 use self::witness::Witness;
-use crate::check::{self, Checker};
+use crate::check::Checker;
 use crate::gate::Gate;
 use crate::load::{Load, Sign};
 use crate::plan::{Faults, Plan};
@@ -88,8 +91,8 @@ struct Stage {
     bulletin: Bulletin,
     interrupt: Interrupt,
     progress: Progress,
-    http: Http,
-    /// This machine's nodes that do not lie.
+    /// This machine's sites, and those of them whose nodes do not lie.
+    here: Range<usize>,
     correct: Vec<NodeId>,
 }
 
@@ -97,10 +100,6 @@ struct Stage {
 /// [`node::COMMAND`]. An error means that the drill could not be held, not that a promise was broken.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let has = |is_meant: fn(&Effect) -> bool| scenario.events.iter().any(|event| is_meant(&event.effect));
-    ensure!(
-        options.index.is_none() || !has(Effect::changes_roster),
-        "a drill can change the roster on one machine only"
-    );
     ensure!(
         scenario.load.link.is_none() || !has(|it| *it == Effect::Replace),
         "radio gauges cannot follow a `replace`"
@@ -111,17 +110,16 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     };
     let valley = machines.valley(scenario)?;
     let plan = Plan::new(scenario, Some(valley.roster.params()));
-    let mut stage = Stage::set(scenario, options, &machines, &valley, &plan)?;
-    stage.boot()?;
+    let (mut stage, changes) = Stage::set(scenario, options, &machines, &valley, &plan)?;
+    stage.boot(&valley)?;
     let start = stage.await_start(options.start)?;
 
     let roster = Arc::new(valley.roster.clone());
     let seals = Arc::new(SealCache::new(roster.clone()));
-    let watched = check::watched(scenario.nodes, |node| plan.liars()[node.index()].is_some());
-    let witness =
-        Witness::spawn(Checker::new(scenario, roster, &stage.correct, &watched), seals.clone(), start);
-    stage.http = stage.http.following(&seals);
-    let readers = Readers::new(stage.http.clone(), seals.clone(), witness.clone());
+    let (watched, mut finishers) = (plan.watched(), plan.finishers());
+    finishers.retain(|site| stage.here.contains(&site.index()));
+    let witness = Witness::spawn(Checker::new(scenario, roster, &finishers, &watched), seals.clone(), start);
+    let readers = Readers::new(Places::new(seals.clone(), scenario.nodes), witness.clone());
     for &node in &stage.correct {
         stage.runtime.spawn(readers.clone().poll(node));
         if watched.contains(&node) {
@@ -129,10 +127,16 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
         }
     }
     let (http, verifier) = (Http::new(seals.roster()).following(&seals), seals.clone() as _);
+    let places = Places::new(seals.clone(), scenario.nodes);
     for (_, gate) in fleet::ids(machines.here()).flat_map(|home| Gate::at(home, scenario, &verifier)) {
-        stage.runtime.spawn(gates::run(gate, http.clone(), witness.clone()));
+        stage.runtime.spawn(gates::run(gate, http.clone(), places.clone(), witness.clone()));
     }
-    stage.runtime.spawn(gates::read_plainly(scenario.clone(), stage.correct.clone(), http, witness.clone()));
+    stage.runtime.spawn(gates::read_plainly(
+        scenario.clone(),
+        stage.correct.clone(),
+        places,
+        witness.clone(),
+    ));
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
     let (sign, cues) = (signer(valley.clone(), scenario.key_seed()), Cues::new(scenario, &plan));
@@ -149,20 +153,21 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     }
     stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
 
-    let authority = Authority::new(scenario, valley, seals, errands);
+    let authority = Authority::new(scenario, valley, seals, errands, (machines, changes));
     let mut conductor = Conductor::new(scenario, (plan, authority), stage, witness, readers);
     conductor.inject(&cues)?;
     conductor.conclude()
 }
 
 impl Stage {
+    /// Also returns the bulletin for changes of the roster.
     fn set(
         scenario: &Scenario,
         options: &Options,
         machines: &Machines,
         valley: &Valley,
         plan: &Plan,
-    ) -> Result<Self> {
+    ) -> Result<(Self, Bulletin)> {
         // Each node costs the drill two pipes, and up to a connection from each thread.
         tidewatch_node::allow_all_descriptors();
         let workers = std::thread::available_parallelism()?.get().min(WORKERS_MAX);
@@ -178,11 +183,8 @@ impl Stage {
             here.start,
             here.end - 1
         ));
-        let mut bulletin = Bulletin::join(machines, interrupt.clone())?;
-        let terms = (scenario.to_toml()?, options.hosts.clone());
-        if let Some(other) = bulletin.exchange(terms.clone())?.iter().position(|theirs| *theirs != terms) {
-            bail!("machine {other} was given another scenario, or another list of hosts");
-        }
+        let terms = format!("{}{:?}", scenario.to_toml()?, options.hosts);
+        let [bulletin, changes] = Bulletin::join(machines, &terms, interrupt.clone())?;
 
         let acts = plan.acts();
         let correct = fleet::ids(machines.here()).filter(|node| acts[node.index()].is_none()).collect();
@@ -190,23 +192,25 @@ impl Stage {
         if options.keep {
             progress.say(&format!("keeping their files in {}", fleet.folder().display()));
         }
-        // This one compares the nodes' logs, which could never rest at one size if each look added a mark.
-        let http = Http::new(Arc::new(valley.roster.clone())).taking_old_answers();
-        Ok(Self { sensors: Vec::new(), runtime, fleet, bulletin, interrupt, progress, http, correct })
+        Ok((
+            Self { sensors: Vec::new(), runtime, fleet, bulletin, interrupt, progress, here, correct },
+            changes,
+        ))
     }
 
     /// Starts the nodes, and waits until the correct ones serve.
-    fn boot(&mut self) -> Result<()> {
+    fn boot(&mut self, valley: &Valley) -> Result<()> {
+        let http = Http::new(Arc::new(valley.roster.clone())).taking_old_answers();
         self.fleet.align(&Faults::default())?;
         let (began, mut waiting) = (Instant::now(), self.correct.clone());
+        waiting.retain(|&node| valley.roster.node(node).is_some());
         while let Some(node) = waiting.first() {
             ensure!(began.elapsed() < BOOT_PATIENCE, "node {node} has not come to serve");
             self.interrupt.sleep(Duration::from_millis(200))?;
             if let Some(death) = self.fleet.deaths()?.first() {
                 bail!("node {} could not start: {}", death.node, death.last_words);
             }
-            let answers =
-                self.runtime.block_on(join_all(waiting.iter().map(|&node| self.http.page(node, 0, 0))));
+            let answers = self.runtime.block_on(join_all(waiting.iter().map(|&node| http.page(node, 0, 0))));
             let mut answers = answers.iter();
             waiting.retain(|_| answers.next().is_some_and(Result::is_err));
         }

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use axum::http::HeaderMap;
 use futures_util::StreamExt;
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
-use tidewatch_client::{Http, SealCache};
+use tidewatch_client::{Http, HttpError};
 use tidewatch_node::NodeStatus;
-use tidewatch_proof::{NodeId, Params, epoch_of};
+use tidewatch_proof::{NodeId, Roster, epoch_of};
 use tokio::time::{sleep, timeout};
 
 use super::node::START_COUNT_HEADER;
+use super::places::{Places, THERE};
 use super::witness::Witness;
 use crate::check::Promise;
 use crate::plan::PublicState;
@@ -30,23 +31,22 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(super) struct Readers {
-    http: Http,
-    seals: Arc<SealCache>,
+    places: Places,
     witness: Witness,
     /// The largest log that any node here has shown.
     size: Arc<AtomicU64>,
 }
 
 impl Readers {
-    pub(super) fn new(http: Http, seals: Arc<SealCache>, witness: Witness) -> Self {
-        Self { http, seals, witness, size: Arc::default() }
+    pub(super) fn new(places: Places, witness: Witness) -> Self {
+        Self { places, witness, size: Arc::default() }
     }
 
     /// Asks a node for its seal, again and again.
     pub(super) async fn poll(self, node: NodeId) {
         let mut known = 0;
         loop {
-            let answer = self.http.page_with_headers(node, 0, 0).await;
+            let answer = self.page(node, 0, 0).await;
             let size = match answer {
                 Ok((headers, page)) => Some(self.take(node, &headers, page).await),
                 Err(_) => None,
@@ -62,11 +62,14 @@ impl Readers {
     pub(super) async fn follow(self, node: NodeId) {
         let mut next = 0;
         loop {
-            let (url, mut rosters) = (self.http.url(node), self.seals.rosters());
+            let (mut rosters, http) = (self.places.seals.rosters(), self.reach(node));
+            let url = |http: &Option<Http>| http.as_ref().and_then(|http| http.url(THERE));
             let replaced =
-                async { drop(rosters.wait_for(|it| it.node(node).map(|it| &it.http) != url.as_ref()).await) };
+                async { while url(&self.reach(node)) == url(&http) && rosters.changed().await.is_ok() {} };
             let read = async {
-                if let Ok((headers, mut pages)) = self.http.follow_with_headers(node, Some(next)).await {
+                if let Some(http) = &http
+                    && let Ok((headers, mut pages)) = http.follow_with_headers(THERE, Some(next)).await
+                {
                     while let Some(Ok(page)) = pages.next().await {
                         next = page.from + page.entries.len() as u64;
                         self.take(node, &headers, page).await;
@@ -82,7 +85,7 @@ impl Readers {
     pub(super) async fn read_from(self, node: NodeId, mut next: u64) -> u64 {
         let (mut size, mut progressed) = (u64::MAX, Instant::now());
         while next < size {
-            let why = match self.http.page_with_headers(node, next, PAGE_ENTRIES_MAX).await {
+            let why = match self.page(node, next, PAGE_ENTRIES_MAX).await {
                 Ok((_, page)) if page.entries.is_empty() && page.seal.head.size > next => {
                     "an empty page".into()
                 }
@@ -104,20 +107,32 @@ impl Readers {
         next
     }
 
-    pub(super) fn params(&self) -> Params {
-        self.seals.roster().params()
+    pub(super) fn roster(&self) -> Arc<Roster> {
+        self.places.seals.roster()
     }
 
     pub(super) async fn public_state(&self, node: NodeId) -> Option<PublicState> {
-        let status =
-            timeout(STATUS_PATIENCE, self.http.get::<NodeStatus>(node, path::STATUS)).await.ok()?.ok()?;
+        let status = timeout(STATUS_PATIENCE, self.reach(node)?.get::<NodeStatus>(THERE, path::STATUS))
+            .await
+            .ok()?
+            .ok()?;
         Some(status.protocol.into())
+    }
+
+    /// The logs could never rest at one size if each look added a mark, so old answers will do.
+    fn reach(&self, node: NodeId) -> Option<Http> {
+        self.places.reach(node).map(Http::taking_old_answers)
+    }
+
+    async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<(HeaderMap, Page), HttpError> {
+        let http = self.reach(node).ok_or_else(|| HttpError::Connection("its site is vacant".into()))?;
+        http.page_with_headers(THERE, from, limit).await
     }
 
     /// Hands a page to the checker, and returns the size of its seal.
     async fn take(&self, node: NodeId, headers: &HeaderMap, page: Page) -> u64 {
         // The node may have stopped before it could show the roster that its page is under. Another will.
-        let (epoch, mut rosters) = (epoch_of(page.seal.head.round), self.seals.rosters());
+        let (epoch, mut rosters) = (epoch_of(page.seal.head.round), self.places.seals.rosters());
         _ = timeout(MEND_PATIENCE, rosters.wait_for(|roster| roster.params().epoch >= epoch)).await;
         let (size, shown) = (page.seal.head.size, page.clone());
         self.size.fetch_max(size, Ordering::Relaxed);
@@ -130,7 +145,7 @@ impl Readers {
             checker.served(node, shown.from, &shown.entries);
         });
         // The checker has one thread for all nodes, so the hashing is done here.
-        if !page.entries.is_empty() && page.verify(&self.seals.of_any_age()).is_none() {
+        if !page.entries.is_empty() && page.verify(&self.places.seals.of_any_age()).is_none() {
             let what = format!("node {node} serves entries from index {} without proof", page.from);
             self.witness.tell(|checker, _| checker.violation(Promise::Certified, what));
         }

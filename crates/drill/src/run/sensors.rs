@@ -16,6 +16,7 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::places::Places;
 use super::radios::RadioTasks;
 use super::witness::Witness;
 use crate::load::{Greedy, Load, Next, Submission, Timetable};
@@ -75,6 +76,7 @@ impl Errands {
 #[derive(Clone)]
 struct Paths {
     http: Http,
+    places: Places,
     home: NodeId,
     network: watch::Receiver<Network>,
     rng: Arc<Mutex<ChaCha8Rng>>,
@@ -108,7 +110,7 @@ impl Sensors {
         mut inbox: mpsc::UnboundedReceiver<Errand>,
     ) {
         for greedy in load.take_greedy() {
-            tokio::spawn(flood(greedy, self.http.clone(), self.witness.clone()));
+            tokio::spawn(flood(greedy, self.http.clone(), self.places(), self.witness.clone()));
         }
         let (mut timetable, mut forecast) = (Timetable::new(load), forecasts.borrow_and_update().clone());
         loop {
@@ -134,6 +136,10 @@ impl Sensors {
                 tokio::task::consume_budget().await;
             }
         }
+    }
+
+    fn places(&self) -> Places {
+        Places::new(self.seals.clone(), self.scenario.nodes)
     }
 
     fn run_errand(&mut self, errand: Errand, load: &mut Load) {
@@ -175,6 +181,7 @@ impl Sensors {
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
     fn lie(&self, to: NodeId, entry: Entry) {
         self.witness.tell(|checker, _| checker.fault("lying-sensor", 1));
+        let to = self.places().seating().nearest(to);
         let request = Request { id: RequestId(0), to, entries: vec![entry], wait: LIE_WAIT };
         let mut answers = self.http.submit(request);
         let (seals, witness) = (self.seals.clone(), self.witness.clone());
@@ -194,11 +201,12 @@ impl Sensors {
 }
 
 /// Runs a greedy sensor to the load's end.
-async fn flood(mut greedy: Greedy, http: Http, witness: Witness) {
+async fn flood(mut greedy: Greedy, http: Http, places: Places, witness: Witness) {
     while let Some(due) = greedy.deadline() {
         sleep_until(witness.instant(due).into()).await;
         let Some(request) = greedy.poll(witness.now()) else { continue };
-        let (id, answers) = (request.id, http.submit(request));
+        let (id, answers) =
+            (request.id, http.submit(Request { to: places.seating().nearest(request.to), ..request }));
         // The answer is read to its end, since a stream that is dropped early has to be reset.
         let Ok(lines) = timeout(Greedy::PATIENCE, answers.collect::<Vec<_>>()).await else { continue };
         let taken = greedy.answered(witness.now(), id, lines.first());
@@ -215,8 +223,11 @@ pub(crate) fn weathered_client(
     network: watch::Receiver<Network>,
 ) -> (Client, impl Future<Output = ()> + use<>) {
     let mut rng = scenario.rng("client", sensor.0.into());
-    let submitter = Submitter::new(&seals.roster().params(), home, rng.random());
-    let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
+    let places = Places::new(seals.clone(), scenario.nodes);
+    let params = seals.roster().params();
+    let nearest = NodeId(places.seating().nearest(home).0 % params.nodes as u16);
+    let submitter = Submitter::new(&params, nearest, rng.random());
+    let paths = Paths { http, places, home, network, rng: Arc::new(Mutex::new(rng)) };
     Client::with_task(submitter, Arc::new(paths), seals)
 }
 
@@ -235,7 +246,7 @@ impl Paths {
 impl Transport for Paths {
     /// The request, each line of the answer, and its end each make the trip. What is lost leaves silence.
     fn submit(&self, request: Request) -> Answers {
-        let (paths, node) = (self.clone(), request.to);
+        let (paths, node) = (self.clone(), self.places.seating().site(request.to).unwrap_or(self.home));
         if node == self.home {
             return self.http.submit(request);
         }

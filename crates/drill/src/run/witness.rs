@@ -44,7 +44,7 @@ impl Witness {
                             seals.roster().transition(roster.params().epoch).map(|it| roster.follow(it))
                     {
                         roster = Arc::new(next);
-                        checker.follow(roster.first_index(), roster.clone());
+                        checker.follow(&roster, roster.clone());
                     }
                     errand(&mut checker);
                 }

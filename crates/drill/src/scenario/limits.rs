@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Effect, Event, Link, Scenario, ScenarioError, Weather};
+use super::{Choice, Effect, Event, Link, Scenario, ScenarioError, Weather};
+use crate::plan::Plan;
 
 type Checked = Result<(), ScenarioError>;
 
@@ -17,12 +18,14 @@ impl Scenario {
     /// Refuses values that make no sense, and more than f liars.
     pub fn validate(&self) -> Checked {
         within("nodes", self.nodes as f64, 4.0..=4096.0)?;
+        within("founders", self.founders() as f64, 4.0..=self.nodes as f64)?;
         within("seconds", self.seconds, 0.001..=*SECONDS.end())?;
         self.validate_load()?;
         self.validate_link()?;
         self.validate_liars()?;
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
+        self.validate_sizes()?;
         let expect = &self.expect;
         let limits = [
             expect.p99_ms,
@@ -88,6 +91,35 @@ impl Scenario {
                 validate_weather(&Weather { delay_ms, jitter_ms, loss, loss_burst, ..Weather::default() })
             }
         }
+    }
+
+    /// Each roster must bear its own liars.
+    fn validate_sizes(&self) -> Checked {
+        if !self.resizes() {
+            return Ok(());
+        }
+        let invalid = |why: String| Err(ScenarioError::Invalid(why));
+        let sized = self.events.iter().filter(|event| event.effect.resizes()).map(|event| event.nodes);
+        if sized.clone().any(|it| it == Choice::UpToF)
+            || sized.chain(self.liars.iter().map(|group| group.nodes)).any(Choice::is_aimed)
+        {
+            return invalid(
+                "where sites are vacant, choose liars, `add` and `remove` by count, share or reach".into(),
+            );
+        }
+        if self.load.link.is_some() {
+            return invalid("radio gauges need a node at every site".into());
+        }
+        let plan = Plan::new(self, None);
+        for sites in plan.rosters() {
+            let (nodes, liars) =
+                (sites.len(), sites.iter().filter(|it| plan.liars()[it.index()].is_some()).count());
+            within("the size of a roster", nodes as f64, self.lanes.unwrap_or(0).max(4).into()..=4096.0)?;
+            if liars > (nodes - 1) / 3 {
+                return invalid(format!("one roster has {liars} liars among only {nodes} nodes"));
+            }
+        }
+        Ok(())
     }
 
     fn validate_liars(&self) -> Checked {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::redact;
+use tidewatch_proof::{RosterFile, Valley, redact};
 
 pub use choice::Choice;
 pub use event::{Act, Effect, Event, LiarGroup};
@@ -30,6 +30,8 @@ pub struct Scenario {
     pub name: String,
     /// How many nodes lie along the valley.
     pub nodes: usize,
+    /// How many of them, from upstream, are in the first roster, if not all. The other sites are vacant.
+    pub founders: Option<usize>,
     /// How long the load lasts.
     pub seconds: f64,
     /// Fixes the keys, the load, the faults and every choice of nodes.
@@ -216,6 +218,29 @@ impl Scenario {
     /// f: the most nodes that may lie.
     pub fn faults(&self) -> usize {
         self.nodes.saturating_sub(1) / 3
+    }
+
+    /// The size of the first roster.
+    pub fn founders(&self) -> usize {
+        self.founders.unwrap_or(self.nodes)
+    }
+
+    /// Whether any site is ever vacant.
+    pub fn resizes(&self) -> bool {
+        self.founders() < self.nodes || self.events.iter().any(|event| event.effect.resizes())
+    }
+
+    /// Its keys and first roster, after `edit` has set addresses, names or places.
+    pub fn valley(&self, edit: impl FnOnce(&mut RosterFile)) -> tidewatch_proof::Result<Valley> {
+        let valley = Valley::with(self.key_seed(), self.founders(), self.load.sensors, |file| {
+            file.lanes = self.lanes.unwrap_or(file.lanes);
+            file.pace_ms = self.pace_ms.unwrap_or(file.pace_ms);
+            for (site, node) in file.nodes.iter_mut().enumerate() {
+                node.km = Valley::km(site, self.nodes);
+            }
+            edit(file);
+        });
+        valley?.with_authority(&self.key_seed(), 1, None)
     }
 
     /// How long the load lasts.

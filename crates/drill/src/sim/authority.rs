@@ -2,13 +2,14 @@
 //! time. Its own messages take no time and are never lost, so it reaches even a node that is cut off.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::roster::SignedChange;
-use tidewatch_proof::{Entry, Roster, Staged};
+use tidewatch_proof::{Entry, NodeId, Roster, Staged};
 use tidewatch_protocol::Input::{Follow, Stage};
 
 use super::host::{Host, Input};
@@ -103,14 +104,16 @@ impl Authority {
     }
 
     fn begin(&mut self, now: Duration, fault: &Fault, sites: &mut [Site], faults: &Faults) -> Current {
-        let (planned, valley) = (self.registry.plan(&self.roster, fault), &self.signatures.valley);
+        // Nothing is sent to these, but a roster's addresses must differ.
+        let addresses = |site: NodeId| [2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], site.0 + 1)));
+        let (planned, valley) = (self.registry.plan(&self.roster, fault, addresses), &self.signatures.valley);
         let (successor, SignedChange { staging, order }) =
             planned.sign(valley, &self.roster).expect("a drill's change is sound");
         let homes: Arc<[_]> =
-            sites[0].post.homes.iter().copied().chain(planned.newcomers.iter().map(|it| it.seat)).collect();
+            sites[0].post.homes.iter().copied().chain(planned.newcomers.iter().map(|it| it.site)).collect();
         sites.iter_mut().for_each(|site| site.post.homes = homes.clone());
         for newcomer in &planned.newcomers {
-            let site = &mut sites[newcomer.seat.index()];
+            let site = &mut sites[newcomer.site.index()];
             let host = site.other.insert(site.host.successor(&self.scenario, newcomer, self.roster.clone()));
             host.set_faults(now, faults, &mut site.post);
         }
@@ -150,10 +153,12 @@ impl Authority {
         }
         let serves = |site: &&Site| is_staged(&site.host) && site.host.is_serving(now);
         let has_caught_up = |host: &Host| is_staged(host) && host.log_size() >= current.sizes[0];
-        let is_ready = |site: &&Site| site.other.as_ref().map_or(serves(site), has_caught_up);
+        let stays = |site: &Site| !current.planned.vacated.contains(&site.post.me);
+        let is_ready = |site: &&Site| site.other.as_ref().map_or(serves(site) && stays(site), has_caught_up);
         // An honest gauge's last readings are saved first, so that every one of them is still promised.
         let is_awaited = current.planned.revoked.iter().any(|&(sensor, _)| checker.waits_for(sensor));
-        if sites.iter().filter(serves).count().min(sites.iter().filter(is_ready).count()) >= quorum
+        if sites.iter().filter(serves).count() >= quorum
+            && sites.iter().filter(is_ready).count() >= current.staged.successor.params.quorum()
             && !is_awaited
         {
             let mut newcomers = sites.iter().filter_map(|site| site.other.as_ref());
@@ -186,6 +191,12 @@ impl Authority {
                 leaver.stop(now, &mut site.post);
                 self.rescue_at = self.rescue_at.min(now + RESCUE_EVERY);
             }
+        }
+        for site in &current.planned.vacated {
+            let Site { host, post, .. } = &mut sites[site.index()];
+            host.stop(now, post);
+            host.is_vacant = true;
+            self.rescue_at = self.rescue_at.min(now + RESCUE_EVERY);
         }
         for &(sensor, home) in &current.planned.enrolled {
             sites[home.index()].sensors.enrol(now, &self.scenario, sensor, home);

@@ -6,16 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Head, NodeId, Params, Round};
+use tidewatch_proof::{Head, NodeId, Params, Round, epoch_of};
 
 use crate::check::Checker;
 
+#[derive(Default)]
 pub(super) struct Heads {
     rounds: BTreeMap<Round, BTreeMap<Head, Backing>>,
     /// The correct nodes that have voted to pass a slot of each round.
     doubters: BTreeMap<Round, BTreeSet<NodeId>>,
-    /// The correct votes that f liars could make a certificate of.
-    sealable: usize,
+    /// For each epoch, the correct votes that f liars could make a certificate of.
+    sealable: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -26,9 +27,12 @@ struct Backing {
 }
 
 impl Heads {
-    pub(super) fn new(params: &Params) -> Self {
-        let sealable = params.quorum() - params.faults();
-        Self { rounds: BTreeMap::new(), doubters: BTreeMap::new(), sealable }
+    pub(super) fn begin_epoch(&mut self, params: &Params) {
+        self.sealable.push(params.quorum() - params.faults());
+    }
+
+    fn sealable(&self, round: Round) -> usize {
+        self.sealable[epoch_of(round) as usize - 1]
     }
 
     pub(super) fn doubted(&mut self, round: Round, node: NodeId) {
@@ -43,7 +47,7 @@ impl Heads {
 
     /// A vote by a node that had decided up to `decided`. Enough to seal a head bind like a decision.
     pub(super) fn voted(&mut self, head: Head, decided: Round, checker: &mut Checker) {
-        let sealable = self.sealable;
+        let sealable = self.sealable(head.round);
         let backing = self.backing(head);
         backing.votes += 1;
         backing.decided = backing.decided.max(if backing.votes < sealable { decided } else { head.round });
@@ -59,7 +63,8 @@ impl Heads {
         if heads.len() == 1 {
             return;
         }
-        let passable = self.doubters.range(..=round).rfind(|(_, nodes)| nodes.len() >= self.sealable);
+        let passable =
+            self.doubters.range(..=round).rfind(|&(&round, nodes)| nodes.len() >= self.sealable(round));
         let newest_doubt = passable.map_or(0, |(&round, _)| round);
         if heads.values().filter(|backing| backing.decided >= newest_doubt).count() > 1 {
             checker.failure(format!("correct nodes vote for two logs in round {round}"));

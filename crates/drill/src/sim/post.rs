@@ -17,6 +17,7 @@ use super::breakdown::Event;
 use crate::gate::{self, Question};
 use crate::liars::Band;
 use crate::network::Network;
+use crate::plan::Seating;
 use crate::radio;
 use crate::scenario::{Effect, Scenario};
 
@@ -103,6 +104,8 @@ pub(super) struct Post {
     pub(super) network: Arc<Network>,
     /// The site of each node, by its number in the directory.
     pub(super) homes: Arc<[NodeId]>,
+    /// The roster that clients go by.
+    pub(super) seating: Seating,
     pub(super) evidence: Vec<Evidence>,
     /// Who lies, if this is a correct node's site in a run that is traced.
     pub(super) tracing: Option<Arc<Band>>,
@@ -117,11 +120,17 @@ pub(super) struct Post {
 }
 
 impl Post {
-    pub(super) fn new(scenario: &Scenario, me: NodeId, network: Arc<Network>, mailboxes: Mailboxes) -> Self {
+    pub(super) fn new(
+        scenario: &Scenario,
+        (me, seating): (NodeId, Seating),
+        network: Arc<Network>,
+        mailboxes: Mailboxes,
+    ) -> Self {
         Self {
             me,
             network,
-            homes: (0..scenario.nodes as u16).map(NodeId).collect(),
+            homes: seating.sites().collect(),
+            seating,
             evidence: Vec::new(),
             tracing: None,
             earliest: Duration::MAX,
@@ -131,6 +140,11 @@ impl Post {
             rng: scenario.rng("client trips", me.0.into()),
             local: Vec::new(),
         }
+    }
+
+    /// The site of the node that has this id in the clients' roster.
+    pub(super) fn site(&self, seat: NodeId) -> NodeId {
+        self.seating.site(seat).expect("clients ask only the nodes of their roster")
     }
 
     /// Posts a letter at `now` that arrives `at`.

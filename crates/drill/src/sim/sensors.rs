@@ -83,14 +83,19 @@ impl Sensors {
                     let (sensor, entries) = (entry.sensor(), vec![entry]);
                     let request = Box::new(Request { id: LIE, to, entries, wait: LIE_WAIT });
                     post.evidence.push(Evidence::Lied);
-                    post.send_for_client(now, to, Content::Request(sensor, request));
+                    post.send_for_client(
+                        now,
+                        post.site(post.seating.nearest(to)),
+                        Content::Request(sensor, request),
+                    );
                 }
             }
         }
         loaded.into_iter().for_each(|sensor| self.wake(now, sensor, post));
         for greedy in &mut self.greedy {
             if let Some(request) = greedy.poll(now - self.origin) {
-                post.send_for_client(now, request.to, Content::Request(greedy.sensor(), request.into()));
+                let to = post.site(post.seating.nearest(request.to));
+                post.send_for_client(now, to, Content::Request(greedy.sensor(), request.into()));
             }
         }
     }
@@ -147,7 +152,7 @@ impl Sensors {
         while let Some(action) = submitter.poll(now) {
             match action {
                 Action::Send(request) | Action::AskLag(request) => {
-                    post.send_for_client(now, request.to, Content::Request(id, request.into()));
+                    post.send_for_client(now, post.site(request.to), Content::Request(id, request.into()));
                 }
                 Action::Cancel(_) => {}
                 Action::Settled { result: Ok(receipt), .. } => {
@@ -168,7 +173,11 @@ impl Sensors {
         }
         let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
         let new = || Sensor {
-            submitter: Submitter::new(&self.params, post.me, seed),
+            submitter: Submitter::new(
+                &self.verifier.params().unwrap_or(self.params),
+                post.seating.nearest(post.me),
+                seed,
+            ),
             spool: VecDeque::new(),
             alarm: None,
         };

@@ -28,11 +28,7 @@ impl Signatures {
     /// If they are real, they are the keys that a drill of the same scenario has.
     pub(super) fn new(scenario: &Scenario, is_real: bool) -> tidewatch_proof::Result<Self> {
         let seed = scenario.key_seed();
-        let valley = Valley::with(seed, scenario.nodes, scenario.load.sensors, |file| {
-            file.lanes = scenario.lanes.unwrap_or(file.lanes);
-            file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
-        })?;
-        let mut valley = valley.with_authority(&seed, 1, None)?;
+        let mut valley = scenario.valley(|_| {})?;
         if !is_real {
             let params = Params { network: seed, seated_in: 0, ..valley.roster.params() };
             valley.roster = valley.roster.with_params(params);

@@ -73,8 +73,9 @@ impl Site {
             if now >= end {
                 return now.min(self.post.earliest);
             } else if let Some((_, ends, payload)) = self.queued.pop_front_if(|_| now == datagram_at) {
-                if let Some(host) =
-                    once(&mut self.host).chain(&mut self.other).find(|host| host.number == ends.to)
+                if let Some(host) = once(&mut self.host)
+                    .chain(&mut self.other)
+                    .find(|host| host.number == ends.to && !host.is_vacant)
                 {
                     host.accept(now, Input::Datagram(ends.from, payload), &mut self.post);
                 }
@@ -97,7 +98,8 @@ impl Site {
             let (questions, evidence) = gate.poll(now - self.host.origin);
             self.post.evidence.extend(evidence.map(Evidence::Gate));
             for question in questions {
-                self.post.send_by_tcp(now, question.draw.to, Content::Question(Box::new(question)));
+                let to = self.post.site(self.post.seating.nearest(question.draw.to));
+                self.post.send_by_tcp(now, to, Content::Question(Box::new(question)));
             }
         }
     }

@@ -20,12 +20,12 @@ use super::sensors::Sensors;
 use super::signatures::Signatures;
 use super::site::Site;
 use super::{Options, Outcome, SetupError, Traffic};
-use crate::check::{self, Checker, Promise};
+use crate::check::{Checker, Promise};
 use crate::gate::Gate;
 use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
-use crate::plan::{Fault, Plan, PublicState, Step};
+use crate::plan::{Fault, Plan, PublicState, Seating, Step};
 use crate::radio::Radios;
 use crate::report;
 use crate::scenario::{Choice, Effect, Scenario};
@@ -76,15 +76,16 @@ impl World {
         let plan = Plan::new(scenario, Some(params));
         let is_liar = |node: NodeId| plan.liars()[node.index()].is_some();
         let everyone = || (0..scenario.nodes as u16).map(NodeId);
-        let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
-        let watched = check::watched(scenario.nodes, is_liar);
+        let (correct, watched) = (plan.finishers(), plan.watched());
+        let (seating, mut heads) = (Seating::new(&signatures.roster, scenario.nodes), Heads::default());
+        heads.begin_epoch(&params);
         let network = Arc::new(Network::new(scenario));
         let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
         let radios = Radios::new(scenario, sign.clone(), signatures.clone());
         let mut sites = Vec::with_capacity(scenario.nodes);
         for node in everyone() {
-            let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
+            let mut post = Post::new(scenario, (node, seating.clone()), network.clone(), mailboxes.clone());
             post.tracing = (options.breakdown && !is_liar(node)).then(|| band.clone());
             let mut host = Host::new(
                 scenario,
@@ -133,7 +134,7 @@ impl World {
             next_second: options.warm_up,
             calm_from: None,
             snapshots: BTreeMap::new(),
-            heads: Heads::new(&params),
+            heads,
             unsaved: (0, Duration::ZERO),
             sent_last_second: vec![0; scenario.nodes],
             traffic: Traffic::default(),
@@ -214,13 +215,19 @@ impl World {
     }
 
     fn follow_roster(&mut self) {
+        let epoch = self.authority.roster.params().epoch;
         for evidence in self.sites.iter().flat_map(|site| &site.post.evidence) {
             if let Evidence::Followed(roster) = evidence
                 && roster.params().epoch > self.authority.roster.params().epoch
             {
-                self.checker.follow(roster.first_index(), self.signatures.begin_epoch(roster));
+                self.checker.follow(roster, self.signatures.begin_epoch(roster));
+                self.heads.begin_epoch(&roster.params());
                 self.authority.roster = roster.clone();
             }
+        }
+        if self.authority.roster.params().epoch > epoch {
+            let seating = Seating::new(&self.authority.roster, self.scenario.nodes);
+            self.sites.iter_mut().for_each(|site| site.post.seating = seating.clone());
         }
     }
 
@@ -388,6 +395,10 @@ impl World {
     fn key_nodes(&self, choice: Choice) -> Vec<NodeId> {
         let correct = self.sites.iter().map(|site| &site.host).filter(|host| host.liar.is_none());
         let status = correct.max_by_key(|host| host.log_size()).and_then(|host| host.status(self.now));
-        status.map(PublicState::from).unwrap_or_default().ranking(choice, self.params, &self.sent_last_second)
+        status.map(PublicState::from).unwrap_or_default().ranked_sites(
+            choice,
+            &self.authority.roster,
+            &self.sent_last_second,
+        )
     }
 }

@@ -1,12 +1,15 @@
 //! The authority of a drill. It applies one change at a time, as `tidewatch roster apply` would.
+//!
+//! Every machine plans each change and starts its own newcomers. The first applies it, and tells the others.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tidewatch_client::SealCache;
-use tidewatch_client::roster::{ApplyError, ApplyOptions, apply, newest};
+use tidewatch_client::roster::{ApplyOptions, SignedChange, apply, newest};
 use tidewatch_proof::{Roster, SensorId, Valley};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -14,6 +17,8 @@ use tokio::task::JoinHandle;
 use super::Conductor;
 use crate::check::Promise;
 use crate::plan::{Fault, Planned, Registry};
+use crate::run::Machines;
+use crate::run::bulletin::Bulletin;
 use crate::run::sensors::{Errand, Errands};
 use crate::run::witness::Witness;
 use crate::scenario::Scenario;
@@ -28,13 +33,18 @@ pub(in crate::run) struct Authority {
     registry: Registry,
     seals: Arc<SealCache>,
     errands: Errands,
+    machines: Machines,
+    bulletin: Arc<Mutex<Bulletin>>,
     queue: VecDeque<Fault>,
     current: Option<Current>,
 }
 
+/// The next roster, or why it is not in force.
+type Verdict = Result<Arc<Roster>, String>;
+
 struct Current {
     planned: Planned,
-    applying: JoinHandle<Result<Arc<Roster>, ApplyError>>,
+    applying: JoinHandle<Result<Verdict>>,
 }
 
 impl Authority {
@@ -43,12 +53,15 @@ impl Authority {
         valley: Valley,
         seals: Arc<SealCache>,
         errands: Errands,
+        (machines, bulletin): (Machines, Bulletin),
     ) -> Self {
         Self {
             valley,
             registry: Registry::new(scenario),
             seals,
             errands,
+            machines,
+            bulletin: Arc::new(bulletin.into()),
             queue: VecDeque::new(),
             current: None,
         }
@@ -70,11 +83,11 @@ impl Conductor {
         let authority = &mut self.authority;
         if let Some(Current { planned, applying }) = authority.current.take_if(|it| it.applying.is_finished())
         {
-            match self.stage.runtime.block_on(applying)? {
+            match self.stage.runtime.block_on(applying)?? {
                 Ok(roster) => {
                     let (now, epoch) = (self.witness.now().as_secs_f64(), roster.params().epoch);
                     self.stage.progress.say(&format!("{now:6.1} s  roster {epoch} is in force"));
-                    self.stage.fleet.release_leavers(&roster)?;
+                    self.stage.fleet.release_leavers(&roster, &planned.vacated)?;
                     authority.seals.advance(roster);
                     for (sensor, home) in planned.enrolled {
                         authority.errands.send(home, Errand::Enrol(sensor, home));
@@ -82,7 +95,7 @@ impl Conductor {
                 }
                 Err(why) => {
                     authority.queue.clear();
-                    self.witness.tell(move |checker, _| checker.violation(Promise::Timely, why.to_string()));
+                    self.witness.tell(move |checker, _| checker.violation(Promise::Timely, why));
                 }
             }
         }
@@ -95,16 +108,15 @@ impl Conductor {
     }
 
     fn begin_change(&mut self, fault: &Fault) -> Result<Current> {
-        let Authority { valley, registry, seals, errands, .. } = &mut self.authority;
+        let Authority { valley, registry, seals, errands, machines, bulletin, .. } = &mut self.authority;
         let roster = seals.roster();
-        let mut planned = registry.plan(&roster, fault);
-        let addresses = tidewatch_node::free_addresses(planned.newcomers.len())?;
-        for ((newcomer, record), address) in
-            planned.newcomers.iter().zip(planned.change.nodes.values_mut()).zip(addresses)
-        {
-            record.udp = address;
-            record.http = format!("http://{address}");
-            self.stage.fleet.add_newcomer(&valley.roster, newcomer, address)?;
+        let planned = registry.plan(&roster, fault, |site| machines.addresses(site));
+        for newcomer in planned.newcomers.iter().filter(|it| machines.here().contains(&it.site.index())) {
+            self.stage.fleet.add_newcomer(
+                &valley.roster,
+                newcomer,
+                machines.listen_at(newcomer.address.port()),
+            )?;
         }
         self.stage.fleet.align(self.plan.faults())?;
         let thefts = Vec::from_iter(planned.revoked.iter().map(|&(sensor, home)| {
@@ -112,7 +124,8 @@ impl Conductor {
             errands.send(home, Errand::Steal(sensor, done));
             (sensor, stolen)
         }));
-        let ((_, change), witness) = (planned.sign(valley, &roster)?, self.witness.clone());
+        let signed = (machines.index() == 0).then(|| planned.sign(valley, &roster)).transpose()?;
+        let (witness, bulletin, seals) = (self.witness.clone(), bulletin.clone(), seals.clone());
         let applying = self.stage.runtime.spawn(async move {
             // An honest gauge's last readings are saved first, so that every one of them is still promised.
             for (sensor, stolen) in thefts {
@@ -121,14 +134,38 @@ impl Conductor {
                     tokio::time::sleep(LOOK_EVERY).await;
                 }
             }
-            let roster = Arc::unwrap_or_clone(roster);
-            match apply(roster.clone(), &change, CAREFUL, |_| {}).await {
-                Err(_) => apply(newest(roster).await.0, &change, BARE, |_| {}).await,
-                applied => applied,
+            exchange(&bulletin, None).await?;
+            let failure = match signed {
+                Some((_, change)) => enact(&roster, &change).await.map(|next| seals.advance(next)).err(),
+                None => None,
+            };
+            if let Some(why) = exchange(&bulletin, failure).await? {
+                return Ok(Err(why));
             }
+            while seals.roster().hash() == roster.hash() {
+                seals.advance(Arc::new(newest(Roster::clone(&roster)).await.0));
+            }
+            // The leavers may be the only nodes that another machine knows.
+            exchange(&bulletin, None).await?;
+            Ok(Ok(seals.roster()))
         });
         Ok(Current { planned, applying })
     }
+}
+
+async fn enact(roster: &Roster, change: &SignedChange) -> Result<Arc<Roster>, String> {
+    let applied = match apply(roster.clone(), change, CAREFUL, |_| {}).await {
+        Err(_) => apply(newest(roster.clone()).await.0, change, BARE, |_| {}).await,
+        applied => applied,
+    };
+    applied.map_err(|why| why.to_string())
+}
+
+/// Waits for every machine, and returns any one's failure. The wait has its own thread, so that it cannot hold up an exit.
+async fn exchange(bulletin: &Arc<Mutex<Bulletin>>, failure: Option<String>) -> Result<Option<String>> {
+    let (bulletin, (reply, notes)) = (bulletin.clone(), oneshot::channel());
+    std::thread::spawn(move || reply.send(bulletin.lock().exchange(failure)).ok());
+    Ok(notes.await??.into_iter().flatten().next())
 }
 
 async fn waits_for(witness: &Witness, sensor: SensorId) -> bool {

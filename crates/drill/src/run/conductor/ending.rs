@@ -110,11 +110,10 @@ impl Conductor {
 
     /// The correct nodes here. A machine that has none needs a log to hold its receipts against, too.
     fn sources(&self) -> Vec<NodeId> {
-        if self.stage.correct.is_empty() {
-            let first = self.plan.liars().iter().position(Option::is_none);
-            return first.map(|index| NodeId(index as u16)).into_iter().collect();
-        }
-        self.stage.correct.clone()
+        let finishers = self.plan.finishers();
+        let here =
+            Vec::from_iter(finishers.iter().copied().filter(|node| self.stage.here.contains(&node.index())));
+        if here.is_empty() { finishers.into_iter().take(1).collect() } else { here }
     }
 
     /// Reads each log from where it was left, to its end.
@@ -135,7 +134,6 @@ impl Conductor {
         self.tick()?;
         let liars = self.plan.liars();
         self.stage.fleet.retain(|node| liars[node.index()].is_none());
-        self.send_rates.retain(|node, _| liars[node.index()].is_none());
         Ok(())
     }
 }

@@ -148,6 +148,7 @@ impl Conductor {
         self.next_tick = TICK * (at.div_duration_f64(TICK) as u32 + 1);
         self.note_deaths()?;
         self.tend_changes()?;
+        self.send_rates.clear();
         for (node, beat) in self.stage.fleet.take_beats() {
             let rate = beat.usage.sent_bytes as f64 / beat.usage.up.as_secs_f64();
             self.send_rates.insert(node, rate as u64);
@@ -200,11 +201,11 @@ impl Conductor {
             |node| notes.iter().find_map(|note| note.send_rates.get(&node)).copied().unwrap_or_default();
         let rates: Vec<_> = crate::run::fleet::ids(0..self.nodes).map(rate).collect();
         let newest = notes.into_iter().map(|note| note.state).max().unwrap_or_default();
-        Ok(newest.ranking(choice, self.readers.params(), &rates))
+        Ok(newest.ranked_sites(choice, &self.readers.roster(), &rates))
     }
 
     fn here<'a>(&'a self, fault: &'a Fault) -> impl Iterator<Item = NodeId> + 'a {
-        fault.nodes.iter().copied().filter(|node| self.send_rates.contains_key(node))
+        fault.nodes.iter().copied().filter(|node| self.stage.here.contains(&node.index()))
     }
 
     fn announce(&self, fault: &Fault, suffix: &str) {

@@ -46,8 +46,8 @@ const BEAT_PERIOD: Duration = Duration::from_millis(250);
 pub(super) struct Part {
     pub(super) scenario: Scenario,
     pub(super) config: PathBuf,
-    /// Its id, or the one that it is to take over.
-    pub(super) seat: NodeId,
+    /// Where it stands.
+    pub(super) site: NodeId,
     /// This machine's place, and how many machines there are.
     pub(super) machine: (usize, usize),
     /// How often the node has been started before.
@@ -90,7 +90,7 @@ pub fn main() -> Result<()> {
     let (meter, mark) = (Arc::new(Meter::default()), Mark::start());
     let part: Part = read_line()?;
     let mut node = Node::load(&part.config)?;
-    let me = part.seat;
+    let me = part.site;
     node.config.udp = Some(node.config.http);
 
     let (network, shim_network) = watch::channel(Network::new(&part.scenario));
@@ -100,8 +100,10 @@ pub fn main() -> Result<()> {
     let shim = Shim::new(node.bind()?, me, &part, shim_network, meter.clone())?;
 
     let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
-    let (band, liars_cue) = (Arc::new(Band::new(&part.scenario, part.acts)), cue.clone());
-    let wrap: Wrap = Box::new(move |engine, setup, _| liars::wrap(engine, setup, &band, &liars_cue));
+    let (band, liars_cue) = (Band::new(&part.scenario, part.acts), cue.clone());
+    let wrap: Wrap = Box::new(move |engine, setup, roster| {
+        liars::wrap(engine, setup, &Arc::new(band.under(roster)), &liars_cue)
+    });
     let (engine, log) = node.start_wrapped(Faulty { inner, me, faults, meter: meter.clone() }, wrap)?;
 
     thread::spawn(move || beat(&meter, mark, &cue));

@@ -58,6 +58,8 @@ pub(super) struct Host {
     band: Arc<Band>,
     /// Whether a reader fetches the node's whole log, again after each start, and then follows it.
     pub(super) is_read: bool,
+    /// Whether it only stands for a site that has no node. It never runs.
+    pub(super) is_vacant: bool,
     me: NodeId,
     params: Params,
     /// Its number in the directory, its keys, and the roster that its config names.
@@ -101,8 +103,8 @@ impl epoch::Host for Cast {
         Arc::new(Metered { keys: self.signatures.node(roster, self.number), meter: self.meter.clone() })
     }
 
-    fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, _: &Roster) -> Box<dyn Engine> {
-        liars::wrap(engine, setup, &self.band, &self.cue)
+    fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, roster: &Roster) -> Box<dyn Engine> {
+        liars::wrap(engine, setup, &Arc::new(self.band.under(roster)), &self.cue)
     }
 }
 
@@ -125,10 +127,11 @@ impl Host {
             downlink: Downlink::new(me, band.acts()),
             band,
             is_read: false,
+            is_vacant: me.index() >= params.nodes,
             me,
             params,
             number: me,
-            public: signatures.roster.nodes()[me.index()].keys,
+            public: signatures.roster.nodes()[me.index() % params.nodes].keys,
             roster: signatures.roster.clone(),
             signatures,
             options: options.clone(),
@@ -165,7 +168,14 @@ impl Host {
         );
         let (number, public) = (newcomer.number, newcomer.secret.public());
         let rng = scenario.rng("host", number.0.into());
-        Self { number, public, roster, rng, ..host.expect("an empty disk in memory takes a store") }
+        Self {
+            number,
+            public,
+            roster,
+            rng,
+            is_vacant: false,
+            ..host.expect("an empty disk in memory takes a store")
+        }
     }
 
     /// Where the node stands among the rosters, if it would answer that question.
@@ -174,7 +184,8 @@ impl Host {
     }
 
     pub(super) fn has_seat_in(&self, roster: &Roster) -> bool {
-        roster.nodes()[self.me.index()].keys == self.public
+        !self.is_vacant
+            && roster.directory().peers().get(self.number.index()).is_some_and(|me| me.seat.is_some())
     }
 
     pub(super) fn is_serving(&self, now: Duration) -> bool {
@@ -187,7 +198,9 @@ impl Host {
 
     /// Whether its reader has all that it serves.
     pub(super) fn is_read_through(&self) -> bool {
-        !self.is_read || self.process.as_ref().is_some_and(|process| process.read >= process.log.size())
+        !self.is_read
+            || self.is_vacant
+            || self.process.as_ref().is_some_and(|process| process.read >= process.log.size())
     }
 
     pub(super) fn log_size(&self) -> u64 {
@@ -251,6 +264,9 @@ impl Host {
 
     /// Starts the node on whatever its disk holds.
     pub(super) fn start(&mut self, now: Duration, post: &mut Post) {
+        if self.is_vacant {
+            return;
+        }
         let Counts { syncs, refusals, .. } = self.disk.counts();
         self.old_refusals = refusals;
         match self.boot(now) {
@@ -324,7 +340,7 @@ impl Host {
         if let Some(process) = &mut self.process {
             process.resume(now);
         }
-        if faults.is_down(self.me) || (self.is_disk_full && was_disk_full) {
+        if self.is_vacant || faults.is_down(self.me) || (self.is_disk_full && was_disk_full) {
             return false;
         }
         // A node whose write was refused is about to stop, though its protocol may not have heard yet.

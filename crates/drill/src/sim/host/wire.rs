@@ -93,6 +93,10 @@ impl Wire for Line<'_> {
     fn note_standing(&mut self, standing: &Standing) {
         self.post.evidence.push(Evidence::Followed(standing.roster.clone()));
         self.standing = Some(standing.clone());
+        let seat = standing.directory.peers().get(self.number.index()).and_then(|me| me.seat);
+        if let Some((conduct, seat)) = self.sent.conduct.as_mut().zip(seat) {
+            conduct.me = seat;
+        }
     }
 
     fn flush(&mut self) {

@@ -17,6 +17,37 @@ fn the_first_seeds_of_the_swarm_keep_every_promise_while_the_roster_changes() {
 }
 
 #[test]
+fn the_first_seeds_of_the_swarm_keep_every_promise_while_the_valley_grows_and_shrinks() {
+    let valleys = Valleys { changing: true, resizing: true, ..Valleys::default() };
+    let tally = swarm::hunt((1..31, valleys), 2, None, &|_, _| {}).unwrap();
+    assert_eq!((tally.seeds, &tally.failures), (30, &Default::default()));
+    assert!(["add", "remove"].iter().all(|&what| tally.faults[what] > 30));
+}
+
+#[test]
+fn the_log_pauses_for_under_a_second_as_a_pilot_grows_fivefold_and_its_founders_leave() {
+    let valley = "founders = 4\nload = { sensors = 100, period_ms = 500 }\nexpect = { stall_ms = 1000, p99_ms = 3000 }\n";
+    let events = change("add", "all") + &change("remove", "reach:0-0.5").replace("at = 1", "at = 4");
+    let report =
+        run(&scenario(20, 7, &format!("{valley}{events}")), &Options::default(), &mut |_| {}).unwrap().report;
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn a_scenario_is_refused_if_any_of_its_rosters_is_too_small_for_its_liars() {
+    let valley = "name = 't'\nnodes = 10\nseconds = 5\nload.sensors = 1\nliars = [{ nodes = 'reach:0-0.2', act = ['twin'] }]\n";
+    for (rest, why) in [
+        ("founders = 6".into(), "2 liars among only 6"),
+        (change("remove", "reach:0.6-1"), "2 liars among only 6"),
+        (change("remove", "7"), "the size of a roster is 3"),
+    ] {
+        let refusal =
+            Scenario::parse(&format!("{valley}{rest}"), &Default::default()).unwrap_err().to_string();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+}
+
+#[test]
 fn the_log_pauses_for_under_a_second_at_an_edge_even_if_every_node_is_replaced() {
     let valley = "load = { sensors = 100, period_ms = 500 }\nexpect = { stall_ms = 1000, p99_ms = 3000 }\n";
     let dead = "[[event]]\nat = 0\ndo = 'kill'\nnodes = 'f'\n";

@@ -125,7 +125,7 @@ fn an_event_that_strikes_no_node_fails_the_run() {
 fn every_drawn_scenario_is_valid() {
     for (large, resting) in [(false, false), (true, false), (false, true), (true, true)] {
         (0..5000).for_each(|seed| {
-            Trial::draw(seed, Valleys { large, resting, lasting: false, changing: seed % 2 == 1 })
+            Trial::draw(seed, Valleys { large, resting, changing: seed % 2 == 1, ..Valleys::default() })
                 .scenario
                 .validate()
                 .unwrap()
