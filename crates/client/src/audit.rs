@@ -5,7 +5,7 @@
 
 use rayon::prelude::*;
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Head, LogState, NodeId, Roster, Seal, SensorId};
+use tidewatch_proof::{Entry, Head, LogState, NodeId, Prefix, Roster, Seal, SensorId};
 
 use crate::api::PAGE_ENTRIES_MAX;
 use crate::{Http, HttpError, SealCache};
@@ -97,14 +97,25 @@ impl<'a> Audit<'a> {
 
     /// Checks a copy's seal. Every copy at least as long must then agree with it.
     pub fn admit(&mut self, name: &str, seal: &Seal) -> Result<Head, Flaw> {
+        self.admit_head(name, seal, seal.head)
+    }
+
+    /// The same for a copy that ends before its seal does.
+    pub fn admit_prefix(&mut self, name: &str, prefix: &Prefix) -> Result<Head, Flaw> {
+        prefix.verify_path().map_err(|_| Flaw::WrongRoot)?;
+        let head = Head { size: prefix.tree.size(), root: prefix.tree.root(), ..prefix.seal.head };
+        self.admit_head(name, &prefix.seal, head)
+    }
+
+    fn admit_head(&mut self, name: &str, seal: &Seal, head: Head) -> Result<Head, Flaw> {
         let epoch = tidewatch_proof::epoch_of(seal.head.round);
         if epoch > self.roster.params().epoch {
             return Err(Flaw::LaterRoster(epoch));
         }
         seal.verify(self.roster).map_err(|_| Flaw::FalseSeal)?;
-        let place = self.claims.partition_point(|claim| claim.head.size <= seal.head.size);
-        self.claims.insert(place, Claim { name: name.to_owned(), head: seal.head, confirmed: false });
-        Ok(seal.head)
+        let place = self.claims.partition_point(|claim| claim.head.size <= head.size);
+        self.claims.insert(place, Claim { name: name.to_owned(), head, confirmed: false });
+        Ok(head)
     }
 
     /// Whether a copy that has passed begins with the log of this head, which was admitted.

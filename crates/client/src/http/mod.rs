@@ -229,6 +229,11 @@ impl Http {
         self.get_proof(node, &format!("{}?from={from}&to={to}", path::CONSISTENCY)).await
     }
 
+    /// The same up to the node's newest seal.
+    pub async fn consistency_from(&self, node: NodeId, from: u64) -> Result<api::Consistency, HttpError> {
+        self.get_proof(node, &format!("{}?from={from}", path::CONSISTENCY)).await
+    }
+
     /// Has the node get a nonce sealed.
     pub async fn prove(&self, node: NodeId, nonce: &Hash) -> Result<FreshProof, HttpError> {
         match self.get_proof(node, &path::NONCE.replace("{nonce}", &hex::encode(nonce))).await {

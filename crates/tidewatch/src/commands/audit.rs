@@ -2,18 +2,21 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
+use futures_util::TryStreamExt;
+use indicatif::ProgressBar;
 use serde_json::json;
+use tidewatch_archive::{Archive, Error, Place};
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Head, NodeId, Receipt, Roster, Seal, redact};
+use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, redact};
 use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
-use crate::output::say;
+use crate::output::{progress, say};
 
 /// Check whole copies of the log: every signature, each sensor's order, the marks, the tree and the seal
 ///
@@ -25,9 +28,9 @@ pub(crate) struct Args {
     /// The valley's roster: the one thing that is trusted
     #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
     roster: PathBuf,
-    /// Nodes' data folders
-    #[arg(value_name = "FOLDER", group = "copies")]
-    folders: Vec<PathBuf>,
+    /// Nodes' data folders, and archives
+    #[arg(value_name = "FOLDER|s3://BUCKET/PREFIX", group = "copies")]
+    places: Vec<Place>,
     /// Running nodes, by their numbers in the roster, such as 0,1,5
     #[arg(long, value_name = "ID", value_delimiter = ',', group = "copies")]
     node: Vec<u16>,
@@ -40,8 +43,9 @@ pub(crate) struct Args {
 }
 
 enum Source {
-    Folder(Box<Inspection>),
-    Node(NodeId),
+    Folder(Box<Inspection>, Seal),
+    Archive(Archive, Prefix),
+    Node(NodeId, Seal),
 }
 
 impl Args {
@@ -50,18 +54,22 @@ impl Args {
     }
 
     async fn audit(self) -> anyhow::Result<()> {
-        let roster = Arc::new(Roster::load(&self.roster)?);
-        let (http, seals) = (Http::new(roster.clone()).taking_old_answers(), SealCache::new(roster.clone()));
-        let folders = Vec::from_iter(self.folders.iter().filter_map(|folder| folder.canonicalize().ok()));
-        ensure!(!has_repeat(&folders) && !has_repeat(&self.node), "one copy is named twice");
+        let mut roster = Arc::new(Roster::load(&self.roster)?);
+        let identity = |place: &Place| match place {
+            Place::Folder(folder) => folder.canonicalize().ok(),
+            Place::S3 { .. } => Some(place.to_string().into()),
+        };
+        let places = Vec::from_iter(self.places.iter().filter_map(identity));
+        ensure!(!has_repeat(&places) && !has_repeat(&self.node), "one copy is named twice");
         let mut opened = Vec::new();
-        for folder in &self.folders {
-            opened.push((folder.display().to_string(), open_folder(folder, &roster)));
+        for place in &self.places {
+            opened.push((place.to_string(), open(place, &mut roster).await));
         }
+        let (http, seals) = (Http::new(roster.clone()).taking_old_answers(), SealCache::new(roster.clone()));
         for node in self.node.iter().copied().map(NodeId) {
             ensure!(node.index() < roster.params().nodes, "the roster has no node {node}");
             let page = http.page(node, 0, 1).await.context("it could not be read");
-            opened.push((format!("node {node}"), page.map(|page| (Source::Node(node), page.seal))));
+            opened.push((format!("node {node}"), page.map(|page| Source::Node(node, page.seal))));
         }
 
         let (mut audit, total, mut passed) = (Audit::new(&roster), opened.len(), 0);
@@ -72,15 +80,14 @@ impl Args {
         }
         let mut copies = Vec::new();
         for (name, copy) in opened {
-            match copy.and_then(|(source, seal)| Ok((audit.admit(&name, &seal)?, source))) {
+            match copy.and_then(|source| Ok((admit(&mut audit, &name, &source)?, source))) {
                 Ok((head, source)) => copies.push((name, head, source)),
                 Err(error) => self.report(&name, &Err(error))?,
             }
         }
         copies.sort_by_key(|(_, head, _)| Reverse(head.size));
         for (name, head, source) in copies {
-            let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")?;
-            let bar = ProgressBar::new(head.size).with_style(style).with_message(name.clone());
+            let bar = progress(&name, head.size);
             let outcome = check(audit.begin(head), source, &http, &seals, &bar).await;
             bar.finish_and_clear();
             passed += usize::from(outcome.is_ok());
@@ -132,10 +139,30 @@ fn has_repeat(names: &[impl Ord]) -> bool {
     BTreeSet::from_iter(names).len() < names.len()
 }
 
-fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)> {
-    let inspection = Inspection::open(FolderDisk::read_only(folder)?, &roster.params())?;
-    let seal = inspection.seal().context("it holds no seal yet, so nothing in it can be confirmed")?.clone();
-    Ok((Source::Folder(Box::new(inspection)), seal))
+/// An archive also brings the roster up to date.
+async fn open(place: &Place, roster: &mut Arc<Roster>) -> anyhow::Result<Source> {
+    const EMPTY: &str = "it holds no seal yet, so nothing in it can be confirmed";
+    match (Archive::open(place, roster.clone()).await, place) {
+        (Err(Error::NoArchive), Place::Folder(folder)) => {
+            let inspection = Inspection::open(FolderDisk::read_only(folder)?, &roster.params())?;
+            let seal = inspection.seal().context(EMPTY)?.clone();
+            Ok(Source::Folder(Box::new(inspection), seal))
+        }
+        (archive, _) => {
+            let mut archive = archive?;
+            let end = archive.end().await?.context(EMPTY)?;
+            archive.check_rosters().await?;
+            *roster = archive.roster().clone();
+            Ok(Source::Archive(archive, end))
+        }
+    }
+}
+
+fn admit(audit: &mut Audit, name: &str, source: &Source) -> anyhow::Result<Head> {
+    Ok(match source {
+        Source::Folder(_, seal) | Source::Node(_, seal) => audit.admit(name, seal)?,
+        Source::Archive(_, end) => audit.admit_prefix(name, end)?,
+    })
 }
 
 /// Returns the number of readings.
@@ -148,8 +175,15 @@ async fn check(
 ) -> anyhow::Result<u64> {
     let mut damaged_cells = 0;
     match source {
-        Source::Node(node) => pass.fetch(http, seals, node, |entries| bar.inc(entries)).await?,
-        Source::Folder(mut inspection) => {
+        Source::Node(node, _) => pass.fetch(http, seals, node, |entries| bar.inc(entries)).await?,
+        Source::Archive(archive, end) => {
+            let mut runs = pin!(archive.entries(0, &end.tree));
+            while let Some((_, entries)) = runs.try_next().await? {
+                pass.feed(&entries)?;
+                bar.inc(entries.len() as u64);
+            }
+        }
+        Source::Folder(mut inspection, _) => {
             for piece in &mut inspection {
                 let entries = piece.map_err(|range| {
                     anyhow!(

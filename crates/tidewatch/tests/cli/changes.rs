@@ -45,7 +45,7 @@ fn diaries(site: &Site) -> String {
     Vec::from_iter(site.nodes.iter().flatten().map(|node| node.lines().join("\n"))).join("\n\n")
 }
 
-fn pilot() -> Site {
+pub(crate) fn pilot() -> Site {
     let mut site = Site::laid_out();
     site.write("first.toml", &site.read("roster.toml"));
     follow_guide(&mut site, "A valley that has no authority", 0);
@@ -58,7 +58,7 @@ fn pilot() -> Site {
     site
 }
 
-fn enact(site: &Site, proposal: &str) -> String {
+pub(crate) fn enact(site: &Site, proposal: &str) -> String {
     site.run(&format!("roster {proposal}"), "");
     site.run("roster sign --key holder-0.key --yes", "");
     let output = site.output("roster apply", "");

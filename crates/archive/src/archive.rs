@@ -1,0 +1,360 @@
+//! An archive's objects: their names, and reading them with every check.
+//!
+//! *Whole* segments are complete subtrees of the log, and stay for ever. What has come since the last of them is in
+//! *recent* segments, which may overlap, and are removed once others cover them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Hash, Prefix, Roster, Snapshot, Transition, epoch_of};
+
+use crate::objects::Objects;
+use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, VERSION};
+use crate::{Error, Header, Place, Result, Segment};
+
+/// The entries in a whole segment, unless the archive was made with fewer: two minutes of the full valley.
+pub const SEGMENT_ENTRIES: u64 = ENTRIES_MAX;
+const SEGMENT_ENTRIES_MIN: u64 = 512;
+/// So that no listing is long.
+const FOLDER_SEGMENTS: u64 = 1000;
+/// The whole segments that a reader has on their way.
+const READ_AHEAD: usize = 2;
+
+const MANIFEST: &str = "archive.json";
+const FIRST_ROSTER: &str = "first-roster.toml";
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    version: u16,
+    #[serde(with = "hex")]
+    network: Hash,
+    segment_entries: u64,
+}
+
+/// An archive, and the roster that its objects are checked against.
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) objects: Objects,
+    segment_entries: u64,
+    roster: Arc<Roster>,
+}
+
+impl Archive {
+    /// Opens an archive, and follows the changes that it holds beyond `roster`.
+    pub async fn open(place: &Place, roster: Arc<Roster>) -> Result<Self> {
+        let objects = Objects::open(place)?;
+        let Manifest { network, segment_entries, .. } = manifest(&objects).await?;
+        if network != roster.params().network {
+            return Err(Error::OtherNetwork);
+        }
+        let mut archive = Self { objects, segment_entries, roster };
+        archive.follow_changes().await?;
+        Ok(archive)
+    }
+
+    /// The same, after making it with segments of this many entries if there is none.
+    pub async fn open_or_create(place: &Place, roster: Arc<Roster>, segment_entries: u64) -> Result<Self> {
+        match Self::open(place, roster.clone()).await {
+            Err(Error::NoArchive) => {}
+            opened => return opened,
+        }
+        if !is_segment_size(segment_entries) {
+            let why =
+                format!("a segment's entries are a power of two from {SEGMENT_ENTRIES_MIN} to {ENTRIES_MAX}");
+            return Err(Error::Place(why));
+        }
+        if let Place::Folder(path) = place {
+            make_folder(path).map_err(|error| Error::Place(format!("cannot make the folder: {error}")))?;
+        }
+        let manifest = Manifest { version: VERSION, network: roster.params().network, segment_entries };
+        Objects::open(place)?.create(MANIFEST, json(&manifest)).await?;
+        Self::open(place, roster).await
+    }
+
+    /// The roster that an archive holds, on its own word alone.
+    pub async fn own_roster(place: &Place) -> Result<Arc<Roster>> {
+        let objects = Objects::open(place)?;
+        manifest(&objects).await?;
+        Ok(Self::open(place, first_roster(&objects).await?).await?.roster)
+    }
+
+    /// The newest roster that is known.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// The entries in each whole segment.
+    pub fn segment_entries(&self) -> u64 {
+        self.segment_entries
+    }
+
+    /// The entries up to the end of the last whole segment.
+    pub async fn whole_size(&self) -> Result<u64> {
+        let mut folders = self.objects.list("segments").await?;
+        folders.sort();
+        while let Some(folder) = folders.pop() {
+            let names = self.objects.list(&format!("segments/{folder}")).await?;
+            if let Some(last) =
+                names.iter().filter_map(|name| name.strip_suffix(".seg")?.parse::<u32>().ok()).max()
+            {
+                return Ok((u64::from(last) + 1) * self.segment_entries);
+            }
+        }
+        Ok(0)
+    }
+
+    /// The tree of all that it holds, under a seal. `None` if it holds nothing yet.
+    pub async fn end(&self) -> Result<Option<Prefix>> {
+        let header = async || {
+            // In this order, since a recent segment is removed only after a whole one has been written.
+            let recent = self.recent().await?.into_iter().max_by_key(|indices| indices.end);
+            let whole = self.whole_size().await?;
+            let last =
+                recent.filter(|it| it.end > whole).or(whole.checked_sub(1).map(|it| self.whole_at(it)));
+            let Some(last) = last else { return Ok(None) };
+            Ok(Some(self.header(last).await?.0.after))
+        };
+        match header().await {
+            Err(Error::Missing(_)) => header().await,
+            header => header,
+        }
+    }
+
+    /// The segment that holds an index.
+    pub async fn segment_at(&self, index: u64) -> Result<Segment> {
+        let segment = async || {
+            let recent =
+                self.recent().await?.into_iter().filter(|it| it.contains(&index)).max_by_key(|it| it.end);
+            match (self.read(self.whole_at(index)).await, recent) {
+                (Err(Error::Missing(_)), Some(recent)) => self.read(recent).await,
+                (whole, _) => whole,
+            }
+        };
+        // A copier may have replaced the recent one meanwhile.
+        match segment().await {
+            Err(Error::Missing(_)) => segment().await,
+            segment => segment,
+        }
+    }
+
+    /// The entries from an index up to `end`, in runs with their first indices. It fails unless they lead to that tree.
+    pub fn entries(
+        &self,
+        from: u64,
+        end: &Frontier,
+    ) -> impl Stream<Item = Result<(u64, Vec<Entry>)>> + use<> {
+        let (archive, size, step) = (self.clone(), end.size(), self.segment_entries);
+        let whole = stream::iter(from / step..size / step).map(move |number| {
+            let archive = archive.clone();
+            let task = tokio::spawn(async move { archive.read(archive.whole_at(number * step)).await });
+            async { task.await.expect("reading does not panic") }
+        });
+        let recent = stream::try_unfold(
+            (self.clone(), from.max(size - size % step)),
+            move |(archive, next)| async move {
+                if next >= size {
+                    return Ok(None);
+                }
+                let segment = archive.segment_at(next).await?;
+                let next = segment.header.indices().end;
+                Ok(Some((segment, (archive, next))))
+            },
+        );
+        let (archive, end, mut tree) = (self.clone(), end.clone(), None::<Frontier>);
+        whole.buffered(READ_AHEAD).chain(recent).and_then(move |segment: Segment| {
+            let start = tree.as_ref().map_or(from, Frontier::size);
+            let indices = segment.header.indices();
+            let joins =
+                |tree: &Frontier| !indices.contains(&tree.size()) || segment.tree_at(tree.size()) == *tree;
+            let fits = tree.iter().all(joins)
+                && joins(&end)
+                && (indices.end != size || segment.header.after.tree == end);
+            tree = Some(segment.header.after.tree);
+            let mut entries = segment.entries;
+            entries.truncate((size - indices.start) as usize);
+            entries.drain(..(start - indices.start) as usize);
+            std::future::ready(if fits {
+                Ok((start, entries))
+            } else {
+                Err(Error::Fork(archive.name(&indices)))
+            })
+        })
+    }
+
+    /// The state at the end of the whole segment that holds an index.
+    pub async fn snapshot(&self, index: u64) -> Result<(Prefix, Snapshot)> {
+        let indices = self.whole_at(index);
+        let (name, (header, place)) = (self.name(&indices), self.header(indices).await?);
+        let bytes = self.objects.read_part(&name, Some(place)).await?;
+        let snapshot = header.snapshot(&bytes).map_err(Error::damaged(&name))?;
+        Ok((header.after, snapshot))
+    }
+
+    /// Stores the changes that `roster` has, and goes on under it if it is later.
+    pub(crate) async fn store_roster(&mut self, roster: Arc<Roster>, stored: &mut usize) -> Result<()> {
+        if roster.params().epoch > self.roster.params().epoch {
+            self.roster = roster;
+        }
+        if *stored == 0 {
+            self.objects.create(FIRST_ROSTER, self.roster.first().to_toml().into()).await?;
+            *stored = 1;
+        }
+        for (epoch, transition) in (1..).zip(self.roster.transitions()).skip(*stored - 1) {
+            if let Err(Error::Missing(name)) = self.change(epoch).await {
+                self.objects.create(&name, json(transition)).await?;
+            }
+            if self.change(epoch).await?.text != transition.text {
+                return Err(Error::OtherChange(epoch));
+            }
+            *stored += 1;
+        }
+        Ok(())
+    }
+
+    /// Follows the changes that have come since it was opened. Checks that its own copies of the first roster and of the
+    /// changes are sound, lead to this roster, and are enough to verify its newest segment.
+    pub async fn check_rosters(&mut self) -> Result<()> {
+        self.follow_changes().await?;
+        let mut alone = Self { roster: first_roster(&self.objects).await?, ..self.clone() };
+        if alone.roster.params().network != self.roster.params().network {
+            return Err(Error::damaged(FIRST_ROSTER)("it is of another network"));
+        }
+        let end = self.end().await?;
+        alone.follow_changes().await?;
+        let mut changes = (1..).zip(alone.roster.transitions().zip(self.roster.transitions()));
+        if let Some((epoch, _)) = changes.find(|(_, (own, known))| own.text != known.text) {
+            return Err(Error::OtherChange(epoch));
+        }
+        let epoch = alone.roster.params().epoch;
+        let is_enough = end.is_none_or(|end| epoch_of(end.seal.head.round) <= epoch);
+        is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
+    }
+
+    async fn follow_changes(&mut self) -> Result<()> {
+        loop {
+            let epoch = self.roster.params().epoch;
+            let next = match self.change(epoch).await {
+                Err(Error::Missing(_)) => return Ok(()),
+                transition => self.roster.follow(&transition?),
+            };
+            self.roster = Arc::new(next.map_err(Error::damaged(&change_name(epoch)))?);
+        }
+    }
+
+    pub(crate) fn whole_at(&self, index: u64) -> Range<u64> {
+        let start = index - index % self.segment_entries;
+        start..start.saturating_add(self.segment_entries)
+    }
+
+    pub(crate) fn name(&self, indices: &Range<u64>) -> String {
+        if *indices != self.whole_at(indices.start) {
+            return format!("recent/{:015}-{:015}.seg", indices.start, indices.end);
+        }
+        let number = indices.start / self.segment_entries;
+        format!("segments/{:06}/{number:09}.seg", number / FOLDER_SEGMENTS)
+    }
+
+    pub(crate) async fn recent(&self) -> Result<Vec<Range<u64>>> {
+        let indices = |name: &String| {
+            let (start, end) = name.strip_suffix(".seg")?.split_once('-')?;
+            Some(start.parse().ok()?..end.parse().ok()?)
+        };
+        Ok(self.objects.list("recent").await?.iter().filter_map(indices).collect())
+    }
+
+    pub(crate) async fn read(&self, indices: Range<u64>) -> Result<Segment> {
+        let (name, is_whole) = (self.name(&indices), indices == self.whole_at(indices.start));
+        let bytes = self.objects.read(&name).await?;
+        let decode = async |roster: Arc<Roster>| {
+            let bytes = bytes.clone();
+            tokio::task::spawn_blocking(move || Segment::decode(&bytes, &roster))
+                .await
+                .expect("decoding does not panic")
+        };
+        let segment = match decode(self.roster.clone()).await {
+            Err(_) => decode(self.newest_roster().await?).await,
+            segment => segment,
+        };
+        let segment = segment.map_err(Error::damaged(&name))?;
+        let fits = segment.header.indices() == indices && segment.snapshot.is_some() == is_whole;
+        fits.then_some(segment)
+            .ok_or("it is not the segment that its name says")
+            .map_err(Error::damaged(&name))
+    }
+
+    /// A segment's header, and the place of its snapshot.
+    pub(crate) async fn header(&self, indices: Range<u64>) -> Result<(Header, Range<u64>)> {
+        let name = self.name(&indices);
+        let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
+        let header = match Header::read(&front, &self.roster) {
+            Err(_) => Header::read(&front, &*self.newest_roster().await?),
+            header => header,
+        };
+        let header = Some(header.map_err(Error::damaged(&name))?).filter(|(it, _)| it.indices() == indices);
+        header.ok_or("it is not the segment that its name says").map_err(Error::damaged(&name))
+    }
+
+    /// The roster after any changes that a copier has stored since this was opened.
+    pub async fn newest_roster(&self) -> Result<Arc<Roster>> {
+        let mut archive = self.clone();
+        archive.follow_changes().await.map(|()| archive.roster)
+    }
+
+    async fn change(&self, epoch: u32) -> Result<Transition> {
+        let name = change_name(epoch);
+        serde_json::from_slice(&self.objects.read(&name).await?).map_err(Error::damaged(&name))
+    }
+}
+
+impl Segment {
+    /// The tree of the log's first `size` entries, for a size within this segment.
+    pub fn tree_at(&self, size: u64) -> Frontier {
+        let mut tree = self.header.before.clone();
+        self.entries[..(size - tree.size()) as usize].iter().for_each(|entry| tree.push(entry.leaf()));
+        tree
+    }
+}
+
+async fn manifest(objects: &Objects) -> Result<Manifest> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u16,
+    }
+    let bytes = match objects.read(MANIFEST).await {
+        Err(Error::Missing(_)) => return Err(Error::NoArchive),
+        bytes => bytes?,
+    };
+    let Versioned { version } = serde_json::from_slice(&bytes).map_err(Error::damaged(MANIFEST))?;
+    if version != VERSION {
+        return Err(Error::OtherFormat(version));
+    }
+    let manifest: Manifest = serde_json::from_slice(&bytes).map_err(Error::damaged(MANIFEST))?;
+    let manifest = Some(manifest).filter(|it| is_segment_size(it.segment_entries));
+    manifest.ok_or("no segment can have that size").map_err(Error::damaged(MANIFEST))
+}
+
+async fn first_roster(objects: &Objects) -> Result<Arc<Roster>> {
+    let text = objects.read(FIRST_ROSTER).await?;
+    Roster::from_toml(&String::from_utf8_lossy(&text)).map(Arc::new).map_err(Error::damaged(FIRST_ROSTER))
+}
+
+fn is_segment_size(entries: u64) -> bool {
+    entries.is_power_of_two() && (SEGMENT_ENTRIES_MIN..=ENTRIES_MAX).contains(&entries)
+}
+
+/// Its parent must be there, so that a disk that is not mounted is noticed.
+fn make_folder(path: &std::path::Path) -> std::io::Result<()> {
+    std::fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })?;
+    std::fs::File::open(path.join(".."))?.sync_all()
+}
+
+fn change_name(epoch: u32) -> String {
+    format!("changes/{epoch:08}.json")
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every field has a form in JSON")
+}

@@ -1,0 +1,171 @@
+//! Adding to an archive.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewatch_client::Reader;
+use tidewatch_client::api::PAGE_ENTRIES_MAX;
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
+
+use crate::tip::Tip;
+use crate::{Archive, Error, Result, Segment};
+
+/// A recent segment begins at a multiple of this, so that it replaces the small ones before it.
+const RECENT_STEP: u64 = 4096;
+/// The pages that are on their way at once.
+const PAGES_AHEAD: usize = 4;
+
+/// Where a [`Copier`] gets the log.
+pub trait Source {
+    /// The newest roster that it knows.
+    fn roster(&self) -> Arc<Roster>;
+
+    /// Exactly these entries, which are a page at most.
+    fn entries(&self, indices: Range<u64>) -> impl Future<Output = Result<Vec<Entry>>>;
+
+    /// The proof that the sealed log begins with this tree.
+    fn prefix(&self, tree: &Frontier) -> impl Future<Output = Result<Prefix>>;
+}
+
+/// Copies the log to an archive. After an error, or a call that was given up, it can simply be called again.
+pub struct Copier {
+    archive: Archive,
+    /// How many of the rosters it has found or put in the archive.
+    rosters: usize,
+    tip: Tip,
+    /// The entries since the last whole segment, and the tree before them.
+    open: Vec<Entry>,
+    before: Frontier,
+    /// The entries up to the end of the last segment of either kind.
+    stored: u64,
+}
+
+impl Source for Reader {
+    fn roster(&self) -> Arc<Roster> {
+        Reader::roster(self)
+    }
+
+    async fn entries(&self, indices: Range<u64>) -> Result<Vec<Entry>> {
+        let unread =
+            |error| Error::Source(format!("cannot read the entries from {} on: {error}", indices.start));
+        Reader::entries(self, indices.clone()).await.map_err(unread)
+    }
+
+    async fn prefix(&self, tree: &Frontier) -> Result<Prefix> {
+        let unproved = |error| {
+            Error::Source(format!(
+                "no node proves that its log begins with the archive's {} entries: {error}",
+                tree.size()
+            ))
+        };
+        Reader::prefix(self, tree).await.map_err(unproved)
+    }
+}
+
+impl Copier {
+    /// Goes on from the archive's end. It reads the last whole segment back, which a killed copier may not have done.
+    pub async fn resume(archive: Archive) -> Result<Self> {
+        let end = archive.end().await?.map(|end| end.tree).unwrap_or_default();
+        let mut tip = Tip::default();
+        if let Some(last) = archive.whole_at(end.size()).start.checked_sub(1) {
+            let Segment { header, snapshot, .. } = archive.read(archive.whole_at(last)).await?;
+            tip = Tip::at(&snapshot.expect("a whole segment has one"), &header.after.tree);
+        }
+        let (before, mut open) = (tip.tree.clone(), Vec::new());
+        let mut recent = pin!(archive.entries(before.size(), &end));
+        while let Some((_, entries)) = recent.try_next().await? {
+            tip.extend(&entries);
+            open.extend(entries);
+        }
+        if tip.tree != end {
+            return Err(Error::Fork("the newest segment".into()));
+        }
+        Ok(Self { archive, rosters: 0, tip, open, before, stored: end.size() })
+    }
+
+    /// The archive, under the newest roster.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// The entries that the archive holds.
+    pub fn stored(&self) -> u64 {
+        self.stored
+    }
+
+    /// Those of them that are in whole segments.
+    pub fn whole_size(&self) -> u64 {
+        self.before.size()
+    }
+
+    /// The tree of all that it has read.
+    pub fn tree(&self) -> &Frontier {
+        &self.tip.tree
+    }
+
+    /// The state after all that it has read.
+    pub fn snapshot(&self) -> Snapshot {
+        self.tip.snapshot()
+    }
+
+    /// Copies towards a sealed size, up to the end of one segment. Returns whether the archive then holds all up to that size,
+    /// except for trailing marks that no reading needs.
+    pub async fn copy_towards(&mut self, source: &impl Source, size: u64) -> Result<bool> {
+        let whole = self.archive.whole_at(self.before.size());
+        let (end, page) = (size.min(whole.end), u64::from(PAGE_ENTRIES_MAX));
+        let starts = (self.tip.tree.size()..end).step_by(page as usize);
+        let pages = stream::iter(starts).map(|start| source.entries(start..end.min(start + page)));
+        let mut pages = pin!(pages.buffered(PAGES_AHEAD));
+        while let Some(entries) = pages.try_next().await? {
+            self.tip.extend(&entries);
+            self.open.extend(entries);
+        }
+        // The last entry that is stored counts too, since it may wait for its mark.
+        let is_idle = (self.stored - whole.start)
+            .checked_sub(1)
+            .is_some_and(|last| self.open[last as usize..].iter().all(Entry::is_mark));
+        if self.tip.tree.size() == whole.end {
+            self.store(source, whole.start, Some(self.tip.snapshot())).await?;
+            self.before = self.tip.tree.clone();
+            self.open.clear();
+        } else if self.stored < self.tip.tree.size() && !is_idle {
+            self.store(source, (self.stored - self.stored % RECENT_STEP).max(whole.start), None).await?;
+        }
+        Ok(self.tip.tree.size() >= size)
+    }
+
+    /// Writes the entries from `start` to the tip, and reads back whichever copier's segment is there then.
+    async fn store(&mut self, source: &impl Source, start: u64, snapshot: Option<Snapshot>) -> Result<()> {
+        let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await?);
+        self.archive.store_roster(source.roster(), &mut self.rosters).await?;
+        let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
+        let mut before = self.before.clone();
+        earlier.iter().for_each(|entry| before.push(entry.leaf()));
+        let name = self.archive.name(&indices);
+        self.archive
+            .objects
+            .create(&name, Segment::encode(&before, entries, after, snapshot.as_ref()))
+            .await?;
+        let read = match self.archive.read(indices.clone()).await {
+            // Another copier has covered it already.
+            Err(Error::Missing(_)) if snapshot.is_none() => self.archive.segment_at(indices.end - 1).await?,
+            read => read?,
+        };
+        let is_same = read.header.after.tree == self.tip.tree || read.tree_at(indices.end) == self.tip.tree;
+        if !is_same {
+            return Err(Error::Fork(name));
+        }
+        self.stored = indices.end;
+        let is_covered = |it: &Range<u64>| {
+            it.end <= self.before.size() || *it != indices && start <= it.start && it.end <= indices.end
+        };
+        for covered in self.archive.recent().await.into_iter().flatten().filter(is_covered) {
+            // It only takes room, and a bucket may forbid removals.
+            _ = self.archive.objects.remove(&self.archive.name(&covered)).await;
+        }
+        Ok(())
+    }
+}

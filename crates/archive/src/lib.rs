@@ -1,0 +1,22 @@
+//! The log's history as immutable segments, in a folder or in S3. `docs/formats.md` gives every byte.
+//!
+//! An [`Archive`] is a set of objects, each of which is written once and proves itself under a roster. A [`Copier`]
+//! adds to it from a [`Source`], and reads back all that it writes. It keeps nothing elsewhere, so it can be killed at
+//! any moment, and two can work on one archive.
+
+mod archive;
+mod columns;
+mod copier;
+mod error;
+mod made_up;
+mod objects;
+mod s3;
+mod segment;
+mod tip;
+
+pub use archive::{Archive, SEGMENT_ENTRIES};
+pub use copier::{Copier, Source};
+pub use error::{Error, Result};
+pub use made_up::MadeUpLog;
+pub use objects::Place;
+pub use segment::{Header, Segment};

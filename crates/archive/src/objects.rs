@@ -1,0 +1,111 @@
+//! The few things that an archive asks of a folder or a bucket.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::local::LocalFileSystem;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+
+use crate::{Error, Result, s3};
+
+/// Where an archive is: a folder, or `s3://BUCKET[/PREFIX]`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Place {
+    /// A folder.
+    Folder(PathBuf),
+    /// A part of a bucket. The server and the keys come from the usual `AWS_…` variables.
+    S3 {
+        /// The bucket.
+        bucket: String,
+        /// What the names of the archive's objects begin with.
+        prefix: String,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Objects(Arc<dyn ObjectStore>);
+
+impl FromStr for Place {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let Some((scheme, rest)) = text.split_once("://") else { return Ok(Self::Folder(text.into())) };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_name = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        if scheme != "s3" || bucket.is_empty() || !bucket.chars().all(is_name) {
+            return Err("an archive is at a folder's path, or at s3://BUCKET/PREFIX");
+        }
+        Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(path) => write!(out, "{}", path.display()),
+            Self::S3 { bucket, prefix } => write!(out, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+impl Objects {
+    pub(crate) fn open(place: &Place) -> Result<Self> {
+        match place {
+            Place::Folder(path) if !path.is_dir() => Err(Error::NoArchive),
+            Place::Folder(path) => {
+                let folder = LocalFileSystem::new_with_prefix(path).map_err(failed("open", "the folder"))?;
+                // By default it never syncs.
+                Ok(Self(Arc::new(folder.with_fsync(true))))
+            }
+            Place::S3 { bucket, prefix } => {
+                s3::open(bucket, prefix, |name| std::env::var(name).ok()).map(Self)
+            }
+        }
+    }
+
+    pub(crate) async fn read(&self, name: &str) -> Result<Bytes> {
+        self.read_part(name, None).await
+    }
+
+    /// As much of a range as the object has.
+    pub(crate) async fn read_part(&self, name: &str, range: Option<std::ops::Range<u64>>) -> Result<Bytes> {
+        let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
+        let read = async { self.0.get_opts(&name.into(), options).await?.bytes().await };
+        read.await.map_err(|error| match error {
+            object_store::Error::NotFound { .. } => Error::Missing(name.into()),
+            error => failed("read", name)(error),
+        })
+    }
+
+    /// Writes an object durably, and all at once. One that is there already stays as it is.
+    pub(crate) async fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        match self.0.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(failed("write", name)(error)),
+        }
+    }
+
+    pub(crate) async fn remove(&self, name: &str) -> Result<()> {
+        self.0.delete(&name.into()).await.map_err(failed("remove", name))
+    }
+
+    /// The last parts of the names of the objects and folders in a folder.
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let listed =
+            self.0.list_with_delimiter(Some(&folder.into())).await.map_err(failed("list", folder))?;
+        let paths = listed.objects.iter().map(|object| &object.location).chain(&listed.common_prefixes);
+        Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
+    }
+}
+
+fn failed(action: &'static str, name: &str) -> impl FnOnce(object_store::Error) -> Error {
+    // A server's words end up on terminals and in logs.
+    move |error| Error::Storage {
+        action,
+        name: name.into(),
+        cause: error.to_string().replace(char::is_control, " "),
+    }
+}

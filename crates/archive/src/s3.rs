@@ -1,0 +1,138 @@
+//! Reaching a bucket, over the same connections and TLS as all else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
+use hyper::{Response, Uri};
+use hyper_util::rt::TokioIo;
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+    HttpService,
+};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
+use tidewatch_net::{Dialer, Target};
+
+use crate::segment::BYTES_MAX;
+use crate::{Error, Result};
+
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
+/// Enough for a segment of the full valley at 1 Mbit/s.
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(180);
+/// Callers try again by themselves, and should first say what is wrong.
+const RETRIES_MAX: usize = 2;
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Debug)]
+struct Transport;
+
+/// Connects to nothing yet. `setting` gives the environment's variables.
+///
+/// The keys are always handed over, because a builder without any would ask the cloud's metadata address for some.
+pub(crate) fn open(
+    bucket: &str,
+    prefix: &str,
+    setting: impl Fn(&str) -> Option<String>,
+) -> Result<Arc<dyn ObjectStore>> {
+    let setting = |name| setting(name).filter(|value| !value.is_empty());
+    let needed = |name| {
+        setting(name).ok_or_else(|| Error::Place(format!("an archive in S3 needs the variable {name}")))
+    };
+    let keys = AwsCredential {
+        key_id: needed("AWS_ACCESS_KEY_ID")?,
+        secret_key: needed("AWS_SECRET_ACCESS_KEY")?,
+        token: setting("AWS_SESSION_TOKEN"),
+    };
+    let mut builder = AmazonS3Builder::new()
+        .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
+        .with_http_connector(Transport)
+        .with_bucket_name(bucket)
+        .with_retry(RetryConfig { max_retries: RETRIES_MAX, ..RetryConfig::default() });
+    builder = match (setting("AWS_ENDPOINT_URL"), setting("AWS_REGION")) {
+        (None, None) => {
+            return Err(Error::Place(
+                "an archive in S3 needs the variable AWS_ENDPOINT_URL, or AWS_REGION for Amazon's".into(),
+            ));
+        }
+        (None, Some(region)) => builder.with_region(region),
+        (Some(url), region) => {
+            let is_url = url.parse().is_ok_and(|url: Uri| matches!(url.scheme_str(), Some("http" | "https")));
+            if !is_url {
+                return Err(Error::Place("AWS_ENDPOINT_URL must begin with http:// or https://".into()));
+            }
+            builder.with_endpoint(url).with_region(region.unwrap_or("us-east-1".into()))
+        }
+    };
+    let bucket = builder.build().map_err(|error| Error::Place(error.to_string()))?;
+    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+}
+
+impl HttpConnector for Transport {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Self))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match tokio::time::timeout(REQUEST_TIME_MAX, exchange(request)).await {
+            Ok(answer) => answer.map_err(|error| HttpError::new_boxed(HttpErrorKind::Request, error)),
+            Err(elapsed) => Err(HttpError::new(HttpErrorKind::Timeout, elapsed)),
+        }
+    }
+}
+
+/// Each request has a connection of its own. They are few and large, and one that is given up leaves nothing behind.
+async fn exchange(mut request: HttpRequest) -> Result<HttpResponse, Failure> {
+    let uri = request.uri().clone();
+    let (authority, is_tls) =
+        (uri.authority().ok_or("the URL has no host")?, uri.scheme_str() == Some("https"));
+    let port = authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 });
+    let target =
+        Target { host: authority.host().into(), port, likely_ip: None, is_tls, patience: CONNECT_TIME_MAX };
+    let length = request.body().content_length();
+    request.headers_mut().entry(HOST).or_insert(HeaderValue::try_from(authority.as_str())?);
+    if length > 0 {
+        request.headers_mut().insert(CONTENT_LENGTH, length.into());
+    }
+    *request.uri_mut() = uri.path_and_query().map_or("/", |path| path.as_str()).parse()?;
+
+    let stream = Dialer::installed().connect(&target).await?;
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let answer = async move {
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        let body = Full::new(Limited::new(body, BYTES_MAX).collect().await?.to_bytes());
+        Ok(Response::from_parts(head, HttpResponseBody::new(body.map_err(|never| match never {}))))
+    };
+    // A failure of the connection shows in the answer too.
+    futures_util::future::join(answer, connection).await.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_is_not_opened_without_keys_and_a_server() {
+        let all = [
+            ("AWS_ACCESS_KEY_ID", "id"),
+            ("AWS_SECRET_ACCESS_KEY", "secret"),
+            ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+        ];
+        let without = |lacking: &str| {
+            let setting = |name: &str| {
+                all.iter().find(|(it, _)| *it == name && name != lacking).map(|(_, value)| value.to_string())
+            };
+            open("bucket", "", setting).map(drop).map_err(|error| error.to_string())
+        };
+        assert_eq!(without(""), Ok(()));
+        for (name, _) in all {
+            assert!(without(name).unwrap_err().contains(name));
+        }
+    }
+}

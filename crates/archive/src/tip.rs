@@ -1,0 +1,47 @@
+//! What the entries so far come to.
+
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, LogState, Snapshot};
+
+/// The tree and the state at the end of what has been copied.
+#[derive(Debug, Default)]
+pub(crate) struct Tip {
+    pub(crate) tree: Frontier,
+    state: LogState,
+    /// The newest mark as it was logged, and the tree before it.
+    mark: Option<(Frontier, Entry)>,
+    first_mark: Option<u64>,
+}
+
+impl Tip {
+    /// The tip at a snapshot that has been checked against `tree`.
+    pub(crate) fn at(snapshot: &Snapshot, tree: &Frontier) -> Self {
+        Self {
+            tree: tree.clone(),
+            state: snapshot.state_after(tree).expect("the snapshot was checked"),
+            mark: snapshot.entries.first().map(|mark| (snapshot.before.clone(), mark.clone())),
+            first_mark: snapshot.first_mark,
+        }
+    }
+
+    pub(crate) fn extend(&mut self, entries: &[Entry]) {
+        self.state.extend(self.tree.size(), entries);
+        for entry in entries {
+            if entry.is_mark() {
+                self.first_mark.get_or_insert(self.tree.size());
+                self.mark = Some((self.tree.clone(), entry.clone()));
+            }
+            self.tree.push(entry.leaf());
+        }
+    }
+
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        let (before, mark) = self.mark.clone().unzip();
+        Snapshot {
+            before: before.unwrap_or_else(|| self.tree.clone()),
+            entries: mark.into_iter().chain(self.state.undated.iter().cloned()).collect(),
+            sensors: self.state.sensors.to_vec(),
+            first_mark: self.first_mark,
+        }
+    }
+}

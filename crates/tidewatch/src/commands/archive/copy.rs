@@ -1,0 +1,104 @@
+use std::time::Duration;
+
+use anyhow::Context;
+use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES};
+use tidewatch_client::Reader;
+use tokio::time::sleep;
+
+use crate::commands::connect::{Connect, interrupted};
+use crate::output::{progress, warn};
+
+/// Copy the log to an archive, and go on as it grows
+///
+/// It makes the archive if there is none, and otherwise goes on from its end. Each segment is read back and verified.
+/// It may be killed at any moment, and two may write to one archive.
+#[derive(clap::Args)]
+pub(super) struct Args {
+    #[command(flatten)]
+    connect: Connect,
+    /// The archive: a folder, or s3://BUCKET/PREFIX
+    archive: Place,
+    /// Stop at the log's present end
+    #[arg(long)]
+    once: bool,
+    /// How often to copy what is new. A valley that loses every disk loses about so much
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration, conflicts_with = "once")]
+    every: Duration,
+    /// The entries in each segment of a new archive: a power of two, from 512
+    #[arg(long, value_name = "COUNT", default_value_t = SEGMENT_ENTRIES)]
+    segment_entries: u64,
+}
+
+impl Args {
+    pub(super) async fn run(self) -> anyhow::Result<()> {
+        let roster = self.connect.roster()?;
+        let resume = async {
+            Copier::resume(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?).await
+        };
+        let mut copier = resume.await.with_context(|| self.archive.to_string())?;
+        let reader = self.connect.reader(copier.archive().roster().clone(), None)?;
+        if self.once {
+            return self.copy_once(&mut copier, &reader).await;
+        }
+        let stopped = interrupted()?;
+        tokio::select! {
+            () = self.keep_copying(&mut copier, reader) => Ok(()),
+            () = stopped => Ok(()),
+        }
+    }
+
+    async fn copy_once(&self, copier: &mut Copier, reader: &Reader) -> anyhow::Result<()> {
+        let size = match reader.newest().await {
+            Ok(head) => head.size,
+            Err(_) => {
+                let size = reader.longest().await.context("cannot learn where the log ends")?;
+                warn("the valley seals nothing, so a node that was not asked may have a longer log");
+                size
+            }
+        };
+        let (before, bar) = (copier.stored(), progress("copying", size.saturating_sub(copier.stored())));
+        while !copier.copy_towards(reader, size).await.with_context(|| self.archive.to_string())? {
+            bar.set_position(copier.stored() - before);
+        }
+        bar.finish_and_clear();
+        reader
+            .prefix(copier.tree())
+            .await
+            .context("no node proves that its log begins with the archive's")?;
+        warn(format!(
+            "{}: {} entries, of which {} were copied and verified now",
+            self.archive,
+            copier.stored(),
+            copier.stored() - before
+        ));
+        Ok(())
+    }
+
+    /// Says when it is level, and when that ends.
+    async fn keep_copying(&self, copier: &mut Copier, mut reader: Reader) {
+        let mut told = None;
+        loop {
+            let outcome = async {
+                let size = reader.longest().await.context("cannot learn where the log ends")?;
+                while !copier.copy_towards(&reader, size).await? {}
+                anyhow::Ok(())
+            };
+            let outcome = outcome.await;
+            if told.replace(outcome.is_ok()) != Some(outcome.is_ok()) {
+                match outcome {
+                    Ok(()) => {
+                        warn(format!("{}: level with the log, at {} entries", self.archive, copier.stored()))
+                    }
+                    Err(why) => warn(format!(
+                        "{}: STUCK at {} entries, and trying on: {why:#}",
+                        self.archive,
+                        copier.stored()
+                    )),
+                }
+            }
+            // A liar that is always asked first could keep the archive behind.
+            reader = reader.asking_the_next();
+            sleep(self.every).await;
+        }
+    }
+}
