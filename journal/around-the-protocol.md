@@ -96,6 +96,6 @@ In the old program's bad runs, the nodes' own mean wait stayed below 0.3 s. In t
 
 ## What is left
 
-- **About twelve nodes fit a core,** so 1,000 on 32 cores are out of reach. Later, 32 cores without AVX-512 [held 300 nodes](../docs/performance.md#one-machine).
+- **About twelve nodes fit a core,** so 1,000 on 32 cores are out of reach. Later, 32 cores without AVX-512 [held 300 nodes](earlier-figures.md#one-machine).
 - **Gauges still add load just when there is none to spare.** Nodes are handed 1.2 entries for each reading on a machine with room, and 2.4 to 2.7 on a full one. Those are the client's
   [hedges](hedged-requests.md) and repeats, and real gauges would send them too. Each request costs a node about 0.2 ms.

@@ -44,4 +44,4 @@ which the allocator's contract demands. It was not run under Miri. That reader a
 ## What it cost
 
 Every block of the program is eight bytes longer, and one that is allocated for a client takes four atomic operations more. The allocator has more `unsafe` code than it had.
-This was not measured alone: [all the fixes together](../docs/performance.md#what-the-bug-fixes-cost) cost 10 to 13% of processor time, and a megabyte or two of memory.
+This was not measured alone: [all the fixes together](earlier-figures.md#what-the-bug-fixes-cost) cost 10 to 13% of processor time, and a megabyte or two of memory.

@@ -4,3 +4,54 @@
 
 [On 1,000 real nodes](marks-at-full-size.md) `valley` had become slower and dearer than in 0.1.0, and on 100 nodes it had not. Where does the processor time go at that size, in each program,
 in a calm second and in the load's first two? One machine holds 300 nodes, whose votes and relays take other paths, so this needs the 24 machines again, with a profiler on some of them.
+
+## The profile
+
+`perf` sampled three of the machines, which hold 125 nodes, from second 4 to 18 of `valley`. The figures are a node's ms a second, in one run of each program.
+
+| | 0.1.0 | `a5c118f0` |
+|---|--:|--:|
+| The kernel and the machines' tunnel | 29.3 | 33.0 |
+| BLS | 17.7 | 18.2 |
+| The protocol's own code | 9.9 | 11.6 |
+| Ed25519 | 8.1 | 7.8 |
+| The allocator | 5.7 | 7.2 |
+| BLAKE3 | 3.1 | 3.0 |
+| SHA-256 and the tree of states | 0.9 | 2.7 |
+| Saved in a calm second: p50 and p99, in ms | 350, 480 | 405, 620 |
+
+By symbols, the tree of states costs about 2.6 ms/s with its copies and allocations, and the epoch's wrapper about 1.2. The rest is spread thinly. Ticks cost nothing that shows, since they make one certificate in 5 s.
+
+The memory had not grown either. Under load a node held 42.9 MB, and the 57 MB came only after the load had ended.
+
+**The processor time does not explain the wait.** The machines were 55% busy, a round came every 204 ms against 200, and its bursts of signatures and certificates were about as far apart as before.
+Nor does the simulator show it: on 260 nodes both programs had a p99 of 343 to 351 ms in three seeds. So readings had to be missing rounds, by a rule that only real machines set off.
+
+## The cause
+
+A node that has waited 25 ms for the processor calls itself overloaded for 2 s, and leaves out copies. That happens all the time when 42 nodes get a vertex at one moment on eight cores.
+`2d5f9e5d` has each suspect behind a switch. Each row had two runs of 15 s without the kill, in turns, on another set of machines. The p99 is the median of the calm seconds.
+
+| | p99, ms | CPU, ms/s | kB/s | Datagrams/s |
+|---|--:|--:|--:|--:|
+| 0.1.0 | 658, 516 | 78, 74 | 479, 446 | 653, 637 |
+| `a5c118f0` | 668, 568 | 83, 81 | 446, 435 | 628, 633 |
+| **An offer keeps its copy** | 575, 530 | 82, 81 | 444, 441 | 631, 634 |
+| No rule heeds the wait for the processor | 588, 561 | 82, 82 | 464, 470 | 657, 656 |
+| The same with `mimalloc` | 552, 622 | 83, 84 | 472, 459 | 672, 646 |
+| The same with 5 ms between steps, and not 2 | 650, 602 | 74, 73 | 434, 456 | 616, 633 |
+
+With 15% lost, an offer that goes once is repeated too late for its round. Its copy costs a node two datagrams a second, so leaving it out saved nothing.
+The first runs of all were on busier machines than the second, and the gap between two runs of one row is as large as that between rows. So this is the likely cause, and the copy is right in any case.
+
+`mimalloc` gained nothing and took 9 MB more. Longer rests between steps save a tenth of the processor time, and cost about 50 ms.
+
+## The flood
+
+In `moving-flood` the log stayed near 7,000 readings a second, which is five full vertices at the slowed pace. Averaged over the three machines, a third of the cores were idle, so we took the vertices' size for the limit.
+
+**That was wrong.** One of the three machines had been killed by the scenario, and the others were 85 to 92% busy. With vertices and the cap on bytes three times as large, the p99 went from 14.5 to 25.5 s,
+and a node sent 1,620 kB/s for 1,200. Ignoring the wait for the processor as well changed nothing. Each is one run.
+
+On a live machine in the flood, a node's ms a second went to datagrams in the kernel and the tunnel (45), Ed25519 (23), HTTP and the gauges themselves (12 to 26), the protocol (11), BLS (9), BLAKE3 (9), the allocator (8) and the journal (6).
+So a flood needs fewer datagrams and requests for each reading before it needs more room.

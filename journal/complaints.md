@@ -82,7 +82,7 @@ On 24 machines, as before, the three seeds of `bare-quorum.toml` went from 2.4, 
 
 ## What is left
 
-When all the liars play for time, 1,000 real nodes [miss the promise](../docs/performance.md#1000-real-nodes), at 5.7 and 7.9 s. At 168 simulated nodes the same liars had
+When all the liars play for time, 1,000 real nodes [miss the promise](earlier-figures.md#1000-real-nodes), at 5.7 and 7.9 s. At 168 simulated nodes the same liars had
 reached only 2.8 s. Their late replies and the slow seals stretch every wait, and their authors then deliver just inside it. Commit `958ff0f` has two trials, one run of 30 s each:
 
 | Variant | Mean retry | p50 | p99 | Authors dismissed |

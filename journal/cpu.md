@@ -104,7 +104,7 @@ more, so the default stays, and `--pace-ms` is there for those who would choose 
 ## A slower pace at 1,000 nodes
 
 The same holds there. At 350 and 400 ms in place of 200, real nodes took 51 and 49 ms a second, against 63 to 67, and sent a tenth less. The p99 went from 0.66 s to 0.71 and about
-0.81, in [one run and two](../docs/performance.md#cpu-for-time). That meets the target for CPU, but we would not pay for it with the wait.
+0.81, in [one run and two](earlier-figures.md#cpu-for-time). That meets the target for CPU, but we would not pay for it with the wait.
 
 ## What is left
 

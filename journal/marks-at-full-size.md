@@ -33,4 +33,4 @@ at 810 to 1,320 ms in the first against 730, and from the second in which a quar
 on these machines, where it had taken 48 to 56 s on two other sets, and the new node was no quicker in one run and much slower in the other.
 Two more runs of the release failed to start, because some machines were still ending the drill before.
 
-The cause is not traced. Candidates are the tree of states, which each node hashes in every round, the ticks, and the new window for repairs. Each landed in its own commits, so they can be told apart.
+The cause was [traced later](calm-round-at-full-size.md), and was none of the suspects. Those were the tree of states, which each node hashes in every round, the ticks, and the new window for repairs.

@@ -45,7 +45,7 @@ Simulated, one run each, p50 / p99 in ms. These are of the first overlay, before
 
 So fair weather is no slower, and the median under lurking liars hardly moved. **We had blamed that median on the relays, and were mostly wrong.**
 A lurking author sends its vertex at the last moment and the round waits for it, however quickly the vertex then spreads.
-[performance.md](../docs/performance.md#the-new-gossip) has the real runs, which agree.
+[performance.md](earlier-figures.md#the-new-gossip) has the real runs, which agree.
 
 ## What failed
 

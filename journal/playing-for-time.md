@@ -100,7 +100,7 @@ slow, while that attack must win nearly every race for a certificate.
 | `lurking-authors`, seed 1 | | 1.6 | | **6.2** |
 
 **The promise is still missed.** The steady state is within it under either liar, at a p99 of 1.9 to 2.7 s in the median second. Runs of dismissals are not. Simulated with a core for each node, the
-same three runs pass, at 2.5, 2.1 and 2.7 s, so full machines are part of the cause. Against the mixed liars of `bare-quorum.toml` [nothing was gained](../docs/performance.md#the-gain-over-the-baseline). The cure would be
+same three runs pass, at 2.5, 2.1 and 2.7 s, so full machines are part of the cause. Against the mixed liars of `bare-quorum.toml` [nothing was gained](earlier-figures.md#the-gain-over-the-baseline). The cure would be
 to order a round without waiting for every lane, or to skip a slot without an anchor. Both change the ordering rule and its proof.
 
 ## A flaw found on the way

@@ -36,7 +36,7 @@ No rule here touches what a node may sign. They change when it votes nil, whose 
 | The earlier `worst` in four lanes of five: with the throttle, and without | 8.8 | 4.1 |
 | The earlier `worst` on 61 simulated nodes and full machines: the median over 8 seeds, without and with the straggler rule | 1.28 | 0.61 |
 
-[Performance](../docs/performance.md#elected-authors) has the whole scenarios at 1,000 nodes, against [a `worst` that was written for these rules](worst-liars.md).
+[Performance](earlier-figures.md#elected-authors) has the whole scenarios at 1,000 nodes, against [a `worst` that was written for these rules](worst-liars.md).
 
 ## Tried, and dropped
 

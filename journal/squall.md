@@ -109,7 +109,7 @@ so its authors now send small vertices twice in any weather. That costs 2% more 
 
 We also let a round wait two or three times as long for its authors while earlier rounds were open. That looked like a cure on twelve seeds, and made no difference on twelve more.
 
-**Left open.** On 100 real nodes the whole scenario then took [3.7, 2.2 and 2.1 s](../docs/performance.md#before-and-after-the-savings), so one seed of three still misses. Seven simulated nodes at 2,000 readings a second took 2.4 to 4.1 s under the cures that we compared. They
+**Left open.** On 100 real nodes the whole scenario then took [3.7, 2.2 and 2.1 s](earlier-figures.md#before-and-after-the-savings), so one seed of three still misses. Seven simulated nodes at 2,000 readings a second took 2.4 to 4.1 s under the cures that we compared. They
 have proved only 400 kB/s while quiet, and their vertices stay small until the rate has grown.
 
 ## The seeds that still miss

@@ -65,7 +65,7 @@ Commit `07364a0` is row C, with its switches (`RSTRAIN=1`, `PACEMAX=350`) and it
 | Certificates for readies that nobody needed | Rounds that were waiting for an anchor fell back on their readies too | Only anchors, and rounds whose seal is overdue, send readies |
 
 With those cures, and [gauges that hedge](hedged-requests.md), runs of 25 s gave a p99 of 1.4 s for `padding` (7.5 before), 2.1 to 3.4 s for `lurking-authors`, 2.2 s for `sniper` and 2.7 s for `foresight`.
-[Performance](../docs/performance.md#elected-authors) has the whole scenarios. One run of `survivors` before these cures took 2.9 s: for three seconds after the kill, each certificate took one to two.
+[Performance](earlier-figures.md#elected-authors) has the whole scenarios. One run of `survivors` before these cures took 2.9 s: for three seconds after the kill, each certificate took one to two.
 Later runs took 0.9 to 1.1 s, and we did not find the cause.
 
 ## Our mistakes
