@@ -35,6 +35,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::Burst,
         Act::Restless,
         Act::InTurn,
+        Act::Rip,
         Act::FalseBase,
         Act::FarCall,
         Act::Worst,
