@@ -51,6 +51,7 @@ In the order of their writing: the later ones revise the earlier.
 | [late-tickets](late-tickets.md) | Why did half a second's outage stall the log for two, and what did random scenarios find? |
 | [hamlet](hamlet.md) | What did a valley of four on radio modems still wait for? |
 | [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
+| [bad-authors](bad-authors.md) | How do censors lose their lanes sooner, and which timers for authors can go? |
 
 ## Clients and backlogs
 

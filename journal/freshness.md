@@ -66,7 +66,7 @@ The commit "Vote out authors after one resting round without a proof" tried to s
 
 It gained little and cost half as many bytes again, so it was undone. The gate says `unknown` meanwhile, which is safe.
 To hurry the valley at the first suspicion was only reasoned about: at 20% loss some node of 1,000 loses all its offers in a third of the rounds, and liars could use up any ration for that beforehand.
-`known_issue_no_view_goes_stale_on_a_dry_day_though_every_author_drops_nonces` is the expected failure.
+It was [mended later](bad-authors.md#nonces-on-a-dry-day).
 
 A third of 100 nodes that make up nonces and pleas without end raised a resting node from 15 to 36 kB/s, and made no view stale.
 

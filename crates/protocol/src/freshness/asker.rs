@@ -23,7 +23,7 @@ pub(crate) struct Asker {
     helper: Option<NodeId>,
     misses: usize,
     /// How often to ask again for the rounds that are logged, and when next.
-    retries: usize,
+    retries: u32,
     retry_at: Time,
     /// The log's round at the last step.
     applied: Round,
@@ -38,7 +38,10 @@ struct Offer {
     tree: NonceTree,
     /// The node's round when it was first made. Later rounds could have carried it.
     entered: Round,
-    /// When the first of those was logged, and their weight.
+    /// When it was first made, and the last round that began before it can have reached the authors.
+    made_at: Time,
+    missed: Round,
+    /// When the first later round was logged, and the weight of all.
     passed_over: Option<(Time, u32)>,
     /// What authors have sent. A path may come before the log has its mark.
     paths: BTreeMap<NodeId, Path>,
@@ -105,6 +108,7 @@ impl Asker {
             self.helper = Some(from);
             (self.misses, self.retries) = (0, 0);
             self.must_ask = true;
+            self.forgive();
             return;
         }
     }
@@ -128,10 +132,13 @@ impl Asker {
         if is_offer_due {
             // A round that is under way may be carrying the offer that is repeated.
             asking.needs_round = self.has_new || entered <= applied;
-            self.renew_offer(entered);
+            self.renew_offer(entered, cx.now);
             self.offered_at = Some(cx.now);
             cx.after(NONCE_REPEAT);
         }
+        let on_their_way =
+            self.offers.iter_mut().rev().take_while(|it| cx.now < it.made_at + cx.timers.retry());
+        on_their_way.for_each(|offer| offer.missed = entered);
         let (Some(oldest), Some(newest)) = (self.offers.front(), self.offers.back()) else { return asking };
         if is_offer_due {
             asking
@@ -143,7 +150,7 @@ impl Asker {
             if self.retries == 0 {
                 self.retry_at = cx.now + cx.timers.shard_wait();
             }
-            self.retries = 2 * authors.len();
+            self.retries = 2 * PATH_RETRIES;
         }
         let proved_in = self.proved.as_ref().map_or(0, |proved| proved.round());
         let want = Message::WantPath(oldest.entered.max(proved_in + 1));
@@ -154,7 +161,9 @@ impl Asker {
             ask(helper);
         }
         if is_retry_due {
-            ask(helper + 1 + self.misses % (authors.len() - 1).max(1));
+            // One further author at first, and then all.
+            let others = if self.misses == 0 { 1..2 } else { 1..authors.len() };
+            others.for_each(|place| ask(helper + place));
             self.misses += 1;
             self.retries -= 1;
             self.retry_at = cx.after(cx.timers.retry());
@@ -162,7 +171,7 @@ impl Asker {
         asking
     }
 
-    fn renew_offer(&mut self, entered: Round) {
+    fn renew_offer(&mut self, entered: Round, now: Time) {
         if !std::mem::take(&mut self.has_new) {
             return;
         }
@@ -173,6 +182,8 @@ impl Asker {
         self.offers.extend(tree.map(|tree| Offer {
             tree,
             entered,
+            made_at: now,
+            missed: entered,
             passed_over: None,
             paths: BTreeMap::new(),
         }));
@@ -185,22 +196,37 @@ impl Asker {
             Room::Crowded => 1,
             Room::Plenty => CROWDED_DISCOUNT,
         };
-        for offer in self.offers.iter_mut().take_while(|offer| offer.entered < round) {
+        for offer in self.offers.iter_mut().take_while(|offer| offer.missed < round) {
             offer.passed_over.get_or_insert((now, 0)).1 += weight;
         }
     }
 
-    /// Gives the authors a fresh hearing: one of them is new, or this node's own link may be at fault.
+    /// Gives the authors a fresh hearing: one of them is new or has given a path, or this node's own link may be at fault.
     pub(crate) fn forgive(&mut self) {
         self.offers.iter_mut().for_each(|offer| offer.passed_over = None);
     }
 
-    /// Whether every author has long left an offer out, or kept its path back.
-    pub(crate) fn is_wronged(&self, cx: &mut Context) -> bool {
-        self.offers.front().and_then(|offer| offer.passed_over).is_some_and(|(since, weight)| {
-            weight >= DROPPED_ROUNDS * CROWDED_DISCOUNT
-                && cx.is_due(since + cx.timers.inclusion_timeout() * 2)
-        })
+    /// Has what waits offered again at once: a lane has a new author, or a round is about to try the authors.
+    pub(crate) fn offer_again(&mut self) {
+        self.offered_at = None;
+    }
+
+    /// Whether every author has left an offer out, or kept its path back. If the valley has been at rest since some
+    /// moment, one round shows that, since the next is long in coming.
+    pub(crate) fn is_wronged(&self, cx: &mut Context, resting_since: Option<Time>) -> bool {
+        let Some((since, weight)) = self.offers.front().and_then(|offer| offer.passed_over) else {
+            return false;
+        };
+        let (rounds, retry) = (weight / CROWDED_DISCOUNT, cx.timers.retry());
+        rounds > 0 && resting_since.is_some_and(|at| cx.is_due(at.max(since) + retry * PATH_RETRIES))
+            || rounds >= DROPPED_ROUNDS && cx.is_due(since + cx.timers.inclusion_timeout())
+    }
+
+    /// Whether to plead a round in which this node was wronged. One that follows a pleaded round costs an author its lane,
+    /// so for that the same offer must have been passed over in both.
+    pub(crate) fn may_plead(&self, round: Round) -> bool {
+        let passed_over = self.offers.front().and_then(|offer| offer.passed_over);
+        round > self.pleaded + 1 || passed_over.is_some_and(|(_, weight)| weight > CROWDED_DISCOUNT)
     }
 
     /// Notes a plea for a round, and returns whether it is the first.

@@ -28,6 +28,8 @@ pub(crate) struct Demand {
     /// The last round that was called for nonces, and the time until which their ration is spent.
     prompt: Round,
     spent_until: Time,
+    /// The last round that was to try the authors after a plea for nonces, and when it may begin.
+    trial: (Round, Time),
     /// When the last call with an entry was made or heard.
     called_at: Time,
     /// What the newest seal signs.
@@ -56,12 +58,15 @@ impl Demand {
         self.is_urgent(round) || round <= self.called
     }
 
-    /// Whether anything waits for the unsealed rounds. A call's entry may have been logged since, and the nodes that had
+    /// Whether anything waits for the unsealed rounds: an entry, a trial of the authors, or a new term.
+    /// A call's entry may have been logged since, and the nodes that had
     /// logged it already have ignored that call. If they are authors, they have failed nobody.
     pub(crate) fn has_work(&self, mempool: &Mempool, dag: &Dag, ledger: &Ledger) -> bool {
         let slots = dag.rounds_after(ledger.applied()).flat_map(|round| dag.slots(round));
         let mut carried = slots.filter_map(|slot| dag.likely_vertex(slot)).flat_map(|it| &it.body.entries);
         self.is_busy(dag)
+            || self.trial.0 > dag.sealed()
+            || dag.elections().iter().any(|it| it.office().start > dag.sealed())
             || mempool.next(ledger).next().is_some()
             || carried.any(|entry| entry.follows(ledger.last(entry.sensor())))
     }
@@ -102,16 +107,28 @@ impl Demand {
         }
     }
 
+    /// Lets a round begin then, whatever the ration. It never follows another such round, so liars can only double the rounds.
+    pub(crate) fn try_authors(&mut self, round: Round, at: Time) {
+        if round > self.trial.0 + 1 {
+            self.trial = (round, at);
+        }
+    }
+
     /// When the ration lets a round begin, if nonces wait for it.
     pub(crate) fn prompt_at(&self, params: &Params, round: Round) -> Option<Time> {
         let pause = prompt_round_pause(params);
+        if round == self.trial.0 {
+            return Some(self.trial.1);
+        }
         (round <= self.prompt)
             .then(|| (self.spent_until + pause).saturating_sub(PROMPT_ROUNDS_SAVED.max(pause)))
     }
 
     /// Notes that nonces have cut a rest short.
-    pub(crate) fn spend_ration(&mut self, params: &Params, now: Time) {
-        self.spent_until = self.spent_until.max(now) + prompt_round_pause(params);
+    pub(crate) fn spend_ration(&mut self, params: &Params, round: Round, now: Time) {
+        if round != self.trial.0 {
+            self.spent_until = self.spent_until.max(now) + prompt_round_pause(params);
+        }
     }
 
     /// Calls the next round, if nobody has and this node has a reason to. It last began a round, or learned of a seal,

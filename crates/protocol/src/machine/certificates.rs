@@ -73,7 +73,7 @@ impl Machine {
                 if let Some(author) = office.author.filter(|_| office.term == term) {
                     cx.peers.dismissed(author, cx.now);
                 }
-                self.blame.new_term(lane);
+                self.blame.new_term(lane, cx.now);
                 self.freshness.asker.forgive();
                 self.forwarder.note_dismissal(cx.now);
             }
@@ -127,6 +127,7 @@ impl Machine {
         cx.peers.took_part(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);
         self.forwarder.review();
+        self.freshness.asker.offer_again();
     }
 
     pub(super) fn on_ticket(&mut self, from: NodeId, ticket: Ticket) -> Result<(), Rejected> {

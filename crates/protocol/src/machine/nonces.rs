@@ -71,13 +71,15 @@ impl Machine {
         if self.cx.outbox.is_full() {
             asker.forgive();
         }
-        self.blame.drops_nonces = asker.is_wronged(&mut self.cx);
-        if self.blame.drops_nonces {
+        let resting_since = (self.pace.entered() <= self.ledger.applied()).then(|| self.pace.sealed_at());
+        self.blame.drops_nonces = asker.is_wronged(&mut self.cx, resting_since);
+        if self.blame.drops_nonces && asker.may_plead(self.ledger.applied()) {
             self.on_nonce_plea(self.cx.me, self.ledger.applied());
         }
     }
 
-    /// A dismissal takes nearly a quorum, so every node that hears a plea tries the authors with a nonce of its own.
+    /// A dismissal takes nearly a quorum, so every node that hears a plea tries the authors with a nonce of its own, in a
+    /// round that waits for no rest.
     /// A round has one plea, whoever makes it. That of a node which is behind does not count.
     fn on_nonce_plea(&mut self, from: NodeId, round: Round) {
         if round.abs_diff(self.dag.sealed()) >= OVERLAP || !self.freshness.asker.plead(round) {
@@ -85,6 +87,8 @@ impl Machine {
         }
         aggregation::forward(&mut self.cx, round, &Message::NoncePlea(round), from, 0);
         self.blame.note_plea(self.cx.now);
+        self.demand.try_authors(round + 1, self.cx.now + self.cx.timers.retry() * 2);
+        self.freshness.asker.offer_again();
         if self.freshness.asker.is_idle() {
             self.freshness.asker.add(self.cx.rng.random(), self.cx.now);
         }

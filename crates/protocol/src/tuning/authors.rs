@@ -35,9 +35,12 @@ pub(crate) const OWED_ENTRIES_MAX: usize = 16;
 /// A crowded round counts this many times less, since its authors may be honest.
 pub(crate) const CROWDED_DISCOUNT: u32 = 8;
 
-/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
-/// without cause, so this is also how often they can have a correct author dismissed.
-pub(crate) const UNREST_FOR: Duration = Duration::from_secs(5);
+/// It is pleaded once it has waited for the least of those times, and through this many rounds that could have taken far more.
+pub(crate) const PLEA_ROUNDS: u32 = 4;
+
+/// No plea ends a term that is younger. Liars can plead without cause, so this is how often they can have a lane's correct
+/// author dismissed.
+pub(crate) const TERM_MIN: Duration = Duration::from_secs(30);
 
 /// The peers that a plea is passed to, and the least time between two pleas that a node takes up. Each plea costs every
 /// node a signature check.

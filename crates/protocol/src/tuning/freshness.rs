@@ -42,6 +42,8 @@ pub(crate) const PATHS_BURST: u32 = 4;
 /// The most steps that an author may add. A correct one needs 15, and a proof must have room for the node's own.
 pub(crate) const PATH_STEPS_MAX: usize = 24;
 
-/// Nonces count as dropped when this many rounds with room have brought no proof, in twice the time that an entry gets.
-/// It is fewer than for entries, because nonces do not hurry a resting valley.
+/// In a busy valley, nonces count as dropped when this many rounds with room have brought no proof, in the time that an entry gets.
 pub(crate) const DROPPED_ROUNDS: u32 = 2;
+
+/// At rest they do after one round and this many retries, which are time to ask every author for a path.
+pub(crate) const PATH_RETRIES: u32 = 4;

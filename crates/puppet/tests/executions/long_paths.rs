@@ -250,7 +250,7 @@ fn censors_get_three_rounds_on_a_long_path() {
     node.submit(reading(0, 1)).unwrap();
     let is_blamed = |round| {
         node.seal_round(round, &[], &[]);
-        let is_blamed = node.has_signed(&timeout_vote(slot(round + 1 + OVERLAP, 0), 0));
+        let is_blamed = crate::is_blamed_after(&node, round);
         node.pause_ms(600);
         is_blamed
     };

@@ -263,7 +263,9 @@ fn authors_that_drop_nonces_are_voted_out_and_those_that_carry_them_are_not() {
             valley.send(0, path);
             valley.node.wait_ms(500);
         }
-        assert!((0..PARAMS.lanes).all(|lane| has_voted_timeout(&valley.node, lane) != is_carried));
+        // Pleas that keep coming end the oldest term in any case.
+        let dismissed = [0, 1].map(|lane| has_voted_timeout(&valley.node, lane));
+        assert_eq!(dismissed, [!(is_home && is_carried), !is_carried]);
         let has_pleaded = valley.node.said.iter().any(|(_, said)| matches!(said, Message::NoncePlea(_)));
         assert_eq!(has_pleaded, !(is_home && is_carried));
     }
