@@ -75,6 +75,16 @@ pub enum Error {
         "the node has stopped, because {0}. Install the release that the authority has chosen, and start it again"
     )]
     Outdated(Outdated),
+    /// The program for another protocol is not installed.
+    #[error("protocol {protocol} needs the program {}: {problem}", path.display())]
+    NoProgram {
+        /// The protocol.
+        protocol: u16,
+        /// Where its program belongs.
+        path: PathBuf,
+        /// What is wrong there.
+        problem: String,
+    },
     /// The system refused a thread, a descriptor or the like.
     #[error("the system refused the node what it needs: {0}")]
     System(io::Error),

@@ -31,6 +31,7 @@ enum Role {
 pub(crate) struct NodeHost {
     pub(crate) bridge: Arc<Bridge>,
     pub(crate) secret: NodeSecret,
+    pub(crate) protocol: u16,
     pub(crate) wrap: Wrap,
 }
 
@@ -88,6 +89,10 @@ impl Host for NodeHost {
         let keys = Arc::new(SharedKeys::new(roster.clone(), self.secret.clone()));
         self.bridge.keys.send_replace(keys.clone());
         keys
+    }
+
+    fn protocol(&self) -> u16 {
+        self.protocol
     }
 
     fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, roster: &Roster) -> Box<dyn Engine> {

@@ -3,13 +3,13 @@
 //! Nothing can undo a roster that has no working quorum. So the order stays here until enough nodes of the next roster
 //! hold the change and the log. Until then nodes see only the permit, with which they cannot end the epoch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use rand::seq::IteratorRandom;
-use tidewatch_proof::{Directory, NodeId, Order, Params, Purpose, Roster, Staging};
+use tidewatch_proof::{Change, Directory, NodeId, NodeRecord, Order, Params, Purpose, Roster, Staging};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -44,7 +44,7 @@ pub struct SignedChange {
 /// How careful and how patient to be.
 #[derive(Debug, Clone, Copy)]
 pub struct ApplyOptions {
-    /// The nodes beyond a quorum that must be ready. The default is half of f if the nodes change, and else none.
+    /// The nodes beyond a quorum that must be ready. The default is half of f if the nodes or the protocol change, and else none.
     pub spare: Option<usize>,
     /// How long to go on without any progress.
     pub patience: Duration,
@@ -102,6 +102,8 @@ struct Application<P> {
     /// The numbers of the nodes before the change, and after it.
     old: Vec<NodeId>,
     new: Vec<NodeId>,
+    /// The keys of those that get another address. Nothing shows that it works, so they never count as ready.
+    movers: BTreeSet<[u8; 32]>,
     /// The log's recent sizes, oldest first.
     sizes: VecDeque<(Instant, u64)>,
     tasks: JoinSet<()>,
@@ -119,6 +121,12 @@ pub async fn apply(
 ) -> Result<Arc<Roster>, ApplyError> {
     let (roster, terms) = (Arc::new(roster), change.order.terms);
     let (mut directory, is_in_force) = (Directory::clone(roster.directory()), roster.hash() == terms.roster);
+    let Change { protocol, nodes, .. } =
+        Change::from_text(&change.staging.text).map_err(ApplyError::Refused)?;
+    let is_moved = |new: &&NodeRecord| {
+        roster.nodes().iter().any(|old| old.keys == new.keys && (old.udp, &old.http) != (new.udp, &new.http))
+    };
+    let movers = BTreeSet::from_iter(nodes.values().filter(is_moved).map(|node| node.keys.key));
     if !is_in_force {
         change.order.verify(&roster, Purpose::Enact).map_err(ApplyError::Refused)?;
         directory.expect(
@@ -126,15 +134,18 @@ pub async fn apply(
         );
     }
     let mut run = Application::start(roster, directory, change, options.patience, tell);
+    run.movers.clone_from(&movers);
     let (old, new) = (run.params(&run.old), run.params(&run.new));
-    let needed =
-        new.quorum() + options.spare.unwrap_or(if run.old == run.new { 0 } else { new.faults().div_ceil(2) });
+    let is_risky = run.old != run.new || protocol.is_some();
+    let needed = new.quorum() + options.spare.unwrap_or(if is_risky { new.faults().div_ceil(2) } else { 0 });
     let needed = needed.min(new.nodes);
     if !is_in_force {
         let is_staged = |it: &RosterStatus| it.staged.contains(&terms.roster) || it.epoch > terms.epoch;
         run.wait(Step::Staging, old.quorum(), |it, _| it.serving && is_staged(it)).await?;
         let is_ready = |it: &RosterStatus, level| {
-            is_staged(it) && (it.serving || it.node.is_none() && it.log_size >= level)
+            is_staged(it)
+                && !movers.contains(&it.key)
+                && (it.serving || it.node.is_none() && it.log_size >= level)
         };
         run.wait(Step::CatchingUp, needed, is_ready).await?;
         run.give_grace(|it, level| is_ready(it, level) && it.prepared).await;
@@ -187,7 +198,18 @@ impl<P: FnMut(&Progress)> Application<P> {
                 tasks.spawn(parcel.clone().tend(number, peer.record.keys.key, pause, report));
             }
         }
-        Self { parcel, directory, reports, old, new, sizes: VecDeque::new(), tasks, patience, tell }
+        Self {
+            parcel,
+            directory,
+            reports,
+            old,
+            new,
+            movers: BTreeSet::new(),
+            sizes: VecDeque::new(),
+            tasks,
+            patience,
+            tell,
+        }
     }
 
     fn params(&self, nodes: &[NodeId]) -> Params {
@@ -295,6 +317,9 @@ impl<P: FnMut(&Progress)> Application<P> {
         let explain = |node: &NodeId| {
             let why = match &*self.reports[node.index()].borrow() {
                 Ok(status) if has_taken(status) => return None,
+                Ok(status) if self.movers.contains(&status.key) => {
+                    "it is away while it moves, so move fewer at once".into()
+                }
                 Ok(status) if status.damaged_pieces > 0 => "it is mending its log".into(),
                 Ok(status) if status.serving => format!("it is still under roster {}", status.epoch),
                 Ok(status) => format!("it is starting or catching up, with {} entries", status.log_size),

@@ -18,7 +18,7 @@ use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
 use super::submit::copy_body;
 use crate::bridge::Request;
-use crate::heap;
+use crate::{Program, heap};
 
 /// JSON doubles a text's quotes, tabs and line ends.
 const CHANGE_BYTES_MAX: usize = 2 * ChangeText::BYTES_MAX + BODY_BYTES_MAX;
@@ -83,7 +83,7 @@ pub(super) async fn follow_change(
     (status = 400, description = "The request is malformed", body = Problem),
     (status = 408, description = "The body came too slowly", body = Problem),
     (status = 413, description = "The body is too large", body = Problem),
-    (status = 422, description = "The change is stale, unsound or short of signatures", body = Problem),
+    (status = 422, description = "The change is stale, unsound or short of signatures, or the node lacks the program for its protocol", body = Problem),
     (status = 503, description = "The node is too busy", body = Problem),
 ))]
 pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
@@ -96,7 +96,11 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
     let Some(staged) = api.checked(body, CHANGE_BYTES_MAX, check).await? else {
         return Ok(Json(api.roster_status()));
     };
-    let terms = staged.successor.terms;
+    let (terms, protocol) = (staged.successor.terms, staged.successor.file.protocol);
+    if protocol != api.protocol {
+        let refusal = |why| Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, why);
+        api.on_disk(move |_| Program::find(protocol).map_err(refusal)).await?;
+    }
     let is_saved =
         |it: &Standing| it.staged.contains(&terms.roster) || it.roster.params().epoch > terms.epoch;
     api.hand_over(Input::Stage(staged), is_saved).await

@@ -297,5 +297,5 @@ fn directory(roster: &Roster, staged: &[Option<Arc<Staged>>]) -> Arc<Directory> 
 }
 
 fn unfollowable(why: tidewatch_proof::Error) -> io::Error {
-    io::Error::other(super::Outdated(why.to_string()))
+    io::Error::other(super::Outdated::Change(why))
 }

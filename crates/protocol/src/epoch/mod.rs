@@ -45,13 +45,24 @@ pub const PROTOCOL: u16 = 1;
 
 /// A roster is in force that this program cannot work under. [`Engine::step`] fails with this inside its error.
 #[derive(Debug, thiserror::Error)]
-#[error("it cannot work under the valley's newest roster: {0}")]
-pub struct Outdated(String);
+pub enum Outdated {
+    /// It names another protocol. The node's disk then holds all that the program for that one needs.
+    #[error("the valley's roster names protocol {0}")]
+    Protocol(u16),
+    /// Its change cannot be read.
+    #[error("it cannot work under the valley's newest roster: {0}")]
+    Change(tidewatch_proof::Error),
+}
 
 /// What a node's host does for it in each epoch.
 pub trait Host: Send {
     /// The node's keys under a roster, in which it may have no seat.
     fn keys(&mut self, roster: &Arc<Roster>) -> Arc<dyn Keys>;
+
+    /// The protocol that its machines speak.
+    fn protocol(&self) -> u16 {
+        PROTOCOL
+    }
 
     /// Lets a drill put a liar around an epoch's machine.
     fn wrap(&mut self, engine: Box<dyn Engine>, _setup: &Setup, _roster: &Roster) -> Box<dyn Engine> {
@@ -227,10 +238,8 @@ impl Member {
             && self.chain.opening_seal().is_none_or(|seal| learner.holds(seal))
             && (self.chain.closing().is_none() || learner.has_journal_of(params.epoch));
         let Some(me) = roster.find_node(&self.public).filter(|_| is_ready) else { return Ok(()) };
-        if roster.file().protocol != PROTOCOL {
-            let named = roster.file().protocol;
-            let why = format!("it names protocol {named}, and this program speaks {PROTOCOL}");
-            return Err(io::Error::other(Outdated(why)));
+        if roster.file().protocol != self.host.protocol() {
+            return Err(io::Error::other(Outdated::Protocol(roster.file().protocol)));
         }
         let Some(Role::Learner(learner)) = self.role.take() else { return Ok(()) };
         let (keys, entropy, trust_lost_journal) = (self.keys.clone(), self.entropy, self.trust_lost_journal);

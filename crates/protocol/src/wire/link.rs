@@ -17,6 +17,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Directory, NodeId, NodePublic, NodeSecret, Params, Roster};
 
 use crate::Rejected;
+use crate::wire::envelope::Envelope;
 
 /// What a datagram holds beyond its payload.
 pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
@@ -37,6 +38,7 @@ pub struct Links {
     /// Each peer's number, after what it signs as.
     senders: BTreeSet<(NodeId, NodeId)>,
     me: Name,
+    version: u8,
     secret: NodeSecret,
     keys: Vec<OnceCell<LinkKeys>>,
 }
@@ -85,11 +87,17 @@ impl Links {
             directory: Arc::default(),
             senders: BTreeSet::new(),
             me: Name::of(directory, directory.find(&keys), &keys),
+            version: VERSION,
             secret,
             keys: Vec::new(),
         };
         links.set_directory(directory.clone());
         links
+    }
+
+    /// The same in another version than this program's.
+    pub fn in_version(self, version: u8) -> Self {
+        Self { version, keys: vec![OnceCell::new(); self.keys.len()], ..self }
     }
 
     /// Numbers peers as this directory does from now on.
@@ -109,12 +117,13 @@ impl Links {
 
     /// Appends the datagram that carries `payload` to `to`, which must be in the directory.
     pub fn wrap(&self, to: NodeId, payload: &[u8], datagram: &mut Vec<u8>) {
-        datagram.extend_from_slice(&(u16::from(VERSION) << SENDER_BITS | self.me.sender().0).to_le_bytes());
+        datagram
+            .extend_from_slice(&(u16::from(self.version) << SENDER_BITS | self.me.sender().0).to_le_bytes());
         datagram.extend_from_slice(&tag(&self.keys(to).outward, payload).to_le_bytes());
         datagram.extend_from_slice(payload);
     }
 
-    /// The sender and payload of a datagram, if a peer made it for this node, in this version.
+    /// The sender and payload of a datagram, if a peer made it for this node. Only a letter may be of another version.
     pub fn unwrap<'a>(&self, datagram: &'a [u8]) -> Result<(NodeId, &'a [u8]), Rejected> {
         let (from, rest) = datagram.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (claimed, payload) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
@@ -125,13 +134,13 @@ impl Links {
         let has_tagged = |&peer: &NodeId| {
             let keys = self.keys(peer);
             let key =
-                if version == VERSION { keys.inward } else { key_of_version(keys.inward_root, version) };
+                if version == self.version { keys.inward } else { key_of_version(keys.inward_root, version) };
             // Compared as one integer, so that timing does not tell how many bytes were right.
             tag(&key, payload) == u128::from_le_bytes(*claimed)
         };
         let namesakes = self.senders.range((from, NodeId(0))..=(from, NodeId(u16::MAX)));
         let from = namesakes.map(|&(_, peer)| peer).find(has_tagged).ok_or(Rejected::Unauthentic)?;
-        if version != VERSION {
+        if version != self.version && !matches!(Envelope::open(payload), Ok(Envelope::Letter(_))) {
             return Err(Rejected::OtherVersion(from, version));
         }
         Ok((from, payload))
@@ -148,8 +157,8 @@ impl Links {
             };
             let inward_root = root(peer, self.me);
             LinkKeys {
-                outward: key_of_version(root(self.me, peer), VERSION),
-                inward: key_of_version(inward_root, VERSION),
+                outward: key_of_version(root(self.me, peer), self.version),
+                inward: key_of_version(inward_root, self.version),
                 inward_root,
             }
         })

@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use tidewatch_node::{Node, Parts};
+use tidewatch_node::{Error, Node, Outdated, Parts, Program};
 
 /// Run a node until it is stopped
 #[derive(clap::Args)]
@@ -15,10 +15,22 @@ pub(crate) struct Args {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let _flush = tidewatch_node::init_logging(self.json);
+        let flush = tidewatch_node::init_logging(self.json);
         let node = Node::load(&self.config)?;
-        let (engine, log) = node.start(node.disk()?)?;
-        let transport = node.bind()?;
-        Ok(node.run(Parts::new(Box::new(transport), engine, log))?)
+        let data = node.config.data.clone();
+        let program = match Program::of_folder(&data, node.release) {
+            Some(program) => program,
+            None => match serve(node) {
+                Err(Error::Outdated(Outdated::Protocol(protocol))) => Program::find(protocol)?,
+                outcome => return Ok(outcome?),
+            },
+        };
+        Err(program.take_over(&data, flush).into())
     }
+}
+
+fn serve(node: Node) -> Result<(), Error> {
+    let (engine, log) = node.start(node.disk()?)?;
+    let transport = node.bind()?;
+    node.run(Parts::new(Box::new(transport), engine, log))
 }

@@ -6,11 +6,12 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tidewatch_node::install::PublicPart;
 use tidewatch_node::{Condition, NodeStatus, free_addresses};
-use tidewatch_proof::{Receipt, Roster, SensorId, SensorRecord, Valley, secret_file};
+use tidewatch_proof::{NodeRecord, Receipt, Roster, SensorId, SensorRecord, Valley, secret_file};
 
 use crate::alerts::file_of;
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
+use crate::stream::Stream;
 
 const GUIDE: &str = include_str!("../../../../docs/rosters.md");
 
@@ -22,6 +23,8 @@ pub(crate) fn follow_guide(site: &mut Site, section: &str, block: usize) -> Stri
     let mut said = String::new();
     for line in block.expect("the section has that block").lines() {
         let line = line.replace("127.0.0.1:7711", &address).replace("127.0.0.1:7712", &address);
+        let line =
+            line.replace("127.0.0.1:7713", &address).replace("127.0.0.1:7701", &site.address(1).to_string());
         let script = line.trim_end_matches('&').replacen("tidewatch ", "exec \"$0\" ", 1);
         let mut command = Command::new("sh");
         command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(site.path(""));
@@ -85,7 +88,7 @@ fn roster(site: &Site) -> Roster {
 }
 
 /// Every node of the newest roster must become healthy under it, and serve these receipts' entries at their indices.
-fn check_everywhere(site: &Site, receipts: &[Value]) {
+pub(crate) fn check_everywhere(site: &Site, receipts: &[Value]) {
     let roster = roster(site);
     for node in roster.nodes() {
         let get = |path: String| -> Option<Value> {
@@ -169,6 +172,44 @@ fn a_pilot_grows_and_a_drowned_node_is_replaced_as_the_guide_says() {
     // The quorum now needs both newcomers.
     site.nodes[0] = None;
     site.submit(0, "level=1.3");
+}
+
+#[test]
+fn a_node_is_renamed_rekeyed_in_place_and_moved_under_load_as_the_guide_says() {
+    let mut site = pilot();
+    let (stream, mut receipts) = (Stream::start(&site, 0), vec![site.submit(1, "level=1.0")]);
+    follow_guide(&mut site, "A new name, key or address", 0);
+    let old = roster(&site).nodes()[1].clone();
+    site.node(1).stop();
+    follow_guide(&mut site, "A new name, key or address", 1);
+    let new = roster(&site).nodes()[1].clone();
+    assert!(new.keys != old.keys && new == NodeRecord { keys: new.keys, ..old });
+    receipts.push(site.submit(1, "level=1.1"));
+    check_everywhere(&site, &receipts);
+
+    site.node(4).stop();
+    follow_guide(&mut site, "A new name, key or address", 2);
+    assert_ne!(roster(&site).nodes()[1].udp, new.udp);
+    check_everywhere(&site, &receipts);
+    // The quorum now needs it.
+    site.nodes[0] = None;
+    stream.wait_for_more();
+    site.start_node(0);
+    check_everywhere(&site, &receipts);
+    stream.check(&site);
+}
+
+/// Nobody has seen the new addresses work, and no later change could mend them.
+#[test]
+fn a_change_cannot_move_more_nodes_than_the_quorum_can_spare() {
+    let site = pilot();
+    let addresses = free_addresses(2).expect("free ports");
+    site.run(&format!("roster set-node 0 --udp {}", addresses[0]), "");
+    site.run(&format!("roster set-node 1 --http http://{}", addresses[1]), "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let refusal = site.fail("roster apply --timeout 2s", "");
+    assert!(refusal.contains("Nothing has changed") && refusal.contains("move fewer"), "{refusal}");
+    site.submit(0, "level=1.0");
 }
 
 #[test]

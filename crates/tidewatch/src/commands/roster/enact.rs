@@ -68,7 +68,7 @@ pub(super) struct Apply {
     #[arg(default_value = "change.toml", value_name = "CHANGE")]
     copies: Vec<PathBuf>,
     /// The nodes beyond a quorum of the next roster that must be ready [default: half of those that may fail, if the
-    /// nodes change]
+    /// nodes or the protocol change]
     #[arg(long, value_name = "COUNT")]
     spare: Option<usize>,
     /// Give up after this long without progress

@@ -52,6 +52,14 @@ pub(super) enum Proposal {
     SetNode(NodeEdit),
     /// Propose to change what the roster says of a gauge
     SetGauge(GaugeEdit),
+    /// Propose that the nodes go over to another release's protocol
+    SetProtocol {
+        /// Its number, which that release's changelog gives
+        #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+        protocol: u16,
+        #[command(flatten)]
+        draft: Draft,
+    },
     /// Propose to hand the authority to other keys
     SetAuthority {
         /// The public parts of all its holders, including those who stay
@@ -145,6 +153,10 @@ impl Proposal {
             }),
             Self::SetNode(edit) => edit.draft.edit(json, |roster, wanted| edit.apply(roster, wanted)),
             Self::SetGauge(edit) => edit.draft.edit(json, |_, wanted| edit.apply(wanted)),
+            Self::SetProtocol { protocol, draft } => draft.edit(json, |_, wanted| {
+                wanted.protocol = *protocol;
+                Ok(())
+            }),
             Self::SetAuthority { parts, threshold, draft } => draft.edit(json, |_, wanted| {
                 wanted.authority = Some(authority(parts, *threshold)?);
                 Ok(())
