@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tidewatch_proof::{Change, Directory, NodeId, NodeRecord, Order, Params, Purpose, Roster, Staging};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -185,6 +185,7 @@ impl<P: FnMut(&Progress)> Application<P> {
             Http::of(directory.peers().iter().map(|it| &it.record)).in_network(roster.params().network);
         let pause = LOOK_EVERY + PAUSE_PER_NODE * roster.params().nodes as u32;
         let parcel = Arc::new(Parcel::new(http, roster, terms.epoch, terms.roster, json(&change.staging)));
+        let mut couriers = Vec::new();
         for (number, peer) in directory.iter() {
             let (was, will_be) = match is_in_force {
                 true => (peer.last_seat.is_some(), peer.seat.is_some()),
@@ -195,9 +196,12 @@ impl<P: FnMut(&Progress)> Application<P> {
             let (report, receiver) = watch::channel(Err(HttpError::TimedOut));
             reports.push(receiver);
             if was || will_be {
-                tasks.spawn(parcel.clone().tend(number, peer.record.keys.key, pause, report));
+                couriers.push(parcel.clone().tend(number, peer.record.keys.key, pause, report));
             }
         }
+        // Neighbours often share a link or a machine, so they should not all get the change at once.
+        couriers.shuffle(&mut rand::rng());
+        tasks.extend(couriers);
         Self {
             parcel,
             directory,
