@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Runs the scenarios in which authors fail under several programs, and prints the results side by side.
 
-Usage: authors.py [--seeds 1..7] [--rows REGEX] [--show cost|tail|seeds] LABEL=PROGRAM[,VARIABLE=VALUE...] ...
+Usage: authors.py [--seeds 1..7] [--rows REGEX] [--show cost|tail|seeds] LABEL=PROGRAM[,NAME=VALUE...] ...
 
-Run it in the repository's root. Reports are kept by label, row and seed, so a label alone shows an earlier run.
-A cell has the median p99 in seconds, with the worst in brackets. The cost is a node's kB/s, datagrams/s and CPU ms/s.
+Run it in the repository's root. Reports are kept by label, row and seed, so a label alone shows an
+earlier run. A cell has the median p99 in seconds, with the worst in brackets. The cost is a node's kB/s,
+datagrams/s and CPU ms/s.
 """
 
 import argparse
@@ -46,8 +47,9 @@ def large(file: str, seconds: int, swaps: dict[str, str], options: str = "") -> 
     return Row(file, {"nodes": 130, "sensors": 600, "seconds": seconds, "pace_ms": 200}, swaps, options)
 
 
-SMALL = """all-far deadly-squall far-call far-ouster false-base in-turn pauses-beside-an-ouster pauses-then-death rip
-    rising-hamlet satellite-one satellite-three small-foresight small-lurk small-siege small-sniper sudden-satellite thaw"""
+SMALL = """all-far deadly-squall far-call far-ouster false-base in-turn pauses-beside-an-ouster
+    pauses-then-death rip rising-hamlet satellite-one satellite-three small-foresight small-lurk
+    small-siege small-sniper sudden-satellite thaw"""
 LARGE = {
     "survivors": (10, {"at = 8": "at = 3"}),
     "sniper": (15, {"at = 5": "at = 2", "times = 320": "times = 48"}),
@@ -96,7 +98,8 @@ def cost(reports: list[Report]) -> list[float]:
 def total(rows: list[list[Report]]) -> str:
     costs = ", ".join(f"{geometric_mean(column):.0f}" for column in zip(*map(cost, rows), strict=True))
     late = sum(not report["passed"] for row in rows for report in row)
-    return f"{geometric_mean(median(map(p99, row)) for row in rows):.2f}; {costs}; {late} of {sum(map(len, rows))} miss"
+    usual = geometric_mean(median(map(p99, row)) for row in rows)
+    return f"{usual:.2f}; {costs}; {late} of {sum(map(len, rows))} miss"
 
 
 def main() -> None:
@@ -119,7 +122,8 @@ def main() -> None:
         path = args.keep / f"{label}.{row}.{seed}.json"
         if not path.exists():
             program, *variables = rest.split(",")
-            words = f"sim {args.keep}/{row}.toml --seed {seed} --threads 1 --report {path} {ROWS[row].options}"
+            words = f"sim {args.keep}/{row}.toml --seed {seed} --threads 1 --report {path}"
+            words += f" {ROWS[row].options}"
             env = os.environ | dict(it.split("=") for it in variables)
             done = subprocess.run([program, *words.split()], env=env, capture_output=True, text=True, check=False)
             assert path.exists(), f"{label} {row} {seed}: {done.stderr}"
