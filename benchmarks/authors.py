@@ -55,7 +55,10 @@ LARGE = {
     "sniper": (15, {"at = 5": "at = 2", "times = 320": "times = 48"}),
     "foresight": (15, {"at = 5": "at = 2", "times = 160": "times = 24", "next:100": "next:30"}),
     "ambush": (18, {"next:333": "next:43", "from = 30": "from = 2"}),
-    "siege": (15, {"nodes = 273": "nodes = 23", "at = 5": "at = 2", "times = 320": "times = 48", "for = 2": "for = 1"}),
+    "siege": (
+        15,
+        {"nodes = 273": "nodes = 23", "at = 5": "at = 2", "times = 320": "times = 48", "for = 2": "for = 1"},
+    ),
 }
 ROWS = {name: Row(name) for name in SMALL.split()} | {
     "ousted-satellite": Row("far-ouster", swaps={"[150, 150]": "[300, 300]"}),
@@ -92,7 +95,10 @@ def p99(report: Report) -> float:
 
 
 def cost(reports: list[Report]) -> list[float]:
-    return [mean(it["node"][key] for it in reports) for key in ("sent_kb_per_s", "sent_packets_per_s", "cpu_ms_per_s")]
+    return [
+        mean(it["node"][key] for it in reports)
+        for key in ("sent_kb_per_s", "sent_packets_per_s", "cpu_ms_per_s")
+    ]
 
 
 def total(rows: list[list[Report]]) -> str:
@@ -125,18 +131,33 @@ def main() -> None:
             words = f"sim {args.keep}/{row}.toml --seed {seed} --threads 1 --report {path}"
             words += f" {ROWS[row].options}"
             env = os.environ | dict(it.split("=") for it in variables)
-            done = subprocess.run([program, *words.split()], env=env, capture_output=True, text=True, check=False)
+            done = subprocess.run(
+                [program, *words.split()], env=env, capture_output=True, text=True, check=False
+            )
             assert path.exists(), f"{label} {row} {seed}: {done.stderr}"
         report: Report = json.loads(path.read_text())
         return report
 
     with ThreadPoolExecutor(args.jobs) as pool:
-        jobs = {(it, row): [pool.submit(run, it, row, seed) for seed in seeds] for row in rows[::-1] for it in args.programs}
+        jobs = {
+            (it, row): [pool.submit(run, it, row, seed) for seed in seeds]
+            for row in rows[::-1]
+            for it in args.programs
+        }
     results = {key: [job.result() for job in runs] for key, runs in jobs.items()}
-    print("| | " + " | ".join(it.partition("=")[0] for it in args.programs) + " |\n|---|" + "--:|" * len(args.programs))
+    print(
+        "| | "
+        + " | ".join(it.partition("=")[0] for it in args.programs)
+        + " |\n|---|"
+        + "--:|" * len(args.programs)
+    )
     for row in rows:
         print(f"| `{row}` | " + " | ".join(cell(results[it, row], args.show) for it in args.programs) + " |")
-    print("| Geometric mean | " + " | ".join(total([results[it, row] for row in rows]) for it in args.programs) + " |")
+    print(
+        "| Geometric mean | "
+        + " | ".join(total([results[it, row] for row in rows]) for it in args.programs)
+        + " |"
+    )
 
 
 if __name__ == "__main__":
