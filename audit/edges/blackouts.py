@@ -47,7 +47,7 @@ with Valley(GAUGES) as valley:
         (valley.dir / f"disk-{node}").mkdir()
         shutil.move(valley.dir / f"node-{node}/data", valley.dir / f"disk-{node}/data")
         (valley.dir / f"node-{node}/data").symlink_to(f"../disk-{node}/data")
-    power, disks = valley.preload("power"), [Disk(valley.dir / f"disk-{node}/data") for node in range(4)]
+    power, disks = valley.preload("synced"), [Disk(valley.dir / f"disk-{node}/data") for node in range(4)]
     gauges = [threading.Thread(target=gauge, args=[sensor], daemon=True) for sensor in range(GAUGES)]
     for thread in gauges:
         thread.start()

@@ -75,7 +75,7 @@ with Valley(GAUGES) as valley:
     )
     valley.spawn("broker", "-c", config, program="/usr/sbin/mosquitto")
     valley.up()
-    power, roster = valley.preload("power"), (valley.dir / "roster.toml").read_text()
+    power, roster = valley.preload("synced"), (valley.dir / "roster.toml").read_text()
     (valley.dir / "no-link.toml").write_text(re.sub(r"http://127.0.0.1:", "http://127.0.0.77:", roster))
     with ThreadPoolExecutor(8) as pool:
         trials = list(pool.map(trial, range(GAUGES)))

@@ -85,7 +85,7 @@ def trial(g: int) -> tuple[int, list[object]]:
 
 with Valley(GAUGES) as valley:
     valley.up()
-    power = valley.preload("power")
+    power = valley.preload("synced")
     with ThreadPoolExecutor(8) as pool:
         trials = list(pool.map(trial, range(GAUGES)))
     log = [parse(entry) for entry in valley.log()]

@@ -1,4 +1,4 @@
-"""A folder that can lose its power, under a program that has power.c loaded."""
+"""A folder that can lose its power, under a program that has preload/synced.c loaded."""
 
 import os
 import shutil

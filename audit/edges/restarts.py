@@ -94,7 +94,7 @@ with Valley(DISORDERLY + ORDERLY) as valley:
     loggers, size = [samples(start, g >= DISORDERLY) for g in range(DISORDERLY + ORDERLY)], 0
     follow(valley, "steady")
     restarted, ailing = follow(valley, "restarted"), follow(valley, "ailing")
-    upgraded, power = follow(valley, "upgraded", program=EARLIER), valley.preload("power")
+    upgraded, power = follow(valley, "upgraded", program=EARLIER), valley.preload("synced")
     disk = Disk(valley.dir / "unplugged.disk/folder")
     unplugged = follow(valley, "unplugged", env={**power, **disk.until(-1)})
     for number in range(1, 241):

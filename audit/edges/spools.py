@@ -81,7 +81,7 @@ def trial(g: int) -> tuple[list[Measurement], list[Any], Disk, bool]:
 
 with Valley(GAUGES) as valley:
     valley.up()
-    power, roster = valley.preload("power"), (valley.dir / "roster.toml").read_text()
+    power, roster = valley.preload("synced"), (valley.dir / "roster.toml").read_text()
     (valley.dir / "no-link.toml").write_text(
         re.sub(r"http://127.0.0.1:\d(\d+)", r"http://127.0.0.77:1\1", roster)
     )

@@ -143,8 +143,8 @@ class Valley:
         self.ready(0, 1, 2, 3)
 
     def preload(self, name: str) -> dict[str, str]:
-        """Builds the library of that name from this folder, and returns the environment that loads it."""
-        source, library = Path(__file__).with_name(f"{name}.c"), self.dir / f"{name}.so"
+        """Builds one of the audit's libraries, and returns the environment that loads it."""
+        source, library = Path(__file__).parent.parent / f"valley/preload/{name}.c", self.dir / f"{name}.so"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
         return {"LD_PRELOAD": str(library)}
 
