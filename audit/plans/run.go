@@ -68,7 +68,8 @@ func (r *Run) Through(plan Plan) {
 	}
 	r.tryTools()
 	r.Record.End()
-	size := r.load.Shown()
+	// The shorter of two logs would be chased for hours, since each question about its end adds a mark to it.
+	size := kit.If(r.Forks, 0, r.load.Shown())
 	kit.Each(r.Correct(), func(p int) { r.load.ReadWhole(p, size, r.mendingMs(p)) })
 	r.Close()
 }
