@@ -47,7 +47,7 @@ func (j *judge) lastLimitMs(e *event) float64 {
 	trips := 4 * 2 * j.delayMs(e.From)
 	isLossy := slices.ContainsFunc(j.weathersIn(span{e.From, e.At}), func(w *record.Weather) bool { return w.Loss > 0 })
 	switch {
-	case j.mayBeOld(e):
+	case j.mayBeOld(e) && !j.isCalm(e):
 		return doubtMs + trips
 	case isLossy && j.isUndisturbed(e, waitMaxMs+trips+slackMs):
 		j.slowLasts = append(j.slowLasts, e.At-e.From > roundMs+trips+slackMs)
