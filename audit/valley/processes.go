@@ -32,7 +32,8 @@ func (v *Valley) Start(processes ...int) {
 }
 
 func (v *Valley) start(p int, h *host) {
-	command := exec.Command("nsenter", fmt.Sprint("--net=/run/netns/n", p), v.version(&v.NodesAreEarlier), "node", "--config", v.Home(p)+"/node.toml")
+	// On full cores the nodes give way to the audit. Answers would otherwise wait in its own queues, and count as late.
+	command := exec.Command("nice", "nsenter", fmt.Sprint("--net=/run/netns/n", p), v.version(&v.NodesAreEarlier), "node", "--config", v.Home(p)+"/node.toml")
 	started := &process{Cmd: command, ended: make(chan struct{})}
 	switch {
 	case v.Hangs:
