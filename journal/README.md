@@ -199,7 +199,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
 | [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
 | [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
-| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | partly fixed |
+| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | fixed, but for the fault model |
 | [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | fixed |
 | [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | fixed |
 | [N2](bug-n2-watchdog-drift.md) | Under systemd, a node closed its gauges' connections after some weeks | fixed |
@@ -232,7 +232,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [H5](bug-h5-sums-fill-memory.md) | Liars took a node of 1,000 to 158 MB with sums of votes | fixed |
 | [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks faster than the documents said | fixed |
 | [K5, H6, R1](bug-k5-h6-r1-rounds-pile-up.md) | One liar and one dead node piled up rounds | fixed |
-| [K9](bug-k9-rival-seal.md) | A node dropped its saved reading for a rival log's, in silence | partly fixed |
+| [K9](bug-k9-rival-seal.md) | A node dropped its saved reading for a rival log's, in silence | fixed, but for the fault model |
 | [R2](bug-r2-dismissals-pile-up.md) | A liar that keeps having the authors dismissed piles up rounds | partly fixed |
 | [R3](bug-r3-slow-repair-after-a-blackout.md) | After a blackout, a node that missed full vertices was served at a trickle | fixed |
 | [S1](bug-s1-recovered-node-lost-again.md) | A wiped node that had recovered was lost again after a blackout | fixed |

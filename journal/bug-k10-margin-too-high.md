@@ -1,6 +1,6 @@
 # K10. The margin counts a node that has stopped voting
 
-Status: partly fixed.
+Status: fixed for correct nodes, to within a second. The rest is in the fault model.
 
 ## How it showed
 
@@ -108,3 +108,13 @@ So a margin speaks of correct nodes only, and an operator must take off the liar
 
 A node whose disk hangs counts for up to a second, since strangers may not make it sync more often.
 The expected failure is `known_issue_the_margin_leaves_out_a_node_whose_disk_hung_…`.
+
+Three ways to close that second were reasoned about, and none was built.
+
+| Option | Why not |
+|---|---|
+| Answer only after a sync that the question starts | Any liar could keep a node's disk busy, and a vote waits behind such a sync |
+| The same, ten times a second at most | A resting node of 1,000 that are all scraped every 15 s is asked 66 times a second, so its card would take ten times the syncs |
+| Keep one trial a second, and let the question wait for the next | A roll call waits a second, so sound nodes would be left out whenever two people ask |
+
+Each would cost readings or disks, and a disk can still hang between the answer and the operator's act. So [the fault model](../docs/storage.md#the-fault-model) states both limits.

@@ -1,6 +1,6 @@
 # K9: a node dropped its saved reading for a rival log's, in silence
 
-Status: partly fixed.
+Status: fixed as far as anyone remembers the first log. The rest is in the fault model.
 
 ## How it showed
 
@@ -92,3 +92,21 @@ and fails if a copy contradicts it or none reaches it. That also shows a reading
 
 The brief wait was reasoned about again, and not built. In a busy valley a seal's sync rides on the next votes, so to wait for it adds a sync to every reading's wait.
 That would buy only that a quick disk notices a fork which takes more than f faults. So what is left is now part of [the fault model](../docs/storage.md#the-fault-model).
+
+## The readers
+
+All of the above asked what a *node* can know. But a gate acts on its follower, and nobody had asked what that does. So all four real nodes were put back from backups, under a gauge and a follower that had both seen two later readings.
+
+| | What it did |
+|---|---|
+| The nodes | Nothing, as none remembered the first log |
+| The gauge | It waited for good, saying that its receipt was overdue. The log lacked the numbers before its next |
+| The follower | **It went on in the other log from its old index,** having skipped that log's entries before there. Each page was checked against its own seal alone |
+
+The rule is now that a reader holds one sealed head, and the log must pass through it. A page's proof gives the tree before it, so the root at any size within the page needs no further request.
+Once the log has passed the head, the page's own is held, and so each seal is tied to all before it. The bookmark keeps the head, which is 49 bytes.
+
+A follower that meets a fork stays stale, with that reason, where a node exits. Its gates then show the reason, and systemd does not restart it in a loop.
+`readers_that_meet_another_log_say_so_and_pass_none_of_it_on` has a running follower, a restarted one and `tail`, and two planted bugs fail it.
+
+A follower that was still catching up notices only once the other log has reached the size of its head. The Python package keeps no place in the log, and was left as it is.

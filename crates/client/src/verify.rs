@@ -166,6 +166,15 @@ impl Page {
             leaves.is_empty() || merkle::verify_range(self.from, &leaves, &self.proof, head.size, &head.root);
         proven.then(|| verifier.seal(&self.seal)).flatten()
     }
+
+    /// The root that its log had at this size, if the page's entries reach from there or over it.
+    pub(crate) fn root_at(&self, size: u64) -> Option<Hash> {
+        let count = size.checked_sub(self.from).filter(|&count| count <= self.entries.len() as u64)?;
+        let (head, leaves) = (&self.seal.head, Vec::from_iter(self.entries.iter().map(Entry::leaf)));
+        let mut frontier = merkle::prefix_frontier(self.from, &leaves, &self.proof, head.size, &head.root)?;
+        leaves[..count as usize].iter().for_each(|&leaf| frontier.push(leaf));
+        Some(frontier.root())
+    }
 }
 
 impl SensorLast {

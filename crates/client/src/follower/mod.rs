@@ -101,6 +101,9 @@ pub enum Stale {
     /// Every node answers, and slowly.
     #[error("this follower's own link is slow: entries or answers are arriving, but too late")]
     SlowLink,
+    /// Two seals contradict each other, which takes more faults than the valley can bear. Nothing more is passed on.
+    #[error("the log has forked: its first {0} entries are not those that this follower saw sealed")]
+    Forked(u64),
 }
 
 /// Follows the log from any index, changing node by itself.
@@ -119,6 +122,9 @@ pub struct Follower {
     proved_at: Option<Instant>,
     /// The largest size under any seal seen.
     sealed_size: u64,
+    /// See [`Self::held`], and whether the log has contradicted it.
+    held: Option<Head>,
+    is_forked: bool,
     /// A moment by the wall clock and the monotonic one, and when they were last seen to have parted.
     clocks: (SystemTime, Instant),
     woke: Option<Instant>,
@@ -186,12 +192,27 @@ impl Follower {
             newest: None,
             proved_at: None,
             sealed_size: 0,
+            held: None,
+            is_forked: false,
             clocks: (SystemTime::now(), Instant::now()),
             woke: None,
             ticks,
             started,
             told: None,
         }
+    }
+
+    /// Goes on from what an earlier follower [held](Self::held).
+    #[must_use]
+    pub fn holding(self, held: Option<Head>) -> Self {
+        Self { held, ..self }
+    }
+
+    /// A sealed head that covers all entries so far, and that the log must pass through.
+    ///
+    /// After a fork every node may have forgotten the first log. Then only its readers can tell.
+    pub fn held(&self) -> Option<Head> {
+        self.held
     }
 
     /// The node being read.
@@ -211,6 +232,9 @@ impl Follower {
         let (wall, monotonic) = std::mem::replace(&mut self.clocks, (SystemTime::now(), Instant::now()));
         if self.clocks.0 > wall + (self.clocks.1 - monotonic) + self.period() {
             self.woke = Some(self.clocks.1);
+        }
+        if let Some(held) = self.held.filter(|_| self.is_forked) {
+            return Err(Stale::Forked(held.size));
         }
         let next = self.next.unwrap_or(0);
         let or_link = |why| if self.paging.slow >= SLOW_PAGES { Stale::SlowLink } else { why };
@@ -240,6 +264,9 @@ impl Follower {
             if let Some(event) = self.news_of_freshness() {
                 return event;
             }
+            if self.is_forked {
+                std::future::pending::<()>().await;
+            }
             let event = tokio::select! {
                 page = self.source.pages.next() => match page {
                     Some(Ok(page)) => self.take_page(page),
@@ -265,6 +292,11 @@ impl Follower {
         let Some(seal) = in_place.then(|| page.verify(&*self.reader.seals)).flatten() else {
             return Some(self.leave("it sent entries that do not verify".into()));
         };
+        if !self.hold(&page) {
+            self.is_forked = true;
+            self.source.pages = stream::pending().boxed();
+            return None;
+        }
         let is_idle = page.entries.is_empty() && seal.head.round <= self.source.round;
         self.source.idle_pages += u64::from(is_idle && self.source.request == Request::Stream);
         if self.source.idle_pages > IDLE_PAGES_MAX * (1 + self.source.since.elapsed().as_secs()) {
@@ -283,6 +315,20 @@ impl Follower {
         }
         self.failures = 0;
         Some(Event::Entries { from: page.from, entries: page.entries, seal })
+    }
+
+    /// Returns whether a verified page agrees with the head that is held. Once the log has passed that, the page's is held.
+    fn hold(&mut self, page: &Page) -> bool {
+        let end = page.from + page.entries.len() as u64;
+        if page.entries.is_empty() || self.held.is_some_and(|held| end < held.size) {
+            return true;
+        }
+        let agrees =
+            self.held.is_none_or(|held| page.root_at(held.size).is_none_or(|root| root == held.root));
+        if agrees {
+            self.held = Some(page.seal.head);
+        }
+        agrees
     }
 
     /// Sizes the next page by the time that the last one took, and asks for it.
@@ -397,7 +443,8 @@ impl Follower {
 
     fn news_of_freshness(&mut self) -> Option<Event> {
         let view = self.fresh_for().map(|_| ());
-        let starting = self.told.is_none() && view.is_err() && self.is_recent(Some(self.started));
+        let starting =
+            self.told.is_none() && view.is_err() && !self.is_forked && self.is_recent(Some(self.started));
         if starting || self.told.replace(view) == Some(view) {
             return None;
         }

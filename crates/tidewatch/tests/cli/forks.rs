@@ -1,4 +1,4 @@
-//! Two nodes of four come back with old disks, which is one more than the valley can bear.
+//! More nodes come back with old disks than the valley can bear.
 
 use std::fs;
 use std::process::Command;
@@ -8,16 +8,52 @@ use tidewatch_proof::Seal;
 
 use crate::harness::Site;
 
+fn back_up(site: &Site, node: u16) {
+    let [data, copy] = [format!("node-{node}/data"), format!("old-{node}")].map(|name| site.path(&name));
+    assert!(Command::new("cp").arg("-a").args([data, copy]).status().is_ok_and(|it| it.success()));
+}
+
+fn restore(site: &Site, node: u16) {
+    let data = site.path(&format!("node-{node}/data"));
+    fs::remove_dir_all(&data).expect("it has a folder");
+    fs::rename(site.path(&format!("old-{node}")), data).expect("it has a backup");
+}
+
+/// No node remembers the first log, so only those who have read it can tell.
+#[test]
+fn readers_that_meet_another_log_say_so_and_pass_none_of_it_on() {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| back_up(&site, node));
+    site.start_all();
+    let commands = ["follow --from 0", "follow --from 0 --bookmark kept", "tail --json --from 0"];
+    let [mut running, mut restarted, mut tail] = commands.map(|command| site.spawn(command));
+    let lost = site.submit(0, "level=1")["index"].as_u64().unwrap();
+    [&running, &restarted, &tail].into_iter().for_each(|reader| _ = reader.indices_up_to(lost));
+    restarted.stop();
+
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| restore(&site, node));
+    site.start_all();
+    let mut restarted = site.spawn(commands[1]);
+    while ![&running, &restarted, &tail].iter().all(|reader| reader.has_said("the log has forked")) {
+        assert!(site.submit(1, "level=2")["index"].as_u64() < Some(lost + 200), "a reader has not noticed");
+    }
+    assert_eq!(tail.exit_code(), Some(1));
+    site.submit(2, "level=3");
+    for follower in [&mut running, &mut restarted] {
+        follower.stop();
+        assert!(!follower.has_said("\"sensor\":2"), "{:#?}", follower.lines());
+    }
+}
+
 #[test]
 fn a_node_that_meets_another_log_stops_and_keeps_its_own() {
     let mut site = Site::start();
     let first = site.submit(0, "level=1");
     site.wait_for_logs(&[first]);
     site.nodes.fill_with(|| None);
-    for node in 0..2 {
-        let [data, copy] = [format!("node-{node}/data"), format!("old-{node}")].map(|name| site.path(&name));
-        assert!(Command::new("cp").arg("-a").args([data, copy]).status().unwrap().success());
-    }
+    (0..2).for_each(|node| back_up(&site, node));
 
     // The last reading needs the third node's vote, whose sync takes the seal before it along.
     (0..3).for_each(|node| site.start_node(node));
@@ -25,11 +61,7 @@ fn a_node_that_meets_another_log_stops_and_keeps_its_own() {
     site.wait_for_status(2, |node| node.status.log_size > site.index(1));
     let last_round = site.submit(1, "level=2")["seal"]["head"]["round"].as_u64();
     site.nodes.fill_with(|| None);
-    for node in 0..2 {
-        let data = site.path(&format!("node-{node}/data"));
-        fs::remove_dir_all(&data).unwrap();
-        fs::rename(site.path(&format!("old-{node}")), data).unwrap();
-    }
+    (0..2).for_each(|node| restore(&site, node));
 
     // The other log gets well ahead, so that it is the third node that meets a seal of it, and not the reverse.
     [0, 1, 3].into_iter().for_each(|node| site.start_node(node));
