@@ -243,6 +243,19 @@ impl Roster {
         self.file.sensors.get(id.index())
     }
 
+    /// A sensor as it was when the entry at this index was logged, if it was enrolled by then.
+    pub fn sensor_at(&self, id: SensorId, index: u64) -> Option<&SensorRecord> {
+        let is_enrolled = self.past.epoch_at(index).is_none_or(|ended| id.index() < ended.params.sensors);
+        self.sensor_records(id).find(|(end, _)| is_enrolled && index < *end).map(|(_, record)| record)
+    }
+
+    /// Each record that a sensor has had, with the index at which it ceased to hold. That of its newest is `u64::MAX`.
+    pub fn sensor_records(&self, id: SensorId) -> impl Iterator<Item = (u64, &SensorRecord)> {
+        let earlier =
+            self.past.records.range((id, 0)..=(id, u64::MAX)).map(|((_, end), record)| (*end, &**record));
+        earlier.chain(self.sensor(id).map(|record| (u64::MAX, record)))
+    }
+
     /// The node that has these keys.
     pub fn find_node(&self, keys: &NodePublic) -> Option<NodeId> {
         self.nodes().iter().position(|node| node.keys == *keys).map(|id| NodeId(id as u16))

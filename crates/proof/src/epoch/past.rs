@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewatch_ed25519 as ed25519;
 
 use crate::roster::VoteKeys;
-use crate::{Authority, Params, Roster, RosterFile, SensorId, SensorPublic, Transition};
+use crate::{Authority, Params, Roster, RosterFile, SensorId, SensorPublic, SensorRecord, Transition};
 
 /// The epochs before a roster's own.
 #[derive(Clone, Default)]
@@ -16,6 +16,8 @@ pub(crate) struct Past {
     pub(crate) epochs: Vec<Arc<Ended>>,
     /// Keys that a sensor no longer has, by the last epoch in which each held. `None` is a time without any.
     sensor_keys: BTreeMap<(SensorId, u32), Option<(SensorPublic, ed25519::Key)>>,
+    /// Records that a sensor no longer has, by the index at which each ceased to hold.
+    pub(crate) records: BTreeMap<(SensorId, u64), Arc<SensorRecord>>,
 }
 
 /// One epoch that has ended.
@@ -32,8 +34,12 @@ impl Past {
         let (mut past, params) = (roster.past.clone(), roster.params());
         past.first.get_or_insert_with(|| Arc::new(roster.file().clone()));
         let (vote_keys, authority) = (roster.vote_keys.clone(), roster.authority().cloned());
+        let end = transition.closing.size();
         past.epochs.push(Arc::new(Ended { params, vote_keys, authority, transition }));
         for ((old, new), id) in roster.sensors().iter().zip(&next.sensors).zip(0..) {
+            if old != new {
+                past.records.insert((SensorId(id), end), Arc::new(old.clone()));
+            }
             if old.active_key() != new.active_key() {
                 let key = old.active_key().map(|key| (key, ed25519::Key::new(key.0)));
                 past.sensor_keys.insert((SensorId(id), params.epoch), key);
