@@ -16,6 +16,12 @@ use crate::xml::{self, Element};
 pub(crate) const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
 /// The most gauges that a description names.
 const NAMED_MAX: usize = 16;
+/// The most circles in an area. More gauges get one box around them all.
+const CIRCLES_MAX: usize = 64;
+/// Documents of rules from this version on have an expiry, a shape and a receipt among their parameters.
+const FULL_SINCE: u32 = 3;
+/// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
+pub const INHERITED: u64 = u64::MAX;
 
 /// An alert, ready to send.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,7 +52,8 @@ pub struct Draft {
     pub evidence: Vec<u64>,
     /// What was found, by the thresholds of that time.
     pub description: String,
-    /// The version of the rules, and the index from which they give this document, if the log alone does.
+    /// The version of the rules, and the index from which they give this document or else [`INHERITED`]. Release 0.1.0
+    /// named neither.
     pub origin: Option<(u32, u64)>,
 }
 
@@ -55,8 +62,10 @@ pub struct Draft {
 pub struct Received {
     /// What it says. Its gauge is left open.
     pub claim: Draft,
-    /// Its receipts, or none if a forwarder has taken them out.
+    /// Its receipts. If a forwarder has taken them out, that of the tipping reading is left, unless it is an old document.
     pub receipts: Vec<Receipt>,
+    /// Whether a forwarder has.
+    pub is_stripped: bool,
     pub(crate) elements: Vec<Element>,
 }
 
@@ -92,6 +101,8 @@ struct Info<'a> {
     urgency: Urgency,
     severity: Severity,
     certainty: Certainty,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires: Option<String>,
     headline: String,
     description: &'a str,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -121,6 +132,9 @@ struct Resource {
 #[serde(rename_all = "camelCase")]
 struct Area {
     area_desc: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    polygon: Option<String>,
+    circle: Vec<String>,
 }
 
 impl Draft {
@@ -133,8 +147,13 @@ impl Draft {
             at: (alert.at.index, alert.at.time_ms),
             clears: alert.clears.iter().map(|at| (at.index, at.time_ms)).collect(),
             evidence: alert.evidence,
-            origin: alert.from.map(|from| (VERSION, from)),
+            origin: Some((VERSION, alert.from.unwrap_or(INHERITED))),
         }
+    }
+
+    /// The index from which the rules are said to give it.
+    pub fn from(&self) -> Option<u64> {
+        self.origin.map(|(_, from)| from).filter(|from| *from != INHERITED)
     }
 
     /// Its document, with the receipts of its evidence.
@@ -145,7 +164,7 @@ impl Draft {
         let rule = rules.rules.iter().find(|rule| rule.name == self.rule).expect("the caller has its rule");
         let summary = format!("{}. {}", headline(rule, !self.clears.is_empty()), self.description);
         let xml = write(roster, rules, rule, self, receipts);
-        Message { identifier: identifier(roster, &self.rule, self.at.0), summary, xml }
+        Message { identifier: identifier(roster, rule, self.at.0, self.clears.is_empty()), summary, xml }
     }
 }
 
@@ -165,9 +184,10 @@ impl Received {
             let pair = elements.windows(2).find(|pair| pair[0].name == "valueName" && pair[0].text == name);
             pair.map(|pair| &*pair[1].text).ok_or_else(|| format!("it has no parameter `{name}`"))
         };
-        let receipts: Vec<Receipt> = match text("derefUri") {
-            Some(encoded) => serde_json::from_slice(&STANDARD.decode(encoded)?)?,
-            None => Vec::new(),
+        let receipts: Vec<Receipt> = match (text("derefUri"), parameter("receipt")) {
+            (Some(encoded), _) => serde_json::from_slice(&STANDARD.decode(encoded)?)?,
+            (None, Ok(json)) => vec![serde_json::from_str(json)?],
+            (None, Err(_)) => Vec::new(),
         };
         let clears = text("references").unwrap_or_default().split_whitespace().map(referred_to);
         let claim = Draft {
@@ -178,11 +198,12 @@ impl Received {
             evidence: receipts.iter().map(|receipt| receipt.index).collect(),
             description: text("description").unwrap_or_default().into(),
             origin: match parameter("rulesVersion") {
-                Ok(version) => Some((version.parse()?, parameter("from")?.parse()?)),
+                Ok(version) => Some((version.parse()?, parameter("from").map_or(Ok(INHERITED), str::parse)?)),
                 Err(_) => None,
             },
         };
-        Ok(Self { claim, receipts, elements })
+        let is_stripped = text("derefUri").is_none();
+        Ok(Self { claim, receipts, is_stripped, elements })
     }
 }
 
@@ -199,13 +220,15 @@ fn millis(cap_time: &str) -> Option<u64> {
 fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &[Receipt]) -> String {
     let (at, network, cleared) = (draft.at, hex::encode(roster.params().network), !draft.clears.is_empty());
     let reference =
-        |at: &At| format!("{},{},{}", rules.sender, identifier(roster, &rule.name, at.0), cap_time(*at));
+        |at: &At| format!("{},{},{}", rules.sender, identifier(roster, rule, at.0, true), cap_time(at.1));
     let references = cleared.then(|| Vec::from_iter(draft.clears.iter().map(reference)).join(" "));
-    let receipts = serde_json::to_vec(receipts).expect("a receipt has a form in JSON");
+    let is_full = draft.origin.is_some_and(|(version, _)| version >= FULL_SINCE);
     let mut parameters = vec![("network", network), ("index", at.0.to_string()), ("rule", rule.name.clone())];
-    if let Some((version, from)) = draft.origin {
-        parameters.extend([("rulesVersion", version.to_string()), ("from", from.to_string())]);
-    }
+    parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
+    parameters.extend(draft.from().map(|from| ("from", from.to_string())));
+    // CAP tells a forwarder to drop the resource's content, and to keep parameters.
+    parameters.extend(receipts.first().filter(|_| is_full).map(|tipping| ("receipt", json(tipping))));
+    let receipts = json(receipts);
     let info = Info {
         category: "Met",
         event: rule.event.as_deref().unwrap_or("Flood"),
@@ -213,6 +236,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
         urgency: if cleared { Urgency::Past } else { rule.urgency },
         severity: rule.severity,
         certainty: rule.certainty,
+        expires: is_full.then(|| cap_time(at.1.saturating_add(rule.expires_after_ms as u64))),
         headline: headline(rule, cleared),
         description: &draft.description,
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
@@ -226,13 +250,13 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
             size: receipts.len(),
             deref_uri: STANDARD.encode(&receipts),
         },
-        area: Area { area_desc: rule.area.clone().unwrap_or_else(|| roster.name().into()) },
+        area: Area::of(roster, rule, Some(draft).filter(|_| is_full)),
     };
     let document = Document {
         namespace: NAMESPACE,
-        identifier: &identifier(roster, &rule.name, at.0),
+        identifier: &identifier(roster, rule, at.0, !cleared),
         sender: &rules.sender,
-        sent: cap_time(at),
+        sent: cap_time(at.1),
         status: rules.status,
         msg_type: if cleared { "Update" } else { "Alert" },
         scope: "Public",
@@ -246,8 +270,51 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
     xml + "\n"
 }
 
-pub(crate) fn identifier(roster: &Roster, rule: &str, index: u64) -> String {
-    format!("tidewatch-{}-{index}-{rule}", hex::encode(&roster.params().network[..4]))
+impl Area {
+    /// With a document, it has the rule's polygon, or else the places of the gauges that the document speaks for.
+    fn of(roster: &Roster, rule: &Rule, draft: Option<&Draft>) -> Self {
+        let area_desc = rule.area.clone().unwrap_or_else(|| roster.name().into());
+        let Some(draft) = draft else { return Self { area_desc, polygon: None, circle: Vec::new() } };
+        let gauges = draft.gauge.map_or(rule.gauges.range(..), |own| rule.gauges.range(own..=own));
+        let records = gauges.filter_map(|(id, _)| roster.sensor_at(*id, draft.at.0));
+        let mut places = Vec::from_iter(records.filter_map(|it| it.latitude.zip(it.longitude)));
+        let corners = rule
+            .polygon
+            .clone()
+            .or_else(|| (places.len() > CIRCLES_MAX).then(|| bounds(&places, rule.radius_km)));
+        places.retain(|_| corners.is_none());
+        let point = |(north, east): &(f64, f64)| format!("{north:.5},{east:.5}");
+        let outline = |corners: Vec<_>| {
+            let closing = corners.first().filter(|first| Some(*first) != corners.last());
+            Vec::from_iter(corners.iter().chain(closing).map(point)).join(" ")
+        };
+        let circle = places.iter().map(|place| format!("{} {}", point(place), rule.radius_km)).collect();
+        Self { area_desc, polygon: corners.map(outline), circle }
+    }
+}
+
+/// The corners of a box around these places, with a margin. It has no cosine, so that all machines get the same.
+fn bounds(places: &[(f64, f64)], margin_km: f64) -> Vec<(f64, f64)> {
+    const KM_PER_DEGREE: f64 = 111.0;
+    let span = |degrees: fn(&(f64, f64)) -> f64, limit: f64| {
+        let (all, margin) = (|| places.iter().map(degrees), margin_km / KM_PER_DEGREE * limit / 90.0);
+        (
+            (all().fold(limit, f64::min) - margin).max(-limit),
+            (all().fold(-limit, f64::max) + margin).min(limit),
+        )
+    };
+    let ((south, north), (west, east)) = (span(|it| it.0, 90.0), span(|it| it.1, 180.0));
+    vec![(south, west), (south, east), (north, east), (north, west)]
+}
+
+fn json(receipts: impl Serialize) -> String {
+    serde_json::to_string(&receipts).expect("a receipt has a form in JSON")
+}
+
+/// One reading can both end a silence and be the last before the next, so such an alert has a suffix.
+pub(crate) fn identifier(roster: &Roster, rule: &Rule, index: u64, is_alert: bool) -> String {
+    let suffix = if is_alert && rule.take == Take::Silence { ".silent" } else { "" };
+    format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
 }
 
 fn headline(rule: &Rule, cleared: bool) -> String {
@@ -260,17 +327,23 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
     let unit = rule.kind.unit().map(|unit| format!(" {unit}")).unwrap_or_default();
     let window = humantime::format_duration(std::time::Duration::from_millis(rule.window_ms as u64));
     let subject = match rule.take {
-        Take::Latest => format!("The {}", rule.kind),
+        Take::Latest | Take::Silence => format!("The {}", rule.kind),
         Take::Rise => format!("The rise in {} over {window}", rule.kind),
         Take::Sum => format!("The {} over {window}", rule.kind),
     };
+    let is_silence = rule.take == Take::Silence;
     let test = match alert.is_all_clear() {
+        false if is_silence => format!("missing for over {} periods", rule.above),
+        true if is_silence => "reported again".into(),
         false => format!("above {}{unit}", rule.above),
         true => format!("back to {}{unit} or less", rule.clear()),
     };
-    let named = alert.gauges.iter().take(NAMED_MAX);
-    let mut gauges: Vec<_> =
-        named.map(|(sensor, figure)| format!("{} ({figure}{unit})", gauge_name(roster, *sensor))).collect();
+    let named = |(sensor, figure): &(SensorId, _)| {
+        let name =
+            roster.sensor_at(*sensor, alert.at.index).map_or(gauge_name(roster, *sensor), |it| &it.name);
+        if is_silence { name.into() } else { format!("{name} ({figure}{unit})") }
+    };
+    let mut gauges = Vec::from_iter(alert.gauges.iter().take(NAMED_MAX).map(named));
     if alert.gauges.len() > NAMED_MAX {
         gauges.push(format!("{} more", alert.gauges.len() - NAMED_MAX));
     }
@@ -280,6 +353,6 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
 }
 
 /// CAP wants whole seconds, and writes UTC as `-00:00`.
-fn cap_time((_, time_ms): At) -> String {
+fn cap_time(time_ms: u64) -> String {
     format!("{}-00:00", timestamp(time_ms.min(TIME_MS_MAX)).split('.').next().unwrap_or_default())
 }

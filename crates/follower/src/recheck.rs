@@ -5,7 +5,8 @@
 //! in general it takes the rules and the log to vouch for an alert.
 //!
 //! A document names the index from which these rules give it, and is then either theirs or false. One that names none
-//! is an earlier release's, or rests on what its follower had told before an edit or an upgrade.
+//! rests on what its follower had told before an edit or an upgrade, or is an earlier release's. Those releases gave
+//! the same documents for a gauge whose readings are whole and in order, so there too it is either theirs or false.
 
 use std::collections::BTreeMap;
 
@@ -73,11 +74,20 @@ pub struct Replay {
 
 struct Run {
     watch: Watch,
-    /// The date of each gauge's latest credible reading, and whether every reading so far was credible and in order.
-    latest: BTreeMap<SensorId, u64>,
-    is_orderly: bool,
+    /// The date of each gauge's latest credible reading, and the worst of its readings so far.
+    gauges: BTreeMap<SensorId, (u64, Order)>,
+    worst: Order,
     /// By the indices that documents name.
     found: BTreeMap<u64, Option<Found>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Order {
+    /// All are credible and in order, and none is missing.
+    #[default]
+    Whole,
+    Broken,
+    Disordered,
 }
 
 /// How a rule stood after one reading.
@@ -85,7 +95,7 @@ struct Found {
     sensor: SensorId,
     documents: Vec<Alert>,
     answer: Answer,
-    is_orderly: bool,
+    order: Order,
     is_latest: bool,
 }
 
@@ -122,21 +132,16 @@ impl<'a> Case<'a> {
             .filter(|it| rule.gauges.contains_key(&it.sensor))
             .ok_or_else(not_raised)?;
         let measured = reading.measurements.iter().find(|it| it.kind == rule.kind).ok_or_else(not_raised)?;
-        if claim.clears.iter().any(|at| at.0 >= index) || claim.origin.is_some_and(|(_, from)| from > index) {
+        if claim.clears.iter().any(|at| at.0 >= index) || claim.from() > Some(index) {
             return Err(not_raised());
         }
         let (at, figure) = (Moment { index, time_ms: reading.time_ms }, Millionths::of(measured));
-        let mut draft = Draft { at: (index, at.time_ms), ..claim.clone() };
+        let gauge = rule.agree.is_none().then_some(reading.sensor);
+        let mut draft = Draft { gauge, at: (index, at.time_ms), ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
             let (clears, gauges, evidence) = (vec![at], vec![(reading.sensor, figure)], vec![index]);
-            let all_clear = (figure <= rule.clear()).then_some(Alert {
-                gauge: None,
-                at,
-                clears,
-                gauges,
-                evidence,
-                from: None,
-            });
+            let all_clear =
+                (figure <= rule.clear()).then_some(Alert { gauge, at, clears, gauges, evidence, from: None });
             draft = Draft { clears: draft.clears, ..self.draft(all_clear.ok_or_else(not_raised)?) };
         } else if rule.take == Take::Latest && rule.agree.is_none() {
             // This is what a follower raises if it starts at that very reading.
@@ -149,7 +154,11 @@ impl<'a> Case<'a> {
 
     /// The index from which these very rules are said to give it.
     fn origin(&self) -> Option<u64> {
-        self.received.claim.origin.filter(|(version, _)| *version == VERSION).map(|(_, from)| from)
+        self.received.claim.from().filter(|_| !self.is_earlier())
+    }
+
+    fn is_earlier(&self) -> bool {
+        self.received.claim.origin.is_none_or(|(version, _)| version < VERSION)
     }
 
     fn draft(&self, alert: Alert) -> Draft {
@@ -157,16 +166,15 @@ impl<'a> Case<'a> {
     }
 
     fn compare(&self, draft: &Draft) -> Result<(), Mismatch> {
-        let Received { claim, receipts, elements } = self.received;
-        if !receipts.is_empty() && claim.evidence != draft.evidence {
+        let Received { claim, receipts, is_stripped, elements } = self.received;
+        if !is_stripped && claim.evidence != draft.evidence {
             return Err(Mismatch::Evidence(draft.evidence.clone()));
         }
         let derived = draft.message(self.roster, self.rules, receipts).xml;
         let derived = xml::elements(&derived, NAMESPACE).expect("a follower's document is sound");
         // CAP has a forwarder put a link in the place of the receipts.
-        let counts = |it: &&Element| {
-            !receipts.is_empty() || !["size", "uri", "derefUri", "digest"].contains(&&*it.name)
-        };
+        let counts =
+            |it: &&Element| !is_stripped || !["size", "uri", "derefUri", "digest"].contains(&&*it.name);
         let (mut found, mut derived) = (elements.iter().filter(counts), derived.iter().filter(counts));
         let quoted = |it: Option<&Element>| {
             it.map_or("no more".into(), |it| format!("<{0:.40}>{1:.200}</{0:.40}>", it.name, it.text))
@@ -183,6 +191,23 @@ impl<'a> Case<'a> {
     }
 }
 
+impl Order {
+    /// That of one record. It moves `latest` on to a credible reading's date.
+    fn of(rule: &Rule, Record { logged, payload, .. }: Record<'_>, latest: &mut u64) -> Self {
+        let Payload::Reading(reading) = payload else { return Self::Broken };
+        if reading.time_ms <= *latest || !rule.is_credible(reading, logged) {
+            return Self::Disordered;
+        }
+        let before = std::mem::replace(latest, reading.time_ms);
+        let follows_on = before == 0 || reading.time_ms - before <= rule.silent_after_ms as u64;
+        if follows_on && reading.measurements.iter().any(|it| it.kind == rule.kind) {
+            Self::Whole
+        } else {
+            Self::Broken
+        }
+    }
+}
+
 impl Replay {
     /// `from` is where the followers began whose documents do not say.
     pub fn new(cases: &[Case<'_>], from: u64) -> Self {
@@ -191,8 +216,8 @@ impl Replay {
             let (start, claim) = (case.origin().unwrap_or(from), &case.received.claim);
             let run = runs.entry((case.rule.name.clone(), start)).or_insert_with(|| Run {
                 watch: Watch::new(case.rule.clone(), start),
-                latest: BTreeMap::new(),
-                is_orderly: true,
+                gauges: BTreeMap::new(),
+                worst: Order::Whole,
                 found: BTreeMap::new(),
             });
             run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.0, None)));
@@ -215,20 +240,20 @@ impl Replay {
     /// Takes the log's next entries, and whether they are known to end a round.
     pub fn take(&mut self, entries: Vec<Entry>, ends_round: bool) {
         for stretch in self.dater.push(entries, ends_round) {
-            for ((_, start), Run { watch, latest, is_orderly, found }) in &mut self.runs {
+            for ((_, start), Run { watch, gauges, worst, found }) in &mut self.runs {
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
-                    let Payload::Reading(reading) = record.payload else { return };
-                    let (sensor, latest) = (reading.sensor, latest.entry(reading.sensor).or_default());
-                    let (is_latest, is_credible) =
-                        (reading.time_ms > *latest, watch.rule().is_credible(reading, record.logged));
-                    if is_latest && is_credible {
-                        *latest = reading.time_ms;
-                    } else {
-                        *is_orderly = false;
-                    }
-                    if let Some(found) = found.get_mut(&record.index) {
-                        let (answer, is_orderly) = (watch.answer_for(sensor), *is_orderly);
-                        *found = Some(Found { sensor, documents: Vec::new(), answer, is_orderly, is_latest });
+                    let (rule, sensor) = (watch.rule(), record.sensor());
+                    let (latest, order) = gauges.entry(sensor).or_default();
+                    let before = *latest;
+                    *order = Order::of(rule, record, latest).max(*order);
+                    *worst = (*worst).max(*order);
+                    if let (Payload::Reading(reading), Some(found)) =
+                        (record.payload, found.get_mut(&record.index))
+                    {
+                        // The gauges of an agreement can each be whole, and yet fall silent.
+                        let order = if rule.agree.is_some() { (*worst).max(Order::Broken) } else { *order };
+                        let (answer, is_latest) = (watch.answer_for(sensor), reading.time_ms > before);
+                        *found = Some(Found { sensor, documents: Vec::new(), answer, order, is_latest });
                     }
                 });
                 for document in documents {
@@ -243,7 +268,7 @@ impl Replay {
     /// Whether more of the log would change nothing. An all-clear waits for log time to move on.
     pub fn is_through(&self) -> bool {
         let is_open =
-            |run: &Run, index: u64| index >= self.dater.dated_until() || run.watch.ending_at(index).is_some();
+            |run: &Run, index: u64| index >= self.dater.dated_until() || run.watch.is_pending(index);
         self.runs.values().all(|run| !run.found.keys().any(|index| is_open(run, *index)))
     }
 
@@ -266,7 +291,10 @@ impl Replay {
         };
         // Rules that remember other things can differ in where they give a document. Only disorder makes them differ in
         // its figures, or in whether they hold.
-        let is_possible = match (is_all_clear, found.is_orderly) {
+        let is_possible = match (is_all_clear, found.order < Order::Disordered) {
+            _ if case.is_earlier() && found.order == Order::Whole && self.start(case) == 0 => false,
+            // A silence is raised after its reading, so the answer at that reading says nothing.
+            (false, _) if case.rule.take == Take::Silence => draft.is_none(),
             (false, true) => found.answer == Answer::Alert && draft.is_none(),
             (false, false) => found.answer != Answer::Clear,
             (true, true) => {

@@ -5,11 +5,13 @@ mod world;
 
 use std::sync::LazyLock;
 
-use tidewatch_follower::cap::{Draft, Received};
+use tidewatch_follower::cap::{Draft, INHERITED, Received};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
-use tidewatch_proof::{Entry, Head, LogTime, Mark, Payload, Reading, Receipt, Seal, SensorId, Valley};
-use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, Watch};
+use tidewatch_proof::{
+    Entry, Head, LogTime, Mark, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
+};
+use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, VERSION, Watch};
 
 use self::world::{Clock, Logger, Truth};
 
@@ -99,21 +101,17 @@ impl Log {
         replay.judge(&case).ok()
     }
 
-    /// The verdicts on a document for one of its readings: if it names no first index, and if it names 0.
-    fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 2] {
+    /// The verdicts on a document for one of its readings: if it is an earlier release's, if it says that it rests on an
+    /// edit, and if it names the first index 0.
+    fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 3] {
         let reading = |number: u64| self.entries[3 * number as usize].reading().expect("a reading");
         let moment = |number| Moment { index: 3 * number, time_ms: reading(number).time_ms };
-        [None, Some(0)].map(|from| {
+        [None, Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
             let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
-            self.verdict(&self.xml(&Alert {
-                gauge: None,
-                at,
-                clears,
-                gauges,
-                evidence: vec![at.index],
-                from,
-            }))
+            let alert = Alert { gauge: None, at, clears, gauges, evidence: vec![at.index], from: None };
+            let draft = Draft { origin, ..Draft::new(&VALLEY.roster, self.watch.rule(), alert) };
+            self.verdict(&draft.message(&VALLEY.roster, &self.rules, &[self.receipt(at.index)]).xml)
         })
     }
 }
@@ -130,12 +128,9 @@ fn a_document_that_names_no_first_index_is_as_it_was_released() {
     for (index, xml) in
         [include_str!("cap/raised.xml"), include_str!("cap/cleared.xml")].into_iter().enumerate()
     {
-        let mut draft = Draft::new(
-            &VALLEY.roster,
-            log.watch.rule(),
-            Alert { from: None, ..log.documents[index].clone() },
-        );
+        let mut draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[index].clone());
         draft.at.0 = index as u64;
+        draft.origin = None;
         assert_eq!(
             draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts).xml,
             xml
@@ -218,31 +213,32 @@ fn every_document_that_names_its_first_index_is_verified_and_no_true_one_is_refu
 #[test]
 fn a_false_document_in_an_orderly_log_is_refused_whatever_it_names() {
     let log = Log::new(LEVEL).read(0, &[(0, 4.0), (1, 5.0), (2, 1.0), (3, 1.0)]).read(1, &[(4, 1.0)]);
-    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Whole); 2]);
-    assert_eq!(log.verdicts(1, Some(0), 5), [None; 2], "the river is high");
-    assert_eq!(log.verdicts(2, Some(0), 2), [None; 2], "the figure is wrong");
-    assert_eq!(log.verdicts(4, Some(0), 1), [None; 2], "the alert is another gauge's");
-    assert_eq!(log.verdicts(2, Some(3), 1), [None; 2], "the alert is later");
-    assert_eq!(log.verdicts(3, Some(1), 1), [Some(Wording), None], "the rule may have been edited");
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Whole); 3]);
+    assert_eq!(log.verdicts(1, Some(0), 5), [None; 3], "the river is high");
+    assert_eq!(log.verdicts(2, Some(0), 2), [None; 3], "the figure is wrong");
+    assert_eq!(log.verdicts(4, Some(0), 1), [None; 3], "the alert is another gauge's");
+    assert_eq!(log.verdicts(2, Some(3), 1), [None; 3], "the alert is later");
+    assert_eq!(log.verdicts(3, Some(1), 1), [None, Some(Wording), None], "the rule may have been edited");
+    assert_eq!(log.verdicts(2, Some(1), 1), [None, Some(Wording), None], "its threshold may have been 4.5");
 
     let log = Log::new(&format!("{LEVEL}; hold = '10m'")).read(0, &[(0, 4.0), (1, 1.0)]);
-    assert_eq!(log.verdicts(1, Some(0), 1), [None; 2], "the hold has not passed");
+    assert_eq!(log.verdicts(1, Some(0), 1), [None; 3], "the hold has not passed");
     let log = Log::new(SUM).read(0, &[(0, 0.0), (1, 31.0)]);
-    assert_eq!([log.verdicts(0, None, 31), log.verdicts(1, None, 36)], [[None; 2]; 2]);
-    assert_eq!(log.verdicts(1, None, 31), [Some(Whole); 2]);
+    assert_eq!([log.verdicts(0, None, 31), log.verdicts(1, None, 36)], [[None; 3]; 2]);
+    assert_eq!(log.verdicts(1, None, 31), [Some(Whole); 3]);
 }
 
 #[test]
 fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
     let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
-    assert_eq!(log.verdicts(4, None, 36), [Some(Wording), None]);
+    assert_eq!(log.verdicts(4, None, 36), [Some(Wording), Some(Wording), None]);
     // It went by dates alone, where these rules wait for readings in order.
     let log = Log::new(LEVEL).read(0, &[(10, 4.0), (100, 4.0), (20, 1.0)]);
-    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Wording), None]);
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Wording), Some(Wording), None]);
     // The low reading is a copy, or else it was held back.
     for minute in [40, 30] {
         let log = Log::new(LEVEL).read(0, &[(40, 1.0), (100, 4.0), (minute, 1.0)]);
-        assert_eq!(log.verdicts(2, Some(1), 1), [None; 2]);
+        assert_eq!(log.verdicts(2, Some(1), 1), [None; 3]);
     }
 }
 
@@ -250,13 +246,35 @@ fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
 fn an_earlier_releases_all_clear_is_not_belied_by_another_gauges_clock() {
     let log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(10, 4.0), (100, 4.0)]);
     let log = log.read(1, &[(90, 4.0)]).read(0, &[(20, 1.0)]);
-    assert_eq!(log.verdicts(3, Some(2), 1), [Some(Wording), None]);
+    assert_eq!(log.verdicts(3, Some(2), 1), [Some(Wording), Some(Wording), None]);
 }
 
-/// Only that release's own rules could derive it.
 #[test]
-#[should_panic(expected = "it is not verified")]
-fn known_issue_an_earlier_releases_all_clear_after_disorder_is_verified() {
-    let log = Log::new(LEVEL).read(0, &[(10, 4.0), (100, 4.0), (20, 1.0)]);
-    assert!(log.verdicts(2, Some(0), 1)[0].unwrap() == Whole, "it is not verified");
+fn a_document_has_an_expiry_and_the_shape_of_its_gauges_or_of_its_rule() {
+    let place = |file: &mut RosterFile| {
+        for (gauge, step) in file.sensors.iter_mut().skip(1).zip(0..) {
+            (gauge.latitude, gauge.longitude) = (Some(51.0 + f64::from(step) / 100.0), Some(-2.5));
+        }
+    };
+    let (roster, log) = (Valley::with([1; 32], 4, 102, place).unwrap().roster, ford());
+    let two = "gauges = { gauge-0 = 0, gauge-1 = 1, gauge-2 = 2 }\nagree = 2\nradius_km = 0.5";
+    let (around, drawn) = (
+        "<polygon>50.98198,-2.53604 50.98198,-2.46396 52.01802,-2.46396 52.01802,-2.53604 50.98198,-2.53604</polygon>",
+        "<polygon>1.00000,2.00000 3.00000,4.00000 5.00000,2.00000 1.00000,2.00000</polygon>",
+    );
+    for (keys, gauge, shape) in [
+        ("", Some(0), ""),
+        ("", Some(2), "<circle>51.01000,-2.50000 2</circle>"),
+        (two, None, "<circle>51.00000,-2.50000 0.5</circle><circle>51.01000,-2.50000 0.5</circle>"),
+        ("agree = 2", None, around),
+        ("polygon = [[1, 2], [3, 4], [5, 2]]", Some(2), drawn),
+    ] {
+        let file = format!("sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 1\n{keys}");
+        let rules = Rules::from_toml(&file, &roster).unwrap();
+        let alert = Alert { gauge: gauge.map(SensorId), ..log.documents[0].clone() };
+        let xml = Draft::new(&roster, &rules.rules[0], alert).message(&roster, &rules, &[log.receipt(0)]).xml;
+        let xml = String::from_iter(xml.lines().map(str::trim));
+        assert!(xml.contains(&format!("</areaDesc>{shape}</area>")), "{xml}");
+        assert!(xml.contains("</certainty><expires>2027-01-18T08:00:00-00:00</expires><headline>"), "{xml}");
+    }
 }

@@ -22,8 +22,10 @@ pub(crate) struct Calm {
     run_began: Option<(i64, i64)>,
     /// Whether the run before that began so too.
     pub(crate) is_habit: bool,
-    /// The log times of the last reading that was not sound or a repeat, and of the last that was not surely low.
+    /// The log times of the last new reading that did not follow the one before, of the last that went back, and of
+    /// the last reading that was not surely low.
     disordered: Option<i64>,
+    went_back: Option<i64>,
     wet: i64,
     /// The first and the last log time of the newest readings that came in order, in time, and low.
     dry: Option<(i64, i64)>,
@@ -46,9 +48,12 @@ impl Calm {
             return None;
         }
         let step = self.newest.map_or(i64::MAX, |newest| it.sample.at - newest.at);
-        let is_repeat = matches!(it.class, Class::Repeat { .. });
+        let is_repeat = it.is_repeat();
         if !is_repeat && (it.class == Class::Stray || step <= 0) {
             self.disordered = Some(it.logged);
+            if it.class == Class::Stray || step < 0 {
+                self.went_back = Some(it.logged);
+            }
         }
         self.is_low &= !is_high;
         if is_repeat || (-rule.bucket_ms()..=0).contains(&step) {
@@ -119,7 +124,7 @@ impl Calm {
         let is_old = self.newest.is_some_and(|newest| it.sample.at < newest.at);
         if continues && !is_old {
             self.doubt(rule, it, true);
-        } else if is_orderly && is_old && matches!(it.class, Class::Repeat { .. }) {
+        } else if is_orderly && is_old && it.is_repeat() {
             self.repeat = Some(*it);
         }
         continues || self.repeat.is_some()
@@ -178,7 +183,7 @@ impl Calm {
         let (date, most) = (it.sample.at, self.most(rule, it.sample, it.logged));
         self.is_low &= most <= rule.above;
         if most > rule.clear() || is_high {
-            self.note_wet(rule, it, !self.is_orderly(rule, it.logged));
+            self.note_wet(rule, it, self.went_back.is_some_and(|then| it.logged - then <= rule.reach_ms()));
             return false;
         }
         // A clock that stays wrong must not hold an alert for ever, or the next flood would have none.
@@ -235,7 +240,7 @@ impl Calm {
                     .saturating_add(doubted.figure().0)
                     .saturating_add(doubted.unsure().saturating_mul(2)),
             ),
-            Take::Latest | Take::Rise => ordered.max(doubted.figure()),
+            Take::Latest | Take::Rise | Take::Silence => ordered.max(doubted.figure()),
         }
     }
 }

@@ -6,9 +6,12 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tidewatch_proof::{Kind, LogTime, Measurement, Reading, Roster, SensorId};
 
+use crate::enrolled::Enrolled;
 use crate::{Millionths, SLACK_MS};
 
 const NAME_BYTES_MAX: usize = 64;
+/// Enough for a gauge that reports every 15 minutes, and is sometimes late.
+const SILENT_AFTER_MS: i64 = 20 * 60_000;
 const SECONDS_MAX: u64 = 366 * 86_400;
 
 /// The contents of a rules file.
@@ -36,10 +39,8 @@ pub struct Rule {
     /// The gauges watched, with their names.
     #[serde(default, deserialize_with = "gauges")]
     pub gauges: BTreeMap<SensorId, String>,
-    /// If the file names no gauges, it watches those that are enrolled later too. This then gives, for each earlier
-    /// roster, the index at which it ended and the number of its gauges.
     #[serde(skip)]
-    rosters: Option<Vec<(u64, usize)>>,
+    pub(crate) enrolled: Enrolled,
     /// How many must be above the threshold together, or `None` for an alert from each alone.
     pub agree: Option<usize>,
     /// The measurement watched.
@@ -60,8 +61,11 @@ pub struct Rule {
     #[serde(rename = "hold", default, deserialize_with = "millis")]
     pub hold_ms: i64,
     /// The longest time that may pass after a reading before the next one counts as missing.
-    #[serde(rename = "silent_after", default = "twenty_minutes", deserialize_with = "millis")]
+    #[serde(rename = "silent_after", default, deserialize_with = "millis")]
     pub silent_after_ms: i64,
+    /// Whether the file leaves that out, so that a gauge's period in the roster may shorten it.
+    #[serde(skip)]
+    pub(crate) is_paced_by_roster: bool,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.
@@ -70,6 +74,14 @@ pub struct Rule {
     pub instruction: Option<String>,
     /// The place concerned.
     pub area: Option<String>,
+    /// Its outline, as latitudes and longitudes. Without one, it is a circle around each gauge that has a place.
+    pub polygon: Option<Vec<(f64, f64)>>,
+    /// The radius of those circles.
+    #[serde(default = "default_radius")]
+    pub radius_km: f64,
+    /// How long after its date a document expires.
+    #[serde(rename = "expires_after", default = "three_days", deserialize_with = "millis")]
+    pub expires_after_ms: i64,
     /// How soon to act.
     #[serde(default)]
     pub urgency: Urgency,
@@ -92,6 +104,8 @@ pub enum Take {
     Rise,
     /// The sum of the values in the window.
     Sum,
+    /// How many of its periods have passed, by log time, since its last valid value.
+    Silence,
 }
 
 macro_rules! cap_codes {
@@ -162,38 +176,15 @@ impl Rule {
 
     /// How far back in log time its answer depends on readings, given which gauges were high or low.
     pub fn reach_ms(&self) -> i64 {
-        self.window_ms + self.hold_ms + 2 * self.silent_after_ms
+        self.window_ms + self.hold_ms + 2 * self.silent_after_ms + self.enrolled.silence_ms_max
     }
 
     /// All that decides when it holds, as text to compare. Its name and wording are left out.
     pub fn condition(&self) -> String {
-        let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| self.rosters.is_none()));
+        let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| !self.enrolled.is_all));
         let test = (self.above.0, self.clear().0);
         let times = (self.window_ms, self.hold_ms, self.silent_after_ms);
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
-    }
-
-    /// Whether it watches this gauge, which may be of a later roster than it knows.
-    pub fn watches(&self, sensor: SensorId) -> bool {
-        self.rosters.is_some() || self.gauges.contains_key(&sensor)
-    }
-
-    /// How many gauges it watched at this index. They are its first, since ids are given in turn.
-    pub(crate) fn gauges_at(&self, index: u64) -> usize {
-        let rosters = self.rosters.as_deref().unwrap_or_default();
-        let then = rosters.get(rosters.partition_point(|(end, _)| *end <= index));
-        then.map_or(self.gauges.len(), |(_, count)| *count)
-    }
-
-    pub(crate) fn follow(&mut self, roster: &Roster) {
-        if self.rosters.as_ref().is_some_and(|ended| ended.len() + 1 < roster.params().epoch as usize) {
-            self.watch_all(roster);
-        }
-    }
-
-    fn watch_all(&mut self, roster: &Roster) {
-        self.gauges = (0..).map(SensorId).zip(roster.sensors().iter().map(|it| it.name.clone())).collect();
-        self.rosters = Some(roster.earlier_sensor_counts().collect());
     }
 
     /// Whether a reading is neither invalid nor dated after its log time.
@@ -212,9 +203,12 @@ impl Rule {
     }
 
     fn check(&mut self, roster: &Roster) -> Result<(), String> {
-        if self.gauges.is_empty() {
-            self.watch_all(roster);
+        self.is_paced_by_roster = self.silent_after_ms == 0;
+        if self.is_paced_by_roster {
+            self.silent_after_ms = SILENT_AFTER_MS;
         }
+        self.enrolled.is_all = self.gauges.is_empty();
+        self.follow(roster);
         // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
         let is_misnamed = |(id, name): &(&SensorId, _)| roster.sensor(**id).map(|it| &it.name) != Some(*name);
         let is_plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
@@ -223,6 +217,7 @@ impl Rule {
         let is_odd =
             |c| matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}');
         let wording = [&self.event, &self.headline, &self.instruction, &self.area];
+        let is_place = |place: &(f64, f64)| matches!(place, (-90.0..=90.0, -180.0..=180.0));
         Err(if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
             format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")
         } else if let Some((id, name)) = self.gauges.iter().find(is_misnamed) {
@@ -235,7 +230,21 @@ impl Rule {
             "its wording has a control character, which an alert document cannot hold".into()
         } else if self.clear() > self.above {
             "`clear` must not be higher than `above`".into()
-        } else if (self.take == Take::Latest) != (self.window_ms == 0) {
+        } else if self
+            .polygon
+            .as_ref()
+            .is_some_and(|corners| corners.len() < 3 || !corners.iter().all(is_place))
+        {
+            "a `polygon` is three corners or more, each a latitude and then a longitude".into()
+        } else if !(0.0..=1_000.0).contains(&self.radius_km) {
+            "`radius_km` is from 0 to 1000".into()
+        } else if self.take == Take::Silence
+            && (!(1_000_000..=1_000_000_000).contains(&self.above.0)
+                || self.clear.is_some()
+                || self.hold_ms > 0)
+        {
+            "a silence is `above` 1 to 1000 of a gauge's periods, and has no `clear` or `hold`".into()
+        } else if matches!(self.take, Take::Rise | Take::Sum) == (self.window_ms == 0) {
             "a rise or a sum needs a `window`, and a `window` needs one of those as its `take`".into()
         } else {
             return Ok(());
@@ -243,9 +252,13 @@ impl Rule {
     }
 }
 
-/// Enough for a gauge that reports every 15 minutes, and is sometimes late.
-fn twenty_minutes() -> i64 {
-    20 * 60_000
+fn default_radius() -> f64 {
+    2.0
+}
+
+/// A document is not renewed, so it should outlast most floods.
+fn three_days() -> i64 {
+    3 * 86_400_000
 }
 
 fn millis<'a, D: Deserializer<'a>>(written: D) -> Result<i64, D::Error> {

@@ -1,7 +1,7 @@
 //! One gauge under one rule: what each of its records shows, and whether it is alive.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Kind, LogTime, Payload, Reading};
+use tidewatch_proof::{Kind, LogTime, Payload, Reading, SensorId};
 
 use crate::calm::Calm;
 use crate::ebb::Ebb;
@@ -69,10 +69,12 @@ impl Gauge {
         Self { is_late, ..Self::default() }
     }
 
+    /// `alarm` is the log time since which this gauge, or those that it may agree with, have given no cause to be wary.
     pub(crate) fn take(
         &mut self,
         rule: &Rule,
         Record { index, logged, payload }: Record<'_>,
+        alarm: &mut Option<i64>,
     ) -> Option<Shown> {
         self.enter(logged);
         let Payload::Reading(reading) = payload else {
@@ -89,7 +91,7 @@ impl Gauge {
             self.calm.lose_until(millis(logged).unwrap_or(0));
             self.gap(rule);
         }
-        let room = (READINGS / rule.gauges_at(index).max(1)).clamp(SHARE.0, SHARE.1);
+        let room = rule.share(READINGS, index).clamp(SHARE.0, SHARE.1);
         let judged = self.history.judge(sample, millis(logged), room);
         if !rule.is_valid(measured) {
             if judged.class != (Class::Repeat { continues: true }) {
@@ -103,7 +105,11 @@ impl Gauge {
         if judged.class == Class::Sound {
             self.logged_by(u64::MAX, logged);
         }
-        let high = self.detector.take(rule, &judged, self.history.sound_until);
+        let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
+        let high = self.detector.take(rule, &judged, self.history.sound_until, is_wary);
+        if high.is_some() || is_wary && judged.class != Class::Sound {
+            *alarm = Some(judged.logged);
+        }
         let low = self.calm.take(rule, &judged, high.is_some());
         match judged.class {
             Class::Repeat { continues } => {
@@ -159,14 +165,14 @@ impl Gauge {
     }
 
     /// Why it may be high, if it may.
-    pub(crate) fn doubt(&self, rule: &Rule, now: LogTime) -> Option<&'static str> {
+    pub(crate) fn doubt(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> Option<&'static str> {
         match (self.life, millis(now)) {
             (_, None) => {
                 Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
             }
             (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
             (Life::Heard { era, at, .. }, Some(ms))
-                if era == now.era() && ms - at <= rule.silent_after_ms =>
+                if era == now.era() && ms - at <= rule.life_ms(sensor) =>
             {
                 (!self.calm.is_low_at(rule, at) || ms < self.resent_until)
                     .then_some("has too few readings in order to show that it is low")
@@ -213,6 +219,6 @@ fn date(time_ms: u64) -> i64 {
     time_ms.min(DATE_MAX) as i64
 }
 
-fn millis(time: LogTime) -> Option<i64> {
+pub(crate) fn millis(time: LogTime) -> Option<i64> {
     time.unix_ms().map(date)
 }

@@ -1,11 +1,15 @@
 //! What a gauge has said before, and so the class of its next reading.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::window::Sample;
+use crate::window::{Sample, grow};
 use crate::{LAG_MS, SLACK_MS};
+
+/// A print has the date above so many bits of a hash. Dates fit until the year 2527.
+const HASH_BITS: u32 = 20;
 
 /// The crate's table defines these.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,8 +36,8 @@ pub(crate) struct Judged {
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct History {
-    /// The dates and values of the newest readings but for repeats, in the log's order.
-    recent: VecDeque<(i64, i64)>,
+    /// The prints of the newest readings but for repeats, in the log's order.
+    recent: Arc<VecDeque<u64>>,
     latest_date: i64,
     forgotten_until: Option<i64>,
     pub(crate) sound_until: i64,
@@ -42,6 +46,15 @@ pub(crate) struct History {
 }
 
 impl Judged {
+    pub(crate) fn is_repeat(&self) -> bool {
+        matches!(self.class, Class::Repeat { .. })
+    }
+
+    /// How far its date and its log time are from those of another.
+    pub(crate) fn since(&self, before: &Self) -> (i64, i64) {
+        (self.sample.at - before.sample.at, self.logged - before.logged)
+    }
+
     /// Whether it is dated at about its log time.
     pub(crate) fn is_timely(&self) -> bool {
         (self.sample.at - self.logged).abs() <= SLACK_MS
@@ -56,7 +69,7 @@ impl History {
 
     /// Takes the next reading, and remembers `room` of them.
     pub(crate) fn judge(&mut self, sample: Sample, logged: Option<i64>, room: usize) -> Judged {
-        let (date, print) = (sample.at, (sample.at, sample.value));
+        let (date, print) = (sample.at, print(sample));
         let logged = logged.unwrap_or(date.max(self.sound_until));
         let next = self.repeated.filter(|(_, then)| logged - then <= LAG_MS).map(|(place, _)| place + 1);
         let next = next.filter(|place| self.recent.get(*place) == Some(&print));
@@ -76,13 +89,20 @@ impl History {
             self.sound_until = date;
         }
         if original.is_none() {
-            if self.recent.len() >= room {
-                let forgotten = self.recent.pop_front().map(|(old, _)| old.min(date));
+            let recent = Arc::make_mut(&mut self.recent);
+            if recent.len() >= room {
+                let forgotten = recent.pop_front().map(|old| date.min((old >> HASH_BITS) as i64));
                 self.forgotten_until = self.forgotten_until.max(forgotten);
             }
-            self.recent.push_back(print);
+            grow(recent).push_back(print);
             self.latest_date = self.latest_date.max(date);
         }
         Judged { sample, class, logged, may_repeat }
     }
+}
+
+/// One in a million pairs of values under one date have the same. The second is then a repeat, and so casts doubt.
+fn print(Sample { at, value, .. }: Sample) -> u64 {
+    let hash = (value ^ at).cast_unsigned().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    at.cast_unsigned() << HASH_BITS | hash >> (64 - HASH_BITS)
 }

@@ -11,16 +11,18 @@
 //! | sound | none of those | at its date | at its date |
 //!
 //! `history` gives the class, `flood` says whether a gauge is surely high, and `calm` whether it is surely low.
-//! Between the two, `ebb` tells one flood from the next.
+//! Between the two, `ebb` tells one flood from the next. A rule on `silence` needs none of these.
 //! A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
 mod calm;
 mod ebb;
+mod enrolled;
 mod file;
 mod flood;
 mod gauge;
 mod history;
 mod quantity;
+mod silence;
 mod watch;
 mod window;
 
@@ -29,7 +31,7 @@ pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Moment, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// How far a right clock may be from log time.
 const SLACK_MS: i64 = 60_000;

@@ -1,20 +1,22 @@
 //! One rule over its gauges: its answer, and its alerts and all-clears.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
 
 use crate::gauge::{Gauge, Shown};
-use crate::{Millionths, Rule};
+use crate::silence::Heard;
+use crate::{Millionths, Rule, Take};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
-/// It steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_LAYOUT: u32 = 4;
+/// The second steps whenever a snapshot's fields change, which a test notices.
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 5);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -98,12 +100,21 @@ pub struct RuleState {
     pub changes: u64,
 }
 
-/// A rule at work on the log. Its size is bounded by the number of its gauges.
+/// A rule at work on the log. Its size is bounded by the number of its gauges, and a clone shares most of it.
 #[derive(Debug, Clone)]
 pub struct Watch {
     rule: Rule,
-    start: u64,
     gauges: BTreeMap<SensorId, Gauge>,
+    /// The gauges that last kept an agreement from its all-clear, which are looked at first the next time.
+    holdouts: Vec<SensorId>,
+    known: Known,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Known {
+    start: u64,
+    /// Under a rule on silence, the gauges that are not silent.
+    heard: BTreeMap<SensorId, Heard>,
     high: BTreeMap<SensorId, Vote>,
     /// Those of the high gauges that have ebbed since, and count toward no new alert until they rise again.
     ebbed: BTreeSet<SensorId>,
@@ -115,6 +126,18 @@ pub struct Watch {
     fallen: BTreeMap<SensorId, Vote>,
     /// The subjects whose documents rest on what was taken over.
     inherited: BTreeSet<Option<SensorId>>,
+    /// The log time of each subject's last flood, or of the disorder that has followed it.
+    alarms: BTreeMap<Option<SensorId>, Option<i64>>,
+}
+
+impl Record<'_> {
+    /// Its gauge.
+    pub fn sensor(&self) -> SensorId {
+        match self.payload {
+            Payload::Reading(reading) => reading.sensor,
+            Payload::Gap(gap) => gap.sensor,
+        }
+    }
 }
 
 impl Alert {
@@ -127,24 +150,30 @@ impl Alert {
 impl Watch {
     /// For the log from the index `start` on. If that is not 0, the readings before it count as a gap.
     pub fn new(rule: Rule, start: u64) -> Self {
-        let (gauges, high, ebbed, raised, changes, time, ending, fallen, inherited) = Default::default();
-        Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited }
+        Self {
+            rule,
+            gauges: BTreeMap::new(),
+            holdouts: Vec::new(),
+            known: Known { start, ..Known::default() },
+        }
     }
 
-    /// Appends all that it knows. This is for a cache, and no later release need read it.
-    pub fn snapshot(&self, out: &mut Vec<u8>) {
-        let Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited } =
-            self;
-        let known = (start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited);
-        borsh::to_writer(out, &(snapshot_key(rule), known)).expect("writing to memory cannot fail");
+    /// Writes all that it knows, letting go of each gauge in turn. This is for a cache, and no later release need read it.
+    pub fn snapshot(self, out: &mut impl Write) -> io::Result<()> {
+        (SNAPSHOT_KIND, &self.rule.name, self.rule.condition(), self.known, self.gauges.len() as u32)
+            .serialize(out)?;
+        self.gauges.into_iter().try_for_each(|gauge| gauge.serialize(out))
     }
 
-    /// `None` if the snapshot is of another condition, or of another version.
-    pub fn restore(rule: Rule, snapshot: &[u8]) -> Option<Self> {
-        let known = snapshot.strip_prefix(borsh::to_vec(&snapshot_key(&rule)).ok()?.as_slice())?;
-        let (start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited) =
-            borsh::from_slice(known).ok()?;
-        Some(Self { rule, start, gauges, high, ebbed, raised, changes, time, ending, fallen, inherited })
+    /// Reads one snapshot, which is `None` if none of these rules has its name and its condition. It fails on one of
+    /// another version.
+    pub fn restore(rules: &[Rule], snapshot: &mut impl Read) -> io::Result<Option<Self>> {
+        if <(u32, u32)>::deserialize_reader(snapshot)? != SNAPSHOT_KIND {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (name, condition, known, gauges) = <(String, String, _, _)>::deserialize_reader(snapshot)?;
+        let rule = rules.iter().find(|it| it.name == name && it.condition() == condition);
+        Ok(rule.map(|rule| Self { rule: rule.clone(), gauges, holdouts: Vec::new(), known }))
     }
 
     /// Its rule.
@@ -152,7 +181,7 @@ impl Watch {
         &self.rule
     }
 
-    /// Takes in the gauges of a newer roster, if its rule is over all gauges. It must know a record's roster before it
+    /// Takes in the gauges of a newer roster, if its rule is over all gauges, and their periods. It must know a record's roster before it
     /// takes that record. A roster that is newer still changes no document.
     pub fn follow(&mut self, roster: &Roster) {
         self.rule.follow(roster);
@@ -160,28 +189,23 @@ impl Watch {
 
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
     pub fn take(&mut self, record: Record<'_>) -> Vec<Alert> {
-        let (sensor, time_ms) = match record.payload {
-            Payload::Reading(reading) => (reading.sensor, reading.time_ms),
-            Payload::Gap(gap) => (gap.sensor, 0),
-        };
+        let sensor = record.sensor();
         if !self.rule.watches(sensor) {
             return Vec::new();
         }
         let mut alerts = self.pass(record.logged);
-        let (subject, at) = (self.subject(sensor), Moment { index: record.index, time_ms });
-        let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.start > 0));
-        let present = gauge.present();
-        let shown = gauge.take(&self.rule, record);
-        let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);
-        // What befalls the other gauges of an agreement is weighed when log time moves on.
-        let has_part = subject.is_some() || self.fallen.contains_key(&sensor);
-        if is_belied && has_part && self.ending.remove(&subject).is_some() {
-            self.high.extend(self.fallen.remove_entry(&sensor));
-        }
-        match shown {
+        let time_ms = if let Payload::Reading(reading) = record.payload { reading.time_ms } else { 0 };
+        let at = Moment { index: record.index, time_ms };
+        match if self.rule.take == Take::Silence {
+            self.hear(sensor, at, record)
+        } else {
+            self.show(sensor, record)
+        } {
             Some(Shown::High(vote)) => alerts.extend(self.go_up(sensor, at, vote)),
             Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
-            Some(Shown::Ebbed) if self.high.contains_key(&sensor) => _ = self.ebbed.insert(sensor),
+            Some(Shown::Ebbed) if self.known.high.contains_key(&sensor) => {
+                _ = self.known.ebbed.insert(sensor)
+            }
             Some(Shown::Ebbed) | None => {}
         }
         alerts.extend(self.pass(record.logged));
@@ -191,13 +215,25 @@ impl Watch {
     /// Takes word that log time has come this far. An all-clear waits until it has moved on, since the rest of an
     /// upload can belie its first readings. Without log time, none waits.
     pub fn pass(&mut self, time: LogTime) -> Vec<Alert> {
-        if std::mem::replace(&mut self.time, time) == time && time != LogTime::NONE {
+        let before = std::mem::replace(&mut self.known.time, time);
+        if before == time && time != LogTime::NONE {
             return Vec::new();
         }
-        self.fallen.clear();
-        let mut ending = std::mem::take(&mut self.ending);
+        self.known.fallen.clear();
+        let mut ending = std::mem::take(&mut self.known.ending);
         ending.retain(|_, it| self.are_too_few(it.at));
-        ending.into_values().map(|it| self.end(it)).collect()
+        let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
+        let is_silent = |sensor: &SensorId, heard: &mut Heard| {
+            heard.pass(before, time);
+            heard.is_overdue(&self.rule, *sensor, time)
+        };
+        if before != time {
+            for (sensor, Heard { at, .. }) in Vec::from_iter(self.known.heard.extract_if(.., is_silent)) {
+                let figure = Millionths(self.rule.above.0 + 1);
+                alerts.extend(self.go_up(sensor, at, Vote { figure, evidence: vec![at.index] }));
+            }
+        }
+        alerts
     }
 
     /// Takes proof that the entries before `index` were logged by `time`. Log time lags after an outage, and a new log
@@ -220,13 +256,20 @@ impl Watch {
     /// hold even if every gauge in doubt were high.
     pub fn state(&self, now: LogTime) -> RuleState {
         let rule = &self.rule;
-        let doubt = |id| self.gauges.get(id).map_or(Some("has no recent reading"), |it| it.doubt(rule, now));
-        let (high, others): (Vec<_>, Vec<_>) = rule.gauges.iter().partition(|(id, _)| self.is_high(**id));
+        let is_silence = rule.take == Take::Silence;
+        let doubt = |id| match (self.gauges.get(id), self.known.heard.get(id)) {
+            (Some(gauge), _) => gauge.doubt(rule, *id, now),
+            (_, Some(heard)) if now != LogTime::NONE && !heard.is_overdue(rule, *id, now) => None,
+            _ => Some("has no recent reading"),
+        };
+        let expected =
+            rule.gauges.iter().filter(|(id, _)| !(is_silence && rule.enrolled.revoked.contains(id)));
+        let (high, others): (Vec<_>, Vec<_>) = expected.partition(|(id, _)| self.is_high(**id));
         let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
         let answer = self.answer(high.len(), high.len() + doubts.len());
         let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
         let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
-        RuleState { answer, high, why, changes: self.changes }
+        RuleState { answer, high, why, changes: self.known.changes }
     }
 
     /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
@@ -238,36 +281,74 @@ impl Watch {
 
     /// The all-clear of the reading at this index, if it still waits for log time to move on.
     pub fn ending_at(&self, index: u64) -> Option<&Alert> {
-        self.ending.values().find(|it| it.at.index == index)
+        self.known.ending.values().find(|it| it.at.index == index)
+    }
+
+    /// Whether the reading at this index may yet have a document, once log time has moved on.
+    pub fn is_pending(&self, index: u64) -> bool {
+        self.ending_at(index).is_some() || self.known.heard.values().any(|it| it.at.index == index)
     }
 
     /// What it has told.
     pub fn standing(&self) -> Standing {
-        Standing { high: self.high.clone(), raised: self.raised.clone(), changes: self.changes }
+        Standing {
+            high: self.known.high.clone(),
+            raised: self.known.raised.clone(),
+            changes: self.known.changes,
+        }
     }
 
     /// Takes over from a watch that has `told` this of the log so far. A gauge stays high unless this one knows it to
     /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
         for (sensor, vote) in told.high {
-            if !self.high.contains_key(&sensor) && !self.is_low(sensor) {
-                self.high.insert(sensor, vote);
-                self.ending.remove(&self.subject(sensor));
-                self.inherited.insert(self.subject(sensor));
+            if !self.known.high.contains_key(&sensor) && !self.is_low(sensor) {
+                self.known.high.insert(sensor, vote);
+                self.known.ending.remove(&self.subject(sensor));
+                self.known.inherited.insert(self.subject(sensor));
             }
         }
-        self.raised
-            .retain(|subject, _| told.raised.contains_key(subject) || self.ending.remove(subject).is_none());
-        let news = Vec::from_iter(self.raised.keys().copied().filter(|it| !told.raised.contains_key(it)));
+        self.known.raised.retain(|subject, _| {
+            told.raised.contains_key(subject) || self.known.ending.remove(subject).is_none()
+        });
+        let news =
+            Vec::from_iter(self.known.raised.keys().copied().filter(|it| !told.raised.contains_key(it)));
         for (subject, alerts) in told.raised {
-            if self.raised.get(&subject) != Some(&alerts) {
-                self.ending.entry(subject).and_modify(|it| it.clears.clone_from(&alerts));
-                self.raised.insert(subject, alerts);
-                self.inherited.insert(subject);
+            if self.known.raised.get(&subject) != Some(&alerts) {
+                self.known.ending.entry(subject).and_modify(|it| it.clears.clone_from(&alerts));
+                self.known.raised.insert(subject, alerts);
+                self.known.inherited.insert(subject);
             }
         }
-        self.changes = told.changes + news.len() as u64;
+        self.known.changes = told.changes + news.len() as u64;
         news
+    }
+
+    fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
+        let Payload::Reading(reading) = record.payload else { return None };
+        reading
+            .measurements
+            .iter()
+            .find(|it| it.kind == self.rule.kind)
+            .filter(|it| self.rule.is_valid(it))?;
+        self.known.heard.insert(sensor, Heard { at, since: record.logged });
+        Some(Shown::Low(Vote { figure: Millionths(0), evidence: vec![at.index] }))
+    }
+
+    fn show(&mut self, sensor: SensorId, record: Record<'_>) -> Option<Shown> {
+        let (subject, known) = (self.subject(sensor), &mut self.known);
+        let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(known.start > 0));
+        let present = gauge.present();
+        let shown = gauge.take(&self.rule, record, known.alarms.entry(subject).or_default());
+        let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);
+        // What befalls the other gauges of an agreement is weighed when log time moves on.
+        if is_belied && (subject.is_some() || known.fallen.contains_key(&sensor)) {
+            known.ending.remove(&subject);
+            if known.raised.contains_key(&subject) {
+                known.high.extend(known.fallen.remove_entry(&sensor));
+            }
+        }
+        shown
     }
 
     fn answer(&self, high: usize, may_be_high: usize) -> Answer {
@@ -281,17 +362,17 @@ impl Watch {
     /// A gauge that has ebbed is high again whenever that is in doubt, for as long as its alert stands.
     fn is_high(&self, sensor: SensorId) -> bool {
         let seems_down = || self.gauges.get(&sensor).is_some_and(|it| it.seems_down(&self.rule));
-        self.high.contains_key(&sensor)
-            && (!self.ebbed.contains(&sensor)
-                || self.raised.contains_key(&self.subject(sensor)) && !seems_down())
+        self.known.high.contains_key(&sensor)
+            && (!self.known.ebbed.contains(&sensor)
+                || self.known.raised.contains_key(&self.subject(sensor)) && !seems_down())
     }
 
     fn is_low(&self, sensor: SensorId) -> bool {
-        self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low)
+        self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low) || self.known.heard.contains_key(&sensor)
     }
 
     fn origin(&self, subject: Option<SensorId>) -> Option<u64> {
-        (!self.inherited.contains(&subject)).then_some(self.start)
+        (!self.known.inherited.contains(&subject)).then_some(self.known.start)
     }
 
     fn subject(&self, sensor: SensorId) -> Option<SensorId> {
@@ -299,26 +380,28 @@ impl Watch {
     }
 
     fn go_up(&mut self, sensor: SensorId, at: Moment, vote: Vote) -> Vec<Alert> {
-        if self.ebbed.remove(&sensor) {
-            self.high.remove(&sensor);
+        if self.known.ebbed.remove(&sensor) {
+            self.known.high.remove(&sensor);
         }
-        let (gauge, is_new) = (self.subject(sensor), !self.high.contains_key(&sensor));
-        self.high.entry(sensor).or_insert(vote);
-        let surplus =
-            self.rule.agree.map_or(Some(0), |agree| self.high.len().checked_sub(self.ebbed.len() + agree));
+        let (gauge, is_new) = (self.subject(sensor), !self.known.high.contains_key(&sensor));
+        self.known.high.entry(sensor).or_insert(vote);
+        let surplus = self
+            .rule
+            .agree
+            .map_or(Some(0), |agree| self.known.high.len().checked_sub(self.known.ebbed.len() + agree));
         // Gauges that were taken over can make a rule hold before it has had an alert.
-        let is_untold = surplus.is_some() && !self.raised.contains_key(&gauge);
+        let is_untold = surplus.is_some() && !self.known.raised.contains_key(&gauge);
         if !(is_new && surplus == Some(0) || is_untold) {
             return Vec::new();
         }
-        let ended = self.ending.remove(&gauge).map(|it| self.end(it));
-        let raised = self.raised.entry(gauge).or_default();
+        let ended = self.known.ending.remove(&gauge).map(|it| self.end(it));
+        let raised = self.known.raised.entry(gauge).or_default();
         raised.drain(..raised.len().saturating_sub(RAISED_MAX - 1));
         raised.push(at);
-        self.changes += 1;
+        self.known.changes += 1;
         // Each gauge is cited once before any is cited twice.
-        let votes = gauge.map_or(self.high.range(..), |own| self.high.range(own..=own));
-        let votes = Vec::from_iter(votes.filter(|(id, _)| !self.ebbed.contains(id)));
+        let votes = gauge.map_or(self.known.high.range(..), |own| self.known.high.range(own..=own));
+        let votes = Vec::from_iter(votes.filter(|(id, _)| !self.known.ebbed.contains(id)));
         let firsts = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().take(1));
         let rest = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().skip(1));
         let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
@@ -331,37 +414,40 @@ impl Watch {
     }
 
     fn come_down(&mut self, sensor: SensorId, at: Moment, Vote { figure, evidence }: Vote) {
-        self.ebbed.remove(&sensor);
-        self.fallen.extend(self.high.remove_entry(&sensor));
+        self.known.ebbed.remove(&sensor);
+        self.known.fallen.extend(self.known.high.remove_entry(&sensor));
         let gauge = self.subject(sensor);
-        if let Some(raised) = self.raised.get(&gauge)
-            && !self.ending.contains_key(&gauge)
+        if self.known.raised.contains_key(&gauge)
+            && !self.known.ending.contains_key(&gauge)
             && self.are_too_few(at)
         {
-            let (clears, gauges) = (raised.clone(), vec![(sensor, figure)]);
-            self.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence, from: None });
+            let (clears, gauges) = (self.known.raised[&gauge].clone(), vec![(sensor, figure)]);
+            self.known.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence, from: None });
         }
     }
 
     /// Whether too few gauges may be high to make up an agreement.
-    fn are_too_few(&self, at: Moment) -> bool {
-        let is_low = |id| self.gauges.get(id).is_some_and(|it| it.is_low_at(&self.rule, at.time_ms));
-        let mut others =
-            self.rule.gauges.keys().take(self.rule.gauges_at(at.index)).filter(|id| !is_low(*id));
-        self.rule.agree.is_none_or(|agree| self.high.len() < agree && others.nth(agree - 1).is_none())
+    fn are_too_few(&mut self, at: Moment) -> bool {
+        let Some(agree) = self.rule.agree else { return true };
+        let may_be_high = |id: &SensorId| {
+            !self.known.heard.contains_key(id)
+                && self.gauges.get(id).is_none_or(|it| !it.is_low_at(&self.rule, at.time_ms))
+        };
+        let still_hold = || self.holdouts.iter().filter(|id| may_be_high(id)).count() >= agree;
+        if self.known.high.len() >= agree || still_hold() {
+            return false;
+        }
+        self.holdouts = self.rule.gauges_at(at.index).filter(may_be_high).take(agree).collect();
+        self.holdouts.len() < agree
     }
 
     fn end(&mut self, all_clear: Alert) -> Alert {
-        self.raised.remove(&all_clear.gauge);
-        self.changes += 1;
+        self.known.raised.remove(&all_clear.gauge);
+        self.known.changes += 1;
         let from = self.origin(all_clear.gauge);
-        if all_clear.gauge.is_some() || self.high.is_empty() {
-            self.inherited.remove(&all_clear.gauge);
+        if all_clear.gauge.is_some() || self.known.high.is_empty() {
+            self.known.inherited.remove(&all_clear.gauge);
         }
         Alert { from, ..all_clear }
     }
-}
-
-fn snapshot_key(rule: &Rule) -> (u32, u32, String) {
-    (crate::VERSION, SNAPSHOT_LAYOUT, rule.condition())
 }

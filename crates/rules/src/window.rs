@@ -1,6 +1,7 @@
 //! Values by time, in buckets, so that a figure costs the same however fast a gauge reports.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -17,15 +18,16 @@ pub(crate) struct Sample {
     pub(crate) at: i64,
 }
 
+/// A clone shares its buckets until one of the two changes.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Series(VecDeque<Bucket>);
+pub(crate) struct Series(Arc<VecDeque<Bucket>>);
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bucket {
     first: Sample,
     last: Sample,
-    /// The largest for a sum, and otherwise the lowest.
-    extreme: Sample,
+    least: Sample,
+    most: Sample,
     sum: i64,
     /// The largest rain of which it is not known whether it counts.
     pub(crate) unsure: i64,
@@ -51,33 +53,34 @@ impl Rule {
 impl Series {
     pub(crate) fn add(&mut self, rule: &Rule, new: Sample) -> &mut Bucket {
         let begins = new.at - new.at.rem_euclid(rule.bucket_ms());
-        let place = self.0.partition_point(|it| it.last.at < begins);
-        if self.0.get(place).is_none_or(|it| it.first.at >= begins + rule.bucket_ms()) {
-            self.0.insert(
-                place,
-                Bucket { first: new, last: new, extreme: new, sum: 0, unsure: 0, follows_gap: false },
-            );
+        let buckets = Arc::make_mut(&mut self.0);
+        let place = buckets.partition_point(|it| it.last.at < begins);
+        if buckets.get(place).is_none_or(|it| it.first.at >= begins + rule.bucket_ms()) {
+            let (first, last, least, most) = (new, new, new, new);
+            grow(buckets)
+                .insert(place, Bucket { first, last, least, most, sum: 0, unsure: 0, follows_gap: false });
         }
-        let bucket = &mut self.0[place];
+        let bucket = &mut buckets[place];
         if new.at < bucket.first.at {
             bucket.first = new;
         }
         if new.at >= bucket.last.at {
             bucket.last = new;
         }
-        bucket.extreme =
-            if rule.take == Take::Sum { bucket.extreme.max(new) } else { bucket.extreme.min(new) };
+        bucket.least = bucket.least.min(new);
+        bucket.most = bucket.most.max(new);
         bucket.sum = bucket.sum.saturating_add(new.value);
         bucket
     }
 
     pub(crate) fn clear(&mut self) {
-        self.0.clear();
+        *self = Self::default();
     }
 
     /// Keeps one bucket from before `start`.
     pub(crate) fn forget_before(&mut self, start: i64) {
-        self.0.drain(..self.0.partition_point(|it| it.last.at < start).saturating_sub(1));
+        let count = self.0.partition_point(|it| it.last.at < start).saturating_sub(1);
+        Arc::make_mut(&mut self.0).drain(..count);
     }
 
     /// Drops the bucket that is furthest from both times, if there are more than `room`.
@@ -86,19 +89,21 @@ impl Series {
         if self.0.len() > room
             && let Some(furthest) = (0..self.0.len()).max_by_key(distance)
         {
-            self.0.remove(furthest);
+            Arc::make_mut(&mut self.0).remove(furthest);
         }
     }
 
     /// Whether it may have been given this rain already.
     pub(crate) fn may_hold(&self, rain: Sample) -> bool {
-        self.since(rain.at).next().is_some_and(|it| it.first.at <= rain.at && rain.value <= it.extreme.value)
+        self.since(rain.at).next().is_some_and(|it| it.first.at <= rain.at && rain.value <= it.most.value)
     }
 
-    /// The last reading of each later bucket whose figure a reading of this time bears on.
-    pub(crate) fn affected(&self, rule: &Rule, at: i64) -> impl Iterator<Item = Sample> {
+    /// Of each bucket `from` a time on whose figure a reading bears on, the reading with the highest figure.
+    pub(crate) fn affected(&self, rule: &Rule, at: i64, from: i64) -> impl Iterator<Item = Sample> {
         let end = self.since(at + 1).next().map(|next| next.first.at + rule.window_ms);
-        self.since(at + 1).take_while(move |it| Some(it.first.at) <= end).map(|it| it.last)
+        let is_rise = rule.take == Take::Rise;
+        let later = self.since(from).take_while(move |it| Some(it.first.at) <= end);
+        later.map(move |it| if is_rise && it.most.at >= from { it.most } else { it.last })
     }
 
     pub(crate) fn window<'a>(&'a self, rule: &'a Rule, tested: Sample) -> Window<'a> {
@@ -121,7 +126,7 @@ impl Series {
 impl Window<'_> {
     pub(crate) fn figure(&self) -> Millionths {
         Millionths(match self.rule.take {
-            Take::Latest => self.tested.value,
+            Take::Latest | Take::Silence => self.tested.value,
             Take::Rise => {
                 let lowest = self.level_at_start().unwrap_or(i64::MAX).min(self.lowest().value);
                 self.tested.value.saturating_sub(lowest)
@@ -136,12 +141,12 @@ impl Window<'_> {
     /// The indices of the readings behind the figure, the tested one first.
     pub(crate) fn evidence(&self) -> Vec<u64> {
         let cited = match (self.rule.take, self.edge()) {
-            (Take::Latest, _) => Vec::new(),
+            (Take::Latest | Take::Silence, _) => Vec::new(),
             (Take::Rise, Some((before, next))) if self.level_at_start() < Some(self.lowest().value) => {
                 vec![before, next.first]
             }
             (Take::Rise, _) => vec![self.lowest()],
-            (Take::Sum, _) => self.inside.clone().map(|it| it.extreme).filter(|it| it.value != 0).collect(),
+            (Take::Sum, _) => self.inside.clone().map(|it| it.most).filter(|it| it.value != 0).collect(),
         };
         let others = cited.iter().map(|it| it.index).filter(|index| *index != self.tested.index);
         [self.tested.index].into_iter().chain(others).collect()
@@ -165,7 +170,7 @@ impl Window<'_> {
     }
 
     fn lowest(&self) -> Sample {
-        let levels = self.inside.clone().map(|it| it.extreme);
+        let levels = self.inside.clone().map(|it| it.least);
         levels.filter(|it| it.at <= self.tested.at).fold(self.tested, Sample::min)
     }
 
@@ -191,4 +196,12 @@ impl Window<'_> {
         let (outside, whole) = (self.start() - before.at, next.first.at - before.at);
         Some((i128::from(amount) * i128::from(outside) / i128::from(whole)) as i64)
     }
+}
+
+/// Makes room for one more. Doubling would leave half of a large rule's memory unused.
+pub(crate) fn grow<T>(items: &mut VecDeque<T>) -> &mut VecDeque<T> {
+    if items.len() == items.capacity() {
+        items.reserve_exact(1 + items.len() / 32);
+    }
+    items
 }

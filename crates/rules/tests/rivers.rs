@@ -23,7 +23,7 @@ fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut 
     let outside = |pair: &[Row]| ((now - window - pair[0].0) / (pair[1].0 - pair[0].0)).max(0.0);
     let rain = |pair: &[Row]| pair[1].2 * if is_hole(pair) { 1.0 } else { 1.0 - outside(pair) };
     let figure = match rule.take {
-        Take::Latest => level,
+        Take::Latest | Take::Silence => level,
         Take::Rise => spans().map(|p| level - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
         Take::Sum => spans().map(rain).sum::<f64>() + if rows[0].0 >= now - window { rows[0].2 } else { 0.0 },
     };
@@ -71,6 +71,8 @@ fn the_rules_agree_with_a_simple_implementation() {
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
         let (mut heard, mut raised) = ([0; 4], BTreeMap::<_, Vec<_>>::new());
         let (mut simple, mut answers) = ([[[(Unknown, None); 4]; 2]; 4], [Unknown; 4]);
+        // Whether the simple rule has been unknown since its last alert, and never clear.
+        let mut doubted = [None; 4];
         for (index, (gauge, count)) in (0..).zip(log) {
             let ((time, level, rain, is_gap), sensor) = (rivers[gauge][count - 1], SensorId(gauge as u32));
             let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().unwrap());
@@ -91,7 +93,10 @@ fn the_rules_agree_with_a_simple_implementation() {
                             "{seed}: an alert is left without an all-clear"
                         );
                     } else {
-                        assert!(stood.is_empty() || it.gauge.is_none(), "{seed}: {it:?} follows {stood:?}");
+                        // Only gauges in doubt can keep an agreement from its all-clear, which then must not come.
+                        let is_excused = it.gauge.is_none() && doubted[place] == Some(true);
+                        assert!(stood.is_empty() || is_excused, "{seed}: {it:?} follows {stood:?}");
+                        doubted[place] = None;
                         stood.push(it.at);
                         begins[place] = true;
                     }
@@ -111,6 +116,9 @@ fn the_rules_agree_with_a_simple_implementation() {
                     votes.sort();
                     votes[votes.len() - rule.agree.unwrap_or(1)]
                 });
+                if least != Alert {
+                    doubted[place] = Some(doubted[place] != Some(false) && most != Clear);
+                }
                 let answer = watches[place].state(now).answer;
                 assert!(least <= answer && answer <= most, "{seed}, {} at {index}: {answer:?}", rule.name);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());

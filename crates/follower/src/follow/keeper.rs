@@ -3,12 +3,15 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewatch_rules::Rule;
 use tokio::time::Instant;
 
 use super::bookmark::{self, Bookmark};
-use super::outputs::with_cause;
+use super::cache::Cache;
 use super::watches::Watches;
 use super::{FollowError, Notify};
 
@@ -29,19 +32,21 @@ pub(super) struct Keeper {
     pub(super) news_until: u64,
     /// Whether documents have come or gone since.
     pub(super) has_news: bool,
-    /// When the cache may be written again.
-    pub(super) cache_at: Instant,
+    /// When the cache was last written, unless it is due whatever its size.
+    pub(super) cached_at: Option<Instant>,
+    cache_bytes: Arc<AtomicU64>,
 }
 
 impl Keeper {
     pub(super) fn new(path: PathBuf, export_file: Option<File>) -> Self {
         let (export_file, now) = (export_file.map(Arc::new), Instant::now());
         let kept_at = now.checked_sub(KEEP_EVERY).or(Some(now));
-        Self { path, export_file, kept_at, exported: 0, news_until: 0, has_news: true, cache_at: now }
+        let (exported, news_until, cached_at, cache_bytes) = Default::default();
+        Self { path, export_file, kept_at, exported, news_until, has_news: true, cached_at, cache_bytes }
     }
 
-    pub(super) fn read_cache(&self) -> Vec<u8> {
-        bookmark::read(&self.path.with_added_extension("cache")).ok().flatten().unwrap_or_default()
+    pub(super) fn read_cache(&self, rules: &[Rule]) -> Cache {
+        Cache::read(&self.path.with_added_extension("cache"), rules).unwrap_or_default()
     }
 
     pub(super) fn is_writing(&self) -> bool {
@@ -61,11 +66,12 @@ impl Keeper {
         notify: Notify,
     ) -> impl FnOnce() -> Result<Result<(), FollowError>, FollowError> + use<> {
         let (path, export, body) = (self.path.clone(), self.export_file.clone(), bookmark.to_bytes());
-        let is_due = Instant::now() >= self.cache_at && !watches.all.is_empty();
+        let cache_bytes = self.cache_bytes.clone();
+        let every = Duration::from_secs(cache_bytes.load(Relaxed) / CACHE_BYTES_PER_S).min(AGE_MAX);
+        let is_due = self.cached_at.is_none_or(|at| at.elapsed() >= every) && !watches.all.is_empty();
         let cache = bookmark.next.filter(|_| is_due).map(|next| watches.cache(bookmark, next));
-        if let Some(cache) = &cache {
-            self.cache_at =
-                Instant::now() + Duration::from_secs(cache.len() as u64 / CACHE_BYTES_PER_S).min(AGE_MAX);
+        if cache.is_some() {
+            self.cached_at = Some(Instant::now());
         }
         self.exported = bookmark.next.unwrap_or(0) - bookmark.unexported;
         self.has_news = false;
@@ -75,12 +81,10 @@ impl Keeper {
             export.map_or(Ok(()), |file| file.sync_data())?;
             let kept = bookmark::write(&path, body);
             // A cache that is ahead of its bookmark is of no use.
-            if let Some(cache) = cache.filter(|_| kept.is_ok())
-                && let Err(error) = bookmark::write(&path.with_added_extension("cache"), cache)
-            {
-                // Half of it must not keep a full disk from the bookmark.
-                std::fs::remove_file(path.with_added_extension("cache.part")).ok();
-                notify(format!("the rules' cache is not kept: {}", with_cause(&error)));
+            match cache.filter(|_| kept.is_ok()).map(|it| it.write(&path.with_added_extension("cache"))) {
+                Some(Ok(length)) => cache_bytes.store(length, Relaxed),
+                Some(Err(error)) => notify(format!("the rules' cache is not kept: {error}")),
+                None => {}
             }
             Ok(kept)
         }

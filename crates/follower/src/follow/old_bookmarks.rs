@@ -93,11 +93,8 @@ fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> Outbox {
     let draft = |(place, gauge, at, clears, figures, evidence): OldAlert| {
         let gauges = figures.into_iter().map(|(gauge, figure)| (gauge, Millionths(figure))).collect();
         let clears = Vec::from_iter(clears.map(moment));
-        Draft::new(
-            roster,
-            &rules[place],
-            Alert { gauge, at: moment(at), clears, gauges, evidence, from: None },
-        )
+        let alert = Alert { gauge, at: moment(at), clears, gauges, evidence, from: None };
+        Draft { origin: None, ..Draft::new(roster, &rules[place], alert) }
     };
     let mut outbox = Outbox::default();
     for (place, gauge, waiting, spent, sent) in old {

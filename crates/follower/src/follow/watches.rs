@@ -1,14 +1,11 @@
-//! The rules at the log's head, and their cache.
-//!
-//! The cache, `BOOKMARK.cache`, holds all that they knew at some index. It only saves reading the log again, so one
-//! that is missing, damaged or of another version is passed over.
+//! The rules at the log's head.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use borsh::BorshDeserialize;
 use tidewatch_rules::{Alert, Rule, Watch};
 
 use super::bookmark::{Bookmark, Told};
+use super::cache::Cache;
 use super::rebuild::Rebuild;
 use crate::dating::Stretch;
 
@@ -33,20 +30,13 @@ pub(super) struct Behind {
 
 impl Watches {
     /// For a follower that goes on at `next`.
-    pub(super) fn open(rules: &[Rule], bookmark: &Bookmark, next: u64, mut cache: &[u8]) -> (Self, Behind) {
-        let (mut watches, mut behind, mut snapshots) = (Self::default(), Behind::default(), BTreeMap::new());
-        if let Ok((id, reached)) = <(u64, u64)>::deserialize(&mut cache)
-            && id == bookmark.id
-            && reached <= next
-        {
-            behind.cached.0 = reached;
-            while let Ok((name, length)) = <(String, usize)>::deserialize(&mut cache) {
-                snapshots.extend(cache.split_off(..length).map(|snapshot| (name, snapshot)));
-            }
-        }
+    pub(super) fn open(rules: &[Rule], bookmark: &Bookmark, next: u64, mut cache: Cache) -> (Self, Behind) {
+        let (mut watches, mut behind) = (Self::default(), Behind::default());
+        cache.watches.retain(|_| cache.id == bookmark.id && cache.next <= next);
+        behind.cached.0 = cache.next;
         for rule in rules {
             let mut watch = Watch::new(rule.clone(), next);
-            match snapshots.remove(&rule.name).and_then(|it| Watch::restore(rule.clone(), it)) {
+            match cache.watches.extract_if(.., |it| it.rule().name == rule.name).next() {
                 Some(cached) if behind.cached.0 == next => watch = cached,
                 Some(cached) => behind.cached.1.push(cached),
                 None if bookmark.start < next => behind.unknown.push(rule.clone()),
@@ -61,17 +51,9 @@ impl Watches {
     }
 
     /// The cache for this bookmark, which has reached `next`.
-    pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Vec<u8> {
-        let mut cache = [bookmark.id, next].map(u64::to_le_bytes).concat();
-        for watch in self.all.iter().filter(|it| !self.stand_ins.contains(&it.rule().name)) {
-            // A snapshot can take hundreds of megabytes, so it is written in place, and its length filled in.
-            borsh::to_writer(&mut cache, &(&watch.rule().name, 0u64)).expect("writing to memory cannot fail");
-            let start = cache.len();
-            watch.snapshot(&mut cache);
-            let length = ((cache.len() - start) as u64).to_le_bytes();
-            cache[start - length.len()..start].copy_from_slice(&length);
-        }
-        cache
+    pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Cache {
+        let settled = self.all.iter().filter(|it| !self.stand_ins.contains(&it.rule().name));
+        Cache { id: bookmark.id, next, watches: settled.cloned().collect() }
     }
 
     pub(super) fn told(&self) -> impl Iterator<Item = (String, Told)> {

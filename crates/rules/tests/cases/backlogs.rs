@@ -255,10 +255,8 @@ fn each_flood_of_a_backlog_has_its_alert_though_a_row_is_out_of_order() {
     assert_eq!((&*present.replace('.', ""), log.answer()), ("o", Answer::Clear));
 }
 
-/// The answer is `unknown`. A late reading is tried only against the last reading of each later sixtieth of the window.
 #[test]
-#[should_panic(expected = "no alert")]
-fn known_issue_a_spike_of_seconds_in_a_backlog_that_comes_newest_first_has_its_alert() {
+fn a_spike_of_seconds_in_a_backlog_that_comes_newest_first_has_its_alert() {
     let mut log = Log::new(RISE);
     let story = log.at_minute(20).story(&[
         (0, 700, "level=1"),
@@ -268,4 +266,19 @@ fn known_issue_a_spike_of_seconds_in_a_backlog_that_comes_newest_first_has_its_a
     ]);
     assert_ne!(log.answer(), Answer::Clear);
     assert!(story.contains('!'), "no alert");
+}
+
+#[test]
+fn a_rise_within_one_timestamp_of_a_backlog_that_comes_newest_first_has_its_alert() {
+    assert_eq!(Log::new(RISE).minutes(&[(45, 1.0), (40, 1.0), (30, 2.0), (30, 1.0)]), "...!");
+}
+
+#[test]
+fn a_gauge_whose_fall_the_rest_of_its_upload_belies_still_counts_toward_an_agreement() {
+    let three = "gauges = { gauge-0 = 0, gauge-1 = 1, gauge-2 = 2 }; agree = 2";
+    let mut log = Log::new(&format!("{three}; kind = 'level'; above = 3; clear = 2; hold = '10m'"));
+    log.story(&[(0, 0, "level=4"), (1, 0, "level=4"), (0, 300, "level=1")]);
+    log.append(log.time(900), &reading(0, 900, "level=1"));
+    log.append(log.time(900), &reading(0, 600, "level=2.5"));
+    assert_eq!(log.at_second(905).answer(), Answer::Alert);
 }

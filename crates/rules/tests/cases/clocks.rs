@@ -249,12 +249,46 @@ fn rain_at_the_windows_edge_counts_whole_beside_a_wild_timestamp() {
 }
 
 #[test]
-#[should_panic(expected = "the alert outlasts the flood")]
-fn known_issue_an_alert_ends_at_once_though_two_readings_have_shared_a_timestamp() {
+fn an_alert_ends_at_once_though_two_readings_have_shared_a_timestamp() {
     let mut log = Log::new(LEVEL);
-    log.story(&[(0, 0, "level=1"), (0, 0, "level=2"), (0, 60, "level=4"), (0, 66, "level=1")]);
-    let answer = log.answer();
-    log.read(0, 71, "level=1");
-    assert_eq!(log.answer(), Answer::Clear);
-    assert_eq!(answer, Answer::Clear, "the alert outlasts the flood");
+    let story = log.story(&[(0, 0, "level=1"), (0, 0, "level=2"), (0, 60, "level=4"), (0, 66, "level=1")]);
+    assert_eq!((&*story, log.answer()), ("..!o", Answer::Clear));
+}
+
+#[test]
+fn a_rise_that_is_dated_hours_back_has_its_alert_near_a_flood_and_is_unknown_long_after_one() {
+    for (minute, mark, answer) in [(150, "!", Answer::Alert), (400, ".", Answer::Unknown)] {
+        let mut log = Log::new(RISE);
+        let river = every_two_minutes(90..minute, |at| if at == 100 { 2.0 } else { 1.0 });
+        assert_eq!(log.live(0, &river).replace('.', ""), "!o");
+        assert_eq!((&*log.at_minute(minute).minutes(&[(1, 2.0)]), log.answer()), (mark, answer));
+    }
+}
+
+#[test]
+fn rain_that_is_dated_a_little_ahead_counts_with_the_rain_before_it() {
+    let mut log = Log::new(&SUM.replace("1h", "10m"));
+    assert_eq!(log.live(0, &[(95, 0.0), (100, 16.0)]) + &log.live(13, &[(115, 16.0)]), "..!");
+}
+
+#[test]
+fn a_clock_that_was_set_back_hides_no_flood_by_giving_an_old_reading_again() {
+    let mut log = Log::new(LEVEL);
+    let first = log.live(0, &[(100, 4.0), (110, 1.0), (120, 1.0)]);
+    assert_eq!(
+        first + &log.live(-60, &[(70, 1.0), (80, 1.0), (90, 1.0), (100, 4.0)]).replace('o', "."),
+        "!o....!"
+    );
+}
+
+#[test]
+fn many_floods_of_which_one_was_dated_ahead_hide_none_in_a_later_backlog() {
+    let mut log = Log::new(RISE);
+    log.live(30 * DAY_MINUTES as i64, &[(30 * DAY_MINUTES, 1.0), (30 * DAY_MINUTES + 2, 2.0)]);
+    log.live(0, &every_two_minutes(4..2_000, |minute| if minute % 100 == 50 { 2.0 } else { 1.0 }));
+    assert!(
+        log.at_minute(2_100)
+            .minutes(&[(2_100, 2.0), (2_090, 2.0), (2_085, 2.0), (2_080, 1.0)])
+            .ends_with('!')
+    );
 }

@@ -41,7 +41,7 @@ impl Log {
         Self::in_valley(&valley, keys.trim_start_matches("gauges = { gauge-0 = 0 }; "))
     }
 
-    fn in_valley(valley: &Valley, keys: &str) -> Self {
+    pub(crate) fn in_valley(valley: &Valley, keys: &str) -> Self {
         let rule = Rules::from_toml(&one_rule(keys), &valley.roster).expect("a sound rule").rules.remove(0);
         Self { watch: Watch::new(rule, 0), index: 0, now: 0, is_set: false, era: 0 }
     }

@@ -7,3 +7,4 @@ mod log;
 mod log_time;
 mod plain;
 mod repeats;
+mod silences;

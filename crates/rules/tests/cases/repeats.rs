@@ -461,3 +461,11 @@ fn uploads_that_overlap_are_clear_after_many_floods_of_which_one_was_dated_ahead
     }
     assert_eq!(log.answer(), Answer::Clear);
 }
+
+#[test]
+fn like_tips_count_though_uploads_overlap() {
+    let mut log = Log::new(SUM);
+    let tips = [(50, 0.0), (55, 0.0), (60, 11.0), (60, 11.0), (60, 11.0), (60, 11.0)];
+    let marks = (3..=6).map(|count| log.at_minute(57 + count).minutes(&tips[..count as usize]).contains('!'));
+    assert_eq!(Vec::from_iter(marks), [false, false, false, true], "at one tip more than 33 mm");
+}

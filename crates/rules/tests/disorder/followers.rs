@@ -53,8 +53,8 @@ fn a_watch_that_goes_through_snapshots_differs_in_nothing() {
         for (index, event) in log.iter().enumerate() {
             if index % 37 == 11 {
                 let mut snapshot = Vec::new();
-                restarted.snapshot(&mut snapshot);
-                restarted = Watch::restore(rule.clone(), &snapshot).unwrap();
+                restarted.snapshot(&mut snapshot).unwrap();
+                restarted = Watch::restore(std::slice::from_ref(&rule), &mut &snapshot[..]).unwrap().unwrap();
             }
             let [expected, found] = [&mut steady, &mut restarted]
                 .map(|it| (take(it, index, event), it.state(event.time(0)).answer));
@@ -97,7 +97,7 @@ fn a_watch_that_takes_over_is_never_clear_in_a_flood() {
     assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(30)]);
 }
 
-/// If this fails, step `SNAPSHOT_LAYOUT` or `VERSION`, so that no follower misreads the cache of the release before.
+/// If this fails, step `SNAPSHOT_KIND`, so that no follower misreads the cache of the release before.
 #[test]
 fn the_layout_of_a_snapshot_is_as_it_was() {
     let (roster, mut snapshots) = (Valley::new([1; 32], 4, 4).unwrap().roster, Vec::new());
@@ -106,9 +106,9 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         let mut watch = Watch::new(Rules::from_toml(&terms.file(), &roster).unwrap().rules.remove(0), 0);
         for (index, event) in log.iter().enumerate().take(60) {
             take(&mut watch, index, event);
-            watch.snapshot(&mut snapshots);
+            watch.clone().snapshot(&mut snapshots).unwrap();
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 16_606_869_677_774_359_352);
+    assert_eq!(digest, 8_236_200_642_022_626_574);
 }

@@ -100,13 +100,8 @@ impl Alert {
         let (name, claim) = (&self.name, &self.received.claim);
         let (rule, index, kind) =
             (&claim.rule, claim.at.0, if claim.clears.is_empty() { "alert" } else { "all-clear" });
-        let link = if self.received.receipts.is_empty() {
-            " Nor was the link in place of its receipts."
-        } else {
-            ""
-        };
-        let from =
-            claim.origin.map(|(_, from)| format!(", over the log from index {from}")).unwrap_or_default();
+        let link = if self.received.is_stripped { " Nor was the link in place of its receipts." } else { "" };
+        let from = claim.from().map(|from| format!(", over the log from index {from}")).unwrap_or_default();
         match &self.checked {
             Checked::Receipts(cure) => format!(
                 "UNVERIFIED {name}: only its receipts were checked. That any rule raised it, and its sender, time, \

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use crate::changes::{enact, pilot};
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site};
 use crate::mosquitto::Mosquitto;
 
@@ -127,4 +129,27 @@ fn a_reading_typed_with_mosquitto_pub_comes_out_as_a_verified_alert() {
     site.nodes.clear();
     let verdict = site.run("verify --rules rules.toml", alert);
     assert!(verdict.contains("gauge-0 #1") && verdict.contains("level=2.61"), "{verdict}");
+}
+
+#[test]
+fn a_silence_has_its_documents_and_they_verify_after_the_gauge_is_renamed_moved_and_slowed() {
+    let site = pilot();
+    enact(&site, "set-gauge gauge-0 --period-s 2 --latitude 51.5 --longitude=-2.5");
+    let rules = "name = 'mute'\nkind = 'level'\ntake = 'silence'\nabove = 2\n[[rule]]\nname = 'high'\nkind = 'level'\nabove = 3";
+    site.write("rules.toml", &format!("sender = 'a@b'\n[[rule]]\n{rules}"));
+    let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
+    wait_for_answer(&site, "mute --state state", UNKNOWN, "no recent reading");
+    (0..8).rev().for_each(|gauge| _ = site.submit(gauge, ["level=4", "level=1"][gauge.min(1) as usize]));
+    let mut files = vec![file_of(&follower.wait_for("-high:"))];
+    wait_for_answer(&site, "mute --state state", CLEAR, "");
+
+    files.push(file_of(&follower.wait_for("The level is missing for over 2 periods at gauge-0.")));
+    wait_for_answer(&site, "mute --state state", ALERT, "gauge-0");
+    assert!(site.read(&files[1]).contains("<circle>51.50000,-2.50000 2</circle>"));
+    site.submit(0, "level=4");
+    files.push(file_of(&follower.wait_for("The level is reported again at gauge-0.")));
+
+    enact(&site, "set-gauge gauge-0 --name weir --period-s 900 --latitude 52 --longitude 1");
+    let verdict = site.run(&format!("verify --rules rules.toml {}", files.join(" ")), "");
+    assert_eq!(verdict.matches("verified alerts/").count(), 3, "{verdict}");
 }

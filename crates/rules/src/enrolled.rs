@@ -1,0 +1,92 @@
+//! What the rosters say of a rule's gauges. Documents go by the roster at their own index, so a later one changes none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewatch_proof::{Roster, SensorId, SensorRole};
+
+use crate::{LAG_MS, Rule, Take};
+
+/// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
+const GRACE_MS: i64 = 30_000;
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Enrolled {
+    /// Whether the file names no gauges, so that the rule watches all, and those that are enrolled later too.
+    pub(crate) is_all: bool,
+    /// The longest that a gauge can be silent before that raises an alert.
+    pub(crate) silence_ms_max: i64,
+    pub(crate) revoked: BTreeSet<SensorId>,
+    epoch: u32,
+    /// For each earlier roster, the index at which it ended and the number of its sensors.
+    counts: Vec<(u64, usize)>,
+    /// Each gauge's periods, by the index at which each ceased to hold.
+    periods: BTreeMap<(SensorId, u64), Option<i64>>,
+}
+
+impl Rule {
+    /// Whether it watches this gauge, which may be of a later roster than it knows.
+    pub fn watches(&self, sensor: SensorId) -> bool {
+        self.enrolled.is_all || self.gauges.contains_key(&sensor)
+    }
+
+    /// The gauges that it watched at this index. Ids are given in turn.
+    pub(crate) fn gauges_at(&self, index: u64) -> impl Iterator<Item = SensorId> {
+        let count = self.sensors_at(index).unwrap_or(usize::MAX);
+        self.gauges.keys().copied().take_while(move |id| id.index() < count)
+    }
+
+    /// An equal share of some room, for each of its gauges at this index.
+    pub(crate) fn share(&self, room: usize, index: u64) -> usize {
+        room / self.sensors_at(index).unwrap_or(self.gauges.len()).max(1)
+    }
+
+    /// For how long a low reading stands for its gauge.
+    pub(crate) fn life_ms(&self, sensor: SensorId) -> i64 {
+        let period = self.period_ms(sensor, u64::MAX - 1).filter(|_| self.is_paced_by_roster);
+        period.map_or(i64::MAX, |ms| 2 * ms + GRACE_MS).min(self.silent_after_ms)
+    }
+
+    /// For how long a gauge may be silent after its reading at this index.
+    pub(crate) fn silence_ms(&self, sensor: SensorId, index: u64) -> i64 {
+        let period = self.period_ms(sensor, index).unwrap_or(self.silent_after_ms);
+        period.saturating_mul(self.above.0 / 1_000) / 1_000 + LAG_MS
+    }
+
+    pub(crate) fn follow(&mut self, roster: &Roster) {
+        if self.enrolled.epoch >= roster.params().epoch {
+            return;
+        }
+        self.enrolled.epoch = roster.params().epoch;
+        if self.enrolled.is_all {
+            let gauges =
+                (0..).map(SensorId).zip(roster.sensors()).filter(|(_, it)| it.role == SensorRole::Gauge);
+            self.gauges = gauges.map(|(id, it)| (id, it.name.clone())).collect();
+            self.enrolled.counts = roster.earlier_sensor_counts().collect();
+        }
+        let ids = || self.gauges.keys().copied();
+        let periods = |id| {
+            let records = roster.sensor_records(id);
+            records.map(move |(end, it)| {
+                ((id, end), it.period_s.map(|seconds| 1_000 * i64::from(seconds.get())))
+            })
+        };
+        // A gauge's newest record with no period needs no entry.
+        self.enrolled.periods =
+            ids().flat_map(periods).filter(|((_, end), ms)| ms.is_some() || *end < u64::MAX).collect();
+        self.enrolled.revoked =
+            ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
+        if self.take == Take::Silence {
+            self.enrolled.silence_ms_max =
+                ids().map(|id| self.silence_ms(id, u64::MAX - 1)).max().unwrap_or(0);
+        }
+    }
+
+    fn sensors_at(&self, index: u64) -> Option<usize> {
+        let counts = &self.enrolled.counts;
+        counts.get(counts.partition_point(|(end, _)| *end <= index)).map(|(_, count)| *count)
+    }
+
+    fn period_ms(&self, sensor: SensorId, index: u64) -> Option<i64> {
+        *self.enrolled.periods.range((sensor, index + 1)..=(sensor, u64::MAX)).next()?.1
+    }
+}

@@ -1,0 +1,78 @@
+//! Gauges that stop reporting, by their own periods in the roster.
+
+use std::num::NonZeroU32;
+
+use tidewatch_proof::{SensorId, SensorRole, Valley};
+use tidewatch_rules::Answer::{Alert, Clear, Unknown};
+
+use crate::log::*;
+
+const SILENCE: &str = "kind = 'level'; take = 'silence'; above = 3";
+
+/// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period. The fourth sensor is an archive.
+fn paced(keys: &str) -> Log {
+    let valley = Valley::with([1; 32], 4, 4, |file| {
+        file.sensors[0].period_s = NonZeroU32::new(10);
+        file.sensors[1].period_s = NonZeroU32::new(60);
+        file.sensors[3].role = SensorRole::Archive;
+    });
+    Log::in_valley(&valley.expect("a sound valley"), keys)
+}
+
+/// The second of each document while log time runs, with its gauges and whether it is an all-clear.
+fn wait(log: &mut Log, seconds: std::ops::Range<u64>) -> Vec<(u64, Vec<SensorId>, bool)> {
+    let mut found = Vec::new();
+    for second in seconds.step_by(5) {
+        let time = log.at_second(second).time(second);
+        let alerts = log.watch.pass(time).into_iter();
+        found.extend(alerts.map(|it| (second, it.gauges.iter().map(|it| it.0).collect(), it.is_all_clear())));
+    }
+    found
+}
+
+fn report(log: &mut Log, second: u64, gauges: &[u32], values: &str) {
+    for gauge in gauges {
+        assert_eq!(log.append(log.time(second), &reading(*gauge, second, values)), []);
+    }
+}
+
+#[test]
+fn each_gauge_is_silent_after_its_own_periods_and_until_it_gives_a_valid_value() {
+    let log = &mut paced(SILENCE);
+    assert_eq!(log.answer(), Unknown);
+    report(log, 0, &[0, 1, 2], "level=1");
+    assert_eq!((wait(log, 0..45), log.answer()), (vec![], Clear));
+    let silent = [(45, 0), (195, 1), (3_615, 2)].map(|(second, id)| (second, vec![SensorId(id)], false));
+    assert_eq!((wait(log, 45..4_000), log.answer()), (silent.into(), Alert));
+
+    report(log, 4_000, &[0], "level=-9999");
+    report(log, 4_000, &[1], "battery=12");
+    report(log, 4_000, &[2], "level=1");
+    assert_eq!(wait(log, 4_000..4_100), [(4_005, vec![SensorId(2)], true)]);
+}
+
+#[test]
+fn an_outage_of_the_valley_makes_no_gauge_silent_and_no_gate_clear() {
+    let log = &mut paced(&format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}"));
+    report(log, 0, &[0], "level=1");
+    assert_eq!(log.at_second(600).answer(), Unknown);
+    assert_eq!(wait(log, 600..700), [(645, vec![SensorId(0)], false)]);
+}
+
+#[test]
+fn silences_can_agree() {
+    let log = &mut paced(&format!("agree = 2; {SILENCE}"));
+    report(log, 0, &[0, 1, 2], "level=1");
+    assert_eq!(wait(log, 0..300), [(195, vec![SensorId(0), SensorId(1)], false)]);
+    report(log, 300, &[1], "level=1");
+    assert_eq!((wait(log, 300..400), log.answer()), (vec![(305, vec![SensorId(1)], true)], Clear));
+}
+
+#[test]
+fn a_gauge_that_has_drowned_is_believed_for_two_of_its_periods_unless_the_rule_says_otherwise() {
+    for (keys, life) in [(LEVEL.into(), 50), (format!("{LEVEL}; silent_after = '5m'"), 300)] {
+        let log = &mut paced(&keys);
+        log.read(0, 0, "level=1");
+        assert_eq!([life, life + 1].map(|second| log.at_second(second).answer()), [Clear, Unknown]);
+    }
+}
