@@ -1,14 +1,13 @@
 //! Messages to an MQTT broker, each delivered at least once. None is retained.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish};
 use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, PublishNoticeError, PublishOptions};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::{FollowError, Mqtt, Notify};
 
@@ -19,11 +18,25 @@ pub(super) const RECONNECT_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Publisher {
     client: AsyncClient,
     prefix: String,
-    /// The largest packet that the broker last said it takes.
-    packet_bytes_max: Arc<AtomicU32>,
+    link: watch::Sender<Link>,
     /// Dropped with the publisher, which ends the connection.
     _connection: JoinSet<()>,
 }
+
+/// What is known of the connection.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link {
+    /// `None` until the first try has ended.
+    pub(super) is_up: Option<bool>,
+    /// The largest packet, and the most unacknowledged messages, that the broker last said it takes.
+    packet_bytes_max: Option<u32>,
+    pub(super) in_flight_max: Option<u16>,
+    /// The least time that it has taken to acknowledge a message, since it was last away.
+    pub(super) round_trip: Option<Duration>,
+}
+
+/// A topic under the prefix, and a payload.
+pub(super) type Message = (String, String);
 
 impl Publisher {
     /// The client id is `tidewatch-follow-PREFIX`, and then `suffix`.
@@ -34,16 +47,20 @@ impl Publisher {
         let options = mqtt.broker.options(&format!("tidewatch-follow-{}{suffix}", mqtt.prefix));
         let (client, events) =
             AsyncClient::builder(options).capacity(QUEUED_MAX).try_build().map_err(refused)?;
-        let (mut connection, packet_bytes_max) = (JoinSet::new(), Arc::new(AtomicU32::new(u32::MAX)));
-        connection.spawn(stay_connected(events, packet_bytes_max.clone(), notify));
-        Ok(Self { client, prefix: mqtt.prefix.clone(), packet_bytes_max, _connection: connection })
+        let (mut connection, link) = (JoinSet::new(), watch::Sender::default());
+        connection.spawn(stay_connected(events, link.clone(), notify));
+        Ok(Self { client, prefix: mqtt.prefix.clone(), link, _connection: connection })
     }
 
-    /// Takes topics under the prefix, and payloads. It returns once the broker has them all, however long it is away.
+    pub(super) fn link(&self) -> watch::Receiver<Link> {
+        self.link.subscribe()
+    }
+
+    /// It returns once the broker has them all, however long it is away.
     /// It fails if the broker refuses one, or has said that it takes none so large.
-    pub(super) async fn publish(&self, mut messages: &[(String, String)]) -> Result<(), FollowError> {
+    pub(super) async fn publish(&self, mut messages: &[Message]) -> Result<(), FollowError> {
         while !messages.is_empty() {
-            let mut notices = Vec::new();
+            let (mut notices, start) = (Vec::new(), Instant::now());
             for (topic, payload) in messages {
                 let (topic, options) = (format!("{}/{topic}", self.prefix), PublishOptions::at_least_once());
                 self.check_size(&topic, payload)?;
@@ -57,6 +74,11 @@ impl Publisher {
                     Err(PublishNoticeError::SessionReset) => break,
                     Err(error) => return Err(refused(error)),
                 }
+                let took = start.elapsed();
+                self.link.send_if_modified(|link| {
+                    link.round_trip = Some(link.round_trip.map_or(took, |least| least.min(took)));
+                    false
+                });
             }
         }
         Ok(())
@@ -65,25 +87,28 @@ impl Publisher {
     /// A packet that is too large would end the connection, at every try.
     fn check_size(&self, topic: &str, payload: &str) -> Result<(), FollowError> {
         let packet = Publish { pkid: 1, ..Publish::new(topic, QoS::AtLeastOnce, payload.to_owned(), None) };
-        let (size, most) = (packet.size(), self.packet_bytes_max.load(Relaxed) as usize);
+        let (size, most) = (packet.size(), self.link.borrow().packet_bytes_max.unwrap_or(u32::MAX) as usize);
         let why = || format!("a message to {topic} is over the broker's maximum packet size of {most} bytes");
         (size <= most).then_some(()).ok_or_else(|| FollowError::Broker(why()))
     }
 }
 
-async fn stay_connected(mut events: EventLoop, packet_bytes_max: Arc<AtomicU32>, notify: Notify) {
+async fn stay_connected(mut events: EventLoop, link: watch::Sender<Link>, notify: Notify) {
     let mut away = false;
     loop {
         let event = events.poll().await;
         if let Ok(Event::Incoming(Packet::ConnAck(welcome))) = &event {
-            let most = welcome.properties.as_ref().and_then(|it| it.max_packet_size);
-            packet_bytes_max.store(most.unwrap_or(u32::MAX), Relaxed);
+            let said = welcome.properties.as_ref();
+            let (packet_bytes_max, in_flight_max) =
+                said.map_or((None, None), |it| (it.max_packet_size, it.receive_max));
+            link.send_replace(Link { is_up: Some(true), packet_bytes_max, in_flight_max, round_trip: None });
         }
         match event {
             Ok(_) if std::mem::take(&mut away) => notify("the broker is back".into()),
             Ok(_) => {}
             Err(ConnectionError::RequestsDone) => return,
             Err(error) => {
+                link.send_modify(|link| link.is_up = Some(false));
                 if !std::mem::replace(&mut away, true) {
                     notify(format!("waiting for the broker: {error}"));
                 }
