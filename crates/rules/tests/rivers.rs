@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::Answer::{self, Alert, Clear, Unknown};
-use tidewatch_rules::{Record, Rule, Rules, Take, Watch};
+use tidewatch_rules::{Moment, Record, Rule, Rules, Take, Watch};
 
 /// A reading's time in milliseconds, its level, its rain, and whether the gauge lost readings just before.
 type Row = (f64, f64, f64, bool);
@@ -56,6 +56,16 @@ fn river(rng: &mut StdRng, seed: u64) -> Vec<Row> {
     (0..2_000).map(row).collect()
 }
 
+/// Only gauges in doubt can keep an agreement from its all-clear, which then must not come.
+fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool, seed: u64) {
+    if it.is_all_clear() {
+        assert_eq!(std::mem::take(stood), it.clears, "{seed}: an alert is left without an all-clear");
+    } else {
+        assert!(stood.is_empty() || it.gauge.is_none() && was_in_doubt, "{seed}: {it:?} follows {stood:?}");
+        stood.push(it.at);
+    }
+}
+
 /// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
 #[test]
 fn the_rules_agree_with_a_simple_implementation() {
@@ -86,20 +96,8 @@ fn the_rules_agree_with_a_simple_implementation() {
                 let alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
                 for it in alerts.into_iter().chain(watch.pass(log_time(heard[gauge] + 5_000))) {
                     let stood = raised.entry((place, it.gauge)).or_default();
-                    if it.is_all_clear() {
-                        assert_eq!(
-                            std::mem::take(stood),
-                            it.clears,
-                            "{seed}: an alert is left without an all-clear"
-                        );
-                    } else {
-                        // Only gauges in doubt can keep an agreement from its all-clear, which then must not come.
-                        let is_excused = it.gauge.is_none() && doubted[place] == Some(true);
-                        assert!(stood.is_empty() || is_excused, "{seed}: {it:?} follows {stood:?}");
-                        doubted[place] = None;
-                        stood.push(it.at);
-                        begins[place] = true;
-                    }
+                    note(&it, stood, doubted[place].take_if(|_| !it.is_all_clear()) == Some(true), seed);
+                    begins[place] |= !it.is_all_clear();
                 }
             }
             for (place, rule) in rules.rules.iter().enumerate() {
