@@ -156,7 +156,7 @@ fn open_spool(folder: &Path, network: Hash, sensor: SensorId) -> io::Result<Spoo
     let opened = File::open(folder)?;
     ioctl_getflags(&opened).and_then(|flags| ioctl_setflags(&opened, flags | IFlags::NOCOW)).ok();
     migrate::fence(folder, network, sensor)?;
-    insist(|| Spool::open(disk.clone(), network, sensor))
+    Spool::open_anyhow(disk, network, sensor)
 }
 
 fn in_use() -> io::Error {

@@ -11,7 +11,7 @@ use tidewatch_proof::{Reading, SensorId};
 
 use super::mirror::Mirror;
 use super::state::State;
-use super::{Imported, with_hint};
+use super::{Access, Hint, Imported};
 use crate::decode::Sample;
 use crate::migrate::Old;
 use crate::source::intake;
@@ -32,13 +32,15 @@ pub struct Backlog {
 impl Backlog {
     /// Looks into the spool in `folder`, which may be of an earlier release.
     pub fn read(folder: &Path) -> io::Result<Self> {
-        let (mut mirror, found) = Mirror::open(Arc::new(FolderDisk::read_only(folder)?), false)?;
+        let disk = Arc::new(FolderDisk::read_only(folder)?);
+        let hint = Hint::read(&*disk);
+        let (mut mirror, found) = Mirror::open(disk, Access::Look, &hint.head)?;
         let state = found.root.map(|root| State::load(&mut mirror, &root, false)).transpose()?.flatten();
         let old = Old::read(folder)?;
         if state.is_none() && old.is_none() {
             return Err(io::Error::other("no gauge has kept anything there"));
         }
-        let state = with_hint(state.unwrap_or_default(), &mirror);
+        let state = hint.apply(state.unwrap_or_default(), &mirror);
         let reserved = intake::count_lines(folder, state.hot.id, state.hot.reads);
         let mut backlog = Self { waiting: state.hot.queue.waiting(), reserved, oldest: Vec::new() };
         for (row, number) in state.hot.queue.rows().take(LISTED_MAX) {

@@ -3,6 +3,7 @@
 //! The first two pages are heads, which commits overwrite in turn. Any other page is known by its checksum, is written
 //! only while the newest head does not lead to it, and is synced before a head that does. One file is synced before
 //! the other's head is touched, so a power cut tears one copy at most. Two bad copies are therefore always damage.
+//! A head then comes from its third copy, and any other page from [the parity](parity).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_disk::{Disk, DiskFile};
 
-use super::is_full;
+use super::{is_full, parity};
 use crate::digest;
 
 pub(super) const FILES: [&str; 2] = ["pages-a", "pages-b"];
@@ -24,9 +25,9 @@ const HEADS: u32 = 2;
 const STEP_PAGES: u32 = 8;
 
 /// Where a page is, and what it must hold.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Link {
-    slot: u32,
+    pub(super) slot: u32,
     pub(super) checksum: u64,
 }
 
@@ -35,11 +36,21 @@ pub(super) struct Mirror {
     /// Whether this process may write.
     is_own: bool,
     generation: u64,
-    head_checksum: u64,
+    /// The newest head, without the zeros at its end.
+    head: Vec<u8>,
     /// The slot of each page that the newest head leads to, by its checksum.
     live: BTreeMap<u64, u32>,
     /// How many free pages it keeps, against the day when something else fills the disk.
     pub(super) reserve_pages: u32,
+}
+
+/// What a process may do with the files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Look,
+    Own,
+    /// The same, and a head that neither file can read counts as damaged, if the other head is sound.
+    Salvage,
 }
 
 /// What the heads say.
@@ -66,9 +77,11 @@ pub(super) struct Pages {
 }
 
 impl Mirror {
-    pub(super) fn open(disk: Arc<dyn Disk>, is_own: bool) -> io::Result<(Self, Found)> {
+    /// `third` is a copy of [`Self::head`], which may be out of date.
+    pub(super) fn open(disk: Arc<dyn Disk>, access: Access, third: &[u8]) -> io::Result<(Self, Found)> {
+        let is_own = access != Access::Look;
         let mut mirror =
-            Self { disk, is_own, generation: 0, head_checksum: 0, live: BTreeMap::new(), reserve_pages: 0 };
+            Self { disk, is_own, generation: 0, head: Vec::new(), live: BTreeMap::new(), reserve_pages: 0 };
         let mut sizes = [0; 2];
         if is_own {
             // What a killed process wrote must be durable before anything is built on it.
@@ -79,7 +92,7 @@ impl Mirror {
             }
             mirror.disk.sync()?;
         }
-        let (mut heads, mut is_uneven) = (Vec::new(), sizes[0] != sizes[1]);
+        let (mut heads, mut bad, mut is_uneven) = (Vec::new(), Vec::new(), sizes[0] != sizes[1]);
         for slot in 0..HEADS {
             let copies = FILES.map(|name| mirror.read_copy(name, slot));
             let sound = copies.iter().flatten().filter_map(|page| Some((generation_of(page)?, page.clone())));
@@ -91,16 +104,26 @@ impl Mirror {
                     is_uneven |= mirror.mend(slot, &page, &copies)?;
                     heads.push((generation, page));
                 }
+                None => bad.push((slot, copies)),
+            }
+        }
+        let third = padded(third);
+        for (slot, copies) in bad {
+            match heads[..] {
+                [(other, _)] if generation_of(&third) == Some(other + 1) => {
+                    mirror.mend(slot, &third, &copies)?;
+                    heads.push((other + 1, third.clone()));
+                }
+                [_] if access == Access::Salvage => {}
                 // A copy that cannot be read now may be the newest.
-                None => copies.into_iter().try_for_each(|copy| copy.map(drop))?,
+                _ => copies.into_iter().try_for_each(|copy| copy.map(drop))?,
             }
         }
         // Nothing but an empty state is written until both heads are there.
         let was_whole = sizes.iter().any(|&size| size > offset(HEADS));
         let may_be_old = heads.len() < HEADS as usize && (was_whole || heads.iter().any(|head| head.0 > 1));
         let root = heads.into_iter().max().map(|(generation, page)| {
-            mirror.generation = generation;
-            mirror.head_checksum = digest(&[&page[8..]]);
+            mirror.set_head(generation, &page);
             page[PAGE_BYTES - ROOT_BYTES..].to_vec()
         });
         Ok((mirror, Found { root, may_be_old, is_uneven }))
@@ -115,9 +138,13 @@ impl Mirror {
         self.generation
     }
 
-    /// What tells the last commit from any other.
-    pub(super) fn head_checksum(&self) -> u64 {
-        self.head_checksum
+    pub(super) fn head(&self) -> &[u8] {
+        &self.head
+    }
+
+    fn set_head(&mut self, generation: u64, page: &[u8]) {
+        self.generation = generation;
+        self.head = page[..page.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)].to_vec();
     }
 
     /// Takes note of the pages that the root leads to.
@@ -125,14 +152,21 @@ impl Mirror {
         self.live = links.iter().map(|link| (link.checksum, link.slot)).collect();
     }
 
-    /// Reads a page, and mends a bad copy from the other. `None` if both can be read and both are damaged.
+    /// Makes the parity anew, if it does not fit the pages in use.
+    pub(super) fn check_parity(&self) {
+        let links = links_of(&self.live);
+        parity::update(self, &links, &links, &BTreeMap::new()).ok();
+    }
+
+    /// Reads a page, and mends its bad copies. `None` if both can be read, and it is lost.
     pub(super) fn read(&self, link: Link) -> io::Result<Option<Vec<u8>>> {
         let copies = FILES.map(|name| self.read_copy(name, link.slot));
-        let Some(page) = copies.iter().flatten().find(|page| digest(&[page]) == link.checksum) else {
+        let sound = copies.iter().flatten().find(|page| digest(&[page]) == link.checksum).cloned();
+        let Some(page) = sound.or_else(|| parity::rebuild(self, link)) else {
             return copies.into_iter().try_for_each(|copy| copy.map(drop)).map(|()| None);
         };
-        self.mend(link.slot, page, &copies).ok();
-        Ok(Some(page.clone()))
+        self.mend(link.slot, &page, &copies).ok();
+        Ok(Some(page))
     }
 
     pub(super) fn draft(&self) -> Draft<'_> {
@@ -169,6 +203,13 @@ impl Mirror {
         }
         self.write_head(&files, root)?;
         if let Some(pages) = pages {
+            parity::update(
+                self,
+                &links_of(&self.live),
+                &links_of(&pages.live),
+                &BTreeMap::from_iter(pages.new),
+            )
+            .ok();
             self.live = pages.live;
             let end = self.live.values().max().map_or(0, |last| last + 1).max(wanted + 4 * STEP_PAGES);
             if length(&files).is_ok_and(|length| length > 2 * end) {
@@ -200,8 +241,7 @@ impl Mirror {
         let at = offset((generation % u64::from(HEADS)) as u32);
         first.write_at(at, &head)?;
         first.sync().and_then(|()| second.write_at(at, &head)).and_then(|()| second.sync()).map_err(fatal)?;
-        self.generation = generation;
-        self.head_checksum = checksum;
+        self.set_head(generation, &head);
         Ok(())
     }
 
@@ -211,7 +251,7 @@ impl Mirror {
     }
 
     /// What is cut off or removed reads as zeros.
-    fn read_copy(&self, name: &str, slot: u32) -> io::Result<Vec<u8>> {
+    pub(super) fn read_copy(&self, name: &str, slot: u32) -> io::Result<Vec<u8>> {
         let mut page = vec![0; PAGE_BYTES];
         match self.disk.open(name)?.map(|file| file.read_at(offset(slot), &mut page)) {
             Some(Err(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
@@ -221,14 +261,14 @@ impl Mirror {
 
     /// Overwrites each copy that is not `page`, and tells whether there was one.
     fn mend(&self, slot: u32, page: &[u8], copies: &[io::Result<Vec<u8>>; 2]) -> io::Result<bool> {
-        let bad = copies.iter().position(|copy| !copy.as_ref().is_ok_and(|copy| copy == page));
-        if let Some(bad) = bad.filter(|_| self.is_own) {
-            let file = self.disk.create(FILES[bad])?;
+        let is_bad = copies.each_ref().map(|copy| !copy.as_ref().is_ok_and(|copy| copy == page));
+        for (name, _) in FILES.iter().zip(is_bad).filter(|(_, is_bad)| *is_bad && self.is_own) {
+            let file = self.disk.create(name)?;
             extend(&*file, slot)?;
             file.write_at(offset(slot), page)?;
             file.sync()?;
         }
-        Ok(bad.is_some())
+        Ok(is_bad.contains(&true))
     }
 }
 
@@ -261,6 +301,10 @@ impl Draft<'_> {
     }
 }
 
+fn links_of(live: &BTreeMap<u64, u32>) -> BTreeSet<Link> {
+    live.iter().map(|(&checksum, &slot)| Link { slot, checksum }).collect()
+}
+
 fn generation_of(head: &[u8]) -> Option<u64> {
     let (checksum, _version, generation) = <(u64, u8, u64)>::deserialize(&mut &*head).ok()?;
     (checksum == digest(&[&head[8..]])).then_some(generation)
@@ -273,7 +317,7 @@ fn grow(files: &[Arc<dyn DiskFile>; 2], pages: u32) -> io::Result<()> {
 }
 
 /// With real zeros, since a hole takes no room in advance.
-fn extend(file: &dyn DiskFile, pages: u32) -> io::Result<()> {
+pub(super) fn extend(file: &dyn DiskFile, pages: u32) -> io::Result<()> {
     let size = file.size()?;
     match offset(pages).saturating_sub(size) {
         0 => Ok(()),

@@ -97,6 +97,11 @@ pub(crate) fn rot_value(site: &Site, value: i32) {
     }
 }
 
+/// So that a page which is bad in both files is lost.
+pub(crate) fn lose_parity(site: &Site) {
+    fs::remove_file(site.path("spool/parity")).expect("it is there");
+}
+
 pub(crate) fn copy_folder(site: &Site, from: &str, to: &str) {
     fs::remove_dir_all(site.path(to)).ok();
     assert!(

@@ -7,7 +7,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::bad_disk::{Fault, KILLED, PAGES, heads, on_bad_disk, rot_page, rot_value};
+use crate::bad_disk::{
+    Fault, KILLED, PAGES, copy_folder, heads, lose_parity, on_bad_disk, rot_page, rot_value,
+};
 use crate::gauge_lines::{feed, last_reading, serial_port};
 use crate::gauges::{GAUGE, counted, logged, oldest, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Program, Site, eventually};
@@ -362,9 +364,28 @@ fn either_file_can_be_lost_or_rotten_and_costs_no_row() {
 }
 
 #[test]
+fn a_head_the_index_or_a_page_of_rows_in_a_bad_sector_of_both_files_costs_no_row() {
+    let mut site = Site::laid_out();
+    store_unnumbered(&site, 300);
+    copy_folder(&site, "spool", "sound");
+    // With no valley yet, each gauge gets as far as asking for its last number.
+    for page in 0..6 {
+        copy_folder(&site, "sound", "spool");
+        Fault::BadPage(page).set(&site);
+        start(&site).wait_for("the spool is new");
+        assert_eq!(waiting(&site), 300);
+    }
+    site.start_all();
+    Fault::BadPage(2).set(&site);
+    assert_eq!(run(&site, "301\n").exit_code(), Some(0));
+    assert_eq!(logged(&site, 301), counted(301));
+}
+
+#[test]
 fn a_page_that_is_rotten_in_both_files_is_named_though_its_rows_had_no_numbers() {
     let mut site = Site::laid_out();
     store_unnumbered(&site, 300);
+    lose_parity(&site);
     rot_value(&site, 100);
     site.start_all();
     assert!(run(&site, "").has_said("numbers 1 to 292 are damaged"));
@@ -386,6 +407,7 @@ fn a_disk_that_fails_as_a_whole_stops_the_gauge_and_costs_no_row() {
 fn readings_in_a_bad_sector_of_both_files_are_logged_once_if_it_recovers() {
     let mut site = Site::laid_out();
     store_unnumbered(&site, 300);
+    lose_parity(&site);
     site.start_all();
     Fault::BadPage(2).set(&site);
     let gauge = start(&site);
@@ -410,8 +432,8 @@ fn a_kill_drops_no_receipt_from_a_slow_output() {
     Fault::SlowOutput.set(&site);
     let mut gauge = start(&site);
     gauge.type_line("1");
-    let settled = || fs::metadata(site.path("spool/settled")).ok().filter(|file| file.len() > 0);
-    eventually(|| "the reading to be settled".into(), settled);
+    logged(&site, 1);
+    eventually(|| "the reading to be settled".into(), || (waiting(&site) == 0).then_some(()));
     gauge.signal(Signal::KILL);
     gauge.exit_code();
     assert!(gauge.has_said("saved number 1 "), "the spool has let go of it, and it is never printed");

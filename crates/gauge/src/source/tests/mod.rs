@@ -28,7 +28,9 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let mut spool = Spool::open(Arc::new(MemoryDisk::new()), [0; 32], SensorId(0)).unwrap();
+        let mut spool =
+            Spool::open(Arc::new(MemoryDisk::new()), crate::spool::Access::Own, [0; 32], SensorId(0))
+                .unwrap();
         spool.learn(0).unwrap();
         let (folder, declaration) = (tempfile::tempdir().unwrap(), Declaration::default());
         Self { folder, spool, declaration, skipped: Vec::new(), seconds: 1_600_000_000 }

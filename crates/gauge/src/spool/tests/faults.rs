@@ -250,8 +250,27 @@ fn any_page_that_rots_cannot_be_read_or_is_cut_off_in_one_file_costs_nothing() {
 }
 
 #[test]
-fn any_page_that_rots_in_both_files_changes_no_row_and_any_loss_is_named() {
+fn any_page_that_rots_or_cannot_be_read_in_both_files_costs_no_row() {
+    let harms: [fn(&MemoryDisk, &str, Range<u64>); 2] =
+        [|disk, name, bytes| disk.flip(name, bytes.start + 20), MemoryDisk::fail_reads];
+    for (harm, seed) in harms.into_iter().zip([1, 3]) {
+        at_each_page(seed..seed + 2, |mut world, bytes, case| {
+            FILES.iter().for_each(|name| harm(&world.disk, name, bytes.clone()));
+            world.in_flight.clear();
+            world.spool =
+                Spool::open(Arc::new(world.disk.clone()), Access::Salvage, [1; 32], SensorId(0)).unwrap();
+            // Nothing shows that a bad head was the older one, so it is named.
+            assert!(case.2 < 2 || !names_damage(&world.spool), "{case:?}");
+            assert_eq!(world.position(), world.stored, "{case:?}");
+            world.assert_whole(case);
+        });
+    }
+}
+
+#[test]
+fn any_page_that_is_lost_in_all_its_copies_changes_no_row_and_any_loss_is_named() {
     at_each_page(0..4, |mut world, bytes, case| {
+        lose_third_copies(&world.disk);
         FILES.iter().for_each(|name| world.disk.flip(name, bytes.start + 20));
         world.restart().unwrap();
         // With the last commit, the spool may have lost numbers and its cursor. It then goes by the log.
@@ -266,6 +285,7 @@ fn any_page_that_rots_in_both_files_changes_no_row_and_any_loss_is_named() {
 #[test]
 fn any_page_that_both_files_fail_to_read_for_a_while_costs_no_row() {
     at_each_page(0..4, |mut world, bytes, case| {
+        lose_third_copies(&world.disk);
         FILES.iter().for_each(|name| world.disk.fail_reads(name, bytes.clone()));
         // A start that cannot read the head or the index fails, and changes nothing.
         if case.0 % 2 == 0 || world.restart().is_ok() {

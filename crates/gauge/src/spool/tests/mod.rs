@@ -12,10 +12,12 @@ use super::*;
 use crate::decode::{Row, Sample};
 use crate::delivery::{Delivery, Message, Origin, Progress, Rows};
 
+use crate::{digest, encode};
+
 const PAGE: u64 = PAGE_BYTES as u64;
 
 fn try_open(disk: &MemoryDisk) -> io::Result<Spool> {
-    Spool::open(Arc::new(disk.clone()), [1; 32], SensorId(0))
+    Spool::open(Arc::new(disk.clone()), Access::Own, [1; 32], SensorId(0))
 }
 
 /// A spool that has heard that the log is empty.
@@ -66,6 +68,11 @@ fn read(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     bytes
+}
+
+/// So that a page which is bad in both files is lost.
+fn lose_third_copies(disk: &MemoryDisk) {
+    [parity::FILE, HINT_FILE].iter().for_each(|name| disk.truncate(name, 0));
 }
 
 fn names_damage(spool: &Spool) -> bool {
@@ -121,9 +128,11 @@ fn a_message_is_known_by_its_mark_alone_until_that_is_forgotten() {
     spool.hand_out(1, false).unwrap();
     spool.renumber().unwrap();
     // Its first rows cannot be read, and are then gone.
+    lose_third_copies(&disk);
     FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));
     assert_eq!(again().counts().waiting, 400);
     disk.allow_reads();
+    lose_third_copies(&disk);
     FILES.iter().for_each(|name| disk.flip(name, 2 * PAGE));
     assert_eq!(again().counts().waiting, 400);
     again().take(&[Delivery::Forget(Box::new(|_| true))]).unwrap();
@@ -135,6 +144,7 @@ fn a_bad_sector_is_given_up_only_while_the_disk_takes_a_write() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
     take(&mut spool, 0..400, false).unwrap();
+    lose_third_copies(&disk);
     FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));
     assert!(is_unreadable(&spool.hand_out(400, false).unwrap_err()));
     disk.fail_after(Some(0));
@@ -147,12 +157,31 @@ fn a_bad_sector_is_given_up_only_while_the_disk_takes_a_write() {
 }
 
 #[test]
-#[should_panic(expected = "the gauge cannot start")]
-fn known_issue_a_head_in_a_lasting_bad_sector_of_both_files_does_not_stop_the_gauge() {
-    let disk = MemoryDisk::new();
-    take(&mut open(&disk), 0..2, false).unwrap();
-    FILES.iter().for_each(|name| disk.fail_reads(name, 0..PAGE));
-    assert!(try_open(&disk).is_ok(), "the gauge cannot start");
+fn a_head_in_a_lasting_bad_sector_of_both_files_does_not_stop_the_gauge() {
+    for head in 0..2 {
+        let disk = MemoryDisk::new();
+        take(&mut open(&disk), 0..2, false).unwrap();
+        FILES.iter().for_each(|name| disk.fail_reads(name, head * PAGE..(head + 1) * PAGE));
+        let mut spool = Spool::open_anyhow(Arc::new(disk), [1; 32], SensorId(0)).unwrap();
+        spool.learn(0).unwrap();
+        assert_eq!(drain(&mut spool), [0, 1]);
+    }
+}
+
+#[test]
+fn a_spool_with_no_parity_or_a_stale_one_gets_one_at_its_start() {
+    for is_stale in [false, true] {
+        let disk = MemoryDisk::new();
+        take(&mut open(&disk), 0..400, false).unwrap();
+        let old = if is_stale { read(&disk, parity::FILE) } else { Vec::new() };
+        take(&mut open(&disk), 400..2_000, false).unwrap();
+        disk.delete(parity::FILE);
+        disk.create(parity::FILE).unwrap().write_at(0, &old).unwrap();
+        open(&disk);
+        disk.delete(FILES[0]);
+        disk.flip(FILES[1], 8 * PAGE);
+        assert!(drain(&mut open(&disk)).into_iter().eq(0..2_000));
+    }
 }
 
 /// A change to this hash is a change of format, which needs a new version and a way to read this one.

@@ -62,7 +62,7 @@ fn it_gives_back_the_room_of_a_backlog() {
 }
 
 #[test]
-fn a_reading_that_comes_alone_writes_little_more_than_two_heads() {
+fn a_reading_that_comes_alone_writes_three_pages_at_most_unless_it_fills_one() {
     for (is_dated, is_online) in [(false, false), (false, true), (true, false), (true, true)] {
         let (disk, mut spool) = on_disk_of(64 << 20);
         take(&mut spool, 0..100_000, is_dated).unwrap();
@@ -72,14 +72,21 @@ fn a_reading_that_comes_alone_writes_little_more_than_two_heads() {
         let written = Vec::from_iter((100_000..102_000).map(|second| {
             let before = disk.counts().written_bytes;
             take(&mut spool, second..second + 1, is_dated).unwrap();
+            let stored = disk.counts().written_bytes;
             if is_online {
                 drain(&mut spool);
             }
-            disk.counts().written_bytes - before
+            // Its receipt changes only the page of the hint, which is still waiting to be written.
+            assert!(disk.counts().written_bytes - stored <= read(&disk, HINT_FILE).len() as u64);
+            stored - before
         }));
-        assert!(written.iter().all(|&bytes| bytes <= 82_000));
-        assert!(written.iter().sum::<u64>() < 2_000 * 9_000);
-        assert!(written.iter().filter(|&&bytes| bytes > 16_000).count() <= 10, "only those that fill a page");
+        assert!(read(&disk, HINT_FILE).len() <= PAGE_BYTES);
+        assert!(written.iter().all(|&bytes| bytes <= 22 * PAGE));
+        assert!(written.iter().sum::<u64>() < 2_000 * 11_000);
+        assert!(
+            written.iter().filter(|&&bytes| bytes > 3 * PAGE).count() <= 10,
+            "only those that fill a page"
+        );
     }
 }
 
@@ -114,12 +121,10 @@ fn endless_noise_leaves_most_of_the_room_to_readings_and_is_kept_as_far_as_it_ca
 }
 
 #[test]
-#[should_panic(expected = "refused rows are dropped")]
-fn known_issue_refused_rows_past_their_share_are_kept() {
-    let (disk, mut spool) = on_disk_of(2 << 20);
-    let lines = "depth=1\n".repeat(1_000_000);
-    refuse(&mut spool, &lines);
-    disk.set_capacity(None);
-    open(&disk);
-    assert!(read(&disk, skipped::FILE) == lines.as_bytes(), "refused rows are dropped");
+fn refused_rows_that_are_more_than_the_disk_holds_are_named_as_not_kept_and_cost_no_reading() {
+    let (_, mut spool) = on_disk_of(2 << 20);
+    let rows = Rows { rows: vec![row(7, 1, false)], kept: "depth=1\n".repeat(1_000_000), ..Rows::default() };
+    give(&mut spool, Message::new(rows, Progress::default())).unwrap();
+    assert!(matches!(spool.notices[..], [Notice::NotKept(_)]));
+    assert_eq!(drain(&mut spool), [7]);
 }

@@ -1,0 +1,23 @@
+//! A file with one value that the spool can do without. It is overwritten in place, and believed if its checksum fits.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_disk::{Disk, DiskFile};
+
+use crate::{digest, encode};
+
+const BYTES_MAX: u64 = 1 << 20;
+
+pub(super) fn write(file: &dyn DiskFile, value: &impl BorshSerialize) -> io::Result<()> {
+    let bytes = encode(value);
+    file.write_at(0, &encode(&(digest(&[&bytes]), bytes)))
+}
+
+pub(super) fn read<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> Option<T> {
+    let file = disk.open(name).ok()??;
+    let mut all = vec![0; file.size().ok()?.min(BYTES_MAX) as usize];
+    file.read_at(0, &mut all).ok()?;
+    let (checksum, bytes) = <(u64, Vec<u8>)>::deserialize(&mut &all[..]).ok()?;
+    borsh::from_slice(&bytes).ok().filter(|_| checksum == digest(&[&bytes]))
+}
