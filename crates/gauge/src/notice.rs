@@ -91,7 +91,7 @@ impl fmt::Display for Notice {
             Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
             Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
             Self::Leaving(topics) => {
-                write!(f, "leaving {topics}: until then, a message that fits the new topic too comes twice")
+                write!(f, "leaving {topics}, which the broker's session still holds")
             }
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),

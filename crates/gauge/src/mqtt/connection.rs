@@ -12,6 +12,7 @@ use super::identifiers::Identifiers;
 use super::inbox::Stored;
 use super::{End, Session};
 use crate::Notice;
+use crate::decode::digest;
 
 /// The identifiers of requests. No more than one of each is ever unanswered.
 const TAKE: u16 = 1;
@@ -32,6 +33,8 @@ pub(super) struct Connection<'a> {
     /// Whether the gauge has listened before, and so may have missed something since.
     is_return: bool,
     is_version_5: bool,
+    /// What the broker is to put on the messages of the gauge's topic.
+    label: Option<usize>,
     topic: Topic,
     is_stopping: bool,
 }
@@ -52,7 +55,9 @@ impl<'a> Connection<'a> {
         welcome: &Welcome,
     ) -> Result<Infallible, End> {
         let (identifiers, is_return) = (Identifiers::default(), !session.noted.is_empty());
+        let label = welcome.has_labels.then(|| 1 + (digest(&[session.topic.as_bytes()]) >> 37) as usize);
         let mut this = Self {
+            label,
             session,
             link,
             identifiers,
@@ -124,10 +129,9 @@ impl<'a> Connection<'a> {
         session.inbox.note_topics(&session.noted).await;
     }
 
-    /// A message that fits both an earlier topic and this one comes twice. To leave that first would lose what is
-    /// published in between.
+    /// To leave an earlier topic first would lose what is published in between.
     fn subscribe(&mut self) -> Result<(), End> {
-        self.link.send(Request::Subscribe(TAKE, self.session.topic.clone()))?;
+        self.link.send(Request::Subscribe(TAKE, self.session.topic.clone(), self.label))?;
         self.topic = Topic::Asked;
         self.leave_next()
     }
@@ -203,9 +207,11 @@ impl<'a> Connection<'a> {
             }
             None => {}
         }
-        let new_topic = inbox.take(message, self.is_version_5).await;
+        let change = self.change.as_mut().filter(|_| self.topic == Topic::Taken);
+        let is_copy = || change.is_some_and(|change| change.is_copy(message));
+        let new_topic = inbox.take(message, is_copy, self.is_version_5).await;
         if let Some(nth) = new_topic.filter(|_| self.topic != Topic::Unasked) {
-            self.link.send(Request::Subscribe(TAKE_AGAIN + nth, self.session.topic.clone()))?;
+            self.link.send(Request::Subscribe(TAKE_AGAIN + nth, self.session.topic.clone(), self.label))?;
         }
         Ok(())
     }
@@ -239,7 +245,7 @@ impl<'a> Connection<'a> {
             self.session.warn(format!("refuses to end the earlier topic: it says {words}")).await;
             return Ok(());
         }
-        change.earlier.pop();
+        change.leave_one();
         if !change.earlier.is_empty() {
             return self.leave_next();
         }

@@ -68,12 +68,17 @@ impl Inbox {
     }
 
     /// Delivers a message. If the broker must be asked whether its topic is retained, it gives a number for that question.
-    pub(super) async fn take(&mut self, message: &link::Message, is_version_5: bool) -> Option<u16> {
+    pub(super) async fn take(
+        &mut self,
+        message: &link::Message,
+        is_copy: impl FnOnce() -> bool,
+        is_version_5: bool,
+    ) -> Option<u16> {
         let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
-        let rows = if is_known { Rows::default() } else { self.decode(message, topic, digest) };
+        let rows = if is_known || is_copy() { Rows::default() } else { self.decode(message, topic, digest) };
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
         let progress = Progress { decoder: Some(self.decoder.state()), ..Progress::default() };

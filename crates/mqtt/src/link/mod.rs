@@ -36,8 +36,9 @@ pub struct Hello {
 /// What a subscriber sends.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Request {
-    /// Under this identifier, take a filter at QoS 1, without its retained messages.
-    Subscribe(u16, String),
+    /// Under this identifier, take a filter at QoS 1, without its retained messages. The broker is to label the
+    /// filter's messages with the last number, which is under 2^28 and not 0.
+    Subscribe(u16, String, Option<usize>),
     /// Under this identifier, leave a filter.
     Unsubscribe(u16, String),
     /// The message with this identifier is stored.
@@ -79,6 +80,8 @@ pub struct Message {
     pub is_retained: bool,
     /// Whether it is an old one, which MQTT 3.1.1 sends at each subscription.
     pub is_old: bool,
+    /// The labels of the filters that have brought it, which MQTT 5 calls subscription identifiers.
+    pub labels: Vec<usize>,
     /// Its topic.
     pub topic: Bytes,
     /// Its payload, or as much of it as shows that it is over [`PAYLOAD_BYTES_MAX`].
@@ -133,6 +136,8 @@ pub struct Welcome {
     pub has_session: bool,
     /// Whether it speaks MQTT 5.
     pub is_version_5: bool,
+    /// Whether it labels messages with their filters.
+    pub has_labels: bool,
     /// How long it will keep the session, if it says so.
     pub expiry_s: Option<u32>,
     keep_alive_s: u16,

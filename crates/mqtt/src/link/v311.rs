@@ -21,7 +21,7 @@ pub(super) fn write_hello(broker: &Broker, hello: &Hello, to: &mut BytesMut) -> 
 
 pub(super) fn write(request: Request, to: &mut BytesMut) -> Result<(), LinkError> {
     let packet = match request {
-        Request::Subscribe(pkid, filter) => {
+        Request::Subscribe(pkid, filter, _) => {
             Packet::Subscribe(Subscribe { pkid, ..Subscribe::new(filter, QoS::AtLeastOnce) })
         }
         Request::Unsubscribe(pkid, filter) => {
@@ -41,8 +41,13 @@ pub(super) fn read(mut bytes: BytesMut) -> Result<Incoming, LinkError> {
     Ok(Incoming::Event(match Packet::read(&mut bytes, usize::MAX).map_err(malformed)? {
         Packet::ConnAck(answer) => {
             let has_session = answer.session_present;
-            let welcome =
-                Welcome { has_session, is_version_5: false, expiry_s: None, keep_alive_s: KEEP_ALIVE_S };
+            let welcome = Welcome {
+                has_session,
+                is_version_5: false,
+                has_labels: false,
+                expiry_s: None,
+                keep_alive_s: KEEP_ALIVE_S,
+            };
             return match answer.code {
                 ConnectReturnCode::Success => Ok(Incoming::Welcome(welcome)),
                 ConnectReturnCode::RefusedProtocolVersion => Err(LinkError::Version),
@@ -54,6 +59,7 @@ pub(super) fn read(mut bytes: BytesMut) -> Result<Incoming, LinkError> {
             is_repeat: message.dup,
             is_retained: false,
             is_old: message.retain,
+            labels: Vec::new(),
             topic: message.topic,
             payload: message.payload,
         }),

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{
     ConnAck, Connect, ConnectAuth, ConnectProperties, ConnectReturnCode, Packet, PubAck, RetainForwardRule,
-    Subscribe, SubscribeFilter, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
+    Subscribe, SubscribeFilter, SubscribeProperties, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
 };
 
 use super::{Answer, Event, Hello, Incoming, LinkError, Message, Request, Welcome, malformed};
@@ -32,7 +32,7 @@ pub(super) fn write_hello(broker: &Broker, hello: &Hello, to: &mut BytesMut) -> 
 
 pub(super) fn write(request: Request, to: &mut BytesMut) -> Result<(), LinkError> {
     let packet = match request {
-        Request::Subscribe(pkid, path) => {
+        Request::Subscribe(pkid, path, id) => {
             let filter = SubscribeFilter {
                 path,
                 qos: QoS::AtLeastOnce,
@@ -40,7 +40,8 @@ pub(super) fn write(request: Request, to: &mut BytesMut) -> Result<(), LinkError
                 preserve_retain: true,
                 retain_forward_rule: RetainForwardRule::Never,
             };
-            Packet::Subscribe(Subscribe { pkid, filters: vec![filter], properties: None })
+            let properties = id.map(|_| SubscribeProperties { id, user_properties: Vec::new() });
+            Packet::Subscribe(Subscribe { pkid, filters: vec![filter], properties })
         }
         Request::Unsubscribe(pkid, filter) => {
             Packet::Unsubscribe(Unsubscribe { pkid, ..Unsubscribe::new(filter, None) })
@@ -67,6 +68,7 @@ pub(super) fn read(mut bytes: BytesMut) -> Result<Incoming, LinkError> {
             is_repeat: message.dup,
             is_retained: message.retain,
             is_old: false,
+            labels: message.properties.map(|it| it.subscription_identifiers).unwrap_or_default(),
             topic: message.topic,
             payload: message.payload,
         }),
@@ -103,6 +105,7 @@ fn welcome(answer: ConnAck) -> Result<Welcome, LinkError> {
         ConnectReturnCode::Success => Ok(Welcome {
             has_session: answer.session_present,
             is_version_5: true,
+            has_labels: properties.and_then(|it| it.subscription_identifiers_available) != Some(0),
             expiry_s: properties.and_then(|it| it.session_expiry_interval),
             keep_alive_s: properties.and_then(|it| it.server_keep_alive).unwrap_or(KEEP_ALIVE_S),
         }),

@@ -50,6 +50,12 @@ impl Scripted {
         assert_eq!(self.expect(PUBACK)[..2], [0, id]);
     }
 
+    /// With a subscription identifier.
+    fn deliver_labelled(&mut self, id: u8, label: u8, text: &str) {
+        self.send(0x32, &[&[0, 1, b't', 0, id, 2, 0x0b, label], text.as_bytes()].concat());
+        assert_eq!(self.expect(PUBACK)[..2], [0, id]);
+    }
+
     /// Answers the request that follows acknowledgements.
     fn confirm(&mut self) {
         let id = self.expect(UNSUBSCRIBE);
@@ -239,16 +245,33 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
 }
 
 #[test]
-#[should_panic(expected = "a message was logged for both topics")]
-fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
+fn a_message_in_the_instant_of_a_change_of_topic_is_logged_once_and_its_twins_are_all_logged() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     take_topic(&site, "+");
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // The broker has yet to read the request to leave, so it sends a copy for each topic.
+    let leave = broker.expect(UNSUBSCRIBE);
+    // The broker has yet to read that request. Three tips come by the earlier topic, and the last two by the new one too.
+    for (id, label) in (1..).zip([7, 8, 7, 7, 8]) {
+        broker.deliver_labelled(id, label, TIP);
+    }
+    // A broker may also send one copy for both.
+    broker.send(0x30, &[&[0, 1, b't', 4, 0x0b, 7, 0x0b, 8], TIP.as_bytes()].concat());
+    broker.send(0xb0, &[leave[0], leave[1], 0, 0]);
+    broker.deliver_labelled(6, 8, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 5]);
+}
+
+/// They may be two tips of a bucket.
+#[test]
+fn equal_messages_with_no_labels_in_the_instant_of_a_change_of_topic_are_both_logged() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    take_topic(&site, "+");
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     broker.deliver(1, false, TIP);
     broker.deliver(2, false, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
 /// As rumqttd 0.20 does, this broker ignores a request to leave a topic of a resumed session.
@@ -362,7 +385,9 @@ fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
         let mut broker = Scripted(listener.accept().unwrap().0);
         broker.packet();
         broker.send(0x20, &[1, 0, 0]);
-        assert_eq!(broker.expect(SUBSCRIBE)[2..6], [0, 0, 1, b't']);
+        // Behind the properties comes one filter, and its options.
+        let request = broker.expect(SUBSCRIBE);
+        assert!(matches!(request[3 + usize::from(request[2])..], [0, 1, b't', _]));
         assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
         broker
     };
