@@ -6,7 +6,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Declaration, Format, Role, Selector};
+use super::declaration::{Declaration, Field, Format, Role, Selector};
 use super::json_rows::items;
 use super::row::{Cell, Origin};
 use super::{BadInput, Pass, senml};
@@ -30,21 +30,32 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
         return senml::read(pass, document);
     }
     let rows = match declaration.rows.as_ref().map(|path| path.find(document)) {
-        Some(Ok(rows)) => rows,
+        Some(Ok(Some(rows))) => rows,
+        Some(Ok(None)) => {
+            return pass.refuse(BadInput::Form("it has no rows where `rows` says".into()), text);
+        }
         Some(Err(error)) => return pass.refuse(BadInput::Form(error.to_string()), text),
+        None if declaration.format.is_none() && items(document).is_some_and(|rows| rows.is_empty()) => {
+            return pass.refuse(BadInput::Form("it has no rows".into()), text);
+        }
         None => {
             let rows =
                 items(document).filter(|rows| rows.iter().all(|row| row.get().starts_with(['{', '['])));
-            rows.unwrap_or(vec![document]).into_iter().map(Cow::Borrowed).collect()
+            rows.unwrap_or(vec![document]).into_iter().map(|row| (None, Cow::Borrowed(row))).collect()
         }
     };
-    if rows.is_empty() {
-        return pass.refuse(BadInput::Form("it has no rows, or none where `rows` says".into()), text);
-    }
     let mut dated = Vec::new();
-    for row in &rows {
-        match cells(declaration, row) {
-            Ok(cells) => dated.extend(pass.date(cells, Origin::Other(row))),
+    for (name, row) in &rows {
+        match cells(declaration, name.as_deref(), row) {
+            Ok(all) => {
+                // What is kept of a row must be short, and have its time.
+                let is_whole = all.len() == 1 && !declaration.fields.iter().any(|it| it.from.is_row_name());
+                for cells in all {
+                    let texts = || Vec::from_iter(cells.iter().map(|cell| &*cell.text)).join(" ");
+                    let origin = if is_whole { Origin::Other(row) } else { Origin::Made(texts().into()) };
+                    dated.extend(pass.date(cells, origin));
+                }
+            }
             Err(why) => pass.set_aside(vec![BadInput::Form(why)], Origin::Other(row)),
         }
     }
@@ -59,12 +70,17 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     }
 }
 
-fn cells(declaration: &Declaration, row: &RawValue) -> Result<Vec<Cell<'static>>, String> {
+/// The cells of one row, or of several if its time is an array.
+fn cells(
+    declaration: &Declaration,
+    name: Option<&str>,
+    row: &RawValue,
+) -> Result<Vec<Vec<Cell<'static>>>, String> {
     let row = serde_json::from_str(row.get()).map_err(|error| error.to_string())?;
     if declaration.fields.is_empty() {
-        own_cells(declaration, &row)
+        own_cells(declaration, &row).map(|cells| vec![cells])
     } else {
-        declared_cells(declaration, &row)
+        declared_cells(declaration, &name.into(), &row)
     }
 }
 
@@ -91,22 +107,40 @@ fn own_cells(declaration: &Declaration, row: &Value) -> Result<Vec<Cell<'static>
     Ok(cells)
 }
 
-fn declared_cells(declaration: &Declaration, row: &Value) -> Result<Vec<Cell<'static>>, String> {
-    let mut cells = Vec::new();
+fn declared_cells(
+    declaration: &Declaration,
+    name: &Value,
+    row: &Value,
+) -> Result<Vec<Vec<Cell<'static>>>, String> {
+    let mut found = Vec::new();
     for field in &declaration.fields {
         let value = match &field.from {
+            from if from.is_row_name() => Some(name),
             Selector::Place(place) => row.get(usize::from(*place)),
             Selector::Name(name) => row.get(name),
             Selector::Path(text, path) => path.query(row).at_most_one().map_err(|_| {
-                format!(
-                    "{} finds several values in one row: declare `rows`, or narrow the path",
-                    quoted(text)
-                )
+                let fix = "declare `rows`, narrow the path, or end it at the array of a whole column";
+                format!("{} finds several values in one row: {fix}", quoted(text))
             })?,
         };
-        cells.extend(value.map(|value| cell(declaration, field.role, value)));
+        found.extend(value.map(|value| (field, value)));
     }
-    Ok(cells)
+    let Some(times) =
+        found.iter().find_map(|(field, value)| value.as_array().filter(|_| field.role == Role::Time))
+    else {
+        return Ok(vec![found.iter().map(|(field, value)| cell(declaration, field.role, value)).collect()]);
+    };
+    // One series, zone or date may stand for all rows, but one value may not.
+    let fits = |(field, value): &&(&Field, &Value)| {
+        value.as_array().map_or(field.role.kind().is_none(), |column| column.len() == times.len())
+    };
+    if let Some((field, _)) = found.iter().find(|it| !fits(it)) {
+        return Err(format!("{} is no array as long as that of the times", field.from));
+    }
+    let nth = |nth| {
+        found.iter().map(move |(field, value)| cell(declaration, field.role, value.get(nth).unwrap_or(value)))
+    };
+    Ok((0..times.len()).map(|at: usize| nth(at).collect()).collect())
 }
 
 fn cell(declaration: &Declaration, role: Role, value: &Value) -> Cell<'static> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, from_str};
-use serde_json_path::JsonPath;
+use serde_json_path::{JsonPath, LocatedNode};
 
 use super::declaration::Path;
 
@@ -44,31 +44,46 @@ impl TryFrom<String> for RowPath {
     }
 }
 
+/// A row, and its name if it is a member of an object.
+pub(super) type Found<'a> = (Option<String>, Cow<'a, RawValue>);
+
 impl RowPath {
-    pub(super) fn find<'a>(&self, document: &'a RawValue) -> serde_json::Result<Vec<Cow<'a, RawValue>>> {
-        match self {
+    /// `None` if the document lacks the place for rows. A list that is empty is no fault.
+    pub(super) fn find<'a>(&self, document: &'a RawValue) -> serde_json::Result<Option<Vec<Found<'a>>>> {
+        let (mut found, mut has_list) = (vec![(None, document)], false);
+        let found: Vec<_> = match self {
             Self::Plain(steps) => {
-                let mut found = vec![document];
                 for step in steps {
-                    found = found.into_iter().flat_map(|value| step.take(value)).collect();
+                    has_list |= matches!(step, Step::All)
+                        && found.iter().any(|it| items(it.1).is_some_and(|it| it.is_empty()));
+                    found = found.into_iter().flat_map(|(_, value)| step.take(value)).collect();
                 }
-                Ok(found.into_iter().map(Cow::Borrowed).collect())
+                found.into_iter().map(|(name, row)| (name, Cow::Borrowed(row))).collect()
             }
             Self::Other(path) => {
                 let tree: Value = from_str(document.get())?;
-                path.query(&tree).into_iter().map(|row| to_raw_value(row).map(Cow::Owned)).collect()
+                let own = |node: LocatedNode<'_>| {
+                    let name = node.location().last().and_then(|last| last.as_name()).map(String::from);
+                    Ok((name, Cow::Owned(to_raw_value(node.node())?)))
+                };
+                path.query_located(&tree).into_iter().map(own).collect::<serde_json::Result<_>>()?
             }
-        }
+        };
+        Ok((has_list || !found.is_empty()).then_some(found))
     }
 }
 
 impl Step {
-    fn take<'a>(&self, value: &'a RawValue) -> Vec<&'a RawValue> {
+    fn take<'a>(&self, value: &'a RawValue) -> Vec<(Option<String>, &'a RawValue)> {
         let members = || from_str::<BTreeMap<String, &RawValue>>(value.get()).unwrap_or_default();
-        match self {
-            Self::Name(name) => Vec::from_iter(members().remove(name)),
-            Self::Place(place) => Vec::from_iter(items(value).and_then(|items| items.get(*place).copied())),
-            Self::All => items(value).unwrap_or_else(|| members().into_values().collect()),
+        let (named, unnamed) = (|(name, value)| (Some(name), value), |value| (None, value));
+        match (self, items(value)) {
+            (Self::Name(name), _) => Vec::from_iter(members().remove_entry(name).map(named)),
+            (Self::Place(place), items) => {
+                Vec::from_iter(items.and_then(|it| it.get(*place).copied()).map(unnamed))
+            }
+            (Self::All, Some(items)) => items.into_iter().map(unnamed).collect(),
+            (Self::All, None) => members().into_iter().map(named).collect(),
         }
     }
 }

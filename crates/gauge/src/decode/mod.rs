@@ -13,6 +13,7 @@ mod outcome;
 mod oversize;
 mod row;
 mod sdi12;
+mod section;
 mod senml;
 mod state;
 mod table;
@@ -22,12 +23,15 @@ mod time;
 mod unit;
 mod value;
 
+use tidewatch_proof::redact::quoted;
+
 use self::declaration::Format;
 pub use self::declaration::{Changes, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
 pub(crate) use self::outcome::Lost;
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
 pub(crate) use self::oversize::Oversize;
+use self::section::Section;
 pub use self::state::STATE_BYTES_MAX;
 use self::state::State;
 pub use self::table::Columns;
@@ -190,8 +194,26 @@ impl Pass<'_> {
             {
                 self.state.lines_skipped = self.declaration.skip_lines;
             }
-            if !self.passes_over(line) {
-                read_line(self, content);
+            let section = self.declaration.section.as_ref().and_then(|heading| heading.section_of(content));
+            self.state.section = section.unwrap_or(self.state.section);
+            let is_skipped = self.state.lines_skipped < self.declaration.skip_lines;
+            if self.passes_over(line) {
+                if !is_skipped {
+                    table::read_comment(self, content);
+                }
+                continue;
+            }
+            match (&self.declaration.section, self.state.section) {
+                (None, _) => read_line(self, content),
+                (Some(_), Section::Wanted) if section.is_none() => read_line(self, content),
+                (Some(heading), Section::Unknown) => {
+                    let why = format!(
+                        "no line with {} has come before it, to name its section",
+                        quoted(&heading.label)
+                    );
+                    self.refuse(BadInput::Form(why), content);
+                }
+                (Some(_), _) => {}
             }
         }
     }

@@ -8,7 +8,7 @@ use tidewatch_proof::{Kind, Measurement, Reading};
 
 use super::counter::Counter;
 use super::declaration::Role;
-use super::value::{not_a_number, number, with_point};
+use super::value::{not_a_number, number, ungrouped, with_point, with_unit};
 use super::{BadInput, Pass, Row, Sample, SetAside};
 
 /// One field of a row.
@@ -27,11 +27,13 @@ impl<'a> Cell<'a> {
 }
 
 /// How a row is kept if something in it is set aside.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Origin<'a> {
     /// CSV in the gauge's own form, which can be given to it again.
     Replayable(&'a str),
     Other(&'a dyn std::fmt::Display),
+    /// The same, for a row that has no text of its own.
+    Made(Box<str>),
 }
 
 /// This gauge's values in a row, and the row's own time.
@@ -122,13 +124,13 @@ impl Pass<'_> {
             measurements.clear();
         }
         if measurements.is_empty() {
-            return self.set_aside(faults, row.origin);
+            return self.set_aside(faults, row.origin.clone());
         }
         let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
         self.decoded
             .rows
             .push(Row { sample, is_dated: row.time_ms.is_some() && !self.declaration.keep_repeats });
-        match row.origin {
+        match row.origin.clone() {
             // To give the row again would double the values that are signed now.
             Origin::Replayable(line) => self.set_aside(faults, Origin::Other(&line)),
             other => self.set_aside(faults, other),
@@ -143,7 +145,10 @@ impl Pass<'_> {
         time_ms: Option<u64>,
     ) -> Result<Option<Measurement>, String> {
         let rule = self.declaration.rule(kind);
-        let text = with_point(&cell.text, cell.has_decimal_comma);
+        let (text, unit) =
+            with_unit(&cell.text, kind).map_or((&*cell.text, None), |(text, unit)| (text, Some(unit)));
+        let text = self.declaration.thousands.map_or(text.into(), |sign| ungrouped(text, sign));
+        let text = with_point(&text, cell.has_decimal_comma);
         // Loggers write NAN for an instrument that did not answer.
         if text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
             self.decoded.lose(kind, time_ms, false);
@@ -153,7 +158,7 @@ impl Pass<'_> {
         if text.is_empty() {
             return Ok(None);
         }
-        if let Some(unit) = cell.unit {
+        for unit in cell.unit.into_iter().chain(unit) {
             rule.check_unit(kind, unit)?;
         }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
@@ -190,10 +195,11 @@ impl Pass<'_> {
     /// Names each fault, and keeps the row once.
     pub(super) fn set_aside(&mut self, faults: Vec<BadInput>, origin: Origin<'_>) {
         let now_ms = self.record.now_ms;
-        let set_aside = faults.into_iter().enumerate().map(|(nth, why)| match origin {
+        let set_aside = faults.into_iter().enumerate().map(|(nth, why)| match &origin {
             _ if nth > 0 => SetAside { why, kept: String::new() },
             Origin::Replayable(line) => SetAside::replayable(why, line, now_ms),
             Origin::Other(row) => SetAside::whole(why, row.to_string().as_bytes(), now_ms),
+            Origin::Made(row) => SetAside::whole(why, row.as_bytes(), now_ms),
         });
         set_aside.for_each(|it| self.decoded.refuse(it));
     }

@@ -8,9 +8,11 @@ use tidewatch_proof::Kind;
 
 use super::counter::Counter;
 use super::sdi12::Exchange;
+use super::section::Section;
 use super::table::Table;
 use super::time::Trend;
 use super::{Record, digest};
+use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
 pub const STATE_BYTES_MAX: usize = 1152;
@@ -34,24 +36,31 @@ pub(super) struct State {
     pub(super) instruments: BTreeMap<Kind, u32>,
     /// How many cells the last row of a table had.
     pub(super) last_width: u32,
+    /// It follows the rest, and is left out if it is the default.
+    #[borsh(skip)]
+    pub(super) section: Section,
 }
 
 impl State {
-    pub(super) fn load(saved: &[u8], fingerprint: u64) -> Self {
-        match borsh::from_slice::<(u8, Self)>(saved) {
-            Ok((VERSION, state)) if state.fingerprint == fingerprint => state,
+    pub(super) fn load(mut saved: &[u8], fingerprint: u64) -> Self {
+        match <(u8, Self)>::deserialize(&mut saved) {
+            Ok((VERSION, state)) if state.fingerprint == fingerprint => {
+                Self { section: borsh::from_slice(saved).unwrap_or_default(), ..state }
+            }
             _ => Self { fingerprint, ..Self::default() },
         }
     }
 
     pub(super) fn save(&self) -> Vec<u8> {
-        borsh::to_vec(&(VERSION, self)).expect("a vector takes any write")
+        let section = if self.section == Section::default() { Vec::new() } else { encode(&self.section) };
+        [encode(&(VERSION, self)), section].concat()
     }
 
     pub(super) fn begin(&mut self) {
         self.lines_skipped = 0;
         self.is_after_return = false;
         self.table.begin();
+        self.section = Section::default();
         self.exchange = Exchange::default();
         self.trend = Trend::default();
     }

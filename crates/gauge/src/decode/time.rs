@@ -9,7 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::TimeRule;
+use super::declaration::{Texts, TimeRule};
 
 const DAY_MS: i64 = 86_400_000;
 /// 1990. Clocks that were never set begin in 1970 or 1980.
@@ -21,7 +21,7 @@ const CLOCK_SET_MS: i64 = 18_262 * DAY_MS;
 const LATEST_WITHOUT_CLOCK_MS: i64 = 29_220 * DAY_MS;
 
 #[derive(Debug, Clone, Default, PartialEq, Deserialize)]
-#[serde(try_from = "String")]
+#[serde(try_from = "Texts")]
 pub(super) enum TimeFormat {
     /// Seconds since 1970, or ISO 8601.
     #[default]
@@ -32,7 +32,21 @@ pub(super) enum TimeFormat {
     Unix(f64),
     /// Units of so many milliseconds since this day began on the logger's clock.
     Since(Date, f64),
-    Pattern(String),
+    /// The first that fits.
+    Patterns(Vec<String>),
+}
+
+impl TryFrom<Texts> for TimeFormat {
+    type Error = String;
+
+    fn try_from(Texts(texts): Texts) -> Result<Self, String> {
+        let formats = texts.iter().cloned().map(Self::try_from).collect::<Result<Vec<_>, _>>()?;
+        match &formats[..] {
+            [only] => Ok(only.clone()),
+            [_, ..] if formats.iter().all(|it| matches!(it, Self::Patterns(_))) => Ok(Self::Patterns(texts)),
+            _ => Err("a list of formats has patterns only, such as \"%d/%m/%Y %H:%M\"".into()),
+        }
+    }
 }
 
 impl TryFrom<String> for TimeFormat {
@@ -48,7 +62,7 @@ impl TryFrom<String> for TimeFormat {
             "unix_ns" => Self::Unix(1e-6),
             "spreadsheet" => Self::Since(date(1899, 12, 30), DAY_MS as f64),
             count if let Some(format) = counted(count) => format,
-            pattern if reads_its_own_times(pattern) => Self::Pattern(text),
+            pattern if reads_its_own_times(pattern) => Self::Patterns(vec![text]),
             other => {
                 return Err(format!(
                     "{} does not spell a whole time: use a pattern such as \"%d/%m/%Y %H:%M:%S\", or iso8601, unix, \
@@ -134,7 +148,9 @@ impl TimeRule {
         now_ms: u64,
     ) -> Result<u64, String> {
         let (local, offset) = self.parse(text).ok_or_else(|| match &self.format {
-            TimeFormat::Pattern(pattern) => format!("{} is not a time of the form {pattern}", quoted(text)),
+            TimeFormat::Patterns(all) => {
+                format!("{} is not a time of the form {}", quoted(text), all.join(" or "))
+            }
             TimeFormat::Standard => format!(
                 "{} is not a time: use seconds since 1970 or RFC 3339, or declare `time.format`",
                 quoted(text)
@@ -173,12 +189,21 @@ impl TimeRule {
         Ok(checked)
     }
 
+    pub(super) fn can_read(&self, text: &str) -> bool {
+        self.parse(text).is_some()
+    }
+
+    /// The fewest digits that a time has, as in `3 Nov 26 8:00` or `3/1/26`.
+    pub(super) fn digits_min(&self) -> usize {
+        if matches!(self.format, TimeFormat::Since(..)) { 1 } else { 4 }
+    }
+
     /// Whether it is a count such as `1.79369E+12`, whose last digit stands for more than one unit and one second.
     fn is_rounded(&self, text: &str) -> bool {
         let unit_ms = match self.format {
             TimeFormat::Standard => 1e3,
             TimeFormat::Unix(unit_ms) | TimeFormat::Since(_, unit_ms) => unit_ms,
-            TimeFormat::Arrival | TimeFormat::Pattern(_) => return false,
+            TimeFormat::Arrival | TimeFormat::Patterns(_) => return false,
         };
         // Programs that write a small `e` leave out only zeros.
         let Some((digits, exponent)) = text.split_once("E+") else { return false };
@@ -216,7 +241,11 @@ impl TimeRule {
             TimeFormat::Standard if text.parse::<f64>().is_ok() => unix(1e3),
             TimeFormat::Standard => match text.parse::<Timestamp>() {
                 Ok(time) => Some((Offset::UTC.to_datetime(time), Some(Offset::UTC))),
-                Err(_) => or_end_of_day(text, by_iso_8601),
+                // What was measured over an interval is known at its end.
+                Err(_) => match text.split_once('/').filter(|(start, _)| by_iso_8601(start).is_some()) {
+                    Some((_, end)) => or_end_of_day(end, by_iso_8601).filter(|(_, offset)| offset.is_some()),
+                    None => or_end_of_day(text, by_iso_8601),
+                },
             },
             TimeFormat::Unix(unit_ms) => unix(*unit_ms),
             // A fraction of a day is written with too few digits for anything finer than seconds.
@@ -224,9 +253,9 @@ impl TimeRule {
                 Some((since(*origin, *unit_ms)?.round(jiff::Unit::Second).ok()?, None))
             }
             TimeFormat::Since(origin, unit_ms) => Some((since(*origin, *unit_ms)?, None)),
-            TimeFormat::Pattern(pattern) => {
+            TimeFormat::Patterns(all) => all.iter().find_map(|pattern| {
                 or_end_of_day(&with_full_width(pattern, text)?, |text| by_pattern(pattern, text))
-            }
+            }),
         }
     }
 
@@ -246,12 +275,16 @@ fn instant_ms(local: DateTime, offset: Offset) -> i64 {
 }
 
 fn by_iso_8601(text: &str) -> Option<(DateTime, Option<Offset>)> {
-    let pieces = DateTimeParser::new().parse_pieces(text).ok()?;
+    // Databases write a blank before the offset.
+    let text = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
+    let pieces = DateTimeParser::new().parse_pieces(&text).ok()?;
     Some((pieces.date().to_datetime(pieces.time()?), pieces.to_numeric_offset()))
 }
 
 fn by_pattern(pattern: &str, text: &str) -> Option<(DateTime, Option<Offset>)> {
-    let fields = BrokenDownTime::parse(pattern, text).ok()?;
+    // Some write `8:00a` for `8:00am`.
+    let rest = if pattern.ends_with("%p") && text.ends_with(['a', 'p']) { "m" } else { "" };
+    let fields = BrokenDownTime::parse(pattern, [text, rest].concat()).ok()?;
     Some((fields.to_datetime().ok()?, fields.offset()))
 }
 

@@ -33,12 +33,12 @@ const fn unit(quantity: Quantity, times: u64, over: u64, spellings: &'static [&'
 const UNITS: &[Unit] = {
     use Quantity::{Flow, Length, Other, Speed, Temperature, Voltage};
     &[
-        unit(Length, 1, 1, &["m", "meter", "meters", "metre", "metres", "mH2O", "mAOD", "mASD"]),
-        unit(Length, 1, 100, &["cm", "centimeters", "centimetres", "cmH2O"]),
-        unit(Length, 1, 1000, &["mm", "millimeters", "millimetres"]),
+        unit(Length, 1, 1, &["m", "meter", "meters", "metre", "metres", "mH2O", "mAOD", "mASD", "mAHD"]),
+        unit(Length, 1, 100, &["cm", "centimeter", "centimeters", "centimetres", "cmH2O"]),
+        unit(Length, 1, 1000, &["mm", "millimeter", "millimeters", "millimetres"]),
         unit(Length, 3048, 10_000, &["ft", "feet", "foot"]),
         unit(Length, 254, 10_000, &["in", "inch", "inches"]),
-        unit(Flow, 1, 1, &["m3/s", "m³/s", "m^3/s", "cms", "cumecs"]),
+        unit(Flow, 1, 1, &["m3/s", "m³/s", "m^3/s", "m3 s-1", "m3/sec", "cms", "cumecs"]),
         unit(Flow, 1, 60, &["m3/min", "m³/min"]),
         unit(Flow, 1, 3600, &["m3/h", "m³/h"]),
         unit(Flow, 1, 1000, &["l/s", "lps"]),
@@ -47,8 +47,11 @@ const UNITS: &[Unit] = {
         unit(Flow, 28_316_846_592, 1_000_000_000_000, &["ft3/s", "ft³/s", "ft^3/s", "cfs"]),
         unit(Voltage, 1, 1, &["V", "volt", "volts"]),
         unit(Voltage, 1, 1000, &["mV", "millivolts"]),
-        unit(Temperature, 1, 1, &["Cel", "C", "degC", "deg C", "celsius"]),
-        Unit { zero_hundredths: 3200, ..unit(Temperature, 5, 9, &["degF", "F", "deg F", "fahrenheit"]) },
+        unit(Temperature, 1, 1, &["Cel", "C", "degC", "deg C", "degrees C", "celsius"]),
+        Unit {
+            zero_hundredths: 3200,
+            ..unit(Temperature, 5, 9, &["degF", "F", "deg F", "degrees F", "fahrenheit"])
+        },
         Unit { zero_hundredths: 27_315, ..unit(Temperature, 1, 1, &["K", "kelvin"]) },
         unit(Speed, 1, 1, &["m/s", "mps", "m/sec", "meters/second", "metres/second"]),
         unit(Speed, 1, 100, &["cm/s"]),
@@ -63,6 +66,9 @@ const UNITS: &[Unit] = {
         ),
     ]
 };
+
+/// The brackets in which a column's name may state its unit.
+const OPENING: [char; 3] = ['(', '[', '（'];
 
 impl Unit {
     pub(super) fn named(text: &str) -> Option<Self> {
@@ -112,14 +118,14 @@ impl<'de> Deserialize<'de> for Unit {
 
 /// A column's name without what follows it in brackets or behind a comma: the `Temp` of `Temp, °F (no. 7)`.
 pub(super) fn bare_name(name: &str) -> &str {
-    name.split(['(', '[', ',']).next().unwrap_or_default().trim()
+    name.split(|letter| OPENING.contains(&letter) || letter == ',').next().unwrap_or_default().trim()
 }
 
 /// The unit that a column's name states, as `Stage (ft)`, `level_cm` and `TempF` do. What stands in brackets counts even if
 /// it is no known unit, since `Level (0.01 m)` is not in metres.
 pub(super) fn stated_in(name: &str, kind: Kind) -> Option<&str> {
-    let mut bracketed = name.split(['(', '[']).skip(1).filter_map(|rest| rest.split([')', ']']).next());
-    let words = Vec::from_iter(name.split(['(', '[']).next()?.split([' ', '_', ',', '.', '-']).skip(1));
+    let mut bracketed = name.split(OPENING).skip(1).filter_map(|rest| rest.split([')', ']', '）']).next());
+    let words = Vec::from_iter(name.split(OPENING).next()?.split([' ', '_', ',', '.', '-']).skip(1));
     let fitting = |text: &str| Unit::named(text).filter(|unit| unit.measures(kind)).map(Unit::name);
     (bracketed.clone().find(|text| Unit::named(text).is_some()))
         .or_else(|| words.windows(2).find_map(|pair| fitting(&pair.join("/"))))

@@ -34,9 +34,27 @@ pub(super) fn with_point(text: &str, has_decimal_comma: bool) -> Cow<'_, str> {
     text.chars().map(plain).collect()
 }
 
+/// Takes `sign` out of the whole part, if it stands between groups of three digits.
+pub(super) fn ungrouped(text: &str, sign: char) -> Cow<'_, str> {
+    let is_sign = |letter: char| letter == sign || sign == ' ' && letter.is_whitespace();
+    let end = text.find(|letter: char| !is_sign(letter) && ".,".contains(letter)).unwrap_or(text.len());
+    let mut groups = text[..end].trim_start_matches(['-', '+']).split(is_sign);
+    let is_grouped =
+        groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
+            && groups.all(|group| group.len() == 3);
+    if is_grouped { (text[..end].replace(is_sign, "") + &text[end..]).into() } else { text.into() }
+}
+
+/// Parts a number from a unit of its kind, as in `1.25 m`.
+pub(super) fn with_unit(text: &str, kind: Kind) -> Option<(&str, &str)> {
+    let (digits, unit) = text.split_at(text.find(|letter: char| letter.is_alphabetic() || letter == '°')?);
+    let is_one = !digits.is_empty() && Unit::named(unit).is_some_and(|unit| unit.measures(kind));
+    is_one.then(|| (digits.trim_end(), unit))
+}
+
 pub(super) fn not_a_number(text: &str) -> String {
     let has_marks = text.contains([',', '.']) && number(&text.replace([',', '.'], "")).is_some();
-    let fix = if has_marks { ": declare its `decimal` mark, and write no other" } else { "" };
+    let fix = if has_marks { ": declare its `decimal` mark, and any sign for `thousands`" } else { "" };
     format!("{} is not a decimal number in range{fix}", quoted(text))
 }
 
@@ -47,7 +65,8 @@ impl ValueRule {
         let Some(expected) = self.unit.or(Unit::of(kind).filter(|_| self.scale.is_none())) else {
             return Ok(());
         };
-        let fix = match Unit::named(stated) {
+        // Weather stations write `M` for metric, and so for millimetres of rain.
+        let fix = match Unit::named(stated).filter(|_| (kind, stated) != (Kind::RAIN, "M")) {
             Some(unit) if unit == expected => return Ok(()),
             None if self.unit.is_some() => return Ok(()),
             Some(unit) if unit.measures(kind) => format!("`{kind}.unit = \"{}\"`", unit.name()),

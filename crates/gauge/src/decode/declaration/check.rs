@@ -4,7 +4,7 @@ use rust_decimal::Decimal;
 use tidewatch_proof::{Kind, Reading};
 
 use super::parts::Only;
-use super::{Condition, FIELDS_MAX, Field, Format, Role, Selector, Terms, ValueRule};
+use super::{Condition, FIELDS_MAX, Field, Format, Mark, Role, Selector, Terms, ValueRule};
 use crate::decode::time::TimeFormat;
 use crate::decode::unit::Unit;
 
@@ -44,6 +44,14 @@ pub(super) fn complete(terms: &mut Terms, only: &Only) -> Result<(), Fault> {
     let why = "`measurement` is 0 to 9, and needs format = \"sdi12\"";
     ensure(terms.measurement == 0 || is(Format::Sdi12) && terms.measurement <= 9, "measurement", why)?;
     ensure(terms.separator.is_none() || is_table, "separator", "`separator` needs format = \"csv\"")?;
+    ensure(terms.section.is_none() || is_table, "section", "`section` needs format = \"csv\"")?;
+    let is_grouping = |sign| match terms.decimal {
+        Some(Mark::Point) => ", '".contains(sign),
+        Some(Mark::Comma) => ". '".contains(sign),
+        None => false,
+    };
+    let why = "`thousands` needs `decimal`, and is the other mark, a blank or an apostrophe";
+    ensure(terms.thousands.is_none_or(is_grouping), "thousands", why)?;
     ensure(
         terms.time.range.is_none_or(|[first, last]| first <= last),
         "time",

@@ -13,8 +13,8 @@ use toml::Spanned;
 use super::Terms;
 use super::parts::{Charset, Only, Separator, Texts};
 
-const SETTINGS: &str = "format, encoding, separator, decimal, skip_lines, comment, ignore, columns, rows, address, \
-                        measurement, only, missing, keep_repeats, time";
+const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
+                        columns, rows, address, measurement, only, missing, keep_repeats, time";
 
 #[derive(Default)]
 pub(super) struct File {
@@ -77,6 +77,8 @@ impl<'de> Visitor<'de> for File {
                 "encoding" => terms.encoding = Some(map.next_value::<Charset>()?.0),
                 "separator" => terms.separator = Some(map.next_value::<Separator>()?.0),
                 "decimal" => terms.decimal = Some(map.next_value()?),
+                "thousands" => terms.thousands = Some(map.next_value()?),
+                "section" => terms.section = Some(map.next_value()?),
                 "skip_lines" => terms.skip_lines = map.next_value()?,
                 "comment" => comment = map.next_value()?,
                 "ignore" => terms.ignore = map.next_value::<Texts>()?.0,
@@ -95,7 +97,8 @@ impl<'de> Visitor<'de> for File {
             }
             self.offsets.insert(key, offset);
         }
-        terms.ignore.push(comment);
+        terms.ignore.push(comment.clone());
+        terms.comment = comment;
         terms.ignore.retain(|start| !start.is_empty());
         Ok(self)
     }

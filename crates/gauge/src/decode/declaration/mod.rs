@@ -17,6 +17,7 @@ use tidewatch_proof::Kind;
 pub use self::changes::Changes;
 pub(super) use self::parts::{Format, Mark, Path, Selector, Texts, TimeRule, ValueRule};
 use super::json_rows::RowPath;
+use super::section::Heading;
 use super::{Columns, digest};
 
 /// The most fields that a row is read for. It bounds the decoder's state.
@@ -34,9 +35,14 @@ pub struct Terms {
     encoding: Option<&'static Encoding>,
     pub(super) separator: Option<u8>,
     pub(super) decimal: Option<Mark>,
+    /// The sign between groups of three digits.
+    pub(super) thousands: Option<char>,
     pub(super) skip_lines: u32,
     /// How the lines begin that are passed over.
     pub(super) ignore: Vec<String>,
+    /// One of those, unless it is empty. A header may stand behind it.
+    pub(super) comment: String,
+    pub(super) section: Option<Heading>,
     pub(super) columns: Option<Columns>,
     pub(super) rows: Option<RowPath>,
     pub(super) address: Option<char>,

@@ -85,6 +85,11 @@ impl Selector {
         Self::try_from(key.parse().map_or_else(|_| Value::from(key), Value::Integer))
     }
 
+    /// Whether it is `~`, which in JSON stands for the name under which `rows` has found the row.
+    pub(in crate::decode) fn is_row_name(&self) -> bool {
+        matches!(self, Self::Name(name) if name == "~")
+    }
+
     /// As it was written.
     pub(super) fn text(&self) -> String {
         match self {

@@ -17,6 +17,10 @@ thread_local! {
 pub(super) fn split(line: &str, separator: u8) -> Cells<'_> {
     let is_blank = separator == b' ';
     let line = if is_blank { line.replace('\t', " ").into() } else { Cow::from(line) };
+    // The library sees a quote only straight behind the separator.
+    let before_quote = |blank| format!("{}{blank}\"", char::from(separator));
+    let line =
+        if line.contains(" \"") { line.replace(&before_quote(" "), &before_quote("")).into() } else { line };
     READERS.with_borrow_mut(|readers| {
         let reader =
             readers.entry(separator).or_insert_with(|| ReaderBuilder::new().delimiter(separator).build());

@@ -127,22 +127,21 @@ impl Columns {
     }
 }
 
-/// A name is found in any case, and without its unit if it is not found whole.
+/// A name is found without its unit if it is not found whole, and in another case if it is not found in its own.
 fn place_of(selector: &Selector, names: &[Cow<'_, str>]) -> Option<u16> {
     let wanted = match selector {
         Selector::Place(place) => return Some(*place),
         Selector::Name(name) | Selector::Path(name, _) => name,
     };
-    let places = |shorten: fn(&str) -> &str| {
-        Vec::from_iter(
-            (0..=u16::MAX)
-                .zip(names)
-                .filter(|(_, name)| shorten(name).eq_ignore_ascii_case(wanted))
-                .map(|it| it.0),
-        )
+    let places = |(is_exact, is_whole): (bool, bool)| {
+        let fits =
+            |name: &str| if is_exact { name == wanted } else { name.to_lowercase() == wanted.to_lowercase() };
+        let found = names.iter().map(|name| fits(if is_whole { name.trim() } else { bare_name(name) }));
+        Vec::from_iter((0..=u16::MAX).zip(found).filter_map(|(place, fits)| fits.then_some(place)))
     };
-    match (&places(str::trim)[..], &places(bare_name)[..]) {
-        ([place], _) | ([], [place]) => Some(*place),
+    let ways = [(true, true), (true, false), (false, true), (false, false)];
+    match ways.into_iter().map(places).find(|places| !places.is_empty())?[..] {
+        [place] => Some(place),
         _ => None,
     }
 }

@@ -8,6 +8,7 @@ use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::time::Trend;
 use crate::decode::unit::{Unit, stated_in};
+use crate::decode::value::number;
 use crate::decode::{BadInput, Pass, digest};
 
 /// Whether the line was a header or a part of one, and is dealt with.
@@ -17,9 +18,37 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
         return true;
     }
     if has_names(pass.declaration) {
-        by_declared_names(pass, line) || units(pass, cells) || preamble(pass, line, cells)
+        by_declared_names(pass, line, cells) || units(pass, cells) || preamble(pass, line, cells)
     } else {
-        by_own_names(pass, line) || units(pass, cells) || by_other_names(pass, line)
+        by_own_names(pass, line)
+            || units(pass, cells)
+            || by_other_names(pass, line)
+            || is_title(pass, line, cells)
+    }
+}
+
+/// Agencies write their header, and its units, as the last lines of a comment. It must have every declared name. Among
+/// rows it must also be as wide as they are, so that a remark does not pass for one.
+pub(in crate::decode) fn read_comment(pass: &mut Pass<'_>, line: &str) {
+    let (declaration, table) = (pass.declaration, &pass.state.table);
+    let is_wanted =
+        declaration.format == Some(Format::Csv) && has_names(declaration) && !declaration.comment.is_empty();
+    let Some(text) = line.trim_start().strip_prefix(&declaration.comment).filter(|_| is_wanted) else {
+        return;
+    };
+    let width_of_rows =
+        table.columns(declaration).filter(|_| table.stage != Stage::Head).and_then(|it| it.width);
+    let header = separators(declaration).into_iter().find_map(|separator| {
+        let (columns, lacking) = Columns::by_fields(&declaration.fields, &split(text, separator));
+        let fits = width_of_rows.is_none_or(|width| columns.width == Some(width));
+        (lacking.is_empty() && columns.width > Some(1) && fits).then_some((columns, separator))
+    });
+    match header {
+        Some((columns, separator)) => follow(pass, columns, separator, text),
+        None if table.stage == Stage::UnderNames => {
+            _ = units(pass, &split(text, table.separator(declaration)))
+        }
+        None => {}
     }
 }
 
@@ -66,7 +95,7 @@ fn by_own_names(pass: &mut Pass<'_>, line: &str) -> bool {
     false
 }
 
-fn by_declared_names(pass: &mut Pass<'_>, line: &str) -> bool {
+fn by_declared_names(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
     let fields = &pass.declaration.fields;
     let named = fields.iter().filter(|field| !matches!(field.from, Selector::Place(_))).count();
     let tries =
@@ -74,8 +103,8 @@ fn by_declared_names(pass: &mut Pass<'_>, line: &str) -> bool {
     let Some((separator, (columns, lacking))) = tries.min_by_key(|(_, (_, lacking))| lacking.len()) else {
         return false;
     };
-    // A preamble may have a column's name on a line of its own.
-    if lacking.len() == named || !lacking.is_empty() && columns.width == Some(1) {
+    // A preamble may have a column's name on a line of its own, and a row may have one in place of a value.
+    if lacking.len() == named || !lacking.is_empty() && (columns.width == Some(1) || has_time(pass, cells)) {
         return false;
     }
     let names = Vec::from_iter(lacking.iter().map(|field| field.from.to_string())).join(" or ");
@@ -137,6 +166,32 @@ fn preamble(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
     let numbers = line.split(|letter: char| !letter.is_ascii_digit()).filter(|digits| !digits.is_empty());
     let is_dated = pass.declaration.fields.iter().any(|field| field.role == Role::Time);
     table.stage == Stage::Head && (numbers.count() <= usize::from(is_dated) || is_dated && is_setting(line))
+        || is_title(pass, line, cells)
+}
+
+/// Whether it stands above dated rows, has no time in their place, and nowhere has both a number and digits for a date.
+fn is_title(pass: &Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
+    let declaration = pass.declaration;
+    let is_dated = declaration.fields.iter().any(|field| field.role == Role::Time);
+    if !is_dated || pass.state.table.stage == Stage::Rows || has_time(pass, cells) {
+        return false;
+    }
+    let digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
+    let words = line.split(|letter: char| !letter.is_alphanumeric() && !".-/:%".contains(letter));
+    let mut numbers = words
+        .filter(|word| number(word.trim_start_matches(':').trim_end_matches(char::is_alphabetic)).is_some());
+    numbers.all(|number| digits(line) - digits(number) < declaration.time.digits_min())
+}
+
+/// Whether the place of a row's time has what may be one.
+fn has_time(pass: &Pass<'_>, cells: &[Cow<'_, str>]) -> bool {
+    let is_time = |text: &str| {
+        text.contains(char::is_numeric) && (!is_word(text) || pass.declaration.time.can_read(text))
+    };
+    let columns = pass.state.table.columns(pass.declaration);
+    columns.is_some_and(|it| {
+        it.read.iter().any(|column| column.role == Role::Time && is_time(column.cell(cells)))
+    })
 }
 
 fn is_setting(line: &str) -> bool {

@@ -12,6 +12,7 @@ use tidewatch_proof::Kind;
 
 use self::cells::{split, width};
 pub use self::columns::Columns;
+pub(super) use self::header::read_comment;
 use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, Origin};
 use super::value::number;
@@ -67,11 +68,11 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let outcome = if line.matches('\0').count() * 3 > line.len() {
         Err("it is full of zero bytes: if it is UTF-16, declare its `encoding`".into())
     } else if is_own_form && cells[..width(&cells)].iter().all(|cell| cell.contains('=')) {
-        named_cells(&cells).map(|cells| pass.take_row(cells, origin))
+        named_cells(&cells).map(|cells| pass.take_row(cells, origin.clone()))
     } else if !pass.state.table.has_number(declaration, &cells) && header::read(pass, line, &cells) {
         Ok(())
     } else {
-        read_row(pass, line, &cells, origin)
+        read_row(pass, line, &cells, origin.clone())
     };
     if let Err(why) = outcome {
         pass.set_aside(vec![BadInput::Form(why)], origin);

@@ -177,3 +177,86 @@ fn what_a_power_cut_leaves_in_a_loggers_file_changes_no_row_and_costs_no_other()
     read("time.from = 1\nlevel.from = 2", rows)
         .is(&["level=1.25", "level=1.28", "level=1.29", "level=1.30"], &["run together"]);
 }
+
+#[test]
+fn a_name_in_its_own_case_comes_first() {
+    read("time.from = 't'\ntemperature.from = 'T'\nlevel.from = 'höhe'", "t,T (C),HÖHE\n1800000000,8,1\n")
+        .is(&["level=1 temperature=8"], &[]);
+}
+
+#[test]
+fn a_header_and_its_units_may_be_comments_but_a_remark_is_no_header() {
+    for header in ["#When,Stage,Tips", "# Stage is in metres\n# When,  Stage,  Tips\n#"] {
+        read(BY_NAME, format!("{header}\n1800000000,1,2\n# Tips,Stage,When,and so on\n1800000000,3,4\n"))
+            .is(&["level=1 rain=2", "level=3 rain=4"], &[]);
+    }
+    read(BY_NAME, "#,When,Stage,Tips\n7,1800000000,1,2\n").is(&["level=1 rain=2"], &[]);
+    read(BY_NAME, "#When,Stage（m）,Tips\n#utc,ft,mm\n1800000000,1,2\n").is(&["rain=2"], &["`ft`"]);
+}
+
+#[test]
+fn titles_that_cannot_hold_a_dated_value_are_passed_over() {
+    let titles = "Serial Number,412345\nCreated,11/4/2026 9:11:52 AM\nFile,MW-3_2026-11-04.wsl\n";
+    read(BY_NAME, format!("{titles}When,Stage,Tips\n1800000000,1,2\n")).is(&["level=1 rain=2"], &[]);
+    let by_place = "time.from = 1\nlevel.from = 2";
+    read(by_place, format!("Plot 2026\nTime,Stage\n----,-----\n1800000000,ERR\n1800000000,1\nSerial,7\n"))
+        .is(&["level=1"], &["`ERR`", "`Serial`"]);
+    read(BY_NAME, "{\"When\":1800000000,\"Stage\":1}\n1800000000 1.2m\n").is(&[], &["no header"; 2]);
+}
+
+#[test]
+fn only_the_rows_of_the_declared_section_are_read() {
+    let declaration =
+        "section = { label = 'CNAME', name = 'W' }\nseparator = ' '\ntime.from = 1\nlevel.from = 2";
+    let input = "@ 9\n#CNAMEW|CUNITm\n#LAYOUT\n@ 1\n# A remark\n@ 2\n#CNAMEWT|\n@ 8\nCNAMEW\n@ 3\n";
+    read(declaration, input.replace('@', "1800000000")).is(&["level=1", "level=2", "level=3"], &["section"]);
+}
+
+#[test]
+fn a_cell_may_have_a_blank_before_its_quote_a_unit_or_declared_thousands() {
+    read("columns = '-,level'", "\"Mill, 2\", 1\nx, \"2\"\nx,3 m\nx,4ft\n")
+        .is(&["level=1", "level=2", "level=3"], &["`ft`"]);
+    read("columns = '-,-,level'", "x, \"Mill, 2\", 1\n").is(&["level=1"], &[]);
+    read("columns = 'flow'\nseparator = ';'\ndecimal = '.'\nthousands = ','", "12,400.5\n980\n1,25\n0,125\n")
+        .is(&["flow=12400.5", "flow=980"], &["`1,25`", "`0,125`"]);
+    read("columns = 'flow'\ndecimal = ','\nthousands = ' '", "1\u{a0}234,5\n").is(&["flow=1234.5"], &[]);
+    read("format = 'labelled'\nrain = { from = 'Rc', unit = 'mm' }", "0R3,Rc=0.10M\n")
+        .is(&["rain=0.10"], &[]);
+}
+
+#[test]
+fn json_may_have_an_array_for_each_column_or_its_times_as_names() {
+    let columns = "format = 'json'\nonly.id = 7\ntime.from = '$.hourly.t'\nrain.from = '$.hourly.mm'";
+    read(columns, r#"{"id":7,"hourly":{"t":[1800000000,1799999999,0],"mm":[1,null,3]}}"#)
+        .is(&["rain=1"], &["range"]);
+    for values in ["[1]", "1"] {
+        let input = format!(r#"{{"id":7,"hourly":{{"t":[1800000000,1799999999],"mm":{values}}}}}"#);
+        read(columns, input).is(&[], &["as long as"]);
+    }
+    let names = "format = 'json'\nrows = '$.list.*'\ntime.from = '~'\nlevel.from = '$'";
+    read(names, r#"{"list":{"1800000000":"1.5"}}"#).is(&["level=1.5"], &[]);
+}
+
+#[test]
+fn a_poll_that_brings_an_empty_list_is_no_fault() {
+    let declaration = "format = 'json'\nrows = '$.items[*]'\ntime.from = 't'\nrain.from = 'mm'";
+    read(declaration, r#"{"limit":500,"items":[]}"#).is(&[], &[]);
+    read(declaration, r#"{"limit":500}"#).is(&[], &["no rows"]);
+}
+
+#[test]
+fn a_time_may_be_an_interval_have_a_blank_before_its_offset_or_fit_one_of_several_patterns() {
+    let times =
+        ["2027-01-15 08:00:00 UTC", "2027-01-15 09:00:00 +0100", "2027-01-15T07:00Z/2027-01-15T08:00Z"];
+    read("columns = 'time,level'", times.map(|time| format!("{time},1\n")).concat()).is(&["level=1"; 3], &[]);
+    let patterns =
+        "columns = 'time,level'\ntime = { zone = '-08:00', format = ['%d/%m/%Y %I:%M%p', '%d/%m/%Y'] }";
+    read(patterns, "15/01/2027,1\n15/01/2027 12:00a,2\n15/01/2027 8,3\n")
+        .is(&["level=1", "level=2"], &["or %d/%m/%Y"]);
+}
+
+#[test]
+fn a_row_with_a_columns_name_for_its_value_is_no_header() {
+    let declaration = "separator = ' '\ntime = { from = ['YY', 'MM', 'DD'], format = '%Y %m %d', zone = '-08:00' }\nlevel = { from = 'TIDE', missing = 'MM' }";
+    read(declaration, "#YY MM DD TIDE\n2027 01 14 MM\n2027 01 15 1\n").is(&["level=1"], &[]);
+}
