@@ -5,13 +5,17 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_disk::{Disk, DiskFile};
 
+use super::mirror::{PAGE_BYTES, extend};
 use crate::{digest, encode};
 
 const BYTES_MAX: u64 = 1 << 20;
 
 pub(super) fn write(file: &dyn DiskFile, value: &impl BorshSerialize) -> io::Result<()> {
     let bytes = encode(value);
-    file.write_at(0, &encode(&(digest(&[&bytes]), bytes)))
+    let bytes = encode(&(digest(&[&bytes]), bytes));
+    // By whole pages, since each change of its length costs the file system a write of its own.
+    extend(file, bytes.len().div_ceil(PAGE_BYTES) as u32)?;
+    file.write_at(0, &bytes)
 }
 
 pub(super) fn read<T: BorshDeserialize>(disk: &dyn Disk, name: &str) -> Option<T> {
