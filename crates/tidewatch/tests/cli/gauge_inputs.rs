@@ -11,6 +11,8 @@ use serde::Deserialize;
 use tidewatch_gauge::Sample;
 use tidewatch_proof::{Entry, Reading, SensorId};
 
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
+use crate::gauges::GAUGE;
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
@@ -188,4 +190,26 @@ fn a_dry_run_needs_no_roster_and_leaves_the_spool_alone() {
         assert_eq!((output.status.code(), samples.flatten().count()), (Some(0), 20_000));
     }
     assert!(!site.path("spool").exists());
+}
+
+#[test]
+fn a_gate_says_unknown_once_a_gauge_has_lost_rain_and_alert_if_the_rest_is_enough() {
+    let site = Site::start();
+    let rule = "name = 'storm'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '1h'\nabove = 30\nclear = 10";
+    site.write("storm.toml", &format!("sender = 'test@example.org'\n[[rule]]\n{rule}"));
+    let _follower = site.spawn("follow --rules storm.toml --state state");
+    let wait_for = |code, text| wait_for_answer(&site, "storm --state state", code, text);
+    let (mut gauge, now) = (site.spawn(GAUGE), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    // A sum shows nothing until its window has filled.
+    (1..=8).rev().for_each(|ago| gauge.type_line(&format!("time={},rain=0.2", now - 600 * ago)));
+    // A lost level says nothing about rain, and gives no gap.
+    gauge.type_line("level=-9999,rain=1");
+    gauge.wait_for("saved number 9 ");
+    wait_for(CLEAR, "");
+    gauge.type_line("rain=-9999\nrain=2");
+    gauge.wait_for("saved a gap up to number 10 ");
+    gauge.wait_for("saved number 11 ");
+    wait_for(UNKNOWN, "too few readings");
+    gauge.type_line("rain=31");
+    wait_for(ALERT, "");
 }
