@@ -18,7 +18,8 @@ KINDS = {
     5: ("temperature", "Cel"),
     6: ("velocity", "m/s"),
 }
-WRONG = [
+# Only a value of another kind than rain is wrong in these.
+WRONG_VALUE = [
     "level=1.2.3",
     "level=7,flow=x",
     "level=--1",
@@ -27,22 +28,27 @@ WRONG = [
     "level=inf",
     "level=1e999",
     "level=1e-999",
+    "level=1_0",
+    "level=\u0661",
+    '[{"n":"level","u":"cm","v":1}]',
+    '[{"n":"level","v":"1"}]',
+    '[{"bu":"cm","n":"level","v":1}]',
+]
+WRONG_WHOLE = [
     "lvl=1",
     "level=1,2",
     "time=x,level=1",
     "time=2027-01-15T08:00:00,level=1",
     "time=2027-02-30T08:00:00Z,level=1",
     "time=-5,level=1",
-    "level=1_0",
-    "level=\u0661",
     ",".join(f"kind{k}=1" for k in range(20, 37)),
-    '[{"n":"level","u":"cm","v":1}]',
-    '[{"n":"level","v":"1"}]',
     '[{"n":"level","v":1}',
     '[{"n":"level","v":1,"new_":1}]',
-    '[{"bu":"cm","n":"level","v":1}]',
     '[{"n":"level","v":1e999}]',
 ]
+WRONG = WRONG_VALUE + WRONG_WHOLE
+# The end of the year 9999.
+LAST_MS = 253402300799999
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 
@@ -80,6 +86,18 @@ def row(at: int) -> tuple[str, list[tuple[str, Decimal]]]:
     return f'[{{"bn":"weir/","bt":{seconds - offset},' + "},{".join(records) + "}]", cells
 
 
+def shape_of(lines: list[str], rainy: set[str]) -> str:
+    """An `r` for each reading, and a `-` for each gap. The first line after some rain that is set aside whole may have
+    held more, and so leaves a gap."""
+    shape, has_rain = "", False
+    for line in lines:
+        if line not in WRONG or line == "level=7,flow=x":
+            shape, has_rain = shape + "r", has_rain or line in rainy
+        elif has_rain and line in WRONG_WHOLE:
+            shape, has_rain = shape + "-", False
+    return shape
+
+
 def export(format: str) -> list[str]:
     return valley.run("tail", "--from", 0, "--once", "--format", format, check=True).stdout.splitlines()
 
@@ -90,7 +108,11 @@ with Valley(2) as valley:
     for line in WRONG:
         lines.insert(dice.randrange(1, len(lines)), line)
     valley.up()
-    gauge = valley.run("gauge", "--key", "sensors/0.key", "--spool", "spool", input="\n".join(lines) + "\n")
+    # With no range, a value such as -99 would be taken for a code for a failure.
+    ranges = [f"--declare=kind{kind}.range=[-1e10,1e10]" for kind in (0, 7, 255)]
+    gauge = valley.run(
+        "gauge", "--key", "sensors/0.key", "--spool", "spool", *ranges, input="\n".join(lines) + "\n"
+    )
     named = {lines[int(number) - 1] for number in re.findall(r"(?m)^\D*line (\d+)", gauge.stderr)}
     valley.need(
         gauge.returncode == 1 and named == set(WRONG),
@@ -101,12 +123,15 @@ with Valley(2) as valley:
     for at, line, cells in rows:
         valley.need(logged.get(at) == cells, "reads-exactly", f"{line} gave {logged.get(at)}")
     strays = [exact(measurements) for _, _, at, measurements in map(parse, valley.log()) if at not in sound]
-    # A bad value is set aside alone, and a line that may have held rain leaves a gap.
+    # A bad value is set aside alone.
     valley.need(
-        list(filter(None, strays)) == [[("level", Decimal(7))]] and 0 < strays.count([]) <= len(WRONG),
+        list(filter(None, strays)) == [[("level", Decimal(7))]],
         "reads-exactly",
         f"the wrong lines gave {strays}",
     )
+    shape = "".join("r" if parse(entry)[3] else "-" for entry in valley.log())
+    expected = shape_of(lines, {line for _, line, cells in rows if "rain" in dict(cells)})
+    valley.need(shape == expected, "reads-exactly", f"readings and gaps came as {shape}, not {expected}")
 
     odd = [
         (kind, exponent, value)
@@ -114,7 +139,18 @@ with Valley(2) as valley:
         for exponent in (-128, -23, -1, 0, 9, 23, 127)
         for value in (-(2**31), -1, 0, 123456789, 2**31 - 1)
     ]
-    times = [0, 1, 253402207200000, 253402300799999, 253402300800000, 2**53 + 1, 2**63, 2**64 - 1]
+    times = [
+        0,
+        1,
+        2**28 * 1000 - 1,
+        2**28 * 1000,
+        253402207200000,
+        LAST_MS,
+        LAST_MS + 1,
+        2**53 + 1,
+        2**63,
+        2**64 - 1,
+    ]
     valley.save([reading(1, 1 + i, times[i % len(times)], m) for i, m in enumerate(odd)] + [gap(1, 3, 2**20)])
     log = list(valley.by_index().items())
     objects, packs = (
@@ -138,11 +174,15 @@ with Valley(2) as valley:
             is_true = (
                 milliseconds(when) == at
                 if "T" in str(when)
-                else at > times[2] and when in (None, "", at, str(at))
+                else at > LAST_MS and when in (None, "", at, str(at))
             )
             valley.need(is_true, "exports-exactly", f"{format}: {when} for the time {at}")
+        # SenML takes a time under 2^28 s for one that counts from now. Such a pack must have none, and other names.
+        is_dated = 2**28 * 1000 <= at <= LAST_MS
         valley.need(
-            pack[0].get("bt", 0) * 1000 == at or any(r.get("vs") == own[0]["time"] for r in pack),
+            pack[0].get("bt") == (Decimal(at).scaleb(-3) if is_dated else None)
+            and pack[0]["bn"].endswith("misdated:") != is_dated
+            and [r["vs"] for r in pack if "vs" in r] == ([] if is_dated else [own[0]["time"]]),
             "exports-exactly",
-            f"senml: {pack[0]} for the time {at}",
+            f"senml: {pack} for the time {at}",
         )
