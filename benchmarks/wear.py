@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Measures what a reading that comes alone writes to a block device, and checks that each is saved. It needs root.
+"""Measures what a lone reading writes to a block device, and checks that each is saved. It needs root.
 
-The spool is on a loop device. After each reading, all that is waiting is written back, as it is when readings come
-minutes apart. `one byte` is a program that only overwrites a byte of a file, and shows what the file system adds.
+The spool is on a loop device. After each reading all is written back, as it is when readings come minutes
+apart. `one byte` only overwrites a byte of a file, and so shows what the file system adds.
 """
 
 import argparse
@@ -50,7 +50,7 @@ def writer(stack: ExitStack, program: str, way: str, sensor: int) -> Callable[[i
         byte = os.open("disk/byte", os.O_WRONLY | os.O_CREAT)
         stack.callback(os.close, byte)
         return lambda _: os.pwrite(byte, b"1", 0)
-    file = stack.enter_context(Path("rows.csv").open("w"))
+    Path("rows.csv").write_text("")
     words = [
         f"--key=v/sensors/{sensor}.key",
         "--spool=disk/spool",
@@ -59,11 +59,9 @@ def writer(stack: ExitStack, program: str, way: str, sensor: int) -> Callable[[i
     gauge = start(stack, program, "gauge", *words, output=subprocess.PIPE)
 
     def write(number: int) -> None:
-        print(
-            f"time={1_700_000_000 + number},level=1.25",
-            file=file if way == "file" else gauge.stdin,
-            flush=True,
-        )
+        with Path("rows.csv").open("a") as file:
+            row = f"time={1_700_000_000 + number},level=1.25"
+            print(row, file=file if way == "file" else gauge.stdin, flush=True)
         if not (gauge.stdout and gauge.stdout.readline().startswith(f"saved number {number} ")):
             raise RuntimeError("a reading was not saved")
 

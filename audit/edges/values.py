@@ -87,8 +87,8 @@ def row(at: int) -> tuple[str, list[tuple[str, Decimal]]]:
 
 
 def shape_of(lines: list[str], rainy: set[str]) -> str:
-    """An `r` for each reading, and a `-` for each gap. The first line after some rain that is set aside whole may have
-    held more, and so leaves a gap."""
+    """An `r` for each reading, and a `-` for each gap. A line that is set aside whole may have held rain,
+    so the first such line after some rain leaves a gap."""
     shape, has_rain = "", False
     for line in lines:
         if line not in WRONG or line == "level=7,flow=x":
@@ -177,7 +177,7 @@ with Valley(2) as valley:
                 else at > LAST_MS and when in (None, "", at, str(at))
             )
             valley.need(is_true, "exports-exactly", f"{format}: {when} for the time {at}")
-        # SenML takes a time under 2^28 s for one that counts from now. Such a pack must have none, and other names.
+        # SenML takes a time under 2^28 s to count from now. Such a pack has none, and other names.
         is_dated = 2**28 * 1000 <= at <= LAST_MS
         valley.need(
             pack[0].get("bt") == (Decimal(at).scaleb(-3) if is_dated else None)
