@@ -199,7 +199,7 @@ fn titles_that_cannot_hold_a_dated_value_are_passed_over() {
     let titles = "Serial Number,412345\nCreated,11/4/2026 9:11:52 AM\nFile,MW-3_2026-11-04.wsl\n";
     read(BY_NAME, format!("{titles}When,Stage,Tips\n1800000000,1,2\n")).is(&["level=1 rain=2"], &[]);
     let by_place = "time.from = 1\nlevel.from = 2";
-    read(by_place, format!("Plot 2026\nTime,Stage\n----,-----\n1800000000,ERR\n1800000000,1\nSerial,7\n"))
+    read(by_place, "Plot 2026\nTime,Stage\n----,-----\n1800000000,ERR\n1800000000,1\nSerial,7\n")
         .is(&["level=1"], &["`ERR`", "`Serial`"]);
     read(BY_NAME, "{\"When\":1800000000,\"Stage\":1}\n1800000000 1.2m\n").is(&[], &["no header"; 2]);
 }
