@@ -1,11 +1,11 @@
-//! Whether aggregators verify the aggregates that they pass on.
+//! Whether aggregators verify the aggregates that they pass on, and relays prove their shards.
 //!
 //! Verifying a certificate covers every vote in it, so an aggregator's own check serves only to find a forger.
 //! It would nearly double a node's pairings. Until an aggregate has failed, aggregators therefore send theirs unverified.
 //! The node that sees one fail turns *wary*, and warns whoever sends it another, so the whole valley knows within
-//! a few rounds.
+//! a few rounds. Bare shards go by the same rule, since a vertex's hash covers every shard in it.
 //!
-//! A liar gains nothing by a false warning but the checks that a forged vote would have caused.
+//! A liar gains nothing by a false warning but the checks and the bytes that a forgery would have caused.
 
 use crate::Time;
 use crate::tuning::{WARINESS_EASING, WARY_FOR};
@@ -24,7 +24,7 @@ pub(crate) struct Wariness {
 }
 
 impl Wariness {
-    /// Notes that an aggregate with unchecked votes in it has failed.
+    /// Notes that an aggregate with unchecked votes in it has failed, or a vertex with bare shards.
     pub(crate) fn raise(&mut self, now: Time) {
         self.until = now + WARY_FOR;
     }
