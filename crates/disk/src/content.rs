@@ -66,6 +66,15 @@ impl Content {
         self.size = size;
     }
 
+    pub(super) fn discard(&mut self, bytes: u64) {
+        let (whole, rest) =
+            (bytes.min(self.size) / PAGE_BYTES as u64, bytes.min(self.size) as usize % PAGE_BYTES);
+        self.write(whole * PAGE_BYTES as u64, &[0; PAGE_BYTES][..rest]);
+        for (number, page) in self.pages.extract_if(..whole, |_, _| true) {
+            self.synced_pages.entry(number).or_insert(Some(page));
+        }
+    }
+
     pub(super) fn sync(&mut self) {
         self.synced_pages.clear();
         self.synced_size = self.size;

@@ -94,6 +94,17 @@ impl DiskFile for File {
         self.set_len(size)
     }
 
+    #[cfg(target_os = "linux")]
+    fn discard(&self, bytes: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        use rustix::io::Errno;
+        match fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, bytes) {
+            // Nothing was to be freed, or the room stays taken until the file is removed.
+            Err(Errno::INVAL | Errno::OPNOTSUPP | Errno::NOSYS | Errno::NOSPC) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }

@@ -141,6 +141,11 @@ impl MemoryDisk {
         state.names.iter().map(|(name, id)| (name.clone(), state.contents[id].size())).collect()
     }
 
+    /// The room that its files take.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
     /// Another disk with the same content and no faults set. They share memory until one is written.
     pub fn snapshot(&self) -> Self {
         let state = State { operations_left: None, capacity_bytes: None, ..self.0.lock().clone() };
@@ -242,6 +247,12 @@ impl DiskFile for MemoryFile {
         let state = &mut *self.disk.0.lock();
         state.begin_write(0)?;
         self.content(state).map(|content| content.resize(size))
+    }
+
+    fn discard(&self, bytes: u64) -> io::Result<()> {
+        let state = &mut *self.disk.0.lock();
+        state.begin_write(0)?;
+        self.content(state).map(|content| content.discard(bytes))
     }
 
     fn sync(&self) -> io::Result<()> {

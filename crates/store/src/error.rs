@@ -2,6 +2,7 @@
 
 use std::io;
 
+use crate::Want;
 use crate::owner::Name;
 
 /// Why a folder cannot be used. Damage is not among the reasons: a damaged folder opens, and is mended.
@@ -46,4 +47,9 @@ pub enum ReadError {
     /// It is damaged on this node's disk. Mending has begun.
     #[error("that part of the log is being repaired on this node; ask another, or try again shortly")]
     Damaged,
+    /// It is below the folder's floor, and must be borrowed.
+    #[error(
+        "that part of the log is in the archives, and this node cannot get it from any now; try again shortly"
+    )]
+    Archived(Want),
 }

@@ -36,6 +36,7 @@ pub(crate) struct Operations {
 enum Operation {
     Write(File, u64, Vec<u8>),
     Resize(File, u64),
+    Discard(File, u64),
     Remove(String),
     Sync(File),
     SyncNames,
@@ -103,6 +104,10 @@ impl Operations {
         self.list.push_back(Operation::Resize(file.clone(), size));
     }
 
+    pub(crate) fn discard(&mut self, file: &File, bytes: u64) {
+        self.list.push_back(Operation::Discard(file.clone(), bytes));
+    }
+
     pub(crate) fn remove(&mut self, name: String) {
         self.list.push_back(Operation::Remove(name));
     }
@@ -128,6 +133,7 @@ impl Operations {
         self.list.pop_front().map_or(Ok(()), |operation| match operation {
             Operation::Write(file, offset, bytes) => file.write(offset, &bytes),
             Operation::Resize(file, size) => file.resize(size),
+            Operation::Discard(file, bytes) => file.discard(bytes),
             Operation::Remove(name) => self.files.remove(&name),
             Operation::Sync(file) => file.sync(),
             Operation::SyncNames => self.files.sync_names(),

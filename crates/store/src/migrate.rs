@@ -1,13 +1,13 @@
 //! All that reads the data of earlier releases. Nothing else in the store knows their formats.
 //!
-//! Formats 1 and 2 name a folder's node by its place, and have no marks. Their volumes are used as they are.
+//! Formats 1 and 2 name a folder's node by its place, and have no marks. Format 3 has no floor. Their volumes are used as they are.
 
 use std::io;
 
 use borsh::BorshDeserialize;
 use tidewatch_proof::{Entry, Hash, NodeId};
 
-use crate::log::{Checkpoint, StoredSeal, StoredSensor, StoredState};
+use crate::log::{Checkpoint, Floor, StoredSeal, StoredSensor, StoredState};
 use crate::owner::Name;
 
 /// The oldest format that is read.
@@ -29,11 +29,17 @@ struct OldCheckpoint {
 }
 
 /// Reads the node's name from a register's header.
-pub(crate) fn name(header: &mut &[u8]) -> io::Result<Name> {
+pub(crate) fn name(format: u16, header: &mut &[u8]) -> io::Result<Name> {
+    if format >= 3 {
+        return Name::deserialize(header);
+    }
     u16::deserialize(header).map(|place| Name { key: None, first_place: Some(NodeId(place)) })
 }
 
-pub(crate) fn checkpoint(bytes: &[u8]) -> Option<Checkpoint> {
+pub(crate) fn checkpoint(format: u16, bytes: &[u8]) -> Option<Checkpoint> {
+    if format == 3 {
+        return borsh::from_slice(&[bytes, &borsh::to_vec(&(Floor::default(), 0u64)).ok()?].concat()).ok();
+    }
     let OldCheckpoint { size, peaks, seal, numbers, sealed_numbers, tail, frame_end, scrub_next } =
         borsh::from_slice(bytes).ok()?;
     let mut sealed = numbers.clone();
@@ -54,6 +60,8 @@ pub(crate) fn checkpoint(bytes: &[u8]) -> Option<Checkpoint> {
         tail,
         frame_end,
         scrub_next,
+        floor: Floor::default(),
+        swept: 0,
     })
 }
 

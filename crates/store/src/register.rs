@@ -17,13 +17,13 @@ use crate::migrate::{self, FORMAT_MIN};
 use crate::owner::{Name, Owner};
 
 /// The version of all the store's file formats.
-const FORMAT: u16 = 3;
+const FORMAT: u16 = 4;
 const LENGTH_BYTES: usize = 4;
 
 /// What a register can hold.
 pub(crate) trait Value: BorshSerialize + BorshDeserialize {
-    /// Reads it as the formats before this one had it.
-    fn migrate(old: &[u8]) -> Option<Self> {
+    /// Reads it as an earlier format had it.
+    fn migrate(_format: u16, old: &[u8]) -> Option<Self> {
         borsh::from_slice(old).ok()
     }
 
@@ -178,10 +178,9 @@ fn read_copy<T: Value>(file: &File, name: &str, network: &Hash) -> Result<Option
     if Hash::deserialize(&mut body)? != *network {
         return Err(OpenError::OtherNetwork);
     }
-    let is_old = format < FORMAT;
-    let owner = if is_old { migrate::name(&mut body)? } else { Name::deserialize(&mut body)? };
+    let owner = migrate::name(format, &mut body)?;
     let version = u64::deserialize(&mut body)?;
-    let value = if is_old { T::migrate(body) } else { borsh::from_slice(body).ok() };
+    let value = if format < FORMAT { T::migrate(format, body) } else { borsh::from_slice(body).ok() };
     Ok(value.filter(T::is_sound).map(|value| Stored { format, owner, value, version }))
 }
 
@@ -205,6 +204,6 @@ mod tests {
             read_copy::<u8>(&file, "value", &network).map(|copy| copy.unwrap().value)
         };
         assert_eq!(read(1).unwrap(), 42);
-        assert!(matches!(read(4), Err(OpenError::OtherFormat { found: 4 })));
+        assert!(matches!(read(5), Err(OpenError::OtherFormat { found: 5 })));
     }
 }

@@ -81,7 +81,7 @@ impl From<ReadError> for Failure {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::NotSealed => Self::passing(StatusCode::NOT_FOUND, error),
-            ReadError::Damaged => Self::unavailable(error),
+            ReadError::Damaged | ReadError::Archived(_) => Self::unavailable(error),
         }
     }
 }

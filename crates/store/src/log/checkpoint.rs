@@ -7,6 +7,7 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, Head, LogState, Seal, SensorId, SensorState, Signers, VoteSignature};
 use tidewatch_protocol::PIECE_ENTRIES;
 
+use super::Floor;
 use crate::geometry::Geometry;
 use crate::migrate;
 use crate::register::Value;
@@ -36,6 +37,9 @@ pub(crate) struct Checkpoint {
     pub(crate) frame_end: u64,
     /// So that a node which restarts often still scrubs all of its log.
     pub(crate) scrub_next: u64,
+    pub(crate) floor: Floor,
+    /// The room of the pieces before this has been freed.
+    pub(crate) swept: u64,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -85,14 +89,15 @@ impl Checkpoint {
 }
 
 impl Value for Checkpoint {
-    fn migrate(old: &[u8]) -> Option<Self> {
-        migrate::checkpoint(old)
+    fn migrate(format: u16, old: &[u8]) -> Option<Self> {
+        migrate::checkpoint(format, old)
     }
 
     fn is_sound(&self) -> bool {
         self.peaks.len() == self.size.count_ones() as usize
             && self.tail.len() as u64 == self.size % PIECE_ENTRIES
             && self.span_pieces > 0
+            && self.floor.is_sound()
     }
 }
 

@@ -4,11 +4,13 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
+use super::Floor;
 use super::layout::Node;
 use super::piece::{Piece, Place, Summary};
 use super::tables::{ROW_SENSORS, Table};
@@ -20,17 +22,23 @@ const REBUILT_CELLS_MAX: u64 = 256;
 
 type Row = [u64; ROW_SENSORS];
 
-/// One read's way into the volumes. All that it is asked for must have been stored.
+/// One read's way into the volumes. All that it is asked for must have been stored. It has nothing below the floor.
 #[derive(Debug)]
 pub(super) struct Index<'a> {
     volumes: &'a Volumes,
+    floor: Arc<Floor>,
     ahead: ReadAhead,
     rebuilds_left: u64,
 }
 
 impl<'a> Index<'a> {
     pub(super) fn new(volumes: &'a Volumes) -> Self {
-        Self { volumes, ahead: ReadAhead::default(), rebuilds_left: REBUILT_CELLS_MAX }
+        Self {
+            volumes,
+            floor: volumes.floor(),
+            ahead: ReadAhead::default(),
+            rebuilds_left: REBUILT_CELLS_MAX,
+        }
     }
 
     /// Takes the summaries and nodes of some pieces of one span in a single read, and forgets what was read before.
@@ -69,13 +77,17 @@ impl<'a> Index<'a> {
 
     /// Where a piece's frame starts, going by the pieces before it if need be.
     pub(super) fn frame_start(&mut self, piece: u64) -> Option<u64> {
+        if piece < self.floor.piece {
+            return None;
+        }
         if let Some(place) = self.stored_place(piece) {
             return Some(place.start);
         }
         let geometry = self.volumes.geometry;
-        let first = geometry.volume_of(piece) * geometry.volume_pieces;
-        let known = (first..piece).rev().find_map(|known| Some((known + 1, self.stored_place(known)?.end)));
-        let (next, start) = known.unwrap_or((first, 0));
+        let first = (geometry.volume_of(piece) * geometry.volume_pieces, 0)
+            .max((self.floor.piece, self.floor.frame_start));
+        let known = (first.0..piece).rev().find_map(|known| Some((known + 1, self.stored_place(known)?.end)));
+        let (next, start) = known.unwrap_or(first);
         (next..piece).try_fold(start, |start, missing| Some(self.rebuild_summary(missing, start)?.end))
     }
 
@@ -92,6 +104,9 @@ impl<'a> Index<'a> {
     }
 
     pub(super) fn node(&mut self, node: Node) -> Option<Hash> {
+        if self.floor.is_above(node) {
+            return self.floor.tree().peak(&node.entries());
+        }
         if node.level == 0 {
             return Some(self.place(node.position)?.root);
         }
@@ -113,17 +128,36 @@ impl<'a> Index<'a> {
         }
     }
 
+    /// A table as of the start of a piece above the floor.
+    pub(super) fn numbers_before(&mut self, table: &Table, piece: u64) -> Option<Vec<u64>> {
+        let span = piece / table.span_pieces;
+        let earlier =
+            span.checked_sub(1).filter(|&earlier| earlier >= table.first_span_from(self.floor.piece));
+        let mut numbers = earlier.map_or(Some(self.numbers_at_floor(table)), |it| self.numbers(table, it))?;
+        self.bring_forward(table, &mut numbers, table.span(span).start..piece).map(|()| numbers)
+    }
+
+    fn numbers_at_floor(&self, table: &Table) -> Vec<u64> {
+        table.sensors().map(|id| self.floor.number(SensorId(id as u32))).collect()
+    }
+
+    fn bring_forward(&mut self, table: &Table, numbers: &mut [u64], pieces: Range<u64>) -> Option<()> {
+        let sensors = table.sensors();
+        for piece in pieces.start.max(self.floor.piece)..pieces.end {
+            for entry in self.entries(piece)?.iter().filter(|it| sensors.contains(&it.sensor().index())) {
+                numbers[entry.sensor().index() - sensors.start] = entry.number();
+            }
+        }
+        Some(())
+    }
+
     /// A table as of the end of a span: its last intact copy, brought forward.
     fn numbers(&mut self, table: &Table, last: u64) -> Option<Vec<u64>> {
-        let (mut spans, sensors) = ((table.first_span()..=last).rev(), table.sensors());
-        let known = spans.find_map(|span| Some((span + 1, self.stored_table(table, span)?)));
-        let (next, mut numbers) = known.unwrap_or_else(|| (table.first_span(), vec![0; sensors.len()]));
+        let first = Some(table.first_span_from(self.floor.piece)).filter(|&first| first <= last)?;
+        let known = (first..=last).rev().find_map(|span| Some((span + 1, self.stored_table(table, span)?)));
+        let (next, mut numbers) = known.unwrap_or_else(|| (first, self.numbers_at_floor(table)));
         for span in next..=last {
-            for piece in table.span(span) {
-                for entry in self.entries(piece)?.iter().filter(|it| sensors.contains(&it.sensor().index())) {
-                    numbers[entry.sensor().index() - sensors.start] = entry.number();
-                }
-            }
+            self.bring_forward(table, &mut numbers, table.span(span))?;
             self.rebuilt(table.span_pieces, self.volumes.write_table(table, span, &numbers));
             if span < last && self.rebuilds_left == 0 {
                 return None;
@@ -151,11 +185,15 @@ impl<'a> Index<'a> {
 
     fn stored_place(&self, piece: u64) -> Option<Place> {
         let cells = [self.volumes.geometry.summary_cell(piece), self.volumes.geometry.place_cell(piece)];
-        cells.into_iter().find_map(|cell| self.volumes.read_cell(&self.ahead, cell))
+        cells
+            .into_iter()
+            .filter(|_| piece >= self.floor.piece)
+            .find_map(|cell| self.volumes.read_cell(&self.ahead, cell))
     }
 
     fn stored_summary(&self, piece: u64) -> Option<Summary> {
-        self.volumes.read_cell(&self.ahead, self.volumes.geometry.summary_cell(piece))
+        let cell = (piece >= self.floor.piece).then(|| self.volumes.geometry.summary_cell(piece))?;
+        self.volumes.read_cell(&self.ahead, cell)
     }
 
     fn stored_table(&self, table: &Table, span: u64) -> Option<Vec<u64>> {

@@ -45,6 +45,17 @@ impl Node {
         Self { level, position: piece >> level }
     }
 
+    /// The node over a complete, aligned range of entries, unless that lies within a piece.
+    pub(super) fn over(entries: &Range<u64>) -> Option<Self> {
+        let level = (entries.end - entries.start).ilog2().checked_sub(PIECE_HEIGHT)?;
+        Some(Self::ending_at((entries.end - 1) / PIECE_ENTRIES, level))
+    }
+
+    pub(super) fn entries(self) -> Range<u64> {
+        let height = self.level + PIECE_HEIGHT;
+        self.position << height..(self.position + 1) << height
+    }
+
     /// The nodes above `piece` that it completes, lowest first.
     pub(super) fn completed_by(piece: u64) -> impl Iterator<Item = Self> {
         (1..=piece.trailing_ones()).map(move |level| Self::ending_at(piece, level))

@@ -5,7 +5,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::lookup::Lookup;
 use super::{Found, Reader};
-use crate::error::ReadError::{self, Damaged, NotSealed};
+use crate::error::ReadError::{self, NotSealed};
 
 impl Reader {
     /// The last entry under the newest seal and its index, unless the log has no marks yet. It never reads the disk.
@@ -58,7 +58,7 @@ impl Reader {
         let first = self.shared.view.lock().first_mark;
         let start =
             first.map(|first| first.max(index)).filter(|&start| start < seal.head.size).ok_or(NotSealed)?;
-        let (found, _) = lookup.first_mark(start..seal.head.size).ok_or(Damaged)?;
+        let (found, _) = lookup.first_mark(start..seal.head.size).ok_or_else(|| lookup.failure())?;
         self.receipt_under(lookup, found, seal)
     }
 }
@@ -71,7 +71,7 @@ fn first_to_date(lookup: &mut Lookup, mark: &Receipt) -> Result<Option<u64>, Rea
     let (mut unsearched, mut stride, mut found) = (mark.index + 1..size, PIECE_ENTRIES, None);
     while !unsearched.is_empty() {
         let probe = unsearched.start.midpoint(unsearched.end).min(unsearched.start.saturating_add(stride));
-        let (index, later) = lookup.first_mark(probe..size).ok_or(Damaged)?;
+        let (index, later) = lookup.first_mark(probe..size).ok_or_else(|| lookup.failure())?;
         if later.dated >= round {
             unsearched.end = probe;
             found = Some(index);

@@ -1,15 +1,17 @@
 //! The sealed log: whole pieces of entries on disk, an index derived from them, and the newest in memory.
 //!
 //! Every byte of the log's files is a function of the entries before it, and of the folder's
-//! geometry. So nothing is ever undone: what a crash left past the checkpoint is written again with the
+//! geometry and floor. So nothing is ever undone: what a crash left past the checkpoint is written again with the
 //! same bytes, a damaged cell of the index is computed again, and a damaged piece is fetched from
 //! peers and put back where it was.
 
 mod checkpoint;
 mod dates;
+mod floor;
 mod index;
 mod inspection;
 mod layout;
+mod loans;
 mod lookup;
 mod marks;
 mod mend;
@@ -26,7 +28,9 @@ mod writer;
 use parking_lot::Mutex;
 
 pub(crate) use checkpoint::{CHECKPOINT, Checkpoint, StoredSeal, StoredSensor, StoredState};
+pub use floor::Floor;
 pub use inspection::Inspection;
+pub use loans::Want;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use scan::{Found, Wanted};
 pub(crate) use writer::Writer;
@@ -38,4 +42,7 @@ struct Shared {
     /// Never held during a call to the disk.
     view: Mutex<view::View>,
     unwritten: unwritten::Unwritten,
+    /// What the next checkpoint raises the floor to.
+    next_floor: Mutex<Option<Floor>>,
+    loans: Mutex<loans::Loans>,
 }

@@ -12,7 +12,7 @@ use tidewatch_proof::{Entry, Hash, SensorId, merkle};
 use super::Reader;
 use super::layout::entries_of;
 use super::lookup::Lookup;
-use crate::error::ReadError::{self, Damaged, NotSealed};
+use crate::error::ReadError::{self, NotSealed};
 
 /// Asks for the entry that took a sensor's number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,7 +81,7 @@ impl Reader {
         }
         // The first is still missing if its number lies inside a gap, or its piece is damaged.
         answers.entry(0).or_insert_with(|| {
-            let (index, _) = lookup.find(first.sensor, first.number).ok_or(Damaged)?;
+            let (index, _) = lookup.find(first.sensor, first.number).ok_or_else(|| lookup.failure())?;
             self.prove(&mut lookup, index, first.size)
         });
         answers
@@ -91,7 +91,7 @@ impl Reader {
         if index >= size || size > self.size() {
             return Err(NotSealed);
         }
-        let (mut entries, path) = lookup.proven(index..index + 1, size).ok_or(Damaged)?;
+        let (mut entries, path) = lookup.proven(index..index + 1, size).ok_or_else(|| lookup.failure())?;
         Ok(Found { entry: entries.swap_remove(0), index, path })
     }
 }

@@ -42,6 +42,11 @@ impl Table {
         self.first_piece / self.span_pieces
     }
 
+    /// Its first span that has a piece from `floor` on.
+    pub(super) fn first_span_from(&self, floor: u64) -> u64 {
+        self.first_piece.max(floor) / self.span_pieces
+    }
+
     pub(super) fn span(&self, span: u64) -> Range<u64> {
         (span * self.span_pieces).max(self.first_piece)..(span + 1) * self.span_pieces
     }

@@ -52,6 +52,13 @@ impl View {
         Self { seal, state, first_mark, sensors, stored, written: stored, hot, hot_pieces_max, tail, nodes }
     }
 
+    /// Goes on after another tree, under the same seal.
+    pub(super) fn skip_to(&mut self, tree: &Frontier, first_mark: Option<u64>) {
+        let old = std::mem::replace(self, Self::new(tree, Piece::new(Vec::new()), self.hot_pieces_max));
+        (self.seal, self.state, self.sensors) = (old.seal, old.state, old.sensors);
+        self.first_mark = old.first_mark.or(first_mark);
+    }
+
     pub(super) fn sealed_size(&self) -> u64 {
         self.seal.as_ref().map_or(0, |seal| seal.head.size)
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use tidewatch_proof::{Entry, Hash};
 use tidewatch_protocol::PIECE_ENTRIES;
 
+use super::Floor;
 use super::checkpoint::Checkpoint;
 use super::layout::Cell;
 use super::piece::{Piece, Place};
@@ -32,6 +34,7 @@ pub(super) struct Volumes {
     pub(super) tables: Tables,
     pub(super) counters: Counters,
     salt: Salt,
+    floor: Mutex<Arc<Floor>>,
     /// The last opened is at the back.
     open_files: Mutex<VecDeque<((Part, u64), File)>>,
     damaged: Mutex<BTreeSet<u64>>,
@@ -85,9 +88,35 @@ impl Volumes {
             tables: Tables::new(geometry, &checkpoint.table_starts),
             counters: Counters::default(),
             salt: Salt::new(network),
+            floor: Mutex::new(Arc::new(checkpoint.floor.clone())),
             open_files: Mutex::default(),
             damaged: Mutex::default(),
         }
+    }
+
+    pub(super) fn floor(&self) -> Arc<Floor> {
+        Arc::clone(&self.floor.lock())
+    }
+
+    pub(super) fn set_floor(&self, floor: Arc<Floor>) {
+        let mut damaged = self.damaged.lock();
+        damaged.retain(|&piece| piece >= floor.piece);
+        *self.floor.lock() = floor;
+    }
+
+    /// A file that has been removed takes its room for as long as it is open.
+    pub(super) fn close_below(&self, volume: u64) {
+        // The last close of a large file is slow, so it happens outside the lock.
+        let mut open_files = self.open_files.lock();
+        let (closed, kept): (VecDeque<_>, _) = open_files.drain(..).partition(|((_, of), _)| *of < volume);
+        *open_files = kept;
+        drop((open_files, closed));
+    }
+
+    pub(super) fn parts(&self) -> impl Iterator<Item = Part> + use<> {
+        [Part::Entries, Part::Index, Part::Roots]
+            .into_iter()
+            .chain((1..self.tables.all().len()).map(Part::Table))
     }
 
     /// If this fails, the reads that it should have served go to the disk, and so find out what is damaged.
@@ -112,7 +141,7 @@ impl Volumes {
         let body = piece.entries().iter().map(Entry::bytes).collect::<Vec<_>>().concat();
         let mut frame = (body.len() as u32).to_le_bytes().to_vec();
         self.salt.at(number).wrap(&body, &mut frame);
-        self.created(Part::Entries, self.geometry.volume_of(number))?.write(start, &frame)?;
+        self.write(Part::Entries, self.geometry.volume_of(number), start, &frame)?;
         self.write_summary(number, start, piece)
     }
 
@@ -139,7 +168,7 @@ impl Volumes {
             let cell = Cell { offset: first.offset + bytes.len() as u64, ..first };
             self.cell_salt(cell).wrap(&borsh::to_vec(value)?, &mut bytes);
         }
-        self.created(first.part, first.volume)?.write(first.offset, &bytes)
+        self.write(first.part, first.volume, first.offset, &bytes)
     }
 
     /// Writes the last numbers of a table's sensors as of the end of `span`.
@@ -150,8 +179,7 @@ impl Volumes {
     }
 
     pub(super) fn sync_volume(&self, volume: u64, job: &mut Operations) {
-        let tables = (1..self.tables.all().len()).map(Part::Table);
-        for part in [Part::Entries, Part::Index].into_iter().chain(tables) {
+        for part in self.parts().filter(|&part| part != Part::Roots && !self.is_dropped(volume)) {
             let unopened = || self.files.create_later(&part.file_name(volume));
             job.sync(&self.opened(part, volume).unwrap_or_else(unopened));
         }
@@ -160,7 +188,7 @@ impl Volumes {
     /// Keeps the lowest, since mending a piece may be what shows where the next one starts.
     pub(super) fn report_damage(&self, piece: u64) {
         let mut damaged = self.damaged.lock();
-        damaged.insert(piece);
+        damaged.extend(Some(piece).filter(|&piece| piece >= self.floor().piece));
         if damaged.len() > DAMAGED_PIECES_MAX {
             damaged.pop_last();
         }
@@ -194,8 +222,16 @@ impl Volumes {
         self.file(part, volume, |name| self.files.open(name).ok().flatten().ok_or(())).ok()
     }
 
-    fn created(&self, part: Part, volume: u64) -> io::Result<File> {
-        self.file(part, volume, |name| self.files.create(name))
+    /// A repair that began before the floor rose must not bring a file back.
+    fn write(&self, part: Part, volume: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.is_dropped(volume) {
+            return Ok(());
+        }
+        self.file(part, volume, |name| self.files.create(name))?.write(offset, bytes)
+    }
+
+    fn is_dropped(&self, volume: u64) -> bool {
+        volume < self.geometry.volume_of(self.floor().piece)
     }
 
     fn opened(&self, part: Part, volume: u64) -> Option<File> {
@@ -222,7 +258,7 @@ impl Volumes {
 }
 
 impl Part {
-    fn file_name(self, volume: u64) -> String {
+    pub(super) fn file_name(self, volume: u64) -> String {
         match self {
             Self::Entries => format!("log-{volume:06}.entries"),
             Self::Index => format!("log-{volume:06}.index"),

@@ -92,6 +92,11 @@ fn a_valley_of_c020446c_that_was_killed_under_load_opens_whole_and_goes_on() {
     go_on_after_a_kill("c020446c");
 }
 
+#[test]
+fn a_valley_of_a5c118f0_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("a5c118f0");
+}
+
 /// `fixtures/record-kill` made these. Node 3 has the longest log, and stays away until the others have gone on.
 #[cfg(test)]
 fn go_on_after_a_kill(release: &str) {
@@ -112,7 +117,8 @@ fn go_on_after_a_kill(release: &str) {
     let (receipts, readings) = (site.read("receipts"), site.readings(values.len()));
     assert!(site.run("verify receipts", "").lines().count() > 600);
     for receipt in receipts.lines().map(|line| serde_json::from_str::<Receipt>(line).unwrap()) {
-        assert_eq!(readings[receipt.index as usize], (receipt.index, receipt.entry));
+        let place = readings.partition_point(|(index, _)| *index < receipt.index);
+        assert_eq!(readings[place], (receipt.index, receipt.entry));
     }
     for node in 0..4 {
         let status = site.wait_for_status(node, |it| it.status.serving && it.status.log_size > index);

@@ -1,0 +1,123 @@
+//! Where a folder's log begins, once its history is left to the archives.
+//!
+//! The floor holds all that later entries need of earlier ones: the tree's peaks, and the sensors' numbers. It is part of the
+//! checkpoint. Nothing below it is removed until all four copies, those of the snapshot too, durably have that floor.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{Hash, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+use super::index::Index;
+use super::layout::Node;
+use super::volumes::{Part, Volumes};
+use super::{Reader, Shared};
+use crate::error::ReadError::{self, Damaged, NotSealed};
+use crate::job::Operations;
+
+/// The start of a piece, and what a log that begins there must remember.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Floor {
+    /// The first piece that is held.
+    pub(super) piece: u64,
+    pub(super) peaks: Vec<Hash>,
+    /// Each sensor's last number before it, as far as any has one.
+    pub(super) numbers: Vec<u64>,
+    /// Where its frame starts.
+    pub(super) frame_start: u64,
+}
+
+impl Floor {
+    /// The tree of the entries below it.
+    pub fn tree(&self) -> Frontier {
+        let mut peaks = self.peaks.iter().copied();
+        Frontier::at(self.piece * PIECE_ENTRIES, |_| peaks.next())
+            .expect("a floor that lacks a peak is not read")
+    }
+
+    /// A sensor's last number below it.
+    pub fn number(&self, sensor: SensorId) -> u64 {
+        self.numbers.get(sensor.index()).copied().unwrap_or(0)
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        self.peaks.len() == self.piece.count_ones() as usize
+    }
+
+    pub(super) fn is_above(&self, node: Node) -> bool {
+        node.entries().end <= self.piece * PIECE_ENTRIES
+    }
+}
+
+impl Reader {
+    /// The index of the first entry that the folder holds.
+    pub fn floor(&self) -> u64 {
+        self.shared.volumes.floor().piece * PIECE_ENTRIES
+    }
+
+    /// The highest floor at or below an index that the log could have now, if that is above its own. It reads the disk.
+    pub fn floor_below(&self, index: u64) -> Result<Option<Floor>, ReadError> {
+        let head = self.head().ok_or(NotSealed)?;
+        let on_disk_alone = self.shared.view.lock().first_hot();
+        // The floor's own piece must be in the files, where its frame's start is found.
+        let piece = (index.min(head.size) / PIECE_ENTRIES).min(on_disk_alone.saturating_sub(1));
+        if piece <= self.shared.volumes.floor().piece {
+            return Ok(None);
+        }
+        let floor = floor_at(&self.shared.volumes, piece).ok_or(Damaged)?;
+        let (tree, proof) = (floor.tree(), self.consistency(piece * PIECE_ENTRIES, head.size)?);
+        let is_true = merkle::verify_consistency(tree.size(), &tree.root(), &proof, head.size, &head.root);
+        is_true.then_some(Some(floor)).ok_or(Damaged)
+    }
+
+    /// Has the next checkpoint **delete** all below this floor. `None` takes that back, unless the checkpoint has begun.
+    pub fn drop_below(&self, floor: Option<Floor>) {
+        *self.shared.next_floor.lock() = floor;
+    }
+}
+
+impl Shared {
+    /// From now on nothing below the floor is read, mended or called damaged.
+    pub(super) fn raise_floor(&self, floor: Floor) {
+        if floor.piece > self.volumes.floor().piece {
+            self.volumes.set_floor(Arc::new(floor));
+            self.loans.lock().clear();
+        }
+    }
+
+    /// Lists what frees the room of the pieces from `start` up to the floor.
+    pub(super) fn sweep(self: &Arc<Self>, start: u64, job: &mut Operations) {
+        let (volumes, floor, geometry) = (&self.volumes, self.volumes.floor(), self.volumes.geometry);
+        let last = geometry.volume_of(floor.piece);
+        for volume in geometry.volume_of(start)..last {
+            volumes.parts().for_each(|part| job.remove(part.file_name(volume)));
+        }
+        let shared = Arc::clone(self);
+        job.call(move || -> io::Result<()> {
+            shared.volumes.close_below(last);
+            Ok(())
+        });
+        for (part, bytes) in
+            [(Part::Entries, floor.frame_start), (Part::Index, geometry.summary_cell(floor.piece).offset)]
+        {
+            let file = volumes.files.create_later(&part.file_name(last));
+            job.discard(&file, bytes);
+            job.sync(&file);
+        }
+        job.sync_names();
+    }
+}
+
+fn floor_at(volumes: &Volumes, piece: u64) -> Option<Floor> {
+    let mut index = Index::new(volumes);
+    let tree = Frontier::at(piece * PIECE_ENTRIES, |range| index.node(Node::over(&range)?))?;
+    let mut numbers = Vec::new();
+    for table in volumes.tables.all() {
+        numbers.extend(index.numbers_before(&table, piece)?);
+    }
+    numbers.truncate(numbers.iter().rposition(|&number| number > 0).map_or(0, |last| last + 1));
+    Some(Floor { piece, peaks: tree.peaks().to_vec(), numbers, frame_start: index.frame_start(piece)? })
+}
