@@ -130,6 +130,32 @@ tests:
             exp_annotations: { summary: "a has less than a week of disk left." }
   - interval: 1m
     input_series:
+      - { series: 'tidewatch_disk_free_bytes{job="tidewatch", instance="a"}', values: "5e10x30" }
+      - { series: 'tidewatch_logged_bytes_total{job="tidewatch", instance="a"}', values: "0+12000000x30" }
+      - { series: 'tidewatch_log_entries{job="tidewatch", instance="a"}', values: "9000000+120000x30" }
+      - { series: 'tidewatch_log_floor_entries{job="tidewatch", instance="a"}', values: "0+120000x30" }
+    alert_rule_test:
+      - { alertname: DiskFilling, eval_time: 30m, exp_alerts: [] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_archives{job="tidewatch", instance="a"}', values: "3x30" }
+      - { series: 'tidewatch_needed_archives{job="tidewatch", instance="a"}', values: "2x30" }
+      - { series: 'tidewatch_sound_archives{job="tidewatch", instance="a"}', values: "3x10 1x20" }
+    alert_rule_test:
+      - { alertname: ArchiveFailing, eval_time: 10m, exp_alerts: [] }
+      - { alertname: HistoryPilingUp, eval_time: 10m, exp_alerts: [] }
+      - alertname: ArchiveFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch }
+            exp_annotations: { summary: "A node finds an archive down, stuck, behind, damaged or false." }
+      - alertname: HistoryPilingUp
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, job: tidewatch }
+            exp_annotations: { summary: "Too few archives are sound, so nodes keep all history, and what they have dropped is at risk." }
+  - interval: 1m
+    input_series:
       - { series: 'tidewatch_damaged_pieces{job="tidewatch", instance="a"}', values: "0x30" }
       - { series: 'tidewatch_mended_pieces_total{job="tidewatch", instance="a"}', values: "0x10 1x20" }
     alert_rule_test:

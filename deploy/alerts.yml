@@ -76,10 +76,24 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is turning readings away." }
       - alert: DiskFilling
-        expr: tidewatch_disk_free_bytes < 7 * 86400 * rate(tidewatch_logged_bytes_total[1h])
+        # A log that drops its history as it grows takes no further room.
+        expr: >
+          tidewatch_disk_free_bytes < 7 * 86400 * rate(tidewatch_logged_bytes_total[1h])
+          unless (delta(tidewatch_log_floor_entries[1d]) > 0.9 * delta(tidewatch_log_entries[1d])
+            and tidewatch_disk_free_bytes > 86400 * rate(tidewatch_logged_bytes_total[1h]))
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has less than a week of disk left." }
+      - alert: ArchiveFailing
+        expr: count by (job) (tidewatch_sound_archives < tidewatch_archives) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A node finds an archive down, stuck, behind, damaged or false." }
+      - alert: HistoryPilingUp
+        expr: count by (job) (tidewatch_sound_archives < tidewatch_needed_archives) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "Too few archives are sound, so nodes keep all history, and what they have dropped is at risk." }
       - alert: DiskRotting
         expr: tidewatch_damaged_pieces > 0 or increase(tidewatch_mended_pieces_total[1h]) > 0
         labels: { severity: ticket }

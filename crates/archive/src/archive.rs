@@ -12,18 +12,18 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, Prefix, Roster, Snapshot, Transition, epoch_of};
 
 use crate::objects::Objects;
-use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, VERSION};
+use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
 use crate::{Error, Header, Place, Result, Segment};
 
 /// The entries in a whole segment, unless the archive was made with fewer: two minutes of the full valley.
 pub const SEGMENT_ENTRIES: u64 = ENTRIES_MAX;
-const SEGMENT_ENTRIES_MIN: u64 = 512;
 /// So that no listing is long.
 const FOLDER_SEGMENTS: u64 = 1000;
 /// The whole segments that a reader has on their way.
 const READ_AHEAD: usize = 2;
 
 const MANIFEST: &str = "archive.json";
+const KEY: &str = "vouched-by";
 const FIRST_ROSTER: &str = "first-roster.toml";
 
 #[derive(Serialize, Deserialize)]
@@ -62,8 +62,7 @@ impl Archive {
             opened => return opened,
         }
         if !is_segment_size(segment_entries) {
-            let why =
-                format!("a segment's entries are a power of two from {SEGMENT_ENTRIES_MIN} to {ENTRIES_MAX}");
+            let why = format!("a segment's entries are a power of two from {PIECE_ENTRIES} to {ENTRIES_MAX}");
             return Err(Error::Place(why));
         }
         if let Place::Folder(path) = place {
@@ -191,6 +190,33 @@ impl Archive {
         let bytes = self.objects.read_part(&name, Some(place)).await?;
         let snapshot = header.snapshot(&bytes).map_err(Error::damaged(&name))?;
         Ok((header.after, snapshot))
+    }
+
+    /// The last snapshot within the first `size` entries whose mark has a log time up to this second.
+    pub async fn snapshot_until(&self, seconds: u64, size: u64) -> Result<Option<(Prefix, Snapshot)>> {
+        let (mut unsearched, mut found) = (0..size / self.segment_entries, None);
+        while !unsearched.is_empty() {
+            let middle = unsearched.start.midpoint(unsearched.end);
+            let (prefix, snapshot) = self.snapshot(middle * self.segment_entries).await?;
+            match snapshot.entries.first().and_then(Entry::mark).and_then(|mark| mark.time.seconds()) {
+                Some(time) if time > seconds => unsearched.end = middle,
+                time => {
+                    found = time.map(|_| (prefix, snapshot));
+                    unsearched.start = middle + 1;
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Fails if another key has vouched for these objects.
+    pub(crate) async fn bind_key(&self, key: &[u8; 32]) -> Result<()> {
+        let own = hex::encode(key);
+        // A full disk must not keep the archive from serving.
+        if let Err(Error::Missing(_)) = self.objects.read(KEY).await {
+            self.objects.create(KEY, own.clone().into()).await?;
+        }
+        (self.objects.read(KEY).await? == own).then_some(()).ok_or(Error::OtherKey)
     }
 
     /// Stores the changes that `roster` has, and goes on under it if it is later.
@@ -342,7 +368,7 @@ async fn first_roster(objects: &Objects) -> Result<Arc<Roster>> {
 }
 
 fn is_segment_size(entries: u64) -> bool {
-    entries.is_power_of_two() && (SEGMENT_ENTRIES_MIN..=ENTRIES_MAX).contains(&entries)
+    entries.is_power_of_two() && (PIECE_ENTRIES..=ENTRIES_MAX).contains(&entries)
 }
 
 /// Its parent must be there, so that a disk that is not mounted is noticed.

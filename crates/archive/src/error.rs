@@ -15,6 +15,11 @@ pub enum Error {
     /// The archive is of another valley.
     #[error("it is the archive of another network; check the paths of the roster and the archive")]
     OtherNetwork,
+    /// Two keys on one archive would count as two copies.
+    #[error(
+        "another key vouches for it; if that key is retired, or this is a separate copy, delete its file vouched-by"
+    )]
+    OtherKey,
     /// A later release wrote it.
     #[error("it is in archive format {0}, which this version cannot read; use the one that wrote it")]
     OtherFormat(u16),

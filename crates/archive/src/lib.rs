@@ -2,7 +2,7 @@
 //!
 //! An [`Archive`] is a set of objects, each of which is written once and proves itself under a roster. A [`Copier`]
 //! adds to it from a [`Source`], and reads back all that it writes. It keeps nothing elsewhere, so it can be killed at
-//! any moment, and two can work on one archive.
+//! any moment, and two can work on one archive. A [`Server`] answers the nodes that leave their history to it.
 
 mod archive;
 mod columns;
@@ -12,6 +12,7 @@ mod made_up;
 mod objects;
 mod s3;
 mod segment;
+mod server;
 mod tip;
 
 pub use archive::{Archive, SEGMENT_ENTRIES};
@@ -20,3 +21,4 @@ pub use error::{Error, Result};
 pub use made_up::MadeUpLog;
 pub use objects::Place;
 pub use segment::{Header, Segment};
+pub use server::Server;

@@ -23,6 +23,8 @@ pub(crate) const HEADER_BYTES_MAX: u64 = 16 << 10;
 /// No object is longer: the longest entries, and the states of a million sensors.
 pub(crate) const BYTES_MAX: usize = 192 << 20;
 pub(crate) const ENTRIES_MAX: u64 = 1 << 18;
+/// What nodes borrow at a time. No whole segment has fewer.
+pub(crate) const PIECE_ENTRIES: u64 = 512;
 const BLOCK_ENTRIES: usize = 2048;
 
 /// Why bytes are not a segment.
@@ -194,6 +196,6 @@ pub(crate) fn root(entries: &[Entry]) -> Hash {
     merkle::root(&entries.par_chunks(BLOCK_ENTRIES).map(of_chunk).collect::<Vec<_>>())
 }
 
-fn encoded(value: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) fn encoded(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("memory takes any length")
 }

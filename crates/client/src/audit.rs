@@ -29,7 +29,10 @@ pub struct Pass<'a, 'b> {
     head: Head,
     frontier: Frontier,
     numbers: Vec<u64>,
-    state: LogState,
+    /// `None` if the copy begins too late to work it out.
+    state: Option<LogState>,
+    /// The claims that end before the copy begins.
+    skipped: usize,
     readings: u64,
     /// For each claim reached so far, whether this copy agrees with it.
     agreed: Vec<bool>,
@@ -87,6 +90,10 @@ struct Claim {
     head: Head,
     /// Whether a copy that passed begins with the log of this head.
     confirmed: bool,
+    /// Whether that copy had all of its entries.
+    is_checked: bool,
+    /// Whether a longer one does.
+    is_linked: bool,
 }
 
 impl<'a> Audit<'a> {
@@ -114,7 +121,10 @@ impl<'a> Audit<'a> {
         }
         seal.verify(self.roster).map_err(|_| Flaw::FalseSeal)?;
         let place = self.claims.partition_point(|claim| claim.head.size <= head.size);
-        self.claims.insert(place, Claim { name: name.to_owned(), head, confirmed: false });
+        self.claims.insert(
+            place,
+            Claim { name: name.to_owned(), head, confirmed: false, is_checked: false, is_linked: false },
+        );
         Ok(head)
     }
 
@@ -123,17 +133,35 @@ impl<'a> Audit<'a> {
         self.claims.iter().any(|claim| claim.confirmed && claim.head == head)
     }
 
+    /// Whether every copy was held against the longest, which takes no gap between one's end and all longer ones' floors.
+    pub fn is_connected(&self) -> bool {
+        self.claims.windows(2).all(|pair| pair[0].is_linked || pair[0].head.size == pair[1].head.size)
+    }
+
     /// Starts on the copy whose seal was admitted with this head.
     pub fn begin(&mut self, head: Head) -> Pass<'a, '_> {
-        let confirmed = self.has_confirmed(head);
-        let numbers = vec![0; self.roster.params().sensors];
-        let known = if confirmed { head.size } else { 0 };
+        self.begin_after(head, Frontier::default(), |_| 0)
+    }
+
+    /// The same for a copy that has dropped the entries of `frontier`, and gives the sensors' numbers there. Its marks' states
+    /// cannot be checked, and it says nothing of copies that end earlier.
+    pub fn begin_after(
+        &mut self,
+        head: Head,
+        frontier: Frontier,
+        number: impl Fn(SensorId) -> u64,
+    ) -> Pass<'a, '_> {
+        let is_checked = self.claims.iter().any(|claim| claim.is_checked && claim.head == head);
+        let numbers = (0..self.roster.params().sensors as u32).map(SensorId).map(number).collect();
+        let skipped = self.claims.partition_point(|claim| claim.head.size < frontier.size());
+        let known = if is_checked { head.size } else { 0 };
         let mut pass = Pass {
             audit: self,
             head,
-            frontier: Frontier::default(),
+            state: (frontier.size() == 0).then(LogState::default),
+            frontier,
             numbers,
-            state: LogState::default(),
+            skipped,
             readings: 0,
             agreed: Vec::new(),
             known,
@@ -155,7 +183,10 @@ impl Pass<'_, '_> {
             if entry.is_of_sensor() {
                 self.take_number(index, entry)?;
             }
-            self.state.check(index, entry).map_err(|_| Flaw::FalseMark(index))?;
+            self.state
+                .iter_mut()
+                .try_for_each(|state| state.check(index, entry))
+                .map_err(|_| Flaw::FalseMark(index))?;
             self.readings += u64::from(entry.is_reading());
             self.frontier.push(entry.leaf());
             self.meet_claims();
@@ -191,14 +222,18 @@ impl Pass<'_, '_> {
 
     /// Judges the copy by its own seal, and by those of all copies that are no longer.
     pub fn finish(self) -> Result<(), Flaw> {
-        let met = || self.audit.claims.iter().zip(&self.agreed);
+        let met = || self.audit.claims[self.skipped..].iter().zip(&self.agreed);
         if !met().any(|(claim, &agreed)| agreed && claim.head == self.head) {
             return Err(Flaw::WrongRoot);
         }
         if let Some((claim, _)) = met().find(|(_, agreed)| !**agreed) {
             return Err(Flaw::Fork { other: claim.name.clone(), size: claim.head.size });
         }
-        self.audit.claims[..self.agreed.len()].iter_mut().for_each(|claim| claim.confirmed = true);
+        for claim in &mut self.audit.claims[self.skipped..][..self.agreed.len()] {
+            claim.confirmed = true;
+            claim.is_linked |= claim.head.size < self.head.size;
+            claim.is_checked |= self.state.is_some();
+        }
         Ok(())
     }
 
@@ -213,7 +248,7 @@ impl Pass<'_, '_> {
     }
 
     fn meet_claims(&mut self) {
-        let due = self.audit.claims[self.agreed.len()..].iter();
+        let due = self.audit.claims[self.skipped + self.agreed.len()..].iter();
         let due = due.take_while(|claim| claim.head.size == self.frontier.size());
         self.agreed.extend(due.map(|claim| claim.head.root == self.frontier.root()));
     }

@@ -14,6 +14,9 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// Each message is whole, and says what to do where there is something to do.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The node has stopped in order to skip to a snapshot.
+    #[error("start the node again, to go on from the snapshot that it has fetched")]
+    Restart,
     /// A file or folder cannot be used.
     #[error("{}: {problem}", path.display())]
     File {

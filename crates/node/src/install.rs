@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact, secret_file,
+    ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
+    secret_file,
 };
 use tidewatch_store::{FolderDisk, Owner, Store};
 
@@ -28,6 +29,9 @@ pub struct PublicPart {
     /// Holders of the authority's keys.
     #[serde(rename = "holder", skip_serializing_if = "Vec::is_empty")]
     pub holders: Vec<Holder>,
+    /// Archives.
+    #[serde(rename = "archive", skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ArchiveRecord>,
 }
 
 impl PublicPart {
@@ -42,6 +46,7 @@ impl PublicPart {
             all.nodes.extend(part.nodes);
             all.sensors.extend(part.sensors);
             all.holders.extend(part.holders);
+            all.archives.extend(part.archives);
         }
         all.nodes.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.keys.key.cmp(&b.keys.key)));
         all.sensors.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.key.0.cmp(&b.key.0)));
@@ -67,7 +72,12 @@ pub fn seed_at(secret: &Path) -> Result<[u8; 32]> {
 
 /// A first roster from public parts, not yet checked. Their holders, if any, become its authority.
 pub fn assemble(name: &str, parts: &[PathBuf], threshold: Option<u8>) -> Result<RosterFile> {
-    let PublicPart { nodes, sensors, holders } = PublicPart::read(parts)?;
+    let PublicPart { nodes, sensors, holders, archives } = PublicPart::read(parts)?;
+    if !archives.is_empty() {
+        return Err(Error::Named(std::io::Error::other(
+            "archives are named by `tidewatch roster set-retention`, once the valley runs",
+        )));
+    }
     let authority = (!holders.is_empty() || threshold.is_some()).then(|| Authority::new(holders, threshold));
     Ok(RosterFile { authority, ..RosterFile::new(name, nodes, sensors) })
 }

@@ -5,6 +5,7 @@
 //! are read from the store's sealed log. So no client can be told more than a quorum has signed.
 //! Three more threads wait for the disk (`syncer`): for the journal, for its next segment, and for the log.
 
+mod adoption;
 mod bridge;
 mod clock;
 mod condition;
@@ -33,7 +34,7 @@ pub use diary::init_logging;
 pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
 pub use heap::CountedHeap;
-pub use http::{DiskCounts, NodeStatus, Waits, coap, page, refusal_reason};
+pub use http::{ArchiveStatus, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, page, refusal_reason};
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};
 pub use place::Wrap;

@@ -40,9 +40,6 @@ pub struct SensorRecord {
     /// Whether it may write.
     #[serde(default, skip_serializing_if = "is_default")]
     pub status: SensorStatus,
-    /// What its entries mean.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub role: SensorRole,
     /// Degrees north, in WGS 84.
     pub latitude: Option<f64>,
     /// Degrees east.
@@ -62,17 +59,6 @@ pub enum SensorStatus {
     Active,
     /// Its key logs nothing more. It keeps its id, and what it logged before.
     Revoked,
-}
-
-/// What a sensor's entries mean.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SensorRole {
-    /// They are measurements of the river.
-    #[default]
-    Gauge,
-    /// They say how much of the log it has copied and verified.
-    Archive,
 }
 
 impl NodeRecord {
@@ -98,8 +84,8 @@ impl NodeRecord {
 impl SensorRecord {
     /// An active gauge, of which nothing more is known.
     pub fn new(key: SensorPublic, name: String, km: f64) -> Self {
-        let (status, role) = Default::default();
-        Self { key, name, km, status, role, latitude: None, longitude: None, period_s: None, allowance: None }
+        let status = SensorStatus::Active;
+        Self { key, name, km, status, latitude: None, longitude: None, period_s: None, allowance: None }
     }
 
     /// Whether it may write.

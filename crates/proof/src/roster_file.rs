@@ -1,13 +1,14 @@
 //! A roster as it is written down, and what makes one sound.
 
 use std::collections::HashMap;
-use std::num::{NonZeroU8, NonZeroU32};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
-use crate::{Authority, Error, NodeRecord, Params, Result, SensorRecord, Transition, address, redact};
+use crate::{
+    Authority, Error, NodeRecord, Params, Result, Retention, SensorRecord, Transition, address, redact,
+};
 
 pub(crate) const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
@@ -40,16 +41,6 @@ pub struct RosterFile {
     /// The changes that have been made to all the above, oldest first.
     #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<Transition>,
-}
-
-/// When nodes may drop old history.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Retention {
-    /// How long every node keeps an entry at least.
-    pub keep_days: NonZeroU32,
-    /// How many archives must have verified it first.
-    pub copies: NonZeroU8,
 }
 
 impl RosterFile {
@@ -89,6 +80,7 @@ impl RosterFile {
         within("lanes", lanes.into(), 1, Params::LANES_MAX.into())?;
         within("milliseconds between rounds", pace_ms as usize, 1, PACE_MS_MAX as usize)?;
         self.check_distinct()?;
+        self.retention.iter().try_for_each(Retention::check).map_err(Error::Roster)?;
         self.check_addresses().and_then(|()| self.check_records()).map_err(Error::Roster)?;
 
         let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));

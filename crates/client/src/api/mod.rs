@@ -7,6 +7,7 @@
 //!
 //! Only what comes with a seal and a proof can be checked. The rest is one node's word, and says so.
 
+pub mod archive;
 mod read;
 mod roster;
 mod submit;

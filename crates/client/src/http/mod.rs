@@ -281,7 +281,12 @@ impl Http {
 
     /// Whatever is at any path of a node.
     pub async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes, HttpError> {
-        Ok(self.read(node, path, ANSWER_BYTES_MAX).await?.1)
+        self.get_at_most(node, path, ANSWER_BYTES_MAX).await
+    }
+
+    /// The same, unless it is longer than this.
+    pub async fn get_at_most(&self, node: NodeId, path: &str, bytes_max: usize) -> Result<Bytes, HttpError> {
+        Ok(self.read(node, path, bytes_max).await?.1)
     }
 
     async fn get_proof<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {

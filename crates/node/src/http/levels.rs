@@ -81,7 +81,7 @@ impl Search {
         self.unswept.push(std::mem::replace(&mut self.size, size)..size);
         // Nothing older matters than the oldest level of the gauges whose last entry has none.
         let lacking = self.gauges.iter().filter(|gauge| gauge.found_below < gauge.logged_below);
-        let floor = lacking.map(|gauge| gauge.found_below).min().unwrap_or(size);
+        let floor = lacking.map(|gauge| gauge.found_below).min().unwrap_or(size).max(log.floor());
         // A stretch that is being mended is left for later.
         for stretch in self.unswept.iter_mut().rev() {
             stretch.start = stretch.start.max(floor);

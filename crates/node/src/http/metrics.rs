@@ -120,6 +120,11 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("send_rate_bytes_per_second", "The rate at which the node may send", protocol.send_rate);
     gauge("journal_lost", "1 while the node's journal is lost", u8::from(protocol.journal_lost).into());
     gauge("damaged_pieces", "Pieces of the log that wait to be mended", status.disk.damaged_pieces as f64);
+    gauge("log_floor_entries", "Entries that it has left to the archives", api.log.floor() as f64);
+    let archives = status.retention.as_ref().map_or([0; 3], |it| [it.archives.len(), it.sound(), it.needed]);
+    gauge("archives", "Archives that it has looked at", archives[0] as f64);
+    gauge("sound_archives", "Those that answer, keep up, and have served its samples", archives[1] as f64);
+    gauge("needed_archives", "Those that must be sound for it to drop history, or 0", archives[2] as f64);
     gauge("heap_bytes", "Memory allocated, which `limits.memory_mb` bounds", crate::heap::bytes() as f64);
     gauge("http_connections", "Open connections", api.server.connections.load(Relaxed) as f64);
     gauge("uptime_seconds", "Time since the node's start", status.uptime_ms as f64 / 1e3);

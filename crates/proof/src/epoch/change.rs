@@ -88,7 +88,7 @@ impl Change {
             protocol: Some(wanted.protocol).filter(|&it| it != old.protocol),
             lanes: Some(wanted.lanes).filter(|&it| it != old.lanes),
             pace_ms: Some(wanted.pace_ms).filter(|&it| it != old.pace_ms),
-            retention: wanted.retention.filter(|_| wanted.retention != old.retention),
+            retention: wanted.retention.clone().filter(|_| wanted.retention != old.retention),
             authority: wanted
                 .authority
                 .clone()
@@ -129,7 +129,7 @@ impl Change {
             protocol: self.protocol.unwrap_or(file.protocol),
             lanes: self.lanes.unwrap_or(file.lanes),
             pace_ms: self.pace_ms.unwrap_or(file.pace_ms),
-            retention: self.retention.or(file.retention),
+            retention: self.retention.clone().or(file.retention),
             authority: self.authority.clone().or(file.authority),
             ..file
         })

@@ -13,7 +13,7 @@ use tidewatch_archive::{Archive, Error, Place};
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, redact};
-use tidewatch_store::{FolderDisk, Inspection};
+use tidewatch_store::{Floor, FolderDisk, Inspection};
 
 use super::connect::block_on;
 use crate::output::{progress, say};
@@ -88,10 +88,18 @@ impl Args {
         copies.sort_by_key(|(_, head, _)| Reverse(head.size));
         for (name, head, source) in copies {
             let bar = progress(&name, head.size);
-            let outcome = check(audit.begin(head), source, &http, &seals, &bar).await;
+            let floor = if let Source::Folder(folder, _) = &source {
+                folder.floor().clone()
+            } else {
+                Floor::default()
+            };
+            let start = floor.tree().size();
+            bar.set_position(start);
+            let pass = audit.begin_after(head, floor.tree(), |sensor| floor.number(sensor));
+            let outcome = check(pass, source, &http, &seals, &bar).await;
             bar.finish_and_clear();
             passed += usize::from(outcome.is_ok());
-            self.report(&name, &outcome.map(|readings| (head, readings)))?;
+            self.report(&name, &outcome.map(|readings| (head, start, readings)))?;
         }
         ensure!(passed == total, "{} of {total} copies failed the audit", total - passed);
         for (head, name) in kept {
@@ -101,21 +109,27 @@ impl Args {
                 head.size
             );
         }
+        ensure!(audit.is_connected(), "a copy ends before the longer ones begin, so name an archive too");
         if total > 1 && !self.json {
             say(format!("All {total} copies are prefixes of one log."))?;
         }
         Ok(())
     }
 
-    fn report(&self, name: &str, outcome: &anyhow::Result<(Head, u64)>) -> io::Result<()> {
+    fn report(&self, name: &str, outcome: &anyhow::Result<(Head, u64, u64)>) -> io::Result<()> {
         let line = match (outcome, self.json) {
-            (Ok((head, readings)), true) => {
-                json!({ "copy": name, "sound": true, "head": head, "readings": readings }).to_string()
+            (Ok((head, floor, readings)), true) => {
+                json!({ "copy": name, "sound": true, "head": head, "floor": floor, "readings": readings })
+                    .to_string()
             }
             (Err(flaw), true) => {
                 json!({ "copy": name, "sound": false, "flaw": format!("{flaw:#}") }).to_string()
             }
-            (Ok((head, readings)), false) => {
+            (Ok((head, floor @ 1.., readings)), false) => format!(
+                "{name}: sound from index {floor}, where it begins, to the {} entries sealed by round {}, {readings} readings among those",
+                head.size, head.round
+            ),
+            (Ok((head, _, readings)), false) => {
                 format!(
                     "{name}: sound, {} entries sealed by round {}, {readings} readings among them",
                     head.size, head.round

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow};
 use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, seed_at};
-use tidewatch_proof::{HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret, address};
+use tidewatch_proof::{
+    ArchiveRecord, ArchiveSecret, HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret, address,
+};
 
 use crate::output::say;
 
@@ -56,6 +58,18 @@ enum Device {
         #[arg(long)]
         period_s: Option<NonZeroU32>,
     },
+    /// An archive's key, with which it tells nodes what it holds
+    Archive {
+        /// Where to keep the secret
+        #[arg(long, default_value = "archive.key", value_name = "FILE")]
+        key: PathBuf,
+        /// What people call it
+        #[arg(long, value_parser = parse_name)]
+        name: String,
+        /// Where nodes will reach it
+        #[arg(long, value_name = "URL", value_parser = parse_url)]
+        http: String,
+    },
     /// A key of the authority, which signs changes to the roster. Keep it off the network
     Holder {
         /// Where to keep the secret
@@ -78,6 +92,11 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let mut part = PublicPart::default();
         match self.device {
+            Device::Archive { key, name, http } => part.archives.push(ArchiveRecord {
+                name,
+                key: ArchiveSecret::from_seed(seed_at(&key)?).public(),
+                http,
+            }),
             Device::Holder { key, name } => {
                 part.holders.push(HolderSecret::from_seed(seed_at(&key)?).public(name))
             }

@@ -1,5 +1,9 @@
+use std::env;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
+use anyhow::Context;
 use tidewatch_node::{Error, Node, Outdated, Parts, Program};
 
 /// Run a node until it is stopped
@@ -22,6 +26,12 @@ impl Args {
             Some(program) => program,
             None => match serve(node) {
                 Err(Error::Outdated(Outdated::Protocol(protocol))) => Program::find(protocol)?,
+                Err(Error::Restart) => {
+                    drop(flush);
+                    // It stays the same process, so whatever watches it sees no failure.
+                    let failure = Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+                    return Err(failure).context(Error::Restart);
+                }
                 outcome => return Ok(outcome?),
             },
         };

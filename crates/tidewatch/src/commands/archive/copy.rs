@@ -1,8 +1,12 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
-use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES};
+use anyhow::{Context, ensure};
+use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES, Server};
 use tidewatch_client::Reader;
+use tidewatch_proof::{ArchiveSecret, secret_file};
+use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::commands::connect::{Connect, interrupted};
@@ -24,6 +28,12 @@ pub(super) struct Args {
     /// How often to copy what is new. A valley that loses every disk loses about so much
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration, conflicts_with = "once")]
     every: Duration,
+    /// Serve the archive to nodes here, so that they may drop what it holds. Whoever reaches this can read the log
+    #[arg(long, value_name = "ADDRESS:PORT", requires = "key", conflicts_with = "once")]
+    http: Option<SocketAddr>,
+    /// The archive's key, from `tidewatch keygen archive`
+    #[arg(long, value_name = "FILE", requires = "http")]
+    key: Option<PathBuf>,
     /// The entries in each segment of a new archive: a power of two, from 512
     #[arg(long, value_name = "COUNT", default_value_t = SEGMENT_ENTRIES)]
     segment_entries: u64,
@@ -40,9 +50,16 @@ impl Args {
         if self.once {
             return self.copy_once(&mut copier, &reader).await;
         }
-        let stopped = interrupted()?;
+        let (stopped, server) = (interrupted()?, Server::new(&copier, rand::random()));
+        if let Some((address, key)) = self.http.zip(self.key.as_ref()) {
+            let secret = ArchiveSecret::from_seed(secret_file::read(key)?);
+            let listener =
+                TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
+            server.listen(listener, secret).await.with_context(|| self.archive.to_string())?;
+        }
         tokio::select! {
-            () = self.keep_copying(&mut copier, reader) => Ok(()),
+            () = self.keep_copying(&mut copier, reader, &server) => Ok(()),
+            () = self.keep_scrubbing(&server) => Ok(()),
             () = stopped => Ok(()),
         }
     }
@@ -74,16 +91,36 @@ impl Args {
         Ok(())
     }
 
+    async fn keep_scrubbing(&self, server: &Server) {
+        let mut told = None;
+        loop {
+            sleep(self.every).await;
+            let damage = server.scrub().await;
+            if std::mem::replace(&mut told, damage.clone()) != damage {
+                let news = damage.map_or("no damage is left".into(), |damage| format!("DAMAGED: {damage}"));
+                warn(format!("{}: {news}", self.archive));
+            }
+        }
+    }
+
     /// Says when it is level, and when that ends.
-    async fn keep_copying(&self, copier: &mut Copier, mut reader: Reader) {
+    async fn keep_copying(&self, copier: &mut Copier, mut reader: Reader, server: &Server) {
         let mut told = None;
         loop {
             let outcome = async {
                 let size = reader.longest().await.context("cannot learn where the log ends")?;
-                while !copier.copy_towards(&reader, size).await? {}
+                while !copier.copy_towards(&reader, size).await? {
+                    server.report(copier, Some(Duration::ZERO));
+                }
+                // While the valley rests, nothing else would show that the storage is gone.
+                ensure!(
+                    copier.archive().whole_size().await? >= copier.whole_size(),
+                    "its newest segments are gone"
+                );
                 anyhow::Ok(())
             };
             let outcome = outcome.await;
+            server.report(copier, outcome.is_ok().then_some(self.every));
             if told.replace(outcome.is_ok()) != Some(outcome.is_ok()) {
                 match outcome {
                     Ok(()) => {

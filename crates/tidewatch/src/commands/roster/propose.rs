@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use tidewatch_node::install::PublicPart;
 use tidewatch_proof::{
-    Authority, Change, Error, NodeRecord, Params, Roster, RosterFile, SensorStatus, redact,
+    Authority, Change, Error, NodeRecord, Params, Retention, Roster, RosterFile, SensorStatus, redact,
 };
 
 use super::change_file::ChangeFile;
@@ -60,6 +60,8 @@ pub(super) enum Proposal {
         #[command(flatten)]
         draft: Draft,
     },
+    /// Propose to let nodes DELETE old history that enough archives hold
+    SetRetention(RetentionEdit),
     /// Propose to hand the authority to other keys
     SetAuthority {
         /// The public parts of all its holders, including those who stay
@@ -128,6 +130,21 @@ pub(super) struct GaugeEdit {
     draft: Draft,
 }
 
+#[derive(clap::Args)]
+pub(super) struct RetentionEdit {
+    /// The public parts of all archives, including those that stay [default: the present ones]
+    #[arg(value_name = "PART")]
+    parts: Vec<PathBuf>,
+    /// For how many days nodes keep each entry at least
+    #[arg(long, value_name = "DAYS")]
+    keep_days: Option<NonZeroU32>,
+    /// How many archives must hold an entry before a node drops it [default: as now, or 2]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(i64::from(Retention::COPIES_MIN)..))]
+    copies: Option<u8>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
 impl Proposal {
     pub(super) fn run(self, json: bool) -> anyhow::Result<()> {
         match &self {
@@ -157,6 +174,7 @@ impl Proposal {
                 wanted.protocol = *protocol;
                 Ok(())
             }),
+            Self::SetRetention(edit) => edit.draft.edit(json, |_, wanted| edit.apply(wanted)),
             Self::SetAuthority { parts, threshold, draft } => draft.edit(json, |_, wanted| {
                 wanted.authority = Some(authority(parts, *threshold)?);
                 Ok(())
@@ -235,15 +253,40 @@ impl GaugeEdit {
     }
 }
 
+impl RetentionEdit {
+    fn apply(&self, wanted: &mut RosterFile) -> anyhow::Result<()> {
+        let (PublicPart { nodes, sensors, holders, archives }, old) =
+            (PublicPart::read(&self.parts)?, wanted.retention.take());
+        ensure!(
+            nodes.len() + sensors.len() + holders.len() == 0,
+            "give only parts that `tidewatch keygen archive` printed"
+        );
+        let copies = self.copies.or(old.as_ref().map(|it| it.copies.get())).unwrap_or(Retention::COPIES_MIN);
+        let retention = Retention {
+            keep_days: self.keep_days.or(old.as_ref().map(|it| it.keep_days)).context("give --keep-days")?,
+            copies: NonZeroU8::try_from(copies)?,
+            archives: old.filter(|_| self.parts.is_empty()).map_or(archives, |it| it.archives),
+        };
+        let needed = retention.copies_needed();
+        ensure!(retention.archives.len() >= needed, "give the parts of at least {needed} archives");
+        wanted.retention = Some(retention);
+        Ok(())
+    }
+}
+
 pub(super) fn authority(parts: &[PathBuf], threshold: Option<u8>) -> anyhow::Result<Authority> {
-    let PublicPart { nodes, sensors, holders } = PublicPart::read(parts)?;
-    ensure!(nodes.is_empty() && sensors.is_empty(), "give only parts that `tidewatch keygen holder` printed");
+    let PublicPart { nodes, sensors, holders, archives } = PublicPart::read(parts)?;
+    ensure!(
+        nodes.is_empty() && sensors.is_empty() && archives.is_empty(),
+        "give only parts that `tidewatch keygen holder` printed"
+    );
     Ok(Authority::new(holders, threshold))
 }
 
 fn devices(parts: &[PathBuf]) -> anyhow::Result<PublicPart> {
     let part = PublicPart::read(parts)?;
     ensure!(part.holders.is_empty(), "holders are changed by `tidewatch roster set-authority`");
+    ensure!(part.archives.is_empty(), "archives are changed by `tidewatch roster set-retention`");
     Ok(part)
 }
 

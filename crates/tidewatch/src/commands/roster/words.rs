@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use tidewatch_proof::{Authority, NodeRecord, Roster, RosterFile, SensorRecord, SensorRole, Successor};
+use tidewatch_proof::{Authority, NodeRecord, Roster, RosterFile, SensorRecord, Successor};
 
 /// One sentence for each effect, the gravest first.
 pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
@@ -11,6 +11,7 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
     if let Some(authority) = new.authority.as_ref().filter(|_| new.authority != old.authority) {
         lines.push(format!("HANDS THE AUTHORITY to {}.", holders(authority)));
     }
+    retention(old, new, &mut lines);
     lines.extend(
         differences(&settings(old), &settings(new)).map(|what| format!("Changes the valley's {what}.")),
     );
@@ -51,11 +52,32 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
                 .map(|what| format!("Changes, for {who}, its {what}.")),
         );
     }
+    if lines.is_empty() {
+        lines.push("Only ends the epoch, as `tidewatch restore` needs in order to rebuild the valley from an archive.".into());
+    }
     lines
 }
 
 pub(super) fn node_name(id: usize, node: &NodeRecord) -> String {
     node.name.as_ref().map_or(format!("node {id}"), |name| format!("node {id}, {name:?}"))
+}
+
+fn retention(old: &RosterFile, new: &RosterFile, lines: &mut Vec<String>) {
+    let Some(retention) = new.retention.as_ref().filter(|_| new.retention != old.retention) else { return };
+    let each = retention
+        .archives
+        .iter()
+        .map(|it| format!("{:?} (key {}, at {})", it.name, short(&it.key), it.http.escape_debug()));
+    lines.push(format!(
+        "LETS NODES DELETE entries that are older than {} days, once {} of these archives hold them: {}.",
+        retention.keep_days,
+        retention.copies_needed(),
+        Vec::from_iter(each).join(", ")
+    ));
+    let gone = old.retention.iter().flat_map(|it| &it.archives).filter(|it| !retention.archives.contains(it));
+    lines.extend(gone.map(|it| {
+        format!("Nodes no longer read from the archive {:?}, which may hold what they have deleted.", it.name)
+    }));
 }
 
 fn nodes(old: &RosterFile, new: &RosterFile, lines: &mut Vec<String>) {
@@ -88,14 +110,11 @@ fn fact(name: &'static str, value: Option<impl Display>) -> Fact {
     (name, value.map(|value| value.to_string()))
 }
 
-fn settings(file: &RosterFile) -> [Fact; 4] {
-    let retention =
-        file.retention.map(|it| format!("{} days, and {} archived copies", it.keep_days, it.copies));
+fn settings(file: &RosterFile) -> [Fact; 3] {
     [
         fact("protocol", Some(file.protocol)),
         fact("lanes", Some(file.lanes)),
         fact("pace", Some(format!("{} ms", file.pace_ms))),
-        fact("retention", retention),
     ]
 }
 
@@ -109,12 +128,11 @@ fn node_facts(NodeRecord { name, keys: _, udp, http, km }: &NodeRecord) -> [Fact
     ]
 }
 
-fn sensor_facts(sensor: &SensorRecord) -> [Fact; 6] {
-    let SensorRecord { key: _, status: _, name, km, role, latitude, longitude, period_s, allowance } = sensor;
+fn sensor_facts(sensor: &SensorRecord) -> [Fact; 5] {
+    let SensorRecord { key: _, status: _, name, km, latitude, longitude, period_s, allowance } = sensor;
     [
         fact("name", Some(format!("{name:?}"))),
         fact("km", Some(km)),
-        fact("role", (*role == SensorRole::Archive).then_some("archive")),
         fact("place", latitude.zip(*longitude).map(|(north, east)| format!("{north} N {east} E"))),
         fact("period", period_s.map(|seconds| format!("{seconds} s"))),
         fact("allowance", allowance.map(|entries| format!("{entries} an hour"))),

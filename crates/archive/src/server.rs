@@ -1,0 +1,304 @@
+//! Answering nodes: what the archive holds, and the history that they have dropped.
+//!
+//! All answers prove themselves but the holding, which is signed. That never reaches past a segment which has failed a read.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use rayon::prelude::*;
+use tidewatch_client::api::{Nonce, Problem, archive as path};
+use tidewatch_proof::{ArchiveSecret, Entry, Hash, Holding, SensorId, SignedHolding, merkle};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::segment::{self, PIECE_ENTRIES};
+use crate::{Archive, Copier, Error, Result, Segment};
+
+/// The segments in memory or on their way there, at about 30 MB each.
+const OPEN_MAX: usize = 4;
+/// After this a segment is read again, so that a node's check is of the storage and not of this memory.
+const OPEN_FOR: Duration = Duration::from_secs(20);
+const NODES_MAX: usize = 4096;
+/// The requests at once that read snapshots.
+const SEARCHES_MAX: usize = 4;
+/// A copier that is this late with its report is stuck.
+const REPORT_LATE_AFTER: Duration = Duration::from_secs(300);
+/// The scrub reads a segment this often, which is twice as fast as the full valley writes them.
+const SCRUB_EVERY: Duration = Duration::from_secs(60);
+
+type Answer<T> = std::result::Result<T, Refusal>;
+type Opening = Shared<BoxFuture<'static, Answer<Arc<Open>>>>;
+
+/// Serves an archive, and watches it for damage.
+pub struct Server {
+    known: Mutex<Known>,
+    /// By their first indices, with the last used at the back.
+    open: Mutex<VecDeque<(u64, Instant, Opening)>>,
+    /// Subtrees of whole segments, by their first and last indices.
+    nodes: Mutex<BTreeMap<(u64, u64), Hash>>,
+    searches: Semaphore,
+}
+
+struct Known {
+    archive: Archive,
+    /// The entries in whole segments that the copier has verified.
+    size: u64,
+    /// Until when the copier counts as working.
+    works_until: Option<Instant>,
+    /// Why each segment failed its last read, by its first index.
+    damaged: BTreeMap<u64, String>,
+    scrub_next: u64,
+    scrubbed_at: Instant,
+}
+
+struct Open {
+    segment: Segment,
+    piece_roots: Vec<Hash>,
+}
+
+#[derive(Clone)]
+struct Refusal(StatusCode, String);
+
+impl Server {
+    /// For the archive that this copier writes. The scrub begins at `random`, since no run knows how far the last has come.
+    pub fn new(copier: &Copier, random: u64) -> Arc<Self> {
+        let (archive, size) = (copier.archive().clone(), copier.whole_size());
+        let (scrub_next, scrubbed_at) = (random % size.max(1), Instant::now());
+        let works_until = Some(scrubbed_at + REPORT_LATE_AFTER);
+        let known = Known { archive, size, works_until, damaged: BTreeMap::new(), scrub_next, scrubbed_at };
+        let (open, nodes) = Default::default();
+        Arc::new(Self { known: Mutex::new(known), open, nodes, searches: Semaphore::new(SEARCHES_MAX) })
+    }
+
+    /// Notes how far the copier has come. If it works, its next report is due after `pause`.
+    pub fn report(&self, copier: &Copier, pause: Option<Duration>) {
+        let mut known = lock(&self.known);
+        known.archive = copier.archive().clone();
+        known.size = copier.whole_size();
+        known.works_until = pause.map(|pause| Instant::now() + pause + REPORT_LATE_AFTER);
+    }
+
+    /// Reads the first damaged segment again, and the next of all if that is due. Returns what is still wrong.
+    pub async fn scrub(&self) -> Option<String> {
+        lock(&self.open).retain(|(_, since, _)| since.elapsed() < OPEN_FOR);
+        let due = {
+            let mut known = lock(&self.known);
+            let is_due = known.size > 0 && known.scrubbed_at.elapsed() >= SCRUB_EVERY;
+            is_due.then(|| {
+                let indices = known.archive.whole_at(known.scrub_next % known.size);
+                known.scrub_next = indices.end;
+                known.scrubbed_at = Instant::now();
+                indices.start
+            })
+        };
+        if let Some(start) = due {
+            _ = self.read(start).await;
+        }
+        loop {
+            let start = *lock(&self.known).damaged.first_key_value()?.0;
+            if let Err(error) = self.read(start).await {
+                return Some(error.to_string());
+            }
+        }
+    }
+
+    /// Begins to answer, and vouches with this key. No other may do so for the same archive, or one copy would count as two.
+    pub async fn listen(self: &Arc<Self>, listener: TcpListener, secret: ArchiveSecret) -> Result<()> {
+        self.archive().bind_key(&secret.public()).await?;
+        let holding = async move |State(server): State<Arc<Self>>, Path(Nonce(nonce)): Path<Nonce>| {
+            Json(server.holding(&secret, &nonce))
+        };
+        let routes = Router::new()
+            .route(path::HOLDING, get(holding))
+            .route(path::PIECE, get(piece))
+            .route(path::SNAPSHOT, get(snapshot))
+            .route(path::INDEX, get(index));
+        let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+        tokio::spawn(axum::serve(listener, routes.with_state(self.clone())).into_future());
+        Ok(())
+    }
+
+    fn holding(&self, secret: &ArchiveSecret, nonce: &Hash) -> SignedHolding {
+        let known = lock(&self.known);
+        let holding = Holding {
+            size: known.damaged.first_key_value().map_or(known.size, |(&start, _)| start),
+            segment_entries: known.archive.segment_entries(),
+            is_stuck: !known.damaged.is_empty()
+                || known.works_until.is_none_or(|until| until < Instant::now()),
+        };
+        secret.sign(&known.archive.roster().params().network, nonce, holding)
+    }
+
+    fn archive(&self) -> Archive {
+        lock(&self.known).archive.clone()
+    }
+
+    /// The archive, if its whole segments reach this far.
+    fn reaching(&self, size: u64) -> Answer<Archive> {
+        let known = lock(&self.known);
+        let short =
+            || Refusal(StatusCode::NOT_FOUND, format!("its whole segments have only {} entries", known.size));
+        (size <= known.size).then(|| known.archive.clone()).ok_or_else(short)
+    }
+
+    async fn read(&self, start: u64) -> Result<Segment> {
+        let archive = self.archive();
+        let segment = self.noting(start, archive.read(archive.whole_at(start)).await)?;
+        lock(&self.known).damaged.remove(&start);
+        Ok(segment)
+    }
+
+    fn noting<T>(&self, start: u64, read: Result<T>) -> Result<T> {
+        read.inspect_err(|error| _ = lock(&self.known).damaged.insert(start, error.to_string()))
+    }
+
+    /// All who ask share one read, which ends even if they leave. On a slow link their next try then finds it done.
+    async fn open(self: &Arc<Self>, start: u64) -> Answer<Arc<Open>> {
+        if let Some(why) = lock(&self.known).damaged.get(&start) {
+            return Err(Refusal::unavailable(why));
+        }
+        let opening = {
+            let mut open = lock(&self.open);
+            open.retain(|(_, _, opening)| opening.clone().now_or_never().is_none_or(|it| it.is_ok()));
+            let found = open.iter().position(|(first, ..)| *first == start);
+            if found.is_none() && open.len() >= OPEN_MAX {
+                let done = open.iter().position(|(_, _, opening)| opening.peek().is_some());
+                open.remove(done.ok_or_else(|| Refusal::unavailable("it is too busy"))?);
+            }
+            let found = found.and_then(|place| open.remove(place));
+            let found =
+                found.filter(|(_, since, opening)| since.elapsed() < OPEN_FOR || opening.peek().is_none());
+            let used = found.unwrap_or_else(|| (start, Instant::now(), self.clone().begin_to_open(start)));
+            open.push_back(used.clone());
+            used.2
+        };
+        opening.await
+    }
+
+    fn begin_to_open(self: Arc<Self>, start: u64) -> Opening {
+        let task = tokio::spawn(async move {
+            let segment = self.read(start).await?;
+            let hash = move || {
+                let piece_roots =
+                    segment.entries.par_chunks(PIECE_ENTRIES as usize).map(segment::root).collect();
+                Arc::new(Open { segment, piece_roots })
+            };
+            tokio::task::spawn_blocking(hash).await.map_err(Refusal::unavailable)
+        });
+        task.map(|outcome| outcome.map_err(Refusal::unavailable)?).boxed().shared()
+    }
+
+    /// The hash of a complete subtree of whole segments, which the header of the last of them gives.
+    async fn subtree(&self, archive: &Archive, range: Range<u64>) -> Answer<Hash> {
+        if let Some(hash) = lock(&self.nodes).get(&(range.start, range.end)) {
+            return Ok(*hash);
+        }
+        let last = archive.whole_at(range.end - 1);
+        let header = async {
+            let (header, _) = archive.header(last.clone()).await?;
+            let of = |range| segment::subtree(&header.before, header.root, last.end, range);
+            // Only the tree after the segment is under the seal.
+            let is_true = merkle::Frontier::at(last.end, of).is_some_and(|after| after == header.after.tree);
+            let hash = of(range.clone()).filter(|_| is_true);
+            hash.ok_or("its header contradicts itself").map_err(Error::damaged(&archive.name(&last)))
+        };
+        let hash = self.noting(last.start, header.await)?;
+        let mut nodes = lock(&self.nodes);
+        if nodes.len() >= NODES_MAX {
+            nodes.clear();
+        }
+        nodes.insert((range.start, range.end), hash);
+        Ok(hash)
+    }
+}
+
+async fn piece(State(server): State<Arc<Server>>, Path((piece, height)): Path<(u32, u8)>) -> Answer<Vec<u8>> {
+    let heights = PIECE_ENTRIES.ilog2()..u32::from(height);
+    if !(heights.start..48).contains(&heights.end) {
+        return Err(Refusal(StatusCode::BAD_REQUEST, "no subtree of pieces has that height".into()));
+    }
+    let start = u64::from(piece) * PIECE_ENTRIES;
+    let archive = server.reaching(((start >> height) + 1) << height)?;
+    let whole = archive.whole_at(start);
+    let (open, mut path) = (server.open(whole.start).await?, Vec::new());
+    for height in heights {
+        let first = ((start >> height) ^ 1) << height;
+        let (sibling, place) =
+            (first..first + (1 << height), |index| ((index - whole.start) / PIECE_ENTRIES) as usize);
+        path.push(match open.segment.header.before.peak(&sibling) {
+            Some(peak) => peak,
+            None if whole.contains(&first) => {
+                merkle::root(&open.piece_roots[place(sibling.start)..place(sibling.end)])
+            }
+            None => server.subtree(&archive, sibling).await?,
+        });
+    }
+    let entries: &[Entry] = &open.segment.entries[(start - whole.start) as usize..][..PIECE_ENTRIES as usize];
+    Ok(segment::encoded(&(entries, path)))
+}
+
+async fn snapshot(State(server): State<Arc<Server>>, Path(size): Path<u64>) -> Answer<Vec<u8>> {
+    let (archive, _turn) = (server.reaching(size)?, server.searches.acquire().await);
+    let none = || Refusal(StatusCode::NOT_FOUND, "it has no snapshot that early".into());
+    let last = archive.whole_at(archive.whole_at(size).start.checked_sub(1).ok_or_else(none)?);
+    Ok(segment::encoded(&server.noting(last.start, archive.snapshot(last.start).await)?))
+}
+
+/// Numbers only rise, so this is a binary search over the snapshots.
+async fn index(
+    State(server): State<Arc<Server>>,
+    Path((sensor, number)): Path<(SensorId, u64)>,
+) -> Answer<Json<u64>> {
+    let (archive, _turn) = (server.archive(), server.searches.acquire().await);
+    let (step, size) = (archive.segment_entries(), lock(&server.known).size);
+    let mut unsearched = 0..size / step;
+    while !unsearched.is_empty() {
+        let middle = unsearched.start.midpoint(unsearched.end);
+        let (_, snapshot) = server.noting(middle * step, archive.snapshot(middle * step).await)?;
+        if snapshot.last_number(sensor) >= number {
+            unsearched.end = middle;
+        } else {
+            unsearched.start = middle + 1;
+        }
+    }
+    let start = unsearched.start * step;
+    server.reaching(start + step)?;
+    let open = server.open(start).await?;
+    let found =
+        (start..).zip(&open.segment.entries).find(|(_, it)| it.sensor() == sensor && it.number() >= number);
+    found
+        .map(|(index, _)| Json(index))
+        .ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "it has no such entry".into()))
+}
+
+impl Refusal {
+    fn unavailable(why: impl ToString) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, why.to_string())
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        (self.0, Json(Problem { error: self.1, retry: self.0 != StatusCode::BAD_REQUEST })).into_response()
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,11 @@
+//! What nodes ask of an archive. The answers that are not JSON are in the notation of `docs/formats.md`, section 10.
+
+/// `GET` a [`SignedHolding`](tidewatch_proof::SignedHolding), as JSON.
+pub const HOLDING: &str = "/v1/archive/holding/{nonce}";
+/// `GET` the list of a piece's entries, and the list of the hashes that tie it to the subtree of 2^`height` entries around it.
+pub const PIECE: &str = "/v1/archive/pieces/{piece}/{height}";
+/// `GET` the [`Prefix`](tidewatch_proof::Prefix) and the [`Snapshot`](tidewatch_proof::Snapshot) at the last end of a whole
+/// segment up to `size`.
+pub const SNAPSHOT: &str = "/v1/archive/snapshots/{size}";
+/// `GET` the index of the entry that took a sensor's number, as JSON.
+pub const INDEX: &str = "/v1/archive/indices/{sensor}/{number}";

@@ -1,0 +1,29 @@
+//! A snapshot that waits in the data folder for the node's next start.
+//!
+//! The protocol never sees its log change under it. A node that must skip history stops, and its store skips before the
+//! protocol starts again, which then finds a log that is in the middle of catching up.
+
+use std::path::Path;
+use std::{fs, io};
+
+use tidewatch_proof::{Prefix, Snapshot};
+use tidewatch_store::Store;
+
+const FILE: &str = "adoption";
+
+/// Takes a snapshot whose seal has been verified.
+pub(crate) fn save(folder: &Path, prefix: &Prefix, snapshot: &Snapshot) -> io::Result<()> {
+    tidewatch_disk::durable::replace(&folder.join(FILE), &borsh::to_vec(&(prefix, snapshot))?)
+}
+
+/// Has the store skip to the snapshot that waits, if any. One that is damaged is fetched again.
+pub(crate) fn apply(folder: &Path, store: &mut Store) -> io::Result<()> {
+    let Ok(bytes) = fs::read(folder.join(FILE)) else { return Ok(()) };
+    if let Ok((prefix, snapshot)) = borsh::from_slice::<(Prefix, Snapshot)>(&bytes)
+        && prefix.verify_path().is_ok()
+        && snapshot.state_after(&prefix.tree).is_ok()
+    {
+        store.adopt(&prefix.tree, &snapshot)?;
+    }
+    fs::remove_file(folder.join(FILE))
+}

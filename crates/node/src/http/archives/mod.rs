@@ -1,0 +1,112 @@
+//! A node's dealings with the archives that the roster's retention names. `docs/archives.md` has the rules.
+//!
+//! It [borrows](borrow) from them what clients ask of dropped history. Its [keeper] checks what they hold, and by that
+//! drops old entries, or skips to a snapshot. None of this is on the protocol's thread.
+
+mod borrow;
+mod keeper;
+mod remote;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Retention, Roster};
+use tidewatch_store::Reader;
+use tokio::sync::Semaphore;
+use utoipa::ToSchema;
+
+pub(super) use self::keeper::keep;
+use self::remote::Remote;
+use crate::bridge::Bridge;
+
+/// The reads that may borrow at once. More would push each other's pieces out of the store's memory.
+const BORROWERS_MAX: usize = 4;
+
+pub(super) struct Archives {
+    log: Reader,
+    bridge: Arc<Bridge>,
+    /// The roster in the node's config, which may be later than the one that it has come to.
+    given: Arc<Roster>,
+    /// The archive that last served comes first.
+    remotes: Mutex<Vec<Arc<Remote>>>,
+    borrowers: Semaphore,
+    statuses: Mutex<Vec<ArchiveStatus>>,
+}
+
+/// How a node stands with the retention that the authority has set.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RetentionStatus {
+    /// The index of the first entry on its own disk.
+    pub floor: u64,
+    /// How many archives must be sound for it to drop anything.
+    pub needed: usize,
+    /// Each archive, at the node's last look.
+    pub archives: Vec<ArchiveStatus>,
+}
+
+/// An archive, as a node has found it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ArchiveStatus {
+    /// Its name in the roster.
+    pub name: String,
+    /// The entries that it vouches for.
+    pub size: u64,
+    /// What is wrong with it; null if it is sound.
+    pub trouble: Option<String>,
+}
+
+impl Archives {
+    pub(super) fn new(log: Reader, bridge: Arc<Bridge>, given: Arc<Roster>) -> Self {
+        let (remotes, statuses) = Default::default();
+        Self { log, bridge, given, remotes, borrowers: Semaphore::new(BORROWERS_MAX), statuses }
+    }
+
+    /// `None` while the roster has no retention.
+    pub(super) fn status(&self) -> Option<RetentionStatus> {
+        let needed = self.roster().file().retention.as_ref()?.copies_needed();
+        Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
+    }
+
+    fn roster(&self) -> Arc<Roster> {
+        let own = self.bridge.place().standing.roster.clone();
+        std::cmp::max_by_key(self.given.clone(), own, |roster| roster.params().epoch)
+    }
+
+    /// Those of the newest roster. Each keeps its connection for as long as it is listed.
+    fn remotes(&self) -> Vec<Arc<Remote>> {
+        let (roster, mut remotes) = (self.roster(), lock(&self.remotes));
+        let listed = roster.file().retention.as_ref().map_or(&[][..], |Retention { archives, .. }| archives);
+        remotes.retain(|remote| listed.contains(&remote.record));
+        for record in listed {
+            if remotes.iter().all(|remote| remote.record != *record) {
+                let place = rand::random_range(0..=remotes.len());
+                remotes.insert(place, Arc::new(Remote::new(record.clone())));
+            }
+        }
+        remotes.clone()
+    }
+}
+
+impl RetentionStatus {
+    /// How many archives are sound.
+    pub fn sound(&self) -> usize {
+        self.archives.iter().filter(|archive| archive.trouble.is_none()).count()
+    }
+
+    /// What an operator must know, if anything.
+    pub(super) fn alarm(&self) -> Option<String> {
+        let troubles = self
+            .archives
+            .iter()
+            .filter_map(|it| Some(format!("Archive {:?} {}.", it.name, it.trouble.as_ref()?)));
+        let mut sentences = Vec::from_iter(troubles);
+        if !sentences.is_empty() && self.sound() < self.needed {
+            sentences.push(format!("No history is dropped until {} archives are sound.", self.needed));
+        }
+        (!sentences.is_empty()).then(|| sentences.join(" "))
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,86 @@
+//! One archive, as a node reaches it. An error completes the sentence "The archive …".
+
+use borsh::BorshDeserialize;
+use tidewatch_client::Http;
+use tidewatch_client::api::archive as path;
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{
+    ArchiveRecord, Entry, Hash, Holding, NodeId, Prefix, Roster, SensorId, SignedHolding, Snapshot, epoch_of,
+};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+const SHORT_BYTES_MAX: usize = 1 << 10;
+const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 << 10);
+/// Enough for the states of 150,000 sensors.
+const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
+
+pub(super) type Answer<T> = Result<T, String>;
+
+pub(super) struct Remote {
+    pub(super) record: ArchiveRecord,
+    http: Http,
+}
+
+impl Remote {
+    pub(super) fn new(record: ArchiveRecord) -> Self {
+        Self { http: Http::at([record.http.clone()]), record }
+    }
+
+    /// Its own word, given now.
+    pub(super) async fn holding(&self, network: &Hash) -> Answer<Holding> {
+        let nonce: Hash = rand::random();
+        let bytes = self.get(&path::HOLDING.replace("{nonce}", &hex::encode(nonce)), SHORT_BYTES_MAX).await?;
+        let signed = serde_json::from_slice::<SignedHolding>(&bytes).ok();
+        let holding = signed.and_then(|signed| signed.verify(&self.record, network, &nonce));
+        holding.ok_or_else(|| "does not answer with the key that the roster has for it".into())
+    }
+
+    /// A piece of `tree`, and its path to the peak above it, both verified.
+    pub(super) async fn piece(&self, tree: &Frontier, piece: u64) -> Answer<(Vec<Entry>, Vec<Hash>)> {
+        let start = piece.saturating_mul(PIECE_ENTRIES);
+        let peak = tree.peak_around(start).ok_or("names an entry that it cannot have")?;
+        let (size, root) = (peak.end - peak.start, tree.peak(&peak).unwrap_or_default());
+        let path =
+            path::PIECE.replace("{piece}", &piece.to_string()).replace("{height}", &size.ilog2().to_string());
+        let is_true = |(entries, path): &(Vec<Entry>, Vec<Hash>)| {
+            let leaves = Vec::from_iter(entries.iter().map(Entry::leaf));
+            leaves.len() as u64 == PIECE_ENTRIES
+                && merkle::verify_range(start - peak.start, &leaves, path, size, &root)
+        };
+        let answer = decode(&self.get(&path, PIECE_BYTES_MAX).await?).filter(is_true);
+        answer.ok_or_else(|| format!("gives false entries from index {start} on"))
+    }
+
+    /// Its last snapshot up to a size, verified.
+    pub(super) async fn snapshot(&self, roster: &Roster, size: u64) -> Answer<(Prefix, Snapshot)> {
+        let is_true = |(prefix, snapshot): &(Prefix, Snapshot)| {
+            prefix.tree.size() <= size
+                && prefix.tree.size().is_multiple_of(PIECE_ENTRIES)
+                // A later roster may name other archives.
+                && epoch_of(prefix.seal.head.round) <= roster.params().epoch
+                && prefix.verify(roster).is_ok()
+                && snapshot.state_after(&prefix.tree).is_ok_and(|state| state.mark.is_some())
+        };
+        let bytes =
+            self.get(&path::SNAPSHOT.replace("{size}", &size.to_string()), SNAPSHOT_BYTES_MAX).await?;
+        decode(&bytes)
+            .filter(is_true)
+            .ok_or_else(|| "gives a snapshot that this node's roster does not prove".into())
+    }
+
+    /// Where it says that a sensor's number is.
+    pub(super) async fn index(&self, sensor: SensorId, number: u64) -> Option<u64> {
+        let path =
+            path::INDEX.replace("{sensor}", &sensor.to_string()).replace("{number}", &number.to_string());
+        serde_json::from_slice(&self.get(&path, SHORT_BYTES_MAX).await.ok()?).ok()
+    }
+
+    async fn get(&self, path: &str, bytes_max: usize) -> Answer<Vec<u8>> {
+        let bytes = self.http.get_at_most(NodeId(0), path, bytes_max).await;
+        bytes.map(Vec::from).map_err(|error| format!("cannot be read: {error}"))
+    }
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    borsh::from_slice(bytes).ok()
+}

@@ -1,0 +1,128 @@
+//! When nodes may leave old history to the archives, and how an archive says what it holds.
+
+use std::collections::HashSet;
+use std::num::{NonZeroU8, NonZeroU32};
+
+use ed25519_dalek::{Signer, SigningKey};
+use serde::{Deserialize, Serialize};
+use tidewatch_ed25519::{Claim, Key};
+
+use crate::params::tagged;
+use crate::{Hash, SensorRecord, address};
+
+/// When nodes may drop old history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retention {
+    /// How long a node keeps an entry at least.
+    pub keep_days: NonZeroU32,
+    /// How many archives must have verified it first. Nodes never go by fewer than [`Retention::COPIES_MIN`].
+    pub copies: NonZeroU8,
+    /// The archives that count, and that nodes read from.
+    #[serde(rename = "archive", default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ArchiveRecord>,
+}
+
+/// What everyone knows of an archive.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveRecord {
+    /// What people call it.
+    pub name: String,
+    /// Its Ed25519 key.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// Where nodes reach it.
+    pub http: String,
+}
+
+/// An archive's Ed25519 secret. It signs only [`Holding`]s.
+#[derive(Clone)]
+pub struct ArchiveSecret(SigningKey);
+
+/// An archive's word on what it holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// It has read back and verified so many of the log's first entries, and knows of no damage among them.
+    pub size: u64,
+    /// The entries in each of its segments.
+    pub segment_entries: u64,
+    /// Whether it fails to copy what is new.
+    pub is_stuck: bool,
+}
+
+/// A [`Holding`] in answer to a nonce.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHolding {
+    #[serde(flatten)]
+    holding: Holding,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+impl Retention {
+    /// History that one archive alone holds is one failure from being lost.
+    pub const COPIES_MIN: u8 = 2;
+    /// Every node asks each of them.
+    const ARCHIVES_MAX: usize = 16;
+
+    /// How many archives must hold an entry before a node drops it.
+    pub fn copies_needed(&self) -> usize {
+        self.copies.get().max(Self::COPIES_MIN).into()
+    }
+
+    /// How long a node keeps an entry at least, in seconds.
+    pub fn keep_s(&self) -> u64 {
+        u64::from(self.keep_days.get()) * 86_400
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        if self.archives.len() > Self::ARCHIVES_MAX {
+            return Err(format!("it may have {} archives at most", Self::ARCHIVES_MAX));
+        }
+        let (mut names, mut keys, mut urls) = (HashSet::new(), HashSet::new(), HashSet::new());
+        for (id, ArchiveRecord { name, key, http }) in self.archives.iter().enumerate() {
+            let about = |why| format!("archive {id}: {why}");
+            SensorRecord::check_name(name).and_then(|()| address::check_http(http)).map_err(about)?;
+            if !Key::new(*key).is_sound() {
+                return Err(about("its key is not an Ed25519 key of prime order"));
+            }
+            if !(names.insert(name) && keys.insert(key) && urls.insert(http.trim_end_matches('/'))) {
+                return Err(about("it has the same name, key or `http` address as another"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ArchiveSecret {
+    /// The seed is the private key of RFC 8032.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// What the roster holds for this archive.
+    pub fn public(&self) -> [u8; 32] {
+        self.0.verifying_key().to_bytes()
+    }
+
+    /// Answers a nonce.
+    pub fn sign(&self, network: &Hash, nonce: &Hash, holding: Holding) -> SignedHolding {
+        SignedHolding { holding, signature: self.0.sign(&holding.message(network, nonce)).to_bytes() }
+    }
+}
+
+impl Holding {
+    fn message(&self, network: &Hash, nonce: &Hash) -> Vec<u8> {
+        let sizes = [self.size, self.segment_entries].map(u64::to_le_bytes);
+        tagged("tidewatch/2/holding", &[network, nonce, sizes.as_flattened(), &[self.is_stuck.into()]])
+    }
+}
+
+impl SignedHolding {
+    /// What it says, if this archive said so after the nonce was drawn.
+    pub fn verify(&self, archive: &ArchiveRecord, network: &Hash, nonce: &Hash) -> Option<Holding> {
+        let (key, message) = (Key::new(archive.key), self.holding.message(network, nonce));
+        Claim::new(&key, &message, &self.signature)?.holds().then_some(self.holding)
+    }
+}
