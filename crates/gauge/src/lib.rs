@@ -12,6 +12,7 @@ mod hand_in;
 mod migrate;
 mod mqtt;
 mod notice;
+mod restored;
 mod run;
 mod settings;
 mod source;

@@ -69,6 +69,8 @@ pub enum Notice {
         /// The last.
         to: u64,
     },
+    /// The log lacks numbers that had their receipts, so a gap has gone in their place.
+    Restored(tidewatch_proof::Gap),
     /// The log held something else for a reading's number, so it was signed again.
     Renumbered {
         /// The number that was taken.
@@ -124,6 +126,11 @@ impl fmt::Display for Notice {
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }
+            Self::Restored(gap) => write!(
+                f,
+                "the valley was restored without numbers {} to {}, which it had saved: signed a gap",
+                gap.from, gap.to
+            ),
             Self::Renumbered { from, to } => write!(
                 f,
                 "the log holds something else for number {from}, so that reading is now number {to}: \

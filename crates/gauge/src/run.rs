@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows};
+use crate::restored::Bridged;
 use crate::source::{Outlet, Source, Start};
 use crate::spool::{Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
@@ -82,7 +83,7 @@ impl Gauge {
     async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
         let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
-        let mut retry_at = Instant::now();
+        let (mut retry_at, mut bridging, mut bridged_in) = (Instant::now(), None::<BoxFuture<Bridged>>, 1);
         loop {
             if asking.is_none() {
                 self.hand_in().await?;
@@ -118,6 +119,13 @@ impl Gauge {
                         Err(_) => {}
                     }
                 }
+                Some(bridged) = OptionFuture::from(bridging.as_mut()) => {
+                    bridging = None;
+                    if let Some((epoch, gap)) = bridged {
+                        bridged_in = epoch;
+                        gap.map(Notice::Restored).into_iter().for_each(&mut self.tell);
+                    }
+                }
                 () = sleep_until(retry_at), if !is_idle => {
                     retry_at = Instant::now() + RETRY_PERIOD;
                     self.settle().await?;
@@ -131,6 +139,7 @@ impl Gauge {
                     if Instant::now() >= held_up_at {
                         held_up_at = Instant::now() + HELD_UP.1;
                         self.tell_held_up(is_full);
+                        bridging = bridging.or_else(|| self.bridge_lost_numbers(bridged_in));
                     }
                 }
                 () = sleep_until(tend_at), if self.counts.needs_tending => {

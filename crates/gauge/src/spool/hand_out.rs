@@ -66,6 +66,11 @@ impl Spool {
         Ok(all)
     }
 
+    /// The lowest number that waits for its receipt.
+    pub(crate) fn lowest_waiting(&self) -> Option<u64> {
+        self.state.hot.queue.rows().map(|(_, number)| number).min()
+    }
+
     /// Lets go of the first thing that was handed out.
     pub(crate) fn settle(&mut self, held: &Held) {
         let count = match held {

@@ -70,7 +70,7 @@ pub(crate) fn enact(site: &Site, proposal: &str) -> String {
 }
 
 /// Makes the folder `node-ID` and the part `node-ID.toml` of a node that is yet to join.
-fn prepare_newcomer(site: &mut Site) -> u16 {
+pub(crate) fn prepare_newcomer(site: &mut Site) -> u16 {
     let (id, address) = (site.nodes.len() as u16, free_addresses(1).expect("a free port")[0]);
     std::fs::create_dir(site.path(&format!("node-{id}"))).expect("a folder");
     let config = format!("roster = '../nodes.toml'\nhttp = '{address}'\nudp = '{address}'");

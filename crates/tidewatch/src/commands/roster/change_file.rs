@@ -1,7 +1,7 @@
 //! The file that goes from holder to holder: a change's text, and the signatures so far.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ use tidewatch_proof::{
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct ChangeFile {
-    pub(super) text: ChangeText,
+pub(crate) struct ChangeFile {
+    pub(crate) text: ChangeText,
     #[serde(rename = "signature", default, skip_serializing_if = "Vec::is_empty")]
     signatures: Vec<Signature>,
 }
@@ -28,26 +28,32 @@ struct Signature {
 }
 
 impl ChangeFile {
-    pub(super) fn new(text: ChangeText) -> Self {
+    pub(crate) fn new(text: ChangeText) -> Self {
         Self { text, signatures: Vec::new() }
     }
 
-    pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         redact::from_toml(&text).map_err(|why| anyhow!("{} is not a change: {why}", path.display()))
     }
 
-    pub(super) fn save(&self, path: &Path) -> anyhow::Result<()> {
+    /// The copies of one change that holders have signed apart, as one.
+    pub(crate) fn load_all(copies: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut file = Self::load(&copies[0])?;
+        copies[1..].iter().try_for_each(|copy| file.merge(Self::load(copy)?)).map(|()| file)
+    }
+
+    pub(crate) fn save(&self, path: &Path) -> anyhow::Result<()> {
         tidewatch_disk::durable::replace(path, toml::to_string(self)?.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub(super) fn is_signed(&self) -> bool {
+    pub(crate) fn is_signed(&self) -> bool {
         !self.signatures.is_empty()
     }
 
     /// What it leads to from this roster, or why it does not fit there.
-    pub(super) fn successor(&self, roster: &Roster) -> anyhow::Result<Successor> {
+    pub(crate) fn successor(&self, roster: &Roster) -> anyhow::Result<Successor> {
         Successor::new(roster, &self.text).map_err(|why| match why {
             Error::OtherEpoch { named, present } if named > present => {
                 anyhow!("{why}: get the newer roster, by `tidewatch roster update` or from whoever made the change")
@@ -60,21 +66,21 @@ impl ChangeFile {
         })
     }
 
-    pub(super) fn sign(&mut self, roster: &Roster, terms: &Terms, holder: usize, secret: &HolderSecret) {
+    pub(crate) fn sign(&mut self, roster: &Roster, terms: &Terms, holder: usize, secret: &HolderSecret) {
         let sign = |purpose| secret.sign(&roster.params().network, purpose, terms);
         self.signatures.retain(|signature| signature.holder != holder);
         self.signatures.push(Signature { holder, stage: sign(Purpose::Stage), enact: sign(Purpose::Enact) });
     }
 
     /// Takes the signatures of another holder's copy.
-    pub(super) fn merge(&mut self, copy: Self) -> anyhow::Result<()> {
+    fn merge(&mut self, copy: Self) -> anyhow::Result<()> {
         ensure!(copy.text == self.text, "the files are not copies of one change");
         self.signatures.extend(copy.signatures);
         Ok(())
     }
 
     /// Drops the signatures that are not for these terms, as after an edit. Returns the names of those who have signed.
-    pub(super) fn check_signatures(&mut self, roster: &Roster, terms: Terms) -> anyhow::Result<Vec<String>> {
+    pub(crate) fn check_signatures(&mut self, roster: &Roster, terms: Terms) -> anyhow::Result<Vec<String>> {
         let (authority, network) = (roster.authority().ok_or(Error::NoAuthority)?, roster.params().network);
         self.signatures.retain(|it| {
             [(Purpose::Stage, it.stage), (Purpose::Enact, it.enact)].into_iter().all(
@@ -90,7 +96,7 @@ impl ChangeFile {
     }
 
     /// The sums of its signatures, if it has any.
-    pub(super) fn signed(&self, terms: Terms) -> Option<SignedChange> {
+    pub(crate) fn signed(&self, terms: Terms) -> Option<SignedChange> {
         let sum = |part: fn(&Signature) -> VoteSignature| {
             Order::sum(terms, self.signatures.iter().map(|it| (it.holder, part(it))))
         };

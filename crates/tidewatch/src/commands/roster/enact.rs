@@ -141,10 +141,7 @@ impl Sign {
 
 impl Apply {
     async fn run(self, json: bool) -> anyhow::Result<()> {
-        let mut file = ChangeFile::load(&self.copies[0])?;
-        for copy in &self.copies[1..] {
-            file.merge(ChangeFile::load(copy)?)?;
-        }
+        let mut file = ChangeFile::load_all(&self.copies)?;
         let (roster, _) = update(&self.roster).await?;
         let last = roster.transitions().next_back().filter(|last| last.text == file.text);
         let terms = match last.and_then(|last| Order::of(&last.closing.order)) {

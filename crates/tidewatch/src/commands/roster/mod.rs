@@ -1,4 +1,4 @@
-mod change_file;
+pub(super) mod change_file;
 pub(super) mod copy;
 mod enact;
 mod propose;

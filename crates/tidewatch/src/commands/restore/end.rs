@@ -1,0 +1,86 @@
+//! Where an archive's last whole round ends, and the closing that follows it there.
+
+use anyhow::{Context, ensure};
+use tidewatch_archive::{Archive, Copier};
+use tidewatch_follower::export::timestamp;
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{
+    Closing, Entry, Head, LogState, Mark, NodeId, NodeSecret, Order, Receipt, Roster, Seal, Signers,
+};
+
+pub(super) struct End {
+    /// The log up to its last mark.
+    pub(super) tree: Frontier,
+    state: LogState,
+    mark: Mark,
+}
+
+impl End {
+    pub(super) async fn of(archive: &Archive) -> anyhow::Result<Self> {
+        let mut snapshot = Copier::resume(archive.clone()).await?.snapshot();
+        snapshot.entries.truncate(1);
+        let last =
+            snapshot.entries.first().context("it has no mark, so no round in it is known to be whole")?;
+        let mut tree = snapshot.before.clone();
+        tree.push(last.leaf());
+        let (state, roster) = (snapshot.state_after(&tree)?, archive.roster());
+        let mark = last.mark().context("its last mark is malformed")?;
+        ensure!(
+            mark.roster == roster.hash(),
+            "it ends under another roster than number {}, which came into force at index {}. Use an archive that reaches further. \
+             If there is none, take the later changes out of the roster and the archive's folder `changes`, and afterwards give \
+             every client the new roster by hand",
+            roster.params().epoch,
+            roster.first_index()
+        );
+        Ok(Self { tree, state, mark })
+    }
+
+    /// Its log time.
+    pub(super) fn seconds(&self) -> Option<u64> {
+        self.mark.time.seconds()
+    }
+
+    /// What is restored and what may be missing, in plain words.
+    pub(super) fn account(&self, roster: &Roster) -> String {
+        let size = self.tree.size();
+        let time = self.mark.time.unix_ms().map_or("an unknown time".into(), timestamp);
+        let (quorum, nodes) = (roster.params().quorum(), roster.params().nodes);
+        format!(
+            "The archive restores the log's first {size} entries, which were logged up to {time}.\n\
+             MISSING is whatever the valley saved after that. Its gauges have had receipts for it, so they no longer hold it.\n\
+             Those receipts, and any other under a seal of more than {size} entries, will be refused from now on.\n\
+             `tidewatch archive show --json` gives each gauge's last number that is restored.\n\
+             The keys of {quorum} of the {nodes} nodes are needed."
+        )
+    }
+
+    /// The end of the epoch in the next round, under one node's vote. Every node works out the same.
+    pub(super) fn closing(
+        &self,
+        roster: &Roster,
+        order: &Order,
+        node: NodeId,
+        secret: &NodeSecret,
+    ) -> Closing {
+        let (params, Mark { round, time, dated, .. }) = (roster.params(), self.mark.clone());
+        let round = round.max(params.base()) + 1;
+        let mark =
+            Mark { round, time, dated, is_closing: true, roster: order.terms.roster, ..Mark::default() };
+        let (mut entries, mut tree) = (vec![order.to_entry()], self.tree.clone());
+        self.state.clone().end_round(tree.size(), &mut entries, mark, &params.network);
+        let [order, entry]: [Entry; 2] = entries.try_into().expect("the log has had its first mark");
+        tree.push(order.leaf());
+        let index = tree.size();
+        let path = merkle::inclusion_path(index, index + 1, |range| tree.peak(&range))
+            .expect("it is the earlier tree's peaks");
+        tree.push(entry.leaf());
+        let head = Head { round, size: tree.size(), root: tree.root() };
+        let seal = Seal {
+            head,
+            signers: Signers::of(params.nodes, [node]),
+            signature: secret.sign_vote(&head.message(&params)),
+        };
+        Closing { order, mark: Receipt { entry, index, path, seal } }
+    }
+}

@@ -1,0 +1,232 @@
+//! Rebuilding a valley that has lost every disk.
+//!
+//! The nodes must not simply go on from the archive's end, since their keys may have sealed more after it. So the only thing
+//! that they sign there is the closing of that epoch, under the authority's order. Every seal of the lost stretch
+//! contradicts that closing on its face, and whoever follows the roster refuses it.
+
+mod end;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewatch_archive::{Archive, Place};
+use tidewatch_client::Http;
+use tidewatch_node::Node;
+use tidewatch_proof::{Change, Entry, NodeId, Purpose, Roster, Signers, Transition, VoteSignature};
+use tidewatch_protocol::Log;
+use tidewatch_store::{OpenError, Owner, Store};
+use tokio::time::timeout;
+
+use self::end::End;
+use super::connect::block_on;
+use super::roster::change_file::ChangeFile;
+use super::roster::copy;
+use crate::output::{progress, say, warn};
+
+/// How long a node has to show that it is alive, and how many are asked at once.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 256;
+/// A checkpoint holds open all files that it syncs, so one is taken after so many runs of entries.
+const CHECKPOINT_RUNS: usize = 256;
+
+/// Rebuild a valley that has lost EVERY disk, from an archive and the nodes' keys
+///
+/// Run `propose`, have the holders sign that change, run `node` for each node, and then `seal`.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Say what may be missing, and write the change that ends the epoch where the archive does
+    Propose {
+        /// The archive that reaches furthest: a folder, or s3://BUCKET/PREFIX
+        archive: Place,
+        /// The change to write
+        #[arg(long, default_value = "change.toml", value_name = "FILE")]
+        change: PathBuf,
+        /// The valley's roster, which is brought up to the archive's
+        #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+        roster: PathBuf,
+    },
+    /// Fill a node's empty data folder from the archive, and print its vote for the end of the epoch
+    Node {
+        /// The node's config file
+        #[arg(long, short, default_value = "node.toml", value_name = "FILE")]
+        config: PathBuf,
+        /// The same archive
+        archive: Place,
+        /// The signed change, or the copies of it that holders have signed apart
+        #[arg(default_value = "change.toml", value_name = "CHANGE")]
+        copies: Vec<PathBuf>,
+    },
+    /// Join a quorum's votes, and add the change to the roster. Start the nodes with that roster
+    Seal {
+        /// What `node` printed
+        #[arg(required = true, value_name = "VOTE")]
+        votes: Vec<PathBuf>,
+        /// The valley's roster
+        #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+        roster: PathBuf,
+    },
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        match self.step {
+            Step::Propose { archive, change, roster } => block_on(propose(&archive, &change, &roster)),
+            Step::Node { config, archive, copies } => block_on(restore_node(&config, &archive, &copies)),
+            Step::Seal { votes, roster } => seal(&votes, &roster),
+        }
+    }
+}
+
+async fn propose(place: &Place, change: &Path, path: &Path) -> anyhow::Result<()> {
+    let (archive, end) = open(place, Arc::new(Roster::load(path)?)).await?;
+    let roster = archive.roster();
+    roster.authority().context("the roster has no authority: give it one with `tidewatch roster adopt`")?;
+    let is_spent = |file: ChangeFile| roster.transitions().any(|it| it.text == file.text);
+    ensure!(
+        !change.exists() || is_spent(ChangeFile::load(change)?),
+        "{} exists: delete it, or give another --change",
+        change.display()
+    );
+    copy::extend(path, roster)?;
+    ChangeFile::new(Change::to(roster).to_text()?).save(change)?;
+    Ok(say(format!(
+        "{}\nNext: have the holders run `tidewatch roster sign` on {}.",
+        end.account(roster),
+        change.display()
+    ))?)
+}
+
+async fn restore_node(config: &Path, place: &Place, copies: &[PathBuf]) -> anyhow::Result<()> {
+    let node = Node::load(config)?;
+    let (archive, end) = open(place, node.roster.clone()).await?;
+    let (roster, keys) = (archive.roster(), node.secret.public());
+    let id = roster
+        .find_node(&keys)
+        .context("the roster does not have this node, which joins as any newcomer does")?;
+
+    let mut file = ChangeFile::load_all(copies)?;
+    let terms = file.successor(roster)?.terms;
+    file.check_signatures(roster, terms)?;
+    let order =
+        file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
+    order.verify(roster, Purpose::Enact)?;
+    let closing = end.closing(roster, &order, id, &node.secret);
+
+    // Until it is whole, the folder has a lost journal, so a node that is started on half of it does no harm.
+    let folder = || node.config.data.display().to_string();
+    let mut store = Store::begin(node.disk()?, Owner::with_keys(roster, &keys)).map_err(|why| match why {
+        OpenError::AlreadyUsed => {
+            anyhow!("{} is not empty. If it is from a restore that failed, delete it", folder())
+        }
+        why => anyhow!("{}: {why}", folder()),
+    })?;
+    fill(&mut store, &archive, &end).await.with_context(|| place.to_string())?;
+    append(&mut store, &[closing.order.clone(), closing.mark.entry.clone()]).with_context(folder)?;
+    ensure!(store.frontier().root() == closing.mark.seal.head.root, "the archive has changed meanwhile");
+    store.declare_first_boot().with_context(folder)?;
+    warn(end.account(roster));
+    Ok(say(serde_json::to_string(&Transition { text: file.text, closing })?)?)
+}
+
+fn seal(paths: &[PathBuf], path: &Path) -> anyhow::Result<()> {
+    let (roster, mut votes) = (Roster::load(path)?, Vec::<Transition>::new());
+    let (params, mut signers) = (roster.params(), Signers::new(roster.params().nodes));
+    for path in paths {
+        let (name, text) =
+            (path.display(), fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
+        let vote: Transition = serde_json::from_slice(&text)
+            .map_err(|_| anyhow!("{name} is not what `tidewatch restore node` prints"))?;
+        let seal = &vote.closing.mark.seal;
+        vote.closing.verify_path(params.epoch).with_context(|| name.to_string())?;
+        let is_signed = seal.signers.fits(params.nodes)
+            && roster.check_votes(&seal.signers, &seal.head.message(&params), &seal.signature);
+        ensure!(is_signed, "{name} is not signed by a node of this roster");
+        ensure!(
+            votes.iter().all(|it| it.closing.mark.seal.head == seal.head),
+            "{name} is from another change, or an archive with another end"
+        );
+        ensure!(
+            seal.signers.iter().all(|node| !signers.contains(node)),
+            "{name} is from a node that has voted already"
+        );
+        signers.union_with(&seal.signers);
+        votes.push(vote);
+    }
+    let signatures = Vec::from_iter(votes.iter().map(|vote| vote.closing.mark.seal.signature));
+    let mut transition = votes.swap_remove(0);
+    let seal = &mut transition.closing.mark.seal;
+    seal.signers = signers;
+    seal.signature = VoteSignature::sum(&signatures).context("the votes cannot be joined")?;
+    let next = roster.follow(&transition)?;
+    copy::extend(path, &next)?;
+    let (epoch, index) = (next.params().epoch, next.first_index());
+    Ok(say(format!(
+        "Roster {epoch} is in force from index {index}. Give every node {}, and start them.",
+        path.display()
+    ))?)
+}
+
+/// The archive and its end, unless a node shows that the valley has more.
+async fn open(place: &Place, roster: Arc<Roster>) -> anyhow::Result<(Archive, End)> {
+    let archive = Archive::open(place, roster).await.with_context(|| place.to_string())?;
+    let end = End::of(&archive).await.with_context(|| place.to_string())?;
+    let http = &Http::new(archive.roster().clone());
+    let ask = async |node| Some((node, timeout(STATUS_TIME_MAX, http.status(node)).await.ok()?.ok()?));
+    let nodes = stream::iter((0..archive.roster().params().nodes as u16).map(NodeId));
+    let mut answers = nodes.map(ask).buffer_unordered(ASKED_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        // A node that is being rebuilt has the two entries of the closing more.
+        if let Some((node, status)) = answer.filter(|(_, status)| status.log_size > end.tree.size() + 2) {
+            anyhow::bail!(
+                "node {node} runs, and says that it has {} entries where the archive has {}. A valley with a disk left is not \
+                 restored: see \"Lost journals\" in docs/operating.md. If that node lies, stop it",
+                status.log_size,
+                end.tree.size()
+            );
+        }
+    }
+    drop(answers);
+    Ok((archive, end))
+}
+
+/// Copies the log, from a snapshot on if nodes need not keep what is before that.
+async fn fill(store: &mut Store, archive: &Archive, end: &End) -> anyhow::Result<()> {
+    let kept_since =
+        archive.roster().file().retention.as_ref().and_then(|it| end.seconds()?.checked_sub(it.keep_s()));
+    if let Some(seconds) = kept_since
+        && let Some((prefix, snapshot)) = archive.snapshot_until(seconds, end.tree.size()).await?
+    {
+        store.adopt(&prefix.tree, &snapshot)?;
+    }
+    let start = store.frontier().size();
+    let (bar, mut runs) =
+        (progress("restoring", end.tree.size() - start), pin!(archive.entries(start, &end.tree)));
+    for count in 1.. {
+        let Some((_, entries)) = runs.try_next().await? else { break };
+        append(store, &entries)?;
+        bar.inc(entries.len() as u64);
+        if count % CHECKPOINT_RUNS == 0 {
+            store.begin_checkpoint()?;
+        }
+    }
+    bar.finish_and_clear();
+    Ok(())
+}
+
+fn append(store: &mut Store, entries: &[Entry]) -> std::io::Result<()> {
+    // The store holds what it is given in memory until the call ends.
+    entries
+        .chunks(1 << 14)
+        .try_for_each(|run| store.append(run, &Vec::from_iter(run.iter().map(Entry::leaf))))
+}

@@ -1,0 +1,359 @@
+//! Restoring a valley, dropping its history and reading that back. The commands are those of `docs/archives.md`.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use serde_json::Value;
+use tidewatch_archive::{Archive, Copier, MadeUpLog, Place, Source};
+use tidewatch_node::{Condition, NodeStatus, RetentionStatus, free_addresses};
+use tidewatch_proof::{Entry, Receipt, Roster, secret_file};
+
+use crate::archives::load;
+use crate::changes::{enact, pilot, prepare_newcomer};
+use crate::harness::{Program, Site, eventually};
+
+const GUIDE: &str = include_str!("../../../../docs/archives.md");
+const DAY_S: u64 = 86_400;
+/// The entries of a made-up log that are older than the guide's retention, and those in all.
+const OLD: u64 = 12_000;
+const ALL: u64 = 14_000;
+
+/// A site, and what the guide's commands have started there.
+struct Guided {
+    site: Site,
+    archives: Vec<SocketAddr>,
+    started: Vec<(String, Option<Program>)>,
+}
+
+impl Guided {
+    fn new(site: Site) -> Self {
+        Self { site, archives: free_addresses(2).expect("free ports"), started: Vec::new() }
+    }
+
+    /// A valley with ten days of history, which it has from an archive. Sensor 7 has been silent for most of them.
+    fn old() -> (Self, MadeUpLog) {
+        let mut site = Site::laid_out();
+        site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
+        secret_file::create(&site.path("holder-0.key"), &site.valley.holders[0].seed())
+            .expect("room on the disk");
+        let now = UNIX_EPOCH.elapsed().expect("a clock").as_secs();
+        let mut log = MadeUpLog::new(site.valley.clone(), now - 10 * DAY_S);
+        log.grow_to(1000, 1..8);
+        log.grow_to(OLD, 1..7);
+        log.seconds = now - DAY_S;
+        log.grow_to(ALL, 1..7);
+        site.write("roster.toml", &site.valley.roster.to_toml());
+        site.write("first.toml", &site.read("roster.toml"));
+        tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+            for name in ["north", "south"] {
+                let archive =
+                    Archive::open_or_create(&Place::Folder(site.path(name)), log.roster(), 512).await;
+                let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+                while !copier.copy_towards(&log, log.size()).await.expect("room on the disk") {}
+            }
+        });
+        let mut guided = Self::new(site);
+        guided.restore();
+        (guided, log)
+    }
+
+    fn restore(&mut self) -> String {
+        (0..4).for_each(|node| {
+            fs::remove_dir_all(self.site.path(&format!("node-{node}/data"))).expect("it is there")
+        });
+        let said = self.follow("Every disk is lost");
+        self.site.write("nodes.toml", &self.site.read("roster.toml"));
+        self.site.start_all();
+        said
+    }
+
+    /// Runs the commands of a section, with free ports. Returns what they have printed.
+    fn follow(&mut self, section: &str) -> String {
+        let (_, section) =
+            GUIDE.split_once(&format!("\n## {section}\n")).expect("the guide has that section");
+        let block = section.split("```sh\n").nth(1).and_then(|rest| rest.split("```").next());
+        let mut said = String::new();
+        for line in block.expect("the section has commands").lines() {
+            let line = line.replace("127.0.0.1:7801", &self.archives[0].to_string());
+            let line = line.replace("127.0.0.1:7802", &self.archives[1].to_string());
+            if let Some(line) = line.strip_suffix('&') {
+                self.started.push((line.into(), Some(Program::spawn(&mut self.shell(line)))));
+            } else {
+                let output = self.shell(&line).output().expect("a shell");
+                assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+                said += &String::from_utf8_lossy(&output.stdout);
+            }
+        }
+        said
+    }
+
+    fn shell(&self, line: &str) -> Command {
+        let (mut command, script) = (Command::new("sh"), line.replacen("tidewatch ", "exec \"$0\" ", 1));
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(self.site.path(""));
+        command
+    }
+
+    /// Starts an archive again, with other words, and has it look around often.
+    fn restart(&mut self, archive: usize, edit: impl Fn(&str) -> String) {
+        self.started[archive].1 = None;
+        let line = edit(&self.started[archive].0) + " --every 200ms";
+        self.started[archive].1 = Some(Program::spawn(&mut self.shell(&line)));
+    }
+
+    fn wait_for_retention(&self, node: usize, wanted: impl Fn(&RetentionStatus) -> bool) -> NodeStatus {
+        self.site.wait_for_status(node, |status| status.retention.as_ref().is_some_and(&wanted))
+    }
+
+    /// Keeps the valley busy, so that its checkpoints come soon, until these nodes have dropped what they may.
+    fn wait_for_drops(&self, nodes: std::ops::Range<usize>) {
+        let floors = || {
+            Vec::from_iter(nodes.clone().map(|node| self.site.get(node, "/v1/status")["retention"].clone()))
+        };
+        eventually(
+            || format!("drops: {:#?}", floors()),
+            || {
+                load(&self.site, 200);
+                floors().iter().all(|it| it["floor"].as_u64() > Some(OLD - 1024)).then_some(())
+            },
+        );
+    }
+
+    /// Has every node take a checkpoint, at which it would drop what it has approved, and gives their floors.
+    fn floors_after_a_checkpoint(&mut self) -> Vec<Value> {
+        load(&self.site, 1);
+        (0..4).for_each(|node| self.site.node(node).stop());
+        let audit = self.site.run("audit --json node-0/data node-1/data node-2/data node-3/data", "");
+        self.site.start_all();
+        audit
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).expect("JSON")["floor"].clone())
+            .collect()
+    }
+
+    fn entries_on_disk(&self, node: usize) -> u64 {
+        let file = self.site.path(&format!("node-{node}/data/log-000000.entries"));
+        fs::metadata(file).expect("it is there").blocks() * 512
+    }
+}
+
+fn status_of(site: &Site, node: usize, path: &str) -> u16 {
+    let request =
+        ureq::get(format!("http://{}{path}", site.address(node))).config().http_status_as_error(false);
+    request.build().call().expect("an answer").status().as_u16()
+}
+
+#[test]
+fn a_valley_that_lost_every_disk_is_rebuilt_and_cannot_pass_for_the_old_one() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    enact(site, "revoke gauge-7");
+    let kept = site.submit(1, "level=1");
+    load(site, 5);
+    site.run("archive copy --once north", "");
+    load(site, 3);
+    site.write("lost.json", &site.submit(1, "level=2").to_string());
+    assert!(site.fail("restore propose north", "").contains("A valley with a disk left is not restored"));
+    let mut follower = site.spawn("tail --from 0");
+    follower.wait_for("level=2");
+    (0..4).for_each(|node| site.node(node).stop());
+    site.write("old.toml", &site.read("roster.toml"));
+    assert!(
+        Command::new("cp")
+            .args(["-a", "node-3/data", "old-data"])
+            .current_dir(site.path(""))
+            .status()
+            .is_ok()
+    );
+
+    assert!(guided.restore().contains("MISSING is whatever the valley saved after that"));
+    let site = &mut guided.site;
+    assert!(site.fail("restore node --config node-0/node.toml north", "").contains("another roster"));
+    assert!(site.fail("restore seal --roster old.toml vote-0.json vote-1.json", "").contains("3"));
+    let roster = Roster::load(&site.path("roster.toml")).expect("a sound roster");
+    serde_json::from_value::<Receipt>(kept.clone()).expect("a receipt").verify(&roster).expect("it holds");
+    assert_eq!(site.get(3, &format!("/v1/receipts/{}", kept["index"]))["entry"], kept["entry"]);
+    assert!(String::from_utf8_lossy(&site.output("verify lost.json", "").stderr).contains("epoch 2"));
+
+    let mut gauge = site.spawn("gauge --roster old.toml --key sensors/0.key --spool spool-0");
+    gauge.type_line("level=7");
+    gauge.wait_for("numbers 6 to 8");
+    eventually(|| "the gauge to go on".into(), || (site.get(0, "/v1/sensors/0")["last"] == 9).then_some(()));
+    (0..12).for_each(|_| _ = site.submit(2, "level=3"));
+    follower.wait_for("forked");
+    site.run("archive copy --once north", "");
+    site.run("audit north --node 0,3", "");
+
+    site.node(3).stop();
+    fs::remove_dir_all(site.path("node-3/data"))
+        .and_then(|()| fs::rename(site.path("old-data"), site.path("node-3/data")))
+        .expect("it is there");
+    site.start_node(3);
+    assert_eq!(site.node(3).exit_code(), Some(1));
+    assert!(site.node(3).has_said("fork"), "{:#?}", site.node(3).lines());
+}
+
+#[test]
+fn dropped_history_frees_the_disk_and_is_still_served() {
+    let (mut guided, log) = Guided::old();
+    let (logged, before) =
+        (guided.site.run("tail --from 0 --once --format csv", ""), guided.entries_on_disk(0));
+    assert!(
+        guided
+            .follow("Bounding the nodes' disks")
+            .contains("LETS NODES DELETE entries that are older than 7 days")
+    );
+    guided.wait_for_drops(0..4);
+    let (site, floor) =
+        (&guided.site, guided.wait_for_retention(0, |it| it.sound() == 2).retention.map(|it| it.floor));
+    assert!(floor <= Some(OLD), "young entries were dropped");
+    let grown = 100 * (site.get(0, "/v1/status")["log_size"].as_u64().expect("a size") - ALL);
+    assert!(guided.entries_on_disk(0) < before / 4 + grown);
+
+    assert!(site.run("tail --roster first.toml --from 0 --once --format csv", "").starts_with(&logged));
+    site.run("verify", &site.run("receipt 5", ""));
+    let entries_of = |sensor| log.entries.iter().filter(move |entry| entry.sensor().0 == sensor);
+    let hex = |entry: Option<&Entry>| hex::encode(entry.expect("an entry").bytes());
+    let again: Value =
+        serde_json::from_str(&site.run(&format!("submit --entry {}", hex(entries_of(3).nth(300))), ""))
+            .expect("JSON");
+    assert_eq!(log.entries[again["index"].as_u64().expect("an index") as usize].number(), 301);
+    assert_eq!(site.get(1, "/v1/sensors/7")["receipt"]["entry"], hex(entries_of(7).next_back()));
+    assert_eq!(site.get(1, "/v1/sensors/7/readings?before=9")["readings"][0]["reading"]["number"], 8);
+    site.submit(7, "level=1");
+    assert!(site.run("audit node-0/data north --node 1", "").contains("sound from index"));
+
+    // The north is down, and the south has lost a segment. All that either has is served.
+    fs::rename(guided.site.path("south/segments/000000/000000003.seg"), guided.site.path("aside"))
+        .expect("it is there");
+    guided.started[0].1 = None;
+    guided.restart(1, str::to_owned);
+    let site = &mut guided.site;
+    site.node(2).stop();
+    site.start_node(2);
+    eventually(
+        || "an old receipt".into(),
+        || (status_of_any(site, 2, "/v1/receipts/9000") == Some(200)).then_some(()),
+    );
+    assert_eq!(status_of(site, 2, "/v1/receipts/1600"), 503);
+    assert!(guided.wait_for_retention(2, |it| it.sound() == 0).summary.contains("No history is dropped"));
+    fs::rename(guided.site.path("aside"), guided.site.path("south/segments/000000/000000003.seg"))
+        .expect("it is there");
+    guided.wait_for_retention(2, |it| it.sound() == 1);
+    assert_eq!(status_of(&guided.site, 2, "/v1/receipts/1600"), 200);
+}
+
+fn status_of_any(site: &Site, node: usize, path: &str) -> Option<u16> {
+    Some(ureq::get(format!("http://{}{path}", site.address(node))).call().ok()?.status().as_u16())
+}
+
+#[test]
+fn nothing_is_dropped_while_an_archive_is_down_false_rotten_or_full() {
+    let (mut guided, _) = Guided::old();
+    let segment = guided.site.path("south/segments/000000/000000009.seg");
+    let sound = fs::read(&segment).expect("it is there");
+    // The archive does not know of this, so it vouches for the segment.
+    fs::write(&segment, [&sound[..sound.len() - 4000], &[0; 4000]].concat()).expect("room on the disk");
+    guided.follow("Bounding the nodes' disks");
+    let check = |guided: &mut Guided, trouble: &str| {
+        for node in 0..4 {
+            let has_it = |it: &RetentionStatus| {
+                it.archives.iter().any(|it| it.trouble.as_ref().is_some_and(|it| it.contains(trouble)))
+            };
+            let status = guided.wait_for_retention(node, |it| has_it(it) && it.sound() == 1);
+            assert!(
+                status.summary.contains("Archive \"south\"")
+                    && status.summary.contains("No history is dropped")
+            );
+        }
+        let metrics =
+            ureq::get(format!("http://{}/metrics", guided.site.address(0))).call().expect("an answer");
+        let metrics = metrics.into_body().read_to_string().expect("text");
+        assert!(
+            metrics.contains("tidewatch_sound_archives 1.0")
+                && metrics.contains("tidewatch_needed_archives 2.0")
+        );
+        assert_eq!(guided.floors_after_a_checkpoint(), [0; 4], "{trouble}");
+    };
+    check(&mut guided, "damaged");
+
+    guided.started[1].1 = None;
+    fs::write(&segment, sound).expect("room on the disk");
+    check(&mut guided, "cannot be read");
+
+    // The north's own objects and key, in the south's place.
+    assert!(
+        guided
+            .site
+            .fail("archive copy --key south.key --http 127.0.0.1:0 north", "")
+            .contains("another key vouches")
+    );
+    guided.restart(1, |line| line.replace("south", "north"));
+    check(&mut guided, "does not answer with the key");
+
+    // No segment can be written where a file has the folder's name.
+    guided.started[1].1 = None;
+    fs::remove_dir_all(guided.site.path("south/recent")).expect("it is there");
+    std::os::unix::fs::symlink("nowhere/at/all", guided.site.path("south/recent")).expect("the name is free");
+    guided.restart(1, str::to_owned);
+    eventually(
+        || "the archive to be stuck".into(),
+        || guided.started[1].1.as_ref()?.has_said("STUCK").then_some(()),
+    );
+    check(&mut guided, "stuck");
+
+    fs::remove_file(guided.site.path("south/recent")).expect("it is there");
+    guided.wait_for_drops(0..4);
+}
+
+#[test]
+fn a_blank_node_a_sleeper_and_a_newcomer_start_from_a_snapshot() {
+    let (mut guided, _) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.wait_for_drops(0..4);
+    let is_level = |status: &NodeStatus| {
+        status.condition == Condition::Healthy && status.retention.as_ref().is_some_and(|it| it.floor > OLD)
+    };
+
+    guided.site.nodes[3] = None;
+    let started = Instant::now();
+    guided.follow("A full disk");
+    guided.site.wait_for_status(3, is_level);
+    assert!(started.elapsed() < Duration::from_secs(30));
+    guided.site.nodes[0] = None;
+    guided.site.submit(1, "level=1");
+    assert_eq!(status_of(&guided.site, 3, "/v1/receipts/5"), 200);
+
+    // Node 0 comes back with a sound journal, and a log that ends before any peer's begins.
+    let site = &mut guided.site;
+    fs::remove_dir_all(site.path("node-0/data")).expect("it is there");
+    put_an_old_log(site, 0);
+    site.start_node(0);
+    site.wait_for_status(0, is_level);
+
+    let id = prepare_newcomer(site);
+    site.start_node(id);
+    enact(site, &format!("add node-{id}.toml"));
+    site.nodes[1] = None;
+    site.submit(1, "level=2");
+    assert!(site.node(id.into()).has_said("starts again from a snapshot"));
+    site.run(&format!("audit north --node 0,3,{id}"), "");
+}
+
+/// Gives a node the first entries of the log, as if it had slept since.
+fn put_an_old_log(site: &Site, node: u16) {
+    use tidewatch_protocol::Log;
+    let page: tidewatch_client::api::Page =
+        serde_json::from_value(site.get(1, "/v1/log?limit=1009")).expect("a page");
+    let disk = tidewatch_store::FolderDisk::open(&site.path(&format!("node-{node}/data"))).expect("a folder");
+    let owner = tidewatch_store::Owner::of(&site.valley.roster, tidewatch_proof::NodeId(node));
+    let mut store = tidewatch_store::Store::create(disk, owner).expect("it is empty");
+    let entries = &page.entries[..=page.entries.iter().rposition(Entry::is_mark).expect("a mark")];
+    store.append(entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).expect("room on the disk");
+    let round = entries[entries.len() - 1].number();
+    let head = tidewatch_proof::Head { round, size: store.frontier().size(), root: store.frontier().root() };
+    store.publish(site.valley.seal(head)).and_then(|()| store.begin_checkpoint()).expect("room on the disk");
+}
