@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Roster, SensorId, SensorRole};
+use tidewatch_proof::{Roster, SensorId};
 
 use crate::{LAG_MS, Rule, Take};
 
@@ -58,8 +58,7 @@ impl Rule {
         }
         self.enrolled.epoch = roster.params().epoch;
         if self.enrolled.is_all {
-            let gauges =
-                (0..).map(SensorId).zip(roster.sensors()).filter(|(_, it)| it.role == SensorRole::Gauge);
+            let gauges = (0..).map(SensorId).zip(roster.sensors());
             self.gauges = gauges.map(|(id, it)| (id, it.name.clone())).collect();
             self.enrolled.counts = roster.earlier_sensor_counts().collect();
         }

@@ -2,19 +2,18 @@
 
 use std::num::NonZeroU32;
 
-use tidewatch_proof::{SensorId, SensorRole, Valley};
+use tidewatch_proof::{SensorId, Valley};
 use tidewatch_rules::Answer::{Alert, Clear, Unknown};
 
 use crate::log::*;
 
 const SILENCE: &str = "kind = 'level'; take = 'silence'; above = 3";
 
-/// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period. The fourth sensor is an archive.
+/// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period.
 fn paced(keys: &str) -> Log {
-    let valley = Valley::with([1; 32], 4, 4, |file| {
+    let valley = Valley::with([1; 32], 4, 3, |file| {
         file.sensors[0].period_s = NonZeroU32::new(10);
         file.sensors[1].period_s = NonZeroU32::new(60);
-        file.sensors[3].role = SensorRole::Archive;
     });
     Log::in_valley(&valley.expect("a sound valley"), keys)
 }
