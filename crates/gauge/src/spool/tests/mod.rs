@@ -169,6 +169,18 @@ fn a_head_in_a_lasting_bad_sector_of_both_files_does_not_stop_the_gauge() {
 }
 
 #[test]
+fn a_spool_with_no_third_copy_of_its_head_gets_one_at_its_start() {
+    for head in 0..2 {
+        let disk = MemoryDisk::new();
+        take(&mut open(&disk), 0..2, false).unwrap();
+        lose_third_copies(&disk);
+        try_open(&disk).unwrap();
+        FILES.iter().for_each(|name| disk.flip(name, head * PAGE));
+        assert_eq!(drain(&mut open(&disk)), [0, 1]);
+    }
+}
+
+#[test]
 fn a_spool_with_no_parity_or_a_stale_one_gets_one_at_its_start() {
     for is_stale in [false, true] {
         let disk = MemoryDisk::new();
