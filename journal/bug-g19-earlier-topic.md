@@ -1,6 +1,6 @@
 # G19. After a change of topic, MQTT messages were logged twice
 
-Status: partly fixed. A session whose topic cannot be left has since come to be [discarded](mqtt-sessions.md#a-topic-that-cannot-be-left).
+Status: fixed, but for one instant. Copies are now [counted by their filters](losing-a-row.md#a-change-of-topic). A session whose topic cannot be left has since come to be [discarded](mqtt-sessions.md#a-topic-that-cannot-be-left).
 
 ## How it showed
 

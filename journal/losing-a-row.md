@@ -57,15 +57,70 @@ These are three alternating dry runs of development builds, on a busy machine.
 | 20 MB in a file | 2.2 to 3.4 s, 251 MB, 1 row signed | 0.2 to 0.3 s, 37 MB, none | A scanner of brackets finds its end |
 | 20 MB in a pipe | 7.9 to 10.8 s, up to 251 MB, 43 or 44 signed | 0.6 s, up to 109 MB, none | That, and an unfinished record is stored only each time that it has doubled |
 
+## A page that is bad in both files
+
+It cost up to 292 rows, where two bad pages cost 0.1.0 about 44. A head or the index that neither file could read stopped the start. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| At most 44 rows to a page | A row then takes 186 bytes again, and the memory of repeats shrinks six times |
+| A third file | Rows of over 12 values would take more room than in 0.1.0 |
+| Reed-Solomon over four files | It costs no room, but a new format and a page of 8 KiB |
+| Go on from the older head | It starts, and loses the last commit. In a trial that was up to 727 rows of a file |
+| One page of parity over all pages in use, and a third copy of the head in the hint's page | 8 KiB in all, and no change of format. What it rebuilds is checked against the page's link, so it need not be part of the commit |
+
+Two things were wrong at first. The parity read new pages back, and so left out one that had gone into a bad sector. The seeded test found that.
+And a spool from before this change had no third copy until its next commit. Forty real spools of 1,000 rows, each with two pages overwritten, found that: one lost rows, and two in the next run. Since the fix, none has.
+A bad older head is still named as damage, since an unsynced hint cannot prove that it was the older.
+
+## A change of topic
+
+[G19](bug-g19-earlier-topic.md) had weighed subscription identifiers, and found that they cannot say which message a copy is a copy of. They need not. Between the grant of the new topic and the end of the old,
+a message is logged as often as any one filter has brought it. Nothing is dropped unless its twin is stored. Counting from the connection's start would let a backlog of equal tips swallow later ones.
+
+| One run each | Sent | Doubled | Lost |
+|---|--:|--:|--:|
+| rumqttd 0.20, one change, before | 438 | 91 | 1, behind the gap |
+| The same, after | 441 | 0 | 0 |
+| The same with equal messages | 429 | 0 | 1, behind the gap |
+| Mosquitto, 16 changes at about 700 messages a second, before | 14,407 | 0 | 0 |
+| The same, after | 18,985 | 3 | 0 |
+| The same with equal messages | 14,915 | 3 | 0 |
+
+The doubles at Mosquitto were not traced. By reading, they are copies from the instant between the two requests, which wait behind a backlog and so come after the answers. Two true tips look the same there.
+
+## A second set of files
+
+61 small inputs were model-written after In-Situ, OTT, ZRXP, BoM, SMHI, eHYD, KNMI, NDBC, Davis, HOBO, JMA, Open-Meteo, SensorThings and others. Five clean ones also went through 240 ordinary variants, and none of those was misread.
+
+| Fault | Fix |
+|---|---|
+| NDBC writes `MM` for no value, which is also its month's name. That row passed for a header, and cost all behind it | A line with a time in the time's place is a row |
+| `T` found the column `t` | A name in its own case comes first |
+| With OTT's headings ignored, a battery was signed as a level, and nothing could choose a block | `section` |
+| A header in a comment, JSON by columns or with times as names, grouped thousands, and a time that loses its `00:00` could not be declared | Each now can |
+| Vaisala's `0.10M` is millimetres, and the message advised metres | `M` is no unit of rain |
+| An empty list from a poll was a fault, and with a digit near it a gap | It is no fault |
+
+Still refused, with a reason: SDI-12 with a time before each line, `NaN` in JSON, a line break in a cell, and rows that are narrower than their header. A unit in a field of its own is not checked, since only a word could show which field that is.
+
+A million rows of two values are stored in about 12 s, and logged in 205 s by four nodes on the gauge's four cores, in 88 MB. The same rows again take 9 s. Those are single runs of a development build on a busy machine.
+
 ## Wear
 
-A reading writes 41 kB if the file system is synced after each, and the aim was 16. A script that only overwrites pages, on a loop device under ext4, wrote 20.5 kB for one, 24.6 for two and 32.8 for four.
-So no store in files meets the aim there. Dropping `settled` and the intake's page might save 8 kB, at the price of repeated receipts and of rows lost to kills. Nothing was changed.
+A reading writes 41 kB if the file system is synced after each, and the aim was 16. `benchmarks/wear.py` parts that: a program that changes one byte writes 20.5 kB there, of which 16.4 are ext4's journal for the file's time.
+No write through a file, a mapping or direct I/O leaves that time alone. So no store in files meets the aim on ext4's defaults, and with `lazytime` ours writes 12.4 kB from a file and 16.5 from a pipe.
+
+The third copy of the head first doubled those, since its file grew by 14 bytes with each reading, and each new length is journalled. It now grows by pages.
+A file more also pushed the hint's inode into a second block, which cost 8 kB until it was made before the parity. We take that to be why a pipe's intake costs 12 kB, and not 4.
+
+## Shared memory
+
+`/dev/shm` holds rows only when the disk has no room at all, and loses them at a reboot. To delete it would save about 50 lines, since the import of old spools needs the rest.
+It would also drop a port's rows that 0.1.0 keeps through a kill. So it stays, and [its limit](../docs/spool.md#when-all-room-is-gone) is stated.
 
 ## What is left
 
-- A head or the index that cannot be read in both files stops the start. Going on would give up a commit that may recover.
+- Three bad pages, of which two are one page's copies and the third is the parity, cost that page's rows. So do two pages that are each bad in both files.
 - Refused rows past their share are dropped, since they must leave room for readings.
-- A message that fits both topics during a change is doubled. MQTT does not show that it is one.
 - The rows of one document are all in memory at once, several times over.
-- JSON with an array for each column cannot be declared, and is refused with a reason.
