@@ -119,6 +119,27 @@ func TestReceiptsAreJudgedAcrossEpochs(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTrueChangeIsFollowed(t *testing.T) {
+	var file struct{ Roster string }
+	if err := json.Unmarshal(read(t, "changes.json"), &file); err != nil {
+		t.Fatal(err)
+	}
+	type published struct {
+		What   string
+		Valid  bool
+		Change change
+	}
+	for _, v := range vectors[published](t, "changes.json", "changes") {
+		roster, err := ParseRoster(file.Roster)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err = roster.follow(v.Change); (err == nil) != v.Valid || (roster.Epoch == 3) != v.Valid {
+			t.Errorf("%s is misjudged: %v", v.What, err)
+		}
+	}
+}
+
 func publishedRoster(t *testing.T) *Roster {
 	roster, err := ParseRoster(string(read(t, "roster.toml")))
 	if err != nil {

@@ -186,6 +186,15 @@ def test_a_false_change_leaves_the_roster_as_it_was(published):
         roster.follow(true)
 
 
+def test_only_the_true_change_is_followed(published):
+    vectors = loads(published("changes.json"))
+    for case in vectors["changes"]:
+        roster = Roster(vectors["roster"])
+        with nullcontext() if case["valid"] else pytest.raises(Invalid):
+            roster.follow(case["change"])
+        assert roster.epoch == 2 + case["valid"], case["what"]
+
+
 def test_a_later_mark_bounds_the_time_of_a_seal(roster, marks):
     for case in marks["bounded_proofs"]:
         proof = TimeProof.from_json(case["proof"])

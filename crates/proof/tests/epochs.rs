@@ -1,5 +1,8 @@
-//! Following a roster through its changes. `REWRITE=1 cargo test` writes `docs/vectors/rosters.*` anew.
+//! Following a roster through its changes. `REWRITE=1 cargo test` writes `docs/vectors/rosters.*` and `changes.json` anew.
 #![cfg(test)]
+
+#[path = "epochs/false_changes.rs"]
+mod false_changes;
 
 use std::path::Path;
 use std::{env, fs};
@@ -113,12 +116,16 @@ fn a_key_holds_exactly_at_the_indices_of_its_epochs_as_the_vectors_say() {
     let Params { epoch, seated_in, .. } = roster.params();
     let vectors = json!({ "epoch": epoch, "seated_in": seated_in, "hash": hex::encode(roster.hash()), "receipts": receipts });
     for (name, content) in [("rosters.toml", text), ("rosters.json", format!("{vectors:#}\n"))] {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors").join(name);
-        if env::var_os("REWRITE").is_some() {
-            fs::write(&path, &content).unwrap();
-        }
-        assert_eq!(fs::read_to_string(path).unwrap(), content);
+        publish(name, &content);
     }
+}
+
+fn publish(name: &str, content: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors").join(name);
+    if env::var_os("REWRITE").is_some() {
+        fs::write(&path, content).unwrap();
+    }
+    assert_eq!(fs::read_to_string(path).unwrap(), content);
 }
 
 #[test]

@@ -173,6 +173,24 @@ fn walk(
 }
 
 #[test]
+fn only_the_true_change_of_the_vectors_is_followed() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../docs/vectors/changes.json")).unwrap();
+    let (roster, cases) =
+        (Roster::from_toml(vectors["roster"].as_str().unwrap()).unwrap(), &vectors["changes"]);
+    let next = roster.follow(&serde_json::from_value(cases[0]["change"].clone()).unwrap()).unwrap();
+    for case in cases.as_array().unwrap().iter().filter(|case| !case["parts"].is_null()) {
+        let walked = walk(edition(&roster), &[&next], 0.0, |name, payload| {
+            *payload = hex::decode(case["parts"][str::from_utf8(name).unwrap()].as_str().unwrap()).unwrap();
+        });
+        let expected = Vec::from_iter(
+            [&roster, &next].map(edition).into_iter().take(1 + usize::from(case["valid"] == true)),
+        );
+        assert!(walked.editions == expected, "{}", case["what"]);
+    }
+}
+
+#[test]
 fn a_sleeper_follows_every_change_of_nodes_and_holders_through_loss() {
     let history = History::long();
     let walked =
