@@ -4,6 +4,7 @@
 //! that nothing verifies but what was signed.
 
 mod ed25519;
+mod epochs;
 mod files;
 mod gauge;
 mod node;
@@ -26,8 +27,10 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 16] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
+    Target { name: "sleeper", run: epochs::sleeper, seeds: epochs::sleeper_seeds },
+    Target { name: "change", run: epochs::change, seeds: epochs::change_seeds },
     Target { name: "datagram", run: wire::datagram, seeds: wire::datagram_seeds },
     Target { name: "entries", run: wire::entries, seeds: wire::entries_seeds },
     Target { name: "proofs", run: wire::proofs, seeds: wire::proofs_seeds },
