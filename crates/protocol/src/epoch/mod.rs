@@ -11,6 +11,8 @@ mod chain;
 mod download;
 mod learner;
 mod letters;
+#[cfg(test)]
+mod model;
 mod seat;
 mod survey;
 mod upload;
@@ -186,6 +188,8 @@ impl Member {
             trust_lost_journal,
             chain,
         };
+        // A machine must never listen in an epoch that the given roster has ended, where retired keys can seal anything.
+        member.chain.take_supplied(&*member.keys);
         member.take_seat(now)?;
         Ok(member)
     }

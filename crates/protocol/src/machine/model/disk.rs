@@ -1,5 +1,6 @@
 //! A disk whose syncs and checkpoints end only when the checker says so.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -11,7 +12,7 @@ use crate::{Journal, Log, Recovered};
 
 /// A handle on a disk, which outlives the node that uses it.
 #[derive(Clone, Default)]
-pub(super) struct Disk(Arc<Mutex<Contents>>);
+pub(crate) struct Disk(Arc<Mutex<Contents>>);
 
 #[derive(Default)]
 pub(super) struct Contents {
@@ -33,10 +34,10 @@ struct Entries {
 }
 
 /// A disk as one life of a node sees it, with the entries that no checkpoint covers yet.
-pub(super) struct Mounted(Disk, Entries);
+pub(crate) struct Mounted(Disk, Entries);
 
 impl Disk {
-    pub(super) fn lost() -> Self {
+    pub(crate) fn lost() -> Self {
         Self(Arc::new(Mutex::new(Contents { is_lost: true, ..Contents::default() })))
     }
 
@@ -45,7 +46,7 @@ impl Disk {
     }
 
     /// What a node finds after a power cut that spared at most so many of the unsynced records.
-    pub(super) fn mount(&self, spared: usize) -> (Mounted, Recovered) {
+    pub(crate) fn mount(&self, spared: usize) -> (Mounted, Recovered) {
         let disk = &mut *self.contents();
         disk.records.truncate(disk.durable + if disk.is_lost { 0 } else { spared });
         (disk.durable, disk.syncing, disk.checkpointing) = (disk.records.len(), 0, None);
@@ -54,17 +55,25 @@ impl Disk {
         (Mounted(self.clone(), disk.log.clone()), recovered)
     }
 
+    /// Tells disks apart, but for the order and the number of equal records.
+    pub(crate) fn summary(&self) -> String {
+        let Contents { records, durable, syncing, is_lost, log, checkpointing } = &*self.contents();
+        let records = [&records[..*durable], &records[*durable..]].map(BTreeSet::from_iter);
+        let logs = [Some(log), checkpointing.as_ref()].map(|log| log.map(|log| log.entries.len()));
+        format!("{:?}", (records, *syncing > 0, is_lost, logs))
+    }
+
     pub(super) fn is_syncing(&self) -> bool {
         self.contents().syncing > 0
     }
 
-    pub(super) fn end_sync(&self) {
+    pub(crate) fn end_sync(&self) {
         let disk = &mut *self.contents();
         disk.durable += std::mem::take(&mut disk.syncing);
         disk.is_lost &= disk.durable == 0;
     }
 
-    pub(super) fn end_checkpoint(&self) {
+    pub(crate) fn end_checkpoint(&self) {
         let disk = &mut *self.contents();
         if let Some(log) = disk.checkpointing.take() {
             disk.log = log;

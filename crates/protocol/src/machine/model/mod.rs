@@ -19,12 +19,13 @@ use tidewatch_proof::{
     VoteSignature,
 };
 
+pub(crate) use self::disk::Disk;
 use crate::Keys;
 use crate::safety::order::Edges;
 use crate::wire::coding::Shape;
 use crate::wire::message::encode;
 use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
-use crate::wire::vote::{Aggregate, Slot, Statement};
+use crate::wire::vote::{Aggregate, Slot, Stage, Statement};
 
 /// The correct nodes are 0, 1 and 2.
 const CORRECT: usize = 3;
@@ -39,6 +40,32 @@ fn params(lanes: u8, rounds: Round) -> Params {
 /// A node of such a valley with one lane, just started.
 pub(super) fn new_machine() -> super::Machine {
     node::Node::new(params(1, 1), NodeId(0)).machine
+}
+
+/// Has a machine echo nil or a vertex in its epoch's first slot, if `Safety` permits that. Returns whether it has signed.
+pub(crate) fn try_to_echo(machine: &mut super::Machine, disk: &Disk, is_for_vertex: bool) -> bool {
+    let base = machine.cx.params.base();
+    let slot = Slot { round: base + 1, lane: 0 };
+    let vertex = vertex(&machine.cx.params, slot, Edges { base, links: None }, 0);
+    let choice = is_for_vertex.then(|| vertex.header().digest());
+    if is_for_vertex && machine.dag.vertices(slot).next().is_none() {
+        machine.keep(vertex);
+    }
+    let super::Machine { cx, dag, safety, storage, .. } = machine;
+    if safety.permits(dag, Stage::Echo, slot, choice) {
+        safety.cast(dag, &mut cx.wal, Stage::Echo, slot, choice);
+    }
+    let is_cast = safety.vote(Stage::Echo, slot) == Some(choice);
+    let statement = Statement::Slots { stage: Stage::Echo, round: slot.round, choices: vec![(0, choice)] };
+    // One sync may be under way already, and the vote needs the next.
+    is_cast
+        && (0..3).any(|_| {
+            let has_signed = safety.sign(&cx.params, &*cx.keys, &mut cx.wal, &statement).is_some();
+            cx.wal.sync(&mut **storage).unwrap();
+            disk.end_sync();
+            cx.wal.poll(&mut **storage).unwrap();
+            has_signed
+        })
 }
 
 /// The sensor that only this slot carries, so that a log shows which slots it has kept.
@@ -81,7 +108,7 @@ fn with_liar(statement: Statement, correct: impl Iterator<Item = NodeId>) -> Agg
 }
 
 /// Signatures are taken on trust, since the checker itself keeps track of who has signed what.
-struct TrustingKeys;
+pub(crate) struct TrustingKeys;
 
 impl Keys for TrustingKeys {
     fn sign_vote(&self, _: &[u8]) -> VoteSignature {
