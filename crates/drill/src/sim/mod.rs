@@ -20,6 +20,7 @@ mod host;
 mod meter;
 mod post;
 mod questions;
+mod retired;
 mod sensors;
 mod signatures;
 mod site;
@@ -47,6 +48,8 @@ use crate::scenario::Scenario;
 pub struct Options {
     /// Use BLS and Ed25519, not the stand-in.
     pub real_signatures: bool,
+    /// Whether the authority signs a rival to each change, and an attacker signs on with the keys of nodes that have left.
+    pub hostile_past: bool,
     /// The threads to run sites on. It changes how long a run takes, and nothing in it.
     pub threads: usize,
     /// The mean time of a sync on a healthy disk.
@@ -70,6 +73,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             real_signatures: false,
+            hostile_past: false,
             threads: 1,
             sync: Duration::from_millis(1),
             cpu_factor: 1.0,

@@ -32,7 +32,7 @@ impl Site {
     }
 
     /// Hands each of its nodes what the authority has for it.
-    pub(super) fn tell_hosts(&mut self, now: Duration, inputs: impl Fn(&Host) -> Vec<Input>) {
+    pub(super) fn tell_hosts(&mut self, now: Duration, mut inputs: impl FnMut(&Host) -> Vec<Input>) {
         for host in once(&mut self.host).chain(&mut self.other).filter(|host| host.standing().is_some()) {
             for input in inputs(host) {
                 host.accept(now, input, &mut self.post);

@@ -119,7 +119,7 @@ impl World {
         Ok(Self {
             sites,
             checker: Checker::new(scenario, signatures.begin_epoch(&signatures.roster), &correct, &watched),
-            authority: Authority::new(scenario, signatures.clone()),
+            authority: Authority::new(scenario, options, signatures.clone()),
             signatures,
             now: Duration::ZERO,
             scenario: scenario.clone(),
@@ -162,7 +162,7 @@ impl World {
             self.take_step();
         }
         if self.authority.deadline() <= self.now {
-            self.authority.look(self.now, &mut self.sites, self.plan.faults(), &self.checker);
+            self.authority.look(self.now, &mut self.sites, self.plan.faults(), &mut self.checker);
             self.touch();
         }
         goes_on
@@ -222,7 +222,13 @@ impl World {
             {
                 self.checker.follow(roster, self.signatures.begin_epoch(roster));
                 self.heads.begin_epoch(&roster.params());
-                self.authority.roster = roster.clone();
+                self.authority.follow(roster.clone());
+            }
+            if let Evidence::Followed(roster) = evidence
+                && !self.authority.is_true(roster)
+            {
+                self.checker
+                    .violation(Promise::OneOrder, format!("there are two rosters {}", roster.params().epoch));
             }
         }
         if self.authority.roster.params().epoch > epoch {

@@ -65,7 +65,9 @@ pub(super) struct Host {
     /// Its number in the directory, its keys, and the roster that its config names.
     pub(super) number: NodeId,
     public: NodePublic,
-    roster: Arc<Roster>,
+    pub(super) roster: Arc<Roster>,
+    /// The epoch of the roster that its config named at its last start.
+    pub(super) started_in: u32,
     signatures: Arc<Signatures>,
     options: Options,
     /// When the load starts.
@@ -133,6 +135,7 @@ impl Host {
             number: me,
             public: signatures.roster.nodes()[me.index() % params.nodes].keys,
             roster: signatures.roster.clone(),
+            started_in: 1,
             signatures,
             options: options.clone(),
             origin: options.warm_up,
@@ -267,6 +270,7 @@ impl Host {
         if self.is_vacant {
             return;
         }
+        self.started_in = self.roster.params().epoch;
         let Counts { syncs, refusals, .. } = self.disk.counts();
         self.old_refusals = refusals;
         match self.boot(now) {

@@ -25,6 +25,14 @@ fn the_first_seeds_of_the_swarm_keep_every_promise_while_the_valley_grows_and_sh
 }
 
 #[test]
+fn the_first_seeds_of_the_swarm_keep_every_promise_among_retired_keys_and_rival_orders() {
+    let valleys = Valleys { changing: true, retiring: true, ..Valleys::default() };
+    let tally = swarm::hunt((1..31, valleys), 2, None, &|_, _| {}).unwrap();
+    assert_eq!((tally.seeds, &tally.failures), (30, &Default::default()));
+    assert!(tally.faults["retired-key"] > 10_000);
+}
+
+#[test]
 fn the_log_pauses_for_under_a_second_as_a_pilot_grows_fivefold_and_its_founders_leave() {
     let valley = "founders = 4\nload = { sensors = 100, period_ms = 500 }\nexpect = { stall_ms = 1000, p99_ms = 3000 }\n";
     let events = change("add", "all") + &change("remove", "reach:0-0.5").replace("at = 1", "at = 4");
