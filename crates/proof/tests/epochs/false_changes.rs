@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// What a forger chooses. The default is the truth.
+/// What a forger chooses.
 #[derive(Clone)]
 struct Forgery {
     text: ChangeText,
@@ -71,21 +71,43 @@ fn parts(roster: &Roster, closing: &Closing, next: &Successor, shown: &Successor
     })
 }
 
+/// The change that gives this node the first seat.
+fn seating(story: &Story, node: &NodeSecret) -> (ChangeText, Successor) {
+    let record = NodeRecord { keys: node.public(), ..story.roster().nodes()[0].clone() };
+    let text = story.change(|it| it.nodes.extend([(NodeId(0), record)])).to_text().unwrap();
+    (text.clone(), Successor::new(story.roster(), &text).unwrap())
+}
+
+fn sign(by: &Valley, places: &[usize], network: &Hash, purpose: Purpose, terms: Terms) -> Order {
+    Order::sum(terms, places.iter().map(|&it| (it, by.holders[it].sign(network, purpose, &terms)))).unwrap()
+}
+
+/// Only the first case is true. The `misplaced` have no parts.
+fn judge(
+    roster: &Roster,
+    [next, rival]: [&Successor; 2],
+    cases: &[(&str, Transition)],
+    misplaced: &[(&str, Transition)],
+) {
+    let mut changes = Vec::new();
+    for (place, (what, change)) in cases.iter().chain(misplaced).enumerate() {
+        assert_eq!(roster.follow(change).is_ok(), place == 0, "{what}");
+        let ordered = Order::of(&change.closing.order).unwrap().terms.text;
+        let [described, shown] =
+            [ordered, change.text.id()].map(|it| if it == rival.terms.text { rival } else { next });
+        let parts = (place < cases.len()).then(|| parts(roster, &change.closing, described, shown));
+        changes.push(json!({ "what": what, "valid": place == 0, "change": change, "parts": parts }));
+    }
+    publish("changes.json", &format!("{:#}\n", json!({ "roster": roster.to_toml(), "changes": changes })));
+}
+
 #[test]
 fn only_the_true_change_is_followed_as_the_vectors_say() {
     let mut story = Story::new();
     let earlier = story.change_gauges();
     let (roster, network, round) = (story.roster(), story.first.params().network, story.round());
     let strangers = Valley::new([9; 32], 5, 0).unwrap().with_authority(&[9; 32], 3, None).unwrap();
-    let [(text, next), (rival_text, rival)] = [3, 4].map(|stranger| {
-        let record = NodeRecord { keys: strangers.nodes[stranger].public(), ..roster.nodes()[0].clone() };
-        let text = story.change(|it| it.nodes.extend([(NodeId(0), record)])).to_text().unwrap();
-        (text.clone(), Successor::new(roster, &text).unwrap())
-    });
-    let sign = |by: &Valley, places: &[usize], network, purpose, terms| {
-        Order::sum(terms, places.iter().map(|&it| (it, by.holders[it].sign(network, purpose, &terms))))
-            .unwrap()
-    };
+    let [(text, next), (rival_text, rival)] = [3, 4].map(|it| seating(&story, &strangers.nodes[it]));
     let (valley, terms) = (&story.valley, next.terms);
     let order = sign(valley, &[0, 2], &network, Purpose::Enact, terms);
     let mark = Mark { round, is_closing: true, roster: terms.roster, ..Mark::default() };
@@ -146,14 +168,5 @@ fn only_the_true_change_is_followed_as_the_vectors_say() {
         ("a closing in an earlier epoch's round", forge(&|it| it.mark.round = 1)),
         ("a closing sealed in a later epoch", forge(&|it| it.sealed_in += 1 << 40)),
     ];
-    let mut changes = Vec::new();
-    for (place, (what, change)) in cases.iter().chain(&misplaced).enumerate() {
-        assert_eq!(roster.follow(change).is_ok(), place == 0, "{what}");
-        let is_rival = Order::of(&change.closing.order).unwrap().terms == rival.terms;
-        let (described, shown) =
-            (if is_rival { &rival } else { &next }, if change.text == rival_text { &rival } else { &next });
-        let parts = (place < cases.len()).then(|| parts(roster, &change.closing, described, shown));
-        changes.push(json!({ "what": what, "valid": place == 0, "change": change, "parts": parts }));
-    }
-    publish("changes.json", &format!("{:#}\n", json!({ "roster": roster.to_toml(), "changes": changes })));
+    judge(roster, [&next, &rival], &cases, &misplaced);
 }
