@@ -4,7 +4,7 @@
 
 A gauge whose own node lies lost 0.75 s at p99, whatever the ordering, and single readings waited 12 s. The client had 1,315 lines for
 judging nodes: cures, trials, excuses, witnesses and two kinds of doubt, each added for one trace. No other client could have copied them.
-They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 757 lines. We had aimed at 657. The judgement is 150 of them. The rest
+They are replaced by [one paragraph](../docs/retries.md) and 757 lines. We had aimed at 657. The judgement is 150 of them. The rest
 repeats what was lost, keeps the window over a backlog, and checks answers. The rules as they stand are [the last that we tried](#votes).
 
 Figures are simulated unless marked. `lying-homes.toml` is cut to 61 nodes and 600 gauges, with five lanes and a pace of 200 ms as in a

@@ -45,6 +45,10 @@ def saved(receipt):
     return {"outcomes": [{"state": "saved", **receipt}], "seal": receipt["seal"]}
 
 
+def waiting(lag_ms):
+    return {"outcomes": [{"state": "waiting"}], "seal": None, "lag_ms": lag_ms}
+
+
 @pytest.fixture
 def any_nonce(monkeypatch):
     """Lets every true mark count as fresh, since the vectors cannot hold a nonce that is drawn now."""
@@ -104,11 +108,11 @@ def test_liars_in_a_row_do_not_hold_an_entry_up(roster, vectors, answers, hold_s
 def test_liars_cannot_hide_the_end_of_a_stall(roster, vectors, answers):
     """The correct node truly says at first that the log is slow. The two liars never let go."""
     roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(7)]
-    true, ended, lags = vectors["receipts"][0], Event(), iter([5000])
+    true, ended, stalled = vectors["receipts"][0], Event(), iter([waiting(5000)])
     client = Client(roster, node=0, patience=60)
     *liars, correct = islice(client._order, 3)
     answers.update({node: lambda: ended.wait(20) for node in liars})
-    answers[correct] = lambda: {**saved(true), "lag_ms": next(lags, 300)}
+    answers[correct] = lambda: next(stalled, {**saved(true), "lag_ms": 300})
     started = time.monotonic()
     try:
         client.submit(Entry.from_hex(true["entry"]))
@@ -134,25 +138,36 @@ def test_a_node_whose_request_ended_in_a_stall_is_asked_again(roster, vectors, a
         ended.set()
 
 
-def test_a_slow_log_gets_one_copy_of_an_entry(roster, vectors, answers, monkeypatch):
-    monkeypatch.setattr("tidewatch.hedges._PAUSE_S", 60)
-    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(25)]
-    true, surveyed, paths = vectors["receipts"][0], Event(), []
-    answers.update({node: {"lag_ms": 5000} for node in range(1, 25)})
-    answers[0] = lambda: surveyed.wait(60) and saved(true)
+def test_a_slow_log_gets_marked_copies_within_the_budget(roster, vectors, answers):
+    """Nodes hold a marked copy unchecked while their logs are slow."""
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
+    true, asked, stall_ends = vectors["receipts"][0], [], time.monotonic() + 5
+    answers.update({node: waiting(60_000) for node in range(1, 100)})
+    answers[0] = lambda: waiting(60_000) if time.monotonic() < stall_ends else saved(true)
     client = Client(roster, node=0, patience=60)
     request = client._request
-
-    def note(node, path, *rest):
-        answer = request(node, path, *rest)
-        paths.append(path)
-        if len(paths) == 8:
-            surveyed.set()
-        return answer
-
-    client._request = note
+    client._request = lambda node, path, *rest: asked.append((node, path)) or request(node, path, *rest)
     client.submit(Entry.from_hex(true["entry"]))
-    assert (paths.count("/v1/lag"), len(paths), client.node) == (7, 9, 0)
+    assert all(("age_ms" in path) == (node != 0) for node, path in asked)
+    assert (len({node for node, _ in asked}), client.node) == (1 + 11, 0)
+
+
+def test_a_censor_that_hands_over_true_receipts_is_left(roster, vectors, answers):
+    """The entry is saved only once a helper has it. The censor is then first with the receipt."""
+    true, copied, client = vectors["receipts"][0], Event(), Client(roster, node=0)
+
+    def request(node, path, body, hear):
+        hear(0.01)
+        if node != 0:
+            time.sleep(0.2)
+            copied.set()
+            time.sleep(0.2)
+        copied.wait(20)
+        return saved(true)
+
+    client._request = request
+    client.submit(Entry.from_hex(true["entry"]))
+    assert client.node != 0
 
 
 def test_following_moves_past_false_and_withheld_pages(roster, vectors, answers):

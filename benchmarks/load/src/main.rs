@@ -32,6 +32,7 @@ const AFTERMATH_S: f64 = 6.0;
 
 /// Offers real nodes an open load, and reports what they log.
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Options {
     /// The nodes' program.
     #[arg(long, default_value = "target/release/tidewatch")]

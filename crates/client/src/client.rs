@@ -178,7 +178,7 @@ impl Task {
 
     fn act(&mut self, action: Action) {
         match action {
-            Action::Send(request) | Action::AskLag(request) => {
+            Action::Send(request) => {
                 let id = request.id;
                 let answers = self.transport.submit(request).map(Some).chain(stream::iter([None]));
                 let (answers, handle) = stream::abortable(answers.map(move |answer| (id, answer)));

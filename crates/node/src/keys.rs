@@ -17,11 +17,31 @@ pub(crate) static CHECKED_ENTRIES: AtomicU64 = AtomicU64::new(0);
 pub(crate) struct SharedKeys {
     keys: RosterKeys,
     verified: Mutex<HashMap<SensorId, Entry>>,
+    /// The entries that the engine is being handed, which the HTTP thread has found true.
+    handed: Mutex<Vec<Entry>>,
+}
+
+/// Entries on their way to the engine.
+pub(crate) struct Handed {
+    pub(crate) entries: Vec<Entry>,
+    /// The keys that have found them true, if any. An engine that has other keys by now checks them again.
+    pub(crate) checked_by: Option<Arc<SharedKeys>>,
+}
+
+impl Handed {
+    pub(crate) fn hand_to<T>(self, engine: impl FnOnce(Vec<Entry>) -> T) -> T {
+        let Some(keys) = self.checked_by else { return engine(self.entries) };
+        let handed = || keys.handed.lock().unwrap_or_else(PoisonError::into_inner);
+        handed().clone_from(&self.entries);
+        let answer = engine(self.entries);
+        handed().clear();
+        answer
+    }
 }
 
 impl SharedKeys {
     pub(crate) fn new(roster: Arc<Roster>, secret: NodeSecret) -> Self {
-        Self { keys: RosterKeys::new(roster, secret), verified: Mutex::default() }
+        Self { keys: RosterKeys::new(roster, secret), verified: Mutex::default(), handed: Mutex::default() }
     }
 
     fn check_anew(&self, entries: &[Entry]) -> bool {
@@ -52,6 +72,13 @@ impl Keys for SharedKeys {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
+        let are_among = |all: &[Entry]| {
+            let mut all = all.iter();
+            entries.iter().all(|entry| all.any(|known| known == entry))
+        };
+        if are_among(&self.handed.lock().unwrap_or_else(PoisonError::into_inner)) {
+            return true;
+        }
         let [entry] = entries else { return self.check_anew(entries) };
         let verified = || self.verified.lock().unwrap_or_else(PoisonError::into_inner);
         if verified().get(&entry.sensor()) == Some(entry) {
@@ -74,13 +101,17 @@ mod tests {
     #[test]
     fn a_remembered_entry_lets_no_forgery_pass() {
         let valley = Valley::new([1; 32], 4, 1).unwrap();
-        let keys = SharedKeys::new(Arc::new(valley.roster.clone()), valley.nodes[0].clone());
+        let keys = Arc::new(SharedKeys::new(Arc::new(valley.roster.clone()), valley.nodes[0].clone()));
         let gap = |to| Payload::Gap(Gap { sensor: SensorId(0), from: 1, to });
         let signed = valley.sensors[0].sign(&valley.roster.params().network, &gap(1)).unwrap();
         let other_payload = Entry::new(&gap(2), signed.signature()).unwrap();
         let other_signature = Entry::new(&gap(1), [0; 64]).unwrap();
 
         for forged in [other_payload, other_signature] {
+            let checked = Handed { entries: vec![signed.clone()], checked_by: Some(keys.clone()) };
+            assert!(checked.hand_to(
+                |it| keys.check_entries(&it) && !keys.check_entries(&[it[0].clone(), forged.clone()])
+            ));
             assert!(keys.check_entries(std::slice::from_ref(&signed)));
             assert!(!keys.check_entries(&[signed.clone(), forged.clone()]));
             // Twice, since a failure must not be remembered as a success.

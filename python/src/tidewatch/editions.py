@@ -35,6 +35,7 @@ class Edition:
         # For each URL, the address to try if its host cannot be looked up.
         self.likely_ips = {node["http"]: urlsplit(f"//{node['udp']}").hostname for node in nodes}
         self.quorum = (len(nodes) + (len(nodes) - 1) // 3) // 2 + 1
+        self.pace_ms: int = table["pace_ms"]
         self.vote_keys = [self._possessed(node["vote_key"], node["possession"]) for node in nodes]
         self.threshold: int = authority["threshold"]
         self.holder_keys = [self._possessed(it["key"], it["possession"]) for it in authority["holder"]]

@@ -1,77 +1,179 @@
-"""Hedged submissions: an entry whose receipt is late goes to further nodes, side by side."""
+"""Hedged submissions, by the rules of docs/retries.md. Times are in seconds."""
 
 import time
-from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import suppress
-from http.client import HTTPException
-from threading import Event
+from collections.abc import Callable, Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from threading import Thread
 from typing import Any, TypeVar
 
-from .errors import Invalid, decoding, require
+from .connections import FAILURES
+from .errors import Invalid, require
 
 T = TypeVar("T")
+# Hands the entry to a node, with its age if it is a copy, and gives the answer's last line.
+# It passes every line's lag to the callback.
+Submit = Callable[[int, float | None, Callable[[float], None]], Any]
 
-HELPERS_MAX = 8
-# The first helper gets a copy at the first of these ages.
-# At the second the others do, if they say that the log is moving.
-_AGES_S = (0.9, 1.5)
-# With more lag than this, a copy would come too late, and only add to the log's work.
-_LAG_MS_MAX = 900
-# A node that says so, or gives no receipt, is asked again after this,
-# or liars could hide the end of a stall.
-_PAUSE_S = 1.5
+_TIMEOUT_MAX = 1.8
+_PAUSE = 0.8
+_SLOW_LAG = 0.9
+_BUDGET_MAX, _EARNING_PERIOD = 11, 8
+_TRUSTED, _LEFT = 3, -3
+# The least time between two requests to one node for one entry.
+_REPEAT = 1.0
+
+
+class Waiting(Invalid):
+    """The node has no receipt yet, or no room. A correct one may say so."""
+
+
+class Hedge:
+    """A client's timeout and budget, and the score of the node that it relies on."""
+
+    def __init__(self, pace: float) -> None:
+        self.timeout = self._timeout_min = min(0.4 + 2 * pace, _TIMEOUT_MAX)
+        self._spent_until = float("-inf")
+        self.score = 0
+
+    def pause(self, hedges: int, age: float) -> float:
+        """The time from an entry's last hedge, or from its sending, to the next."""
+        if hedges == 0:
+            return self.timeout if self.score == _TRUSTED else self._head_start
+        return _PAUSE if hedges == 1 else max(_PAUSE / 2, age / 4)
+
+    def width(self, hedges: int, liars: int) -> int:
+        return 1 if hedges == 0 and self.score == _TRUSTED else min(max(liars, 1), 2)
+
+    def affordable_at(self, liars: int) -> float:
+        return self._spent_until - _EARNING_PERIOD * (min(2 * liars + 1, _BUDGET_MAX) - 1)
+
+    def pay(self, now: float) -> None:
+        self._spent_until = max(self._spent_until, now) + _EARNING_PERIOD
+
+    def refund(self) -> None:
+        self._spent_until -= _EARNING_PERIOD
+
+    def judge(self, waited: float, lags: list[float], was_hedged: bool, is_first: bool) -> bool:
+        """Scores the node on a receipt, and returns whether to leave it."""
+        votes = sum(1 if waited < lag + self._head_start else 0 if waited <= 2 * lag else -2 for lag in lags)
+        if not was_hedged and waited <= self.timeout:
+            votes = 2
+            self.refund()
+        elif not is_first and (votes <= 0 or self.score == _TRUSTED):
+            votes = min(votes, 0) - 1
+        self.score = votes if votes < 0 and self.score == _TRUSTED else min(self.score + votes, _TRUSTED)
+        timeout = 2.5 * min(lags) if lags else min(3 * waited, self.timeout * 63 / 64)
+        self.timeout = min(max(timeout, self._timeout_min), _TIMEOUT_MAX)
+        return self.score <= _LEFT
+
+    @property
+    def _head_start(self) -> float:
+        return self.timeout * 3 / 8
 
 
 class Race:
     """The requests for one entry's receipt. Its age counts on from node to node, so no liar can set it back.
 
-    `submit` and `ask_lag` give a node's answer, and run in threads of their own.
+    Each request has a thread of its own, and ends by itself.
     """
 
-    def __init__(
-        self, own: int, helpers: list[int], submit: Callable[[int], Any], ask_lag: Callable[[int], Any]
-    ) -> None:
-        def submit_if_moving(node: int) -> Any:
-            with decoding("answer"):
-                while ask_lag(node)["lag_ms"] > _LAG_MS_MAX:
-                    require(not self._closed.wait(_PAUSE_S), "it says that the log is slow")
-            return submit(node)
-
-        first, second = (time.monotonic() + age for age in _AGES_S)
-        self._due = [(first, submit, node) for node in helpers[:1]]
-        self._due += [(second, submit_if_moving, node) for node in helpers[1:]]
-        self._submit, self._submit_if_moving, self._panel = submit, submit_if_moving, {own, *helpers}
-        self._pool = ThreadPoolExecutor(HELPERS_MAX + 2)
+    def __init__(self, hedge: Hedge, others: Iterable[int], liars: int, submit: Submit) -> None:
+        self._hedge, self._others, self._liars, self._submit = hedge, list(others), liars, submit
+        self._began, self._hedges = time.monotonic(), 0
+        self._hedge_at = self._began + hedge.pause(0, 0)
         self._pending: dict[Future[Any], int] = {}
-        self._closed = Event()
+        # When each node in use is to be asked, if it has no request open, and when it last was.
+        self._due: dict[int, float] = {}
+        self._asked_at: dict[int, float] = {}
+        # Each node's last lag and until when that holds, and when its first lag said that the receipt is due.
+        self._lags: dict[int, tuple[float, float]] = {}
+        self._forecasts: dict[int, float] = {}
 
-    def close(self) -> None:
-        """Requests that are under way end by themselves."""
-        self._closed.set()
-        self._pool.shutdown(wait=False)
+    def run(self, own: int, check: Callable[[int, Any], T], deadline: float) -> tuple[int, T]:
+        """The node to rely on next, and what `check` gives for the first answer that passes it.
 
-    def run(self, own: int, check: Callable[[int, Any], T]) -> tuple[int, T]:
-        """The first node whose answer passes `check`, and what that gives. It fails as soon as `own` does."""
-        request = self._pool.submit(self._submit, own)
-        self._pending[request] = own
+        It fails as soon as `own` does, or says after the deadline that it is still waiting.
+        """
+        if own not in self._pending.values():
+            self._due[own] = 0
         while True:
-            while self._due and self._due[0][0] <= time.monotonic():
-                _, send, node = self._due.pop(0)
-                if node != own:
-                    self._pending[self._pool.submit(send, node)] = node
-            left_s = max(self._due[0][0] - time.monotonic(), 0) if self._due else None
-            answered = wait(self._pending, left_s, FIRST_COMPLETED).done
-            for answer in answered - {request}:
-                node = self._end(answer)
-                with suppress(HTTPException, Invalid, OSError):
-                    return node, check(node, answer.result())
-            if request in answered:
-                return self._end(request), check(own, request.result())
+            left = max(self._send_due(own) - time.monotonic(), 0)
+            if not self._pending:
+                time.sleep(left)
+            for request in sorted(
+                wait(self._pending, left, FIRST_COMPLETED).done, key=self._pending.__getitem__
+            ):
+                node = self._pending.pop(request)
+                try:
+                    result = check(node, request.result())
+                except FAILURES as failure:
+                    if isinstance(failure, Waiting):
+                        self._due[node] = self._asked_at[node] + _REPEAT
+                    else:
+                        self._forecasts.pop(node, None)
+                        self._others.append(node)
+                    if node == own and not (isinstance(failure, Waiting) and time.monotonic() < deadline):
+                        raise
+                else:
+                    return self._choose(own, node), result
 
-    def _end(self, request: Future[Any]) -> int:
-        """The request's node. One of the panel gets another, unless it has one, in case this has failed."""
-        node = self._pending.pop(request)
-        if node in self._panel - {*self._pending.values(), *(due for _, _, due in self._due)}:
-            self._due.append((time.monotonic() + _PAUSE_S, self._submit_if_moving, node))
-        return node
+    def _send_due(self, own: int) -> float:
+        """Returns when more will be due."""
+        now, hedge = time.monotonic(), self._hedge
+        in_use = {*self._pending.values(), *self._due}
+        spare = [node for node in self._others if node not in in_use]
+        may_all_lie = len(in_use & {own, *self._forecasts}) <= max(self._liars, 1)
+        hedge_at = (
+            max(self._hedge_at, hedge.affordable_at(self._liars)) if spare and may_all_lie else now + _REPEAT
+        )
+        if hedge_at <= now:
+            for node in spare[: hedge.width(self._hedges, self._liars)]:
+                if hedge.affordable_at(self._liars) <= now:
+                    hedge.pay(now)
+                    self._others.remove(node)
+                    self._due[node] = now
+            self._hedges += 1
+            hedge_at = self._hedge_at = now + hedge.pause(self._hedges, now - self._began)
+        for node in [node for node, due in self._due.items() if due <= now]:
+            del self._due[node]
+            self._ask(node, None if node == own else now - self._began)
+        return min([hedge_at, *self._due.values()])
+
+    def _ask(self, node: int, age: float | None) -> None:
+        request: Future[Any] = Future()
+        self._pending[request], self._asked_at[node], lines = node, time.monotonic(), 0
+
+        def hear(lag: float) -> None:
+            nonlocal lines
+            now, lines = time.monotonic(), lines + 1
+            lag = max(lag, now - self._asked_at[node]) if lines == 1 else lag
+            if age is not None and node not in self._lags and lag <= max(_SLOW_LAG, self._hedge.timeout):
+                self._hedge.refund()
+            self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else float("inf")
+            self._forecasts.setdefault(node, now + lag)
+
+        def work() -> None:
+            try:
+                request.set_result(self._submit(node, age, hear))
+            except Exception as error:
+                request.set_exception(error)
+
+        Thread(target=work, daemon=True).start()
+
+    def _choose(self, own: int, first: int) -> int:
+        now, forecasts = time.monotonic(), dict(self._forecasts)
+        lags = [lag for node, (lag, until) in dict(self._lags).items() if node != own and now <= until]
+        is_left = self._hedge.judge(now - self._began, lags, self._hedges > 0, first == own)
+        is_gone = forecasts.pop(own, None) is None and first != own
+        if not (is_left or is_gone):
+            return own
+        return min(forecasts, key=lambda node: abs(forecasts[node] - now), default=first)
+
+
+def require_receipt(outcome: dict[str, Any]) -> dict[str, Any]:
+    """The part of an outcome that has a path."""
+    proof: dict[str, Any] = outcome.get("logged", outcome)
+    if "path" not in proof and (outcome.get("state") == "waiting" or outcome.get("reason") == "overloaded"):
+        raise Waiting(f"the entry is not saved: {outcome}")
+    require("path" in proof, f"the entry is not saved: {outcome}")
+    return proof

@@ -70,7 +70,7 @@ class Roster:
         self.network = edition.network
         self.hash = edition.hash
         self.urls, self.likely_ips = edition.urls, edition.likely_ips
-        self.quorum = edition.quorum
+        self.quorum, self.pace_ms = edition.quorum, edition.pace_ms
         self.sensor_keys = edition.sensor_keys
         self.revoked = edition.revoked
         self.epoch = edition.epoch

@@ -8,10 +8,12 @@
 //! Only what comes with a seal and a proof can be checked. The rest is one node's word, and says so.
 
 pub mod archive;
+mod frame;
 mod read;
 mod roster;
 mod submit;
 
+pub use frame::*;
 pub use read::*;
 pub use roster::*;
 pub use submit::*;

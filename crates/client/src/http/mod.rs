@@ -1,5 +1,7 @@
 //! Talking to nodes over HTTP. Nothing here checks what they say, beyond its size and shape.
 
+mod batch;
+mod pieces;
 mod pool;
 mod silence;
 
@@ -9,9 +11,9 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryFutureExt, future};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, future};
 use hex::FromHex;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -20,11 +22,13 @@ use hyper::{HeaderMap, Method, Response, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use tidewatch_net::TlsFault;
 use tidewatch_proof::{
-    ChangeText, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof, TimeProof,
-    Transition, epoch_of,
+    ChangeText, Entry, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof,
+    TimeProof, Transition, epoch_of,
 };
 use tokio::time::timeout;
 
+use self::batch::Batches;
+use self::pieces::{Form, Pieces};
 use self::pool::Pool;
 use crate::api::{self, path};
 use crate::roster::Tracker;
@@ -52,6 +56,7 @@ type Values<T> = BoxStream<'static, Result<T, HttpError>>;
 pub struct Http {
     places: Arc<[Place]>,
     pools: Arc<Mutex<BTreeMap<Place, Arc<Pool>>>>,
+    batches: Arc<Batches>,
     /// The network that answers must be from, if it is known.
     network: Option<Hash>,
     /// The nodes whose last request failed for a reason that a person must mend.
@@ -126,19 +131,20 @@ impl Http {
     }
 
     fn with_places(places: Arc<[Place]>) -> Self {
-        let (pools, troubles) = Default::default();
-        Self { places, pools, network: None, troubles, takes_old: false, tracker: None }
+        let (pools, batches, troubles) = Default::default();
+        Self { places, pools, batches, network: None, troubles, takes_old: false, tracker: None }
     }
 
     /// Follows the roster's changes. From then on it talks to the nodes of the newest roster, which `seals` has too.
     pub fn following(self, seals: &Arc<SealCache>) -> Self {
         let shared = self.tracker.clone().filter(|tracker| Arc::ptr_eq(&tracker.seals, seals));
-        Self { tracker: shared.or_else(|| Some(Arc::new(Tracker::new(seals.clone())))), ..self }
+        let tracker = shared.or_else(|| Some(Arc::new(Tracker::new(seals.clone()))));
+        Self { tracker, batches: Arc::default(), ..self }
     }
 
     /// Refuses the answers of nodes that name another network than this.
     pub fn in_network(self, network: Hash) -> Self {
-        Self { network: Some(network), ..self }
+        Self { network: Some(network), batches: Arc::default(), ..self }
     }
 
     /// Takes answers about the log's end from nodes that may be cut off too, for a caller that allows for that.
@@ -254,13 +260,8 @@ impl Http {
         from: Option<u64>,
     ) -> impl Future<Output = Result<(HeaderMap, Values<api::Page>), HttpError>> + use<> {
         let query = from.map(|from| format!("?from={from}")).unwrap_or_default();
-        self.clone().lines(
-            Method::GET,
-            node,
-            format!("{}{query}", path::FOLLOW),
-            Bytes::new(),
-            PAGE_BYTES_MAX,
-        )
+        let path = format!("{}{query}", path::FOLLOW);
+        self.clone().values(Method::GET, node, path, Bytes::new(), Form::lines(PAGE_BYTES_MAX), decode)
     }
 
     /// The JSON at any path of a node.
@@ -307,24 +308,50 @@ impl Http {
         timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
     }
 
-    async fn lines<T>(
+    /// Hands in entries: as JSON if they are one run of one sensor, and else as bytes.
+    fn post_entries(
+        &self,
+        to: NodeId,
+        entries: Vec<Entry>,
+        wait: Duration,
+        age: Option<Duration>,
+    ) -> Answers {
+        let age = age.map(|age| format!("&age_ms={}", age.as_millis())).unwrap_or_default();
+        let path = format!("{}?wait_ms={}{age}", path::SUBMIT, wait.as_millis());
+        let (http, bytes_max) = (self.clone(), (entries.len() + 1) * OUTCOME_BYTES_MAX);
+        let is_run = entries.len() <= api::RUN_ENTRIES_MAX
+            && entries.iter().all(|it| it.sensor() == entries[0].sensor());
+        let answer = if is_run {
+            let body = serde_json::to_vec(&api::Submission { entries }).unwrap_or_default();
+            http.values(Method::POST, to, path, body.into(), Form::lines(bytes_max), decode).boxed()
+        } else {
+            let body = Vec::from_iter(entries.iter().map(Entry::bytes)).concat();
+            let mut frames = api::Frames::new(entries);
+            let decode =
+                move |frame: &[u8]| frames.decode(frame).ok_or(HttpError::Malformed("a bad frame".into()));
+            http.values(Method::POST, to, path, body.into(), Form { media: api::BINARY, bytes_max }, decode)
+                .boxed()
+        };
+        let lines = answer.map_ok(|(_, lines)| lines).try_flatten_stream();
+        lines.scan((), |(), line| future::ready(line.ok())).boxed()
+    }
+
+    async fn values<T: Line>(
         self,
         method: Method,
         node: NodeId,
         path: String,
         body: Bytes,
-        bytes_max: usize,
-    ) -> Result<(HeaderMap, Values<T>), HttpError>
-    where
-        T: Line,
-    {
+        form: Form,
+        decode: impl FnMut(&[u8]) -> Result<T, HttpError> + Send + 'static,
+    ) -> Result<(HeaderMap, Values<T>), HttpError> {
         let place = self.place(node)?;
-        let call = self.call(method, node, &path, api::LINES, body);
+        let call = self.call(method, node, &path, form.media, body);
         let (headers, body) = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
         let values =
-            stream::try_unfold(Lines { body, buffer: BytesMut::new(), bytes_max }, |mut lines| async move {
-                let Some(line) = lines.next().await? else { return Ok(None) };
-                Ok(Some((decode(&line)?, lines)))
+            stream::try_unfold((Pieces::new(body, form), decode), |(mut pieces, mut decode)| async move {
+                let Some(piece) = pieces.next().await? else { return Ok(None) };
+                Ok(Some((decode(&piece)?, (pieces, decode))))
             });
         let source = Arc::new((self, place));
         let values = futures_util::TryStreamExt::and_then(values, move |value: T| {
@@ -354,7 +381,7 @@ impl Http {
             .method(method)
             .uri(format!("{}{path}", place.url.trim_end_matches('/')))
             .header(ACCEPT, accept)
-            .header(CONTENT_TYPE, "application/json")
+            .header(CONTENT_TYPE, if accept == api::BINARY { accept } else { "application/json" })
             .body(Full::new(body))
             .map_err(|error| broken(&error))?;
         let pool = self.pool(&place, request.uri());
@@ -464,19 +491,7 @@ fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Transport for Http {
     fn submit(&self, request: Request) -> Answers {
-        if request.entries.is_empty() {
-            let http = self.clone();
-            let answer = stream::once(async move { http.get_proof(request.to, path::LAG).await });
-            return answer.filter_map(|answer| future::ready(answer.ok())).boxed();
-        }
-        let path = format!("{}?wait_ms={}", path::SUBMIT, request.wait.as_millis());
-        let bytes_max = (request.entries.len() + 1) * OUTCOME_BYTES_MAX;
-        let Ok(body) = serde_json::to_vec(&api::Submission { entries: request.entries }) else {
-            return stream::empty().boxed();
-        };
-        let lines = self.clone().lines(Method::POST, request.to, path, body.into(), bytes_max);
-        let lines = lines.map_ok(|(_, lines)| lines).try_flatten_stream();
-        lines.scan((), |(), line| future::ready(line.ok())).boxed()
+        self.submit_in_batch(request)
     }
 
     fn explain(&self, node: NodeId) -> Option<Trouble> {
@@ -485,7 +500,7 @@ impl Transport for Http {
 }
 
 /// A line of a stream, which may outlast the epoch that its header names.
-trait Line: DeserializeOwned + Send + 'static {
+trait Line: Send + 'static {
     fn epoch(&self) -> Option<u32>;
 }
 
@@ -498,32 +513,6 @@ impl Line for api::Page {
 impl Line for api::Submitted {
     fn epoch(&self) -> Option<u32> {
         self.seal.as_ref().map(|seal| epoch_of(seal.head.round))
-    }
-}
-
-/// A body, cut at its newlines.
-struct Lines {
-    body: Incoming,
-    buffer: BytesMut,
-    bytes_max: usize,
-}
-
-impl Lines {
-    async fn next(&mut self) -> Result<Option<BytesMut>, HttpError> {
-        let mut searched = 0;
-        loop {
-            if let Some(end) = self.buffer[searched..].iter().position(|byte| *byte == b'\n') {
-                return Ok(Some(self.buffer.split_to(searched + end + 1)));
-            }
-            searched = self.buffer.len();
-            if searched > self.bytes_max {
-                return Err(HttpError::Malformed("a line is too long".into()));
-            }
-            let Some(frame) = self.body.frame().await else { return Ok(None) };
-            if let Some(data) = frame.map_err(|error| broken(&error))?.data_ref() {
-                self.buffer.extend_from_slice(data);
-            }
-        }
     }
 }
 

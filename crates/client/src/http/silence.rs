@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// It leaves a follower time for a new connection before its view goes stale.
-const PATIENCE_MIN: Duration = Duration::from_millis(1_500);
+pub(super) const PATIENCE_MIN: Duration = Duration::from_millis(1_500);
 
 /// How long a server has left requests without a byte.
 #[derive(Default)]

@@ -17,10 +17,19 @@ pub struct Request {
     pub id: RequestId,
     /// The node.
     pub to: NodeId,
-    /// The entries, in the sensor's order. With none, the node is only asked for its lag.
+    /// The entries, in the sensor's order.
     pub entries: Vec<Entry>,
     /// How long the node should wait for their seal.
     pub wait: Duration,
+    /// If they are copies of what another node has: how long the first has been next in line there.
+    pub age: Option<Duration>,
+}
+
+impl Request {
+    /// A request outside any submitter, for entries that are no copies.
+    pub fn new(to: NodeId, entries: Vec<Entry>, wait: Duration) -> Self {
+        Self { id: RequestId(0), to, entries, wait, age: None }
+    }
 }
 
 /// What a submitter wants done.
@@ -28,8 +37,6 @@ pub struct Request {
 pub enum Action {
     /// Send this, and report each answer and the end.
     Send(Request),
-    /// The same for a request with no entries, which only asks for the node's lag.
-    AskLag(Request),
     /// No more answers to this request are wanted.
     Cancel(RequestId),
     /// An entry's fate is known for good.

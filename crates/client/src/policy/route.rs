@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewatch_proof::NodeId;
 
 use super::Place;
-use crate::api::RUN_ENTRIES_MAX;
+use crate::api::{RUN_ENTRIES_MAX, SLOW_LAG};
 
 /// Unanswered requests in a row that make a node silent. With a fifth lost each way, a well node
 /// looks silent 5% of the time, which costs a duplicate.
@@ -17,8 +17,8 @@ pub(super) const REPEAT_MAX: Duration = Duration::from_secs(2);
 pub(super) struct Route {
     pub(super) node: NodeId,
     pub(super) sent: BTreeMap<Place, Sent>,
-    /// The last lag that it gave.
-    pub(super) lag: Option<Duration>,
+    /// The last lag that it gave, and until when that holds.
+    pub(super) lag: Option<(Duration, Duration)>,
     /// When the first receipt is due, by the first lag that it gave.
     pub(super) forecast: Option<Duration>,
     /// Whether it has answered, and not gone silent since.
@@ -28,6 +28,7 @@ pub(super) struct Route {
 
 pub(super) struct Sent {
     pub(super) first: Duration,
+    last: Duration,
     pub(super) again: Duration,
     /// Whether the last request for it has been answered.
     pub(super) is_answered: bool,
@@ -39,34 +40,53 @@ impl Route {
     }
 
     /// The entries of `window` to send now: the new ones, and those that need repeating. These take others of their
-    /// run along, so that it costs one request, but silence is no reason to repeat what was answered.
-    pub(super) fn take_due(&mut self, now: Duration, window: &[Place], timeout: Duration) -> Vec<Place> {
+    /// run along, so that it costs one request, but silence is no reason to repeat what was answered. A `timeout`
+    /// without an answer counts as a miss, and brings a repeat if the request is older than `patience`.
+    pub(super) fn take_due(
+        &mut self,
+        now: Duration,
+        window: &[Place],
+        timeout: Duration,
+        patience: Duration,
+    ) -> Vec<Place> {
         self.misses += u32::from(self.sent.values().any(|sent| sent.again <= now && !sent.is_answered));
         self.is_alive &= !self.is_silent();
         let again = now + (timeout * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
         let mut places = Vec::new();
         for run in window.chunks(RUN_ENTRIES_MAX) {
             let due = || self.sent.range(run[0]..=run[run.len() - 1]).filter(|(_, sent)| sent.again <= now);
-            let (is_due, is_poll) = (due().next().is_some(), due().any(|(_, sent)| sent.is_answered));
-            let goes = |sent: &Sent| is_poll || is_due && !sent.is_answered;
+            let is_lost = due().any(|(_, sent)| now >= sent.last + patience);
+            let is_poll = due().any(|(_, sent)| sent.is_answered);
+            let goes = |sent: &Sent| is_poll || is_lost && !sent.is_answered;
             places.extend(run.iter().filter(|place| self.sent.get(place).is_none_or(goes)));
         }
         for &place in &places {
             let first = self.sent.get(&place).map_or(now, |sent| sent.first);
-            self.sent.insert(place, Sent { first, again, is_answered: false });
+            self.sent.insert(place, Sent { first, last: now, again, is_answered: false });
         }
+        self.sent.values_mut().filter(|sent| sent.again <= now).for_each(|sent| sent.again = again);
         // A node that is only slow would answer every copy of a backlog with all its receipts.
         places.truncate(if self.misses > 1 { 1 } else { usize::MAX });
         places
+    }
+
+    pub(super) fn lag_at(&self, now: Duration) -> Option<Duration> {
+        self.lag.filter(|&(_, until)| now <= until).map(|(lag, _)| lag)
     }
 
     pub(super) fn is_silent(&self) -> bool {
         self.misses >= MISSES_SILENT
     }
 
+    pub(super) fn is_lost(&self) -> bool {
+        self.misses >= 2 * MISSES_SILENT
+    }
+
     /// What was held back while the node did not answer goes now, unless this answer covers it.
-    pub(super) fn heard(&mut self, now: Duration, lag: Option<Duration>) {
-        (self.lag, self.is_alive) = (lag.or(self.lag), true);
+    pub(super) fn heard(&mut self, now: Duration, lag: Option<Duration>, is_first: bool) {
+        // A stall soon outgrows what was said of it. A later line gives the lag by which the node found the entry overdue.
+        let holds_until = |lag| if is_first && lag > SLOW_LAG { now + lag / 2 } else { Duration::MAX };
+        (self.lag, self.is_alive) = (lag.map(|lag| (lag, holds_until(lag))).or(self.lag), true);
         self.forecast = self.forecast.or(lag.map(|lag| now + lag));
         if std::mem::take(&mut self.misses) > 1 {
             self.sent.values_mut().filter(|sent| !sent.is_answered).for_each(|sent| sent.again = now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewatch_client::api::{Inclusion, Outcome, Reason, Submitted};
+use tidewatch_client::api::{Inclusion, Outcome, Reason, Submitted, is_copy_held};
 use tidewatch_client::{Action, Refused, Request, RequestId, Submitter, Verifier};
 use tidewatch_proof::{
     Entry, Head, Kind, Measurement, NodeId, Params, Payload, Reading, Receipt, Seal, SensorId, Valley, merkle,
@@ -39,6 +39,8 @@ pub(crate) enum Act {
     BreaksOff,
     /// Passes entries on after so many milliseconds.
     Holds(u64),
+    /// Is well, but says that it has room for only one entry at a time.
+    Rations,
     /// Shows the entry under a seal of its own making.
     ForgesSeals,
     /// Shows a true receipt of the log's first entry, whatever was asked.
@@ -53,6 +55,10 @@ pub(crate) struct World {
     pub(crate) loss: f64,
     pub(crate) seal_ms: Range<u64>,
     pub(crate) quorum: bool,
+    /// What correct nodes say of their room.
+    pub(crate) share: Option<u32>,
+    /// The copies of entries that have given the log work.
+    pub(crate) copies_taken: usize,
     pub(crate) submitter: Submitter,
     pub(crate) log: Vec<Entry>,
     pub(crate) sent: Vec<(Duration, Request)>,
@@ -71,6 +77,8 @@ pub(crate) struct World {
 enum Event {
     Arrives(Request),
     Ripens(Entry),
+    /// A node looks again at a copy that it holds, which has been next in line since then.
+    Reviews(Request, Duration),
     Expires(RequestId),
     Answer(RequestId, Option<Submitted>),
 }
@@ -126,6 +134,8 @@ impl World {
             loss: 0.0,
             seal_ms: 450..700,
             quorum: true,
+            share: None,
+            copies_taken: 0,
             submitter: Submitter::new(&params, HOME, seed),
             log: Vec::new(),
             sent: Vec::new(),
@@ -143,17 +153,6 @@ impl World {
     pub(crate) fn push(&mut self, entry: Entry) {
         self.signed.push(self.now);
         self.submitter.push(entry).expect("there is room");
-    }
-
-    /// The requests that carried entries.
-    pub(crate) fn submitted(&self) -> impl Iterator<Item = &Request> {
-        self.sent.iter().map(|(_, request)| request).filter(|request| !request.entries.is_empty())
-    }
-
-    /// The nodes that were asked for their lag alone.
-    pub(crate) fn surveyed(&self) -> Vec<NodeId> {
-        let questions = self.sent.iter().filter(|(_, request)| request.entries.is_empty());
-        questions.map(|(_, request)| request.to).collect()
     }
 
     /// Signs `count` readings, `period_ms` apart, and lets the last period pass too.
@@ -214,7 +213,7 @@ impl World {
 
     fn act(&mut self, action: Action) {
         match action {
-            Action::Send(request) | Action::AskLag(request) => {
+            Action::Send(request) => {
                 self.sent.push((self.now, request.clone()));
                 self.travel(request.to, Event::Arrives(request));
             }
@@ -229,6 +228,12 @@ impl World {
     fn happen(&mut self, event: Event) {
         match event {
             Event::Arrives(request) => self.take(request),
+            Event::Reviews(request, since) => {
+                if self.take_up(request.clone(), since) && self.held.contains(&request) {
+                    self.held.retain(|held| *held != request);
+                    self.answer(request, true);
+                }
+            }
             Event::Ripens(entry) => {
                 self.ripe.insert(entry);
                 self.append();
@@ -251,11 +256,11 @@ impl World {
             seal,
             retry_after_ms: Some(u32::MAX),
             lag_ms: None,
+            share: None,
         };
         let answer = match self.acts[request.to.index()] {
             Act::Paused => return,
             Act::Dead => None,
-            _ if request.entries.is_empty() => return self.answer(request, true),
             Act::Swallows => Some(all(Outcome::Waiting, None)),
             Act::Refuses(reason) => Some(all(Outcome::refused(reason), None)),
             Act::ForgesSeals => {
@@ -265,11 +270,11 @@ impl World {
             Act::SwapsReceipts => {
                 Some(all(Outcome::Saved(inclusion(&self.log, 0)), Some(seal_of(&self.log))))
             }
-            act @ (Act::Well | Act::BreaksOff | Act::Censors | Act::Covers | Act::Holds(_)) => {
-                let held = if let Act::Holds(held) = act { held } else { 0 };
-                let span = ms(held + self.random.random_range(self.seal_ms.clone()));
-                for entry in request.entries.iter().filter(|_| !matches!(act, Act::Censors | Act::Covers)) {
-                    self.after(span, Event::Ripens(entry.clone()));
+            act
+            @ (Act::Well | Act::Rations | Act::BreaksOff | Act::Censors | Act::Covers | Act::Holds(_)) => {
+                if !matches!(act, Act::Censors | Act::Covers) {
+                    let since = self.now.saturating_sub(request.age.unwrap_or_default());
+                    self.take_up(request.clone(), since);
                 }
                 self.after(
                     if act == Act::BreaksOff { ms(30) } else { request.wait },
@@ -281,16 +286,42 @@ impl World {
         self.travel(request.to, Event::Answer(request.id, answer));
     }
 
+    /// As a real node does, it holds a copy back while the log is slow. Returns whether it has taken it.
+    fn take_up(&mut self, request: Request, since: Duration) -> bool {
+        if request.age.is_some() && is_copy_held(self.now - since, self.lag()) {
+            if self.now < since + request.age.unwrap_or_default() + request.wait {
+                self.after(ms(100), Event::Reviews(request, since));
+            }
+            return false;
+        }
+        let held = if let Act::Holds(held) = self.acts[request.to.index()] { held } else { 0 };
+        let span = ms(held + self.random.random_range(self.seal_ms.clone()));
+        let last = self.log.last().map_or(0, Entry::number);
+        let room = last.saturating_add(self.share(request.to).map_or(u64::MAX, u64::from));
+        for entry in request.entries.into_iter().filter(|entry| (last + 1..=room).contains(&entry.number())) {
+            self.copies_taken += usize::from(request.age.is_some());
+            self.after(span, Event::Ripens(entry));
+        }
+        true
+    }
+
+    fn share(&self, node: NodeId) -> Option<u32> {
+        if self.acts[node.index()] == Act::Rations { Some(1) } else { self.share }
+    }
+
     fn answer(&mut self, request: Request, is_first: bool) {
+        let share = self.share(request.to);
+        let room = (self.log.len() as u64).saturating_add(share.map_or(u64::MAX, u64::from));
         let outcome =
             |entry: &Entry| match self.log.iter().position(|logged| logged.number() >= entry.number()) {
                 Some(index) => Outcome::from_log(entry, inclusion(&self.log, index)),
+                None if is_first && entry.number() > room => Outcome::refused(Reason::Overloaded),
                 None => Outcome::Waiting,
             };
         let outcomes = request.entries.iter().map(outcome).collect();
         let answer = Submitted::new(outcomes, Some(seal_of(&self.log)));
         let lag = if self.acts[request.to.index()] == Act::Covers { ms(60_000) } else { self.lag() };
-        let answer = Submitted { lag_ms: is_first.then_some(lag.as_millis() as u32), ..answer };
+        let answer = Submitted { lag_ms: is_first.then_some(lag.as_millis() as u32), share, ..answer };
         let waiting = answer.is_waiting();
         self.travel(request.to, Event::Answer(request.id, Some(answer)));
         if waiting {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use tidewatch_client::{Http, Request, RequestId, SealCache, Transport};
+use tidewatch_client::{Http, Request, SealCache, Transport};
 use tidewatch_proof::{Entry, NodeId, Payload, Reading, SensorId, Valley};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -58,7 +58,7 @@ impl Gauges {
         let sensor = SensorId(rand::random_range(SPARE_GAUGES..self.valley.sensors.len()) as u32);
         let lie = self.sign(sensor, 1, 0.0);
         for to in (0..).map(NodeId).take(self.scenario.nodes) {
-            let request = Request { id: RequestId(0), to, entries: vec![lie.clone()], wait: Duration::ZERO };
+            let request = Request::new(to, vec![lie.clone()], Duration::ZERO);
             tokio::spawn(self.http.submit(request).count());
         }
         &self.valley.roster.sensors()[sensor.index()].name

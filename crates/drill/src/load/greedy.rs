@@ -63,7 +63,7 @@ impl Greedy {
         }
         (self.requests, self.due) = (self.requests + 1, now + Self::PATIENCE);
         let (id, entries) = (RequestId(self.requests), self.run.clone());
-        Some(Request { id, to: self.gauge.home, entries, wait: Duration::ZERO })
+        Some(Request { id, ..Request::new(self.gauge.home, entries, Duration::ZERO) })
     }
 
     /// Takes the first line of an answer, or `None` if the request failed. Returns how many new readings were taken.

@@ -9,9 +9,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::{Outcome, Submitted};
-use tidewatch_client::{
-    Answers, Client, Http, Request, RequestId, SealCache, Submitter, Transport, Verifier,
-};
+use tidewatch_client::{Answers, Client, Http, Request, SealCache, Submitter, Transport, Verifier};
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -182,7 +180,7 @@ impl Sensors {
     fn lie(&self, to: NodeId, entry: Entry) {
         self.witness.tell(|checker, _| checker.fault("lying-sensor", 1));
         let to = self.places().seating().nearest(to);
-        let request = Request { id: RequestId(0), to, entries: vec![entry], wait: LIE_WAIT };
+        let request = Request::new(to, vec![entry], LIE_WAIT);
         let mut answers = self.http.submit(request);
         let (seals, witness) = (self.seals.clone(), self.witness.clone());
         tokio::spawn(timeout(2 * LIE_WAIT, async move {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewatch_client::Request;
-use tidewatch_client::api::{Outcome, Reason, Submitted};
-use tidewatch_node::refusal_reason;
+use tidewatch_client::api::{Outcome, Reason, Submitted, is_copy_held};
+use tidewatch_node::{refusal_reason, within_share};
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Phase};
 use tidewatch_store::Reader;
@@ -30,8 +30,10 @@ struct Waiter {
     /// How many of the entries' numbers were in the log at the last answer.
     logged: usize,
     expires: Duration,
-    /// For the first line.
+    /// For the next line.
     lag: Option<Duration>,
+    /// While its entries are held unchecked: since when they have been next in line at another node.
+    held: Option<Duration>,
 }
 
 impl Desk {
@@ -48,26 +50,37 @@ impl Desk {
             let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
             return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
-        let answers = engine.submit(now, call.request.entries.clone());
-        let standing =
-            Vec::from_iter(answers.into_iter().map(|answer| refusal_reason(answer).map(Outcome::refused)));
-        for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
-        {
-            post.trace(now, Some(Event::Accepted(entry.sensor(), entry.number())));
-        }
+        let standing = vec![None; call.request.entries.len()];
         let (logged, expires) = (call.logged(log), now + call.request.wait);
-        let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.view(now).lag) };
-        if waiter.answer(now, log, post) && now < expires {
+        let held = call.request.age.map(|age| now.saturating_sub(age));
+        let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.view(now).lag), held };
+        waiter.take_up(now, engine, log, post);
+        if waiter.answer(now, engine.view(now).share, log, post) && now < expires {
             self.0.push(waiter);
         }
     }
 
+    /// Takes up the copies that are overdue.
+    pub(super) fn review(&mut self, now: Duration, engine: &mut dyn Engine, log: &Reader, post: &mut Post) {
+        let mut lag = None;
+        self.0.retain_mut(|waiter| {
+            let Some(since) = waiter.held else { return true };
+            let lag = *lag.get_or_insert_with(|| engine.view(now).lag);
+            if is_copy_held(now - since, lag) {
+                return true;
+            }
+            waiter.lag = Some(lag);
+            waiter.take_up(now, engine, log, post);
+            waiter.answer(now, engine.view(now).share, log, post)
+        });
+    }
+
     /// Answers those that a new seal has news for, and lets go of those that have waited long enough.
-    pub(super) fn follow_up(&mut self, now: Duration, log: &Reader, post: &mut Post) {
+    pub(super) fn follow_up(&mut self, now: Duration, share: Option<u32>, log: &Reader, post: &mut Post) {
         self.0.retain_mut(|waiter| {
             let logged = waiter.call.logged(log);
             if std::mem::replace(&mut waiter.logged, logged) < logged {
-                return waiter.answer(now, log, post);
+                return waiter.answer(now, share, log, post);
             }
             if waiter.expires <= now {
                 waiter.call.reply(now, None, post);
@@ -83,8 +96,27 @@ impl Desk {
 }
 
 impl Waiter {
+    /// Hands the engine the entries within their shares, unless they are copies that are not overdue yet.
+    fn take_up(&mut self, now: Duration, engine: &mut dyn Engine, log: &Reader, post: &mut Post) {
+        let (entries, view) = (&self.call.request.entries, engine.view(now));
+        let fits = within_share(entries.iter(), view.share, |sensor| log.last_number(sensor));
+        for (standing, _) in self.standing.iter_mut().zip(fits).filter(|(_, fits)| !fits) {
+            standing.get_or_insert(Outcome::refused(Reason::Overloaded));
+        }
+        self.held = self.held.filter(|&since| is_copy_held(now - since, view.lag));
+        if self.held.is_some() {
+            return;
+        }
+        let new = Vec::from_iter(entries.iter().zip(&mut self.standing).filter(|(_, it)| it.is_none()));
+        let answers = engine.submit(now, new.iter().map(|&(entry, _)| entry.clone()).collect());
+        for ((entry, standing), answer) in new.into_iter().zip(answers) {
+            *standing = refusal_reason(answer).map(Outcome::refused);
+            post.trace(now, standing.is_none().then(|| Event::Accepted(entry.sensor(), entry.number())));
+        }
+    }
+
     /// Returns whether anything is still waiting.
-    fn answer(&mut self, now: Duration, log: &Reader, post: &mut Post) -> bool {
+    fn answer(&mut self, now: Duration, share: Option<u32>, log: &Reader, post: &mut Post) -> bool {
         let outcome = |(entry, standing): (&Entry, &mut Option<Outcome>)| {
             if let Some(outcome) = standing {
                 return outcome.clone();
@@ -100,7 +132,7 @@ impl Waiter {
             outcome
         };
         let outcomes = self.call.request.entries.iter().zip(&mut self.standing).map(outcome).collect();
-        let line = Submitted::new(outcomes, log.seal().filter(|_| self.logged > 0));
+        let line = Submitted { share, ..Submitted::new(outcomes, log.seal().filter(|_| self.logged > 0)) };
         let line = match self.lag.take() {
             Some(lag) => line.with_lag(lag),
             None => line,

@@ -81,7 +81,7 @@ impl Sensors {
                 }
                 Submission::Lie { to, entry } => {
                     let (sensor, entries) = (entry.sensor(), vec![entry]);
-                    let request = Box::new(Request { id: LIE, to, entries, wait: LIE_WAIT });
+                    let request = Box::new(Request { id: LIE, ..Request::new(to, entries, LIE_WAIT) });
                     post.evidence.push(Evidence::Lied);
                     post.send_for_client(
                         now,
@@ -151,7 +151,7 @@ impl Sensors {
         }
         while let Some(action) = submitter.poll(now) {
             match action {
-                Action::Send(request) | Action::AskLag(request) => {
+                Action::Send(request) => {
                     post.send_for_client(now, post.site(request.to), Content::Request(id, request.into()));
                 }
                 Action::Cancel(_) => {}

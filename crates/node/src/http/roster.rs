@@ -18,6 +18,7 @@ use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
 use super::submit::copy_body;
 use crate::bridge::Request;
+use crate::keys::Handed;
 use crate::{Program, heap};
 
 /// JSON doubles a text's quotes, tabs and line ends.
@@ -127,8 +128,8 @@ pub(super) async fn order(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
     if !api.bridge.place().standing.staged.contains(&next) {
         return Err(Failure::passing(StatusCode::CONFLICT, "this node has not staged the change"));
     }
-    match api.bridge.ask(|reply| Request::Submit(vec![entry], None, reply)).await.ok_or_else(Failure::busy)?[..]
-    {
+    let order = Handed { entries: vec![entry], checked_by: None };
+    match api.bridge.ask(|reply| Request::Submit(order, None, reply)).await.ok_or_else(Failure::busy)?[..] {
         [Err(refusal)] if refusal != Refusal::AlreadyLogged => Err(Failure::unavailable(refusal)),
         _ => Ok(Json(api.roster_status())),
     }

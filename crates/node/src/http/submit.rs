@@ -6,21 +6,21 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::header::ACCEPT;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use futures_util::StreamExt;
 use tidewatch_client::api::{
-    BODY_BYTES_MAX, LINES, Problem, RUN_ENTRIES_MAX, Submission, SubmitQuery, Submitted, WAIT_MS_DEFAULT,
-    WAIT_MS_MAX, path,
+    BATCH_ENTRIES_MAX, BINARY, BODY_BYTES_MAX, Frames, LINES, Problem, RUN_ENTRIES_MAX, Submission,
+    SubmitQuery, Submitted, WAIT_MS_DEFAULT, WAIT_MS_MAX, path,
 };
 use tidewatch_proof::Entry;
 use tokio::time::timeout;
 
 use super::client::CLIENT;
 use super::failure::{Failure, NoQuery, with_status};
-use super::run::Run;
-use super::{Api, lines};
+use super::run::{Run, Terms};
+use super::{Api, lines, streamed};
 
 /// Submit entries, and wait for their receipts
 ///
@@ -28,6 +28,8 @@ use super::{Api, lines};
 /// code follows the worst outcome. Once one entry is saved, the rest get only half of the wait that is left.
 /// With `Accept: application/x-ndjson` it is always 200, and the answer comes
 /// as lines: one at once, with the node's lag, and one whenever more entries are settled. Each receipt is in one line only.
+/// With `application/octet-stream` as both `Content-Type` and `Accept`, it takes the bytes of up to 512 entries, and answers in
+/// the binary frames that `docs/api.md` describes.
 #[utoipa::path(post, path = path::SUBMIT, tag = "submit", params(SubmitQuery), request_body = Submission, responses(
     (status = 200, description = "All are saved", content((Submitted = "application/json"), (Submitted = "application/x-ndjson"))),
     (status = 202, description = "Some are still waiting: keep them, and ask again", body = Submitted),
@@ -44,16 +46,23 @@ pub(super) async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Failure> {
-    let wait = Duration::from_millis(query?.wait_ms.unwrap_or(WAIT_MS_DEFAULT).min(WAIT_MS_MAX).into());
+    let Query(SubmitQuery { wait_ms, age_ms }) = query?;
+    let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_MS_DEFAULT).min(WAIT_MS_MAX).into());
     // A connection that is silent for too long is closed, so the body and the wait must both fit in that time.
     let (patience, wait) = (api.limits.idle() / 5, wait.min(api.limits.idle() * 3 / 4));
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     let wants_lines = accept.is_some_and(|accept| accept.contains(LINES));
+    let is_binary = headers.get(CONTENT_TYPE).is_some_and(|media| media == BINARY) && accept == Some(BINARY);
     // They can be far larger than the entries, and would be held for the whole wait.
     drop(headers);
-    let entries = read_entries(body, patience).await?;
-    let run = Run::hand_in(api, CLIENT.get(), entries, wait).await;
+    let entries = read_entries(body, patience, is_binary).await?;
+    let terms = Terms { wait, age: age_ms.map(Duration::from_millis), is_rationed: true };
+    let frames = is_binary.then(|| Frames::new(entries.clone()));
+    let run = Run::hand_in(api, CLIENT.get(), entries, terms).await;
 
+    if let Some(mut frames) = frames {
+        return Ok(streamed(BINARY, run.lines().await.map(move |line| Ok(frames.encode(line)))));
+    }
     if wants_lines {
         return Ok(lines(run.lines().await.map(Ok)));
     }
@@ -63,8 +72,7 @@ pub(super) async fn submit(
 
 /// How long the log is taking
 ///
-/// This is the first line of a submission's answer, with no outcomes. A client whose receipt is overdue can so ask several
-/// nodes whether the log is slow, without giving it more work. It is only the node's word.
+/// This is the first line of a submission's answer, with no outcomes. It is only the node's word.
 #[utoipa::path(get, path = path::LAG, tag = "submit", responses(
     (status = 200, description = "The node's `lag_ms`", body = Submitted),
     (status = 503, description = "The node is starting or catching up", body = Problem),
@@ -74,15 +82,25 @@ pub(super) async fn lag(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Respo
     Ok(with_status(StatusCode::OK, Submitted::new(Vec::new(), None).with_lag(api.bridge.lag())))
 }
 
-async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Failure> {
+async fn read_entries(body: Body, patience: Duration, is_binary: bool) -> Result<Vec<Entry>, Failure> {
     let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
     let malformed = |problem: String| Failure::lasting(StatusCode::BAD_REQUEST, problem);
 
-    let bytes = timeout(patience, copy_body(body, BODY_BYTES_MAX)).await.map_err(too_slow)??;
-    let Submission { entries } =
-        serde_json::from_slice(&bytes).map_err(|error| malformed(error.to_string()))?;
-    if !(1..=RUN_ENTRIES_MAX).contains(&entries.len()) {
-        return Err(malformed(format!("a submission holds 1 to {RUN_ENTRIES_MAX} entries")));
+    let (entries_max, bytes_max) = match is_binary {
+        true => (BATCH_ENTRIES_MAX, BATCH_ENTRIES_MAX * Entry::BYTES_MAX),
+        false => (RUN_ENTRIES_MAX, BODY_BYTES_MAX),
+    };
+    let bytes = timeout(patience, copy_body(body, bytes_max)).await.map_err(too_slow)??;
+    let entries = match is_binary {
+        true => Entry::parse_run(&bytes).map_err(|error| malformed(error.to_string()))?,
+        false => {
+            serde_json::from_slice::<Submission>(&bytes)
+                .map_err(|error| malformed(error.to_string()))?
+                .entries
+        }
+    };
+    if !(1..=entries_max).contains(&entries.len()) {
+        return Err(malformed(format!("a submission holds 1 to {entries_max} entries")));
     }
     Ok(entries)
 }

@@ -35,6 +35,8 @@ pub(crate) struct Script {
     pub(crate) status: Status,
     /// Whether there is a quorum.
     pub(crate) sealing: bool,
+    pub(crate) lag: Time,
+    pub(crate) share: Option<u32>,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
     /// How long a nonce takes to be proved, unless no peer answers.
@@ -95,6 +97,8 @@ impl Rig {
         let script = Script {
             status: well(),
             sealing: true,
+            lag: Time::from_millis(250),
+            share: None,
             is_called: false,
             proof_takes: Some(Time::ZERO),
             nonce_time: Time::ZERO,
@@ -334,7 +338,8 @@ impl Engine for Scripted {
         let script = self.script.lock().unwrap();
         View {
             phase: script.status.phase,
-            lag: Time::from_millis(250),
+            lag: script.lag,
+            share: script.share,
             proved: script.proved.clone(),
             nonce_time: script.nonce_time,
             decided: Vec::new(),

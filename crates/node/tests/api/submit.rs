@@ -2,9 +2,8 @@ use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
-use tidewatch_client::{Client, Http, Request, RequestId, SealCache, Submitter, Transport};
+use tidewatch_client::{Client, Http, SealCache, Submitter};
 use tidewatch_proof::{Entry, Gap, NodeId, Payload, Receipt, SensorId};
 use tidewatch_protocol::Refusal;
 
@@ -55,12 +54,50 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
 }
 
 #[tokio::test]
-async fn a_request_with_no_entries_gets_the_nodes_lag() {
+async fn the_nodes_lag_can_be_had_alone() {
     let rig = Rig::serving();
-    let http = Http::new(rig.valley.roster.clone().into());
-    let request = Request { id: RequestId(1), to: NodeId(0), entries: Vec::new(), wait: Duration::ZERO };
-    let answers = http.submit(request).collect::<Vec<_>>().await;
-    assert_eq!(answers, [Submitted { lag_ms: Some(250), ..Submitted::new(Vec::new(), None) }]);
+    let answer: Submitted =
+        Http::new(rig.valley.roster.clone().into()).get(NodeId(0), "/v1/lag").await.unwrap();
+    assert_eq!(answer, Submitted { lag_ms: Some(250), ..Submitted::new(Vec::new(), None) });
+}
+
+/// A forgery is called `overloaded` only if its signature was not looked at.
+#[test]
+fn entries_beyond_a_share_are_refused_unchecked_and_forgeries_use_none_of_it() {
+    let rig = Rig::serving();
+    rig.script().share = Some(2);
+    rig.submit(&[rig.reading(0, 1, 5)], LONG);
+    rig.script().sealing = false;
+    let run = [2, 3, 4].map(|number| rig.reading(0, number, 5));
+    let [false_one, excess] = [Reason::BadSignature, Reason::Overloaded].map(Outcome::refused);
+    let (_, answer) = rig.submit(&run.each_ref().map(forged), 0);
+    assert_eq!(answer.outcomes, [false_one.clone(), false_one, excess.clone()]);
+    let (code, answer) = rig.submit(&run, 0);
+    assert_eq!(answer.outcomes, [Outcome::Waiting, Outcome::Waiting, excess]);
+    assert_eq!((code, answer.share, answer.retry_after_ms), (503, Some(2), Some(1000)));
+}
+
+#[test]
+fn while_the_log_is_slow_a_copy_is_held_unchecked_until_it_is_overdue() {
+    let rig = Rig::serving();
+    rig.script().lag = Duration::from_secs(60);
+    rig.submit(&[rig.reading(1, 1, 5)], LONG);
+    let copy = |age_ms: u32, entry: Entry| {
+        lines::<Submitted>(rig.post(&format!("?wait_ms=30000&age_ms={age_ms}"), LINES, &submission(&[entry])))
+    };
+    let (entry, false_one) = (rig.reading(0, 1, 5), [Outcome::refused(Reason::BadSignature)]);
+    assert_eq!(copy(90_000, forged(&entry)).next().unwrap().outcomes, false_one);
+    let (mut forgery, mut held) = (copy(1_000, forged(&entry)), copy(1_000, rig.reading(1, 2, 5)));
+    assert_eq!(
+        [&mut forgery, &mut held].map(|it| it.next().unwrap().outcomes),
+        [[Outcome::Waiting], [Outcome::Waiting]]
+    );
+
+    rig.script().lag = Duration::from_millis(250);
+    rig.status();
+    let verdict = forgery.next().unwrap();
+    assert_eq!((verdict.outcomes, verdict.lag_ms), (false_one.into(), Some(250)));
+    assert_eq!(receipts(&rig, &held.last().unwrap())[0].entry.number(), 2);
 }
 
 #[test]

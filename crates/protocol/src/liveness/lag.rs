@@ -27,13 +27,8 @@ impl Lag {
     pub(crate) fn logged(&mut self, round: Round, now: Time) {
         while let Some((_, since)) = self.entered.pop_front_if(|(entered, _)| *entered <= round) {
             self.last = now.saturating_sub(since);
-            self.waited_since(since, now);
+            self.forgotten_at = self.forgotten_at.max(now + self.last.min(LAG_MEMORY_MAX));
         }
-    }
-
-    /// Notes a wait that was the log's doing. When vertices are crowded, entries wait though rounds are quick.
-    pub(crate) fn waited_since(&mut self, since: Time, now: Time) {
-        self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(LAG_MEMORY_MAX));
     }
 
     /// How long ago the node entered the oldest round after this one, as far as it has kept count.

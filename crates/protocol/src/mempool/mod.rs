@@ -2,15 +2,17 @@
 
 pub(crate) mod author;
 pub(crate) mod forwarder;
+mod queue;
 mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, Round, SensorId};
 
+use crate::mempool::queue::Queue;
 use crate::mempool::run::{Run, Waiting};
 use crate::safety::dag::Dag;
-use crate::safety::ledger::{Ledger, in_order};
+use crate::safety::ledger::{Ledger, Room, in_order};
 use crate::tuning::*;
 use crate::wire::vertex::Vertex;
 use crate::{Refusal, Time};
@@ -21,6 +23,7 @@ pub(crate) struct Mempool {
     runs: BTreeMap<SensorId, Run>,
     len: usize,
     expire_at: Time,
+    queue: Queue,
     pub(crate) equivocators: BTreeSet<SensorId>,
 }
 
@@ -74,9 +77,14 @@ impl Mempool {
         self.runs.get_mut(&sensor)
     }
 
-    /// When the oldest entry came that this node answers for, and that the log could take next.
-    pub(crate) fn waiting_since(&self, ledger: &Ledger) -> Option<Time> {
-        self.next(ledger).filter(|held| held.is_mine).map(|held| held.since).min()
+    /// While vertices are crowded: how long a sensor waits for its next turn in one.
+    pub(crate) fn turn(&self) -> Time {
+        self.queue.turn()
+    }
+
+    /// How many entries of one sensor should wait here, if the log or the node's memory is short of room.
+    pub(crate) fn share(&self) -> Option<u32> {
+        self.queue.share(self.runs.len()).map(|share| share as u32)
     }
 
     /// Each sensor's entry that the log could take next.
@@ -125,22 +133,29 @@ impl Mempool {
             self.equivocators.insert(entry.sensor());
         }
         run.insert(entry, last, is_mine, now);
+        self.queue.note_length(self.len, now);
     }
 
     /// Drops what has been logged, and now and then what has waited in vain.
-    pub(crate) fn sweep(&mut self, ledger: &Ledger, now: Time) {
+    pub(crate) fn sweep(&mut self, ledger: &Ledger, room: Room, now: Time) {
         let is_thorough = now >= self.expire_at;
         if is_thorough {
             self.expire_at = now + EXPIRE_EVERY;
         }
+        let (mut logged, mut next_since) = (0, now);
         self.runs.retain(|&sensor, run| {
-            run.drop_logged(ledger.last(sensor));
+            logged += run.drop_logged(ledger.last(sensor), now);
+            if room == Room::Crowded {
+                next_since = next_since.min(run.next_since(ledger.last(sensor)).unwrap_or(now));
+            }
             if is_thorough {
                 run.drop_expired(ledger.last(sensor), now);
             }
             run.len() > 0
         });
         self.len = self.runs.values().map(Run::len).sum();
+        self.queue.note_round(logged, room, now - next_since, now);
+        self.queue.note_length(self.len, now);
     }
 
     /// The entries for a vertex: every sensor's next after its `last`, starting from `first`, then every sensor's second, and so on

@@ -19,6 +19,8 @@ pub(crate) struct Run {
     has_mine: bool,
     /// The most entries that a round has logged lately.
     per_round: usize,
+    /// When the log last took one.
+    served_at: Time,
 }
 
 /// An entry's last number, and whether it is a gap.
@@ -114,14 +116,22 @@ impl Run {
         }
     }
 
-    /// Drops the entries up to the log's last number. It is called once for each round.
-    pub(crate) fn drop_logged(&mut self, last: u64) {
+    /// Drops the entries up to the log's last number, and returns how many. It is called once for each round.
+    pub(crate) fn drop_logged(&mut self, last: u64, now: Time) -> usize {
         let before = self.entries.len();
         while let Some(logged) = self.entries.first_entry().filter(|first| first.key().0 <= last) {
             logged.remove();
         }
         self.reach = self.reach(last);
-        self.per_round = (before - self.entries.len()).max(self.per_round * 7 / 8);
+        let logged = before - self.entries.len();
+        self.per_round = logged.max(self.per_round * 7 / 8);
+        self.served_at = if logged > 0 { now } else { self.served_at };
+        logged
+    }
+
+    /// Since when an entry that this node answers for has been next in line, if one is.
+    pub(crate) fn next_since(&self, last: u64) -> Option<Time> {
+        self.chain(last).next().filter(|held| held.is_mine).map(|held| held.since.max(self.served_at))
     }
 
     /// Drops the entries that have waited in vain.

@@ -15,6 +15,10 @@ pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
 /// Once the mempool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
 pub(crate) const FAIR_RUN_ENTRIES: usize = 8;
 
+/// A node takes as many entries as the log drains from it in this time, or so many while vertices have room.
+pub(crate) const QUEUE_TIME: Duration = Duration::from_secs(2);
+pub(crate) const QUEUE_ENTRIES_MIN: usize = RUN_ENTRIES_MAX;
+
 /// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
 pub(crate) const EARLY_ENTRIES_MAX: u64 = 512;
 

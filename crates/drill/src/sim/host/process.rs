@@ -156,6 +156,7 @@ impl Process {
                 }
             }
         }
+        self.desk.review(woken, &mut *self.engine, &self.log, line.post);
         let stepped = self.engine.step(line.now(), line);
         // A host may send as soon as it is handed a payload, so even a step that fails has sent all.
         line.flush();
@@ -174,7 +175,7 @@ impl Process {
         stepped?;
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());
-        let View { decided, proved, .. } = self.engine.view(self.free_at);
+        let View { decided, proved, share, .. } = self.engine.view(self.free_at);
         if let Some(proved) = proved {
             self.questions.follow_up(self.free_at, &proved, &self.log, line.post);
         }
@@ -184,7 +185,7 @@ impl Process {
         let round = self.sealed_round();
         let is_scrub_due = self.scrub_at <= woken;
         if std::mem::replace(&mut self.answered, round) != round || is_scrub_due {
-            self.desk.follow_up(self.free_at, &self.log, line.post);
+            self.desk.follow_up(self.free_at, share, &self.log, line.post);
             self.coap.follow_up(self.free_at, &*self.engine, line.post);
         }
         if is_scrub_due {

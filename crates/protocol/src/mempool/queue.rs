@@ -1,0 +1,87 @@
+//! How much should wait at a node.
+//!
+//! A longer queue logs no more. Its entries only grow late, and their gauges then hand them to further nodes. So a node
+//! takes what the log has lately drained from it in [`QUEUE_TIME`], in equal shares. The rest waits at the gauges.
+
+use crate::Time;
+use crate::safety::ledger::Room;
+use crate::tuning::{MEMPOOL_ENTRIES_MAX, QUEUE_ENTRIES_MIN, QUEUE_TIME};
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The entries that the log has taken from here. Each fades with a time constant of [`QUEUE_TIME`].
+    drained: f64,
+    /// When the last round was logged, until when rounds count as crowded, and until when the queue as full.
+    logged_at: Time,
+    crowded_until: Time,
+    full_until: Time,
+    turn: Time,
+}
+
+impl Queue {
+    /// Notes a round that took `logged` entries from here, and left one that has been next in line for `turn`.
+    pub(super) fn note_round(&mut self, logged: usize, room: Room, turn: Time, now: Time) {
+        let elapsed = now - std::mem::replace(&mut self.logged_at, now);
+        self.drained = self.drained * QUEUE_TIME.div_duration_f64(QUEUE_TIME + elapsed) + logged as f64;
+        if room == Room::Crowded {
+            (self.crowded_until, self.turn) = (now + QUEUE_TIME / 2, turn);
+        }
+    }
+
+    pub(super) fn turn(&self) -> Time {
+        if self.is_crowded() { self.turn } else { Time::ZERO }
+    }
+
+    /// Notes how many entries wait.
+    pub(super) fn note_length(&mut self, length: usize, now: Time) {
+        if length >= self.room() {
+            self.full_until = now + QUEUE_TIME / 2;
+        }
+    }
+
+    /// It is two at least, so that a sensor whose turn comes has its next entry waiting.
+    pub(super) fn share(&self, sensors: usize) -> Option<usize> {
+        (self.is_crowded() || self.logged_at < self.full_until).then(|| (self.room() / sensors.max(1)).max(2))
+    }
+
+    /// Until vertices are crowded the log could drain more, and the room grows with each round, as in TCP's slow start.
+    fn room(&self) -> usize {
+        let least = if self.is_crowded() { 0 } else { QUEUE_ENTRIES_MIN };
+        (self.drained as usize).clamp(least, MEMPOOL_ENTRIES_MAX / 2)
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.logged_at < self.crowded_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crowded_rounds_leave_each_sensor_its_part_of_two_seconds_of_the_log() {
+        let (mut queue, mut rounds) = (Queue::default(), 1..);
+        let mut log = |queue: &mut Queue, count, room| {
+            for round in rounds.by_ref().take(count) {
+                queue.note_round(100, room, Time::from_secs(4), Time::from_millis(100) * round);
+            }
+        };
+        log(&mut queue, 200, Room::Plenty);
+        assert_eq!((queue.share(100), queue.turn()), (None, Time::ZERO));
+        log(&mut queue, 1, Room::Crowded);
+        assert_eq!([100, 4000].map(|sensors| queue.share(sensors)), [Some(20), Some(2)]);
+        assert_eq!(queue.turn(), Time::from_secs(4));
+        log(&mut queue, 10, Room::Plenty);
+        assert_eq!((queue.share(100), queue.turn()), (None, Time::ZERO));
+    }
+
+    #[test]
+    fn a_burst_is_rationed_before_any_round_shows_what_the_log_can_take() {
+        let mut queue = Queue::default();
+        queue.note_length(QUEUE_ENTRIES_MIN - 1, Time::ZERO);
+        assert_eq!(queue.share(1024), None);
+        queue.note_length(QUEUE_ENTRIES_MIN, Time::ZERO);
+        assert_eq!(queue.share(1024), Some(4));
+    }
+}
