@@ -13,8 +13,11 @@ from typing import Any
 from power import Disk
 from valley import EARLIER, Valley, dice, failing, gap, reading
 
-# A backlog that is out of order has no all-clears, so further gauges keep theirs in order.
+# A backlog that is out of order has no all-clears, so further gauges keep theirs in order. They are in
+# agreements too, of which the first has one disorderly gauge.
 DISORDERLY, ORDERLY, MINUTE = 48, 12, 60_000
+# Two followers may be given different seals for one reading.
+SEALED = r'(?s)<resource>.*</resource>|"path":[^<]*'
 RULES = [
     'kind = "level"\nabove = 3.0\nclear = 2.0\nhold = "3m"',
     'kind = "level"\ntake = "rise"\nwindow = "10m"\nabove = 1.5\nclear = 0.5\nsilent_after = "5m"',
@@ -72,7 +75,7 @@ def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dic
         count = len(found)
         time.sleep(3)
         found = {
-            f.name: re.sub(r"(?s)<resource>.*</resource>", "", f.read_text())
+            f.name: re.sub(SEALED, "", f.read_text())
             for f in (valley.dir / name).glob("[!.]*.xml")
         }
     return found, {
@@ -84,7 +87,7 @@ with Valley(DISORDERLY + ORDERLY) as valley:
     text = 'sender = "check@example.org"\n'
     for i, rule in enumerate(RULES):
         text += f'[[rule]]\nname = "each-{i}"\nheadline = "High"\n{rule}\n'
-        for first in range(0, 12, 3):
+        for first in *range(0, 12, 3), *range(DISORDERLY - 1, DISORDERLY + ORDERLY - 3, 3):
             gauges = ", ".join(f"gauge-{g} = {g}" for g in range(first, first + 3))
             text += f'[[rule]]\nname = "two-{i}-{first}"\nheadline = "High"\nagree = 2\n'
             text += f"gauges = {{ {gauges} }}\n{rule}\n"
@@ -147,6 +150,9 @@ with Valley(DISORDERLY + ORDERLY) as valley:
     count = sum(int(gauge) < DISORDERLY for gauge in alerts)
     valley.need(count > 400, "same-alerts", f"only {count} alerts in disorder, so floods have shared them")
     valley.need(len(steady) - len(alerts) > 50, "same-alerts", "next to no all-clears")
+    ended = sum("-two-" in file and "<msgType>Update<" in text for file, text in steady.items())
+    print(f"{len(steady)} documents: {count} alerts in disorder, {ended} all-clears of agreements")
+    valley.need(ended > 20, "same-alerts", f"only {ended} all-clears of agreements")
     verdict = valley.run(
         "verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200
     )
