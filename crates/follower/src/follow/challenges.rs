@@ -23,6 +23,8 @@ const ANSWER_FOR: Duration = Duration::from_secs(3);
 /// fills nothing, and crowds out no gate whose clock agrees with ours.
 const NEAR_SECONDS_MAX: i64 = 4;
 const FAR_MAX: usize = 64;
+/// A lead that is not seen for this long is new again. Our clock may have been set right, and then paused as before.
+const LEAD_LIFE: Duration = Duration::from_secs(5);
 /// The leads that are remembered. Those that were last seen longest ago go first.
 const LEADS_MAX: usize = 1_024;
 const PACKET_BYTES_MAX: u32 = 4_096;
@@ -97,6 +99,7 @@ impl Heard {
     fn current(&self) -> MutexGuard<'_, Notes> {
         let mut notes = self.notes.lock().unwrap_or_else(PoisonError::into_inner);
         notes.nonces.retain(|_, (came, _)| came.elapsed() < ANSWER_FOR);
+        notes.leads.retain(|_, (_, last)| last.elapsed() < LEAD_LIFE);
         notes
     }
 }
