@@ -27,8 +27,9 @@ pub(crate) struct Calm {
     disordered: Option<i64>,
     went_back: Option<i64>,
     wet: i64,
-    /// The first and the last log time of the newest readings that came in order, in time, and low.
-    dry: Option<(i64, i64)>,
+    /// The first and the last log time of the newest readings that came in order, in time, and low, and how far the
+    /// first was dated ahead of its log time.
+    dry: Option<(i64, i64, i64)>,
     /// Readings that are dated before these may be older than one that is lost, or than one that was not low.
     whole_from: i64,
     down_from: i64,
@@ -183,13 +184,17 @@ impl Calm {
         let (date, most) = (it.sample.at, self.most(rule, it.sample, it.logged));
         self.is_low &= most <= rule.above;
         if most > rule.clear() || is_high {
-            self.note_wet(rule, it, self.went_back.is_some_and(|then| it.logged - then <= rule.reach_ms()));
+            // Equal dates put no live reading out of place. But a backlog outlasts the memory of which ones were alike.
+            let doubted_at = if it.is_timely() { self.went_back } else { self.disordered };
+            self.note_wet(rule, it, doubted_at.is_some_and(|then| it.logged - then <= rule.reach_ms()));
             return false;
         }
         // A clock that stays wrong must not hold an alert for ever, or the next flood would have none.
-        let dry = self.dry.filter(|(_, last)| it.logged - last <= rule.silent_after_ms);
-        let dry_since = dry.map_or(it.logged, |(first, _)| first);
-        self.dry = Some((dry_since, it.logged));
+        // It keeps pace with log time, which a backlog from before the flood does not.
+        let is_steady =
+            |(_, last, lead): &_| (it.logged - last).max(date - it.logged - lead) <= rule.silent_after_ms;
+        let (dry_since, _, lead) = self.dry.filter(is_steady).unwrap_or((it.logged, 0, date - it.logged));
+        self.dry = Some((dry_since, it.logged, lead));
         if self.may_be_backlog(rule, it) {
             return false;
         }

@@ -120,7 +120,8 @@ impl Detector {
         for bucket in dated.into_iter().chain([turned]) {
             bucket.follows_gap |= self.follows_gap;
             // The window's largest such tip may be one reading that was logged twice.
-            if it.is_repeat() && sample.value == last.value && rule.take == Take::Sum {
+            if it.is_repeat() && (sample.at, sample.value) == (last.at, last.value) && rule.take == Take::Sum
+            {
                 bucket.unsure = bucket.unsure.max(sample.value);
             }
         }
@@ -140,7 +141,7 @@ impl Detector {
             (true, false) => ahead == 1 && is_long,
         };
         let in_buckets = |ms: i64| ms.div_euclid(rule.bucket_ms()) * rule.bucket_ms();
-        if is_wrong {
+        if is_wrong && (step - elapsed).abs() > SLACK_MS {
             self.shift -= in_buckets(step - elapsed.max(0));
         } else if is_long || step < 0 && (self.has_stepped_back || it.may_repeat) {
             self.in_turn.clear();

@@ -167,6 +167,7 @@ impl Gauge {
     /// Why it may be high, if it may.
     pub(crate) fn doubt(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> Option<&'static str> {
         match (self.life, millis(now)) {
+            _ if rule.enrolled.revoked.contains(&sensor) => Some("is revoked"),
             (_, None) => {
                 Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
             }

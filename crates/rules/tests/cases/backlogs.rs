@@ -282,3 +282,24 @@ fn a_gauge_whose_fall_the_rest_of_its_upload_belies_still_counts_toward_an_agree
     log.append(log.time(900), &reading(0, 600, "level=2.5"));
     assert_eq!(log.at_second(905).answer(), Answer::Alert);
 }
+
+/// The logger sent its newest reading first, and the gauge then drowned.
+#[test]
+fn a_backlog_from_before_the_flood_gives_no_all_clear_however_long_it_takes_to_come() {
+    let mut log = Log::new(LEVEL);
+    log.live(0, &[(2_000, 4.0)]);
+    for step in 1..120 {
+        assert_eq!(log.at_minute(2_000 + step).minutes(&[(15 * step, 1.0)]), ".", "at step {step}");
+    }
+}
+
+#[test]
+fn like_tips_before_an_outage_still_count_against_clear_when_its_backlog_comes() {
+    let mut log = Log::new(&format!("{SUM}; clear = 20; hold = '25m'"));
+    log.live(0, &[(80, 0.0), (100, 0.0), (120, 0.0), (130, 15.0), (145, 0.0), (165, 12.0)]);
+    log.at_minute(168).minutes(&[(165, 12.0), (165, 1.0)]);
+    log.at_minute(172).minutes(&[(170, 0.0), (170, 0.0)]);
+    let backlog = [180, 190, 200, 210, 210, 220, 230, 240, 250].map(|minute| (minute, 0.0));
+    log.at_minute(262).minutes(&backlog);
+    assert_ne!(log.answer(), Answer::Clear, "25 mm were in the window until minute 225");
+}

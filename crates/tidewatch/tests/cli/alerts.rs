@@ -153,3 +153,13 @@ fn a_silence_has_its_documents_and_they_verify_after_the_gauge_is_renamed_moved_
     let verdict = site.run(&format!("verify --rules rules.toml {}", files.join(" ")), "");
     assert_eq!(verdict.matches("verified alerts/").count(), 3, "{verdict}");
 }
+
+#[test]
+fn a_revoked_gauge_is_believed_no_longer() {
+    let site = pilot();
+    let _follower = site.spawn("follow --rules rules.toml --state state");
+    site.submit(0, "level=1");
+    wait_for_answer(&site, "ford-high --state state", CLEAR, "");
+    enact(&site, "revoke gauge-0");
+    wait_for_answer(&site, "ford-high --state state", UNKNOWN, "is revoked");
+}
