@@ -84,6 +84,11 @@ impl Detector {
         self.floods.iter().filter(|it| (it.from_ms..=it.to_ms).contains(&at)).map(|it| it.peak).max()
     }
 
+    /// Whether this reading is the last that counted.
+    pub(crate) fn has_counted(&self, sample: Sample) -> bool {
+        self.last.is_some_and(|it| it.sample == sample)
+    }
+
     /// The greater of the last reading's two figures.
     pub(crate) fn most(&self, rule: &Rule, sample: Sample) -> Millionths {
         let turned = Sample { at: sample.at + self.shift, ..sample };

@@ -119,6 +119,9 @@ impl Gauge {
                 if continues && !self.calm.is_habit && is_of_flood {
                     self.resent_until = judged.logged + rule.window_ms + rule.hold_ms;
                 }
+                if self.detector.has_counted(sample) && self.detector.most(rule, sample) > rule.clear() {
+                    self.ebb.rise(sample.at);
+                }
             }
             class if class == Class::Stray || judged.may_repeat => self.ebb.break_off(),
             _ => self.ebb.take(rule, sample.at, self.detector.most(rule, sample)),

@@ -292,3 +292,21 @@ fn many_floods_of_which_one_was_dated_ahead_hide_none_in_a_later_backlog() {
             .ends_with('!')
     );
 }
+
+#[test]
+fn a_level_that_a_wild_timestamp_once_gave_still_restarts_the_hold() {
+    let mut log = Log::new(&format!("{LEVEL}; clear = 2; hold = '25m'"));
+    log.live(300, &[(448, 2.5)]);
+    log.live(0, &[(150, 1.0), (420, 4.0), (423, 1.0), (435, 1.0), (448, 2.5), (453, 1.0)]);
+    assert_eq!(log.answer(), Answer::Alert);
+}
+
+/// The answer is `unknown`. The same entries come from a logger that sends one late row, which must raise no alert.
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_issue_a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert() {
+    let mut log = Log::new(RISE);
+    let story = log.live(0, &[(100, 1.0), (110, 1.0), (120, 1.0)]) + &log.live(-30, &[(92, 2.0)]);
+    assert_ne!(log.answer(), Answer::Clear);
+    assert!(story.contains('!'), "no alert");
+}
