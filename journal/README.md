@@ -80,6 +80,7 @@ In the order of their writing: the later ones revise the earlier.
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
 | [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
 | [breaking-the-gate](breaking-the-gate.md) | How could a gate still be told wrong, and what tells one flood from the next while the all-clear waits? |
+| [wary-rules](wary-rules.md) | Which floods did only 0.1.0 alert in, what did a third attack on the gate find, and how does an export reach a far broker? |
 | [gate-state](gate-state.md) | How is a gate never told that all is well in a flood, and how does a follower keep up on a thin link? |
 | [whole-answers](whole-answers.md) | How is no answer cut short in silence, and no secret printed in an error? |
 

@@ -43,7 +43,7 @@ Another 72,000 had no `clear` in a flood, but 11 that were never `clear`: old fl
 
 ## Floods that only 0.1.0 alerts in
 
-All 31 have a wrong clock, and give `unknown`. In 28 the old rules were in a false alert already, so matching them takes more false alerts: the table's last column and its third pull against each other.
+[Wary rules](wary-rules.md) have since won most of these back. All 31 have a wrong clock, and give `unknown`. In 28 the old rules were in a false alert already, so matching them takes more false alerts: the table's last column and its third pull against each other.
 One of the other three is a spike within one bucket of a backlog that comes newest first. Keeping each bucket's peak mended that one, but passed the limit on a gauge's memory.
 The last two are agreements in backlogs, and were not traced.
 
