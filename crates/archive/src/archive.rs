@@ -259,7 +259,8 @@ impl Archive {
         is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
     }
 
-    async fn follow_changes(&mut self) -> Result<()> {
+    /// Follows the changes that a copier has stored since this was opened.
+    pub async fn follow_changes(&mut self) -> Result<()> {
         loop {
             let epoch = self.roster.params().epoch;
             let next = match self.change(epoch).await {
@@ -324,7 +325,7 @@ impl Archive {
     }
 
     /// The roster after any changes that a copier has stored since this was opened.
-    pub async fn newest_roster(&self) -> Result<Arc<Roster>> {
+    async fn newest_roster(&self) -> Result<Arc<Roster>> {
         let mut archive = self.clone();
         archive.follow_changes().await.map(|()| archive.roster)
     }

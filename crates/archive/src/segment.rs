@@ -90,6 +90,20 @@ impl Header {
         Ok((header, snapshot))
     }
 
+    /// The bytes and the number of entries of each block that may have these writers', if the blocks begin at `start`.
+    pub(crate) fn blocks_of(&self, writers: [SensorId; 2], mut start: u64) -> Vec<(Range<u64>, usize)> {
+        let (mut left, mut found) = (self.indices().count(), Vec::new());
+        for block in &self.blocks {
+            let (bytes, count) = (start..start + u64::from(block.bytes), left.min(BLOCK_ENTRIES));
+            start = bytes.end;
+            left -= count;
+            if writers.iter().any(|writer| (block.first_sensor..=block.last_sensor).contains(writer)) {
+                found.push((bytes, count));
+            }
+        }
+        found
+    }
+
     /// Reads the snapshot that follows it, and checks that.
     pub(crate) fn snapshot(&self, bytes: &[u8]) -> Result<Snapshot, Flaw> {
         let snapshot: Snapshot = borsh::from_slice(bytes).map_err(|_| "its snapshot is malformed")?;

@@ -8,8 +8,8 @@ use futures_util::TryStreamExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
-use tidewatch_archive::{Archive, Copier, Error, MadeUpLog, Place, Result, Source};
-use tidewatch_proof::{Change, Entry, SensorStatus, Valley};
+use tidewatch_archive::{Archive, Copier, Dated, Error, MadeUpLog, Place, Result, Source};
+use tidewatch_proof::{Change, Entry, SensorId, SensorStatus, Valley};
 
 const SEGMENT: u64 = 512;
 
@@ -175,4 +175,50 @@ async fn an_archive_of_another_valley_or_a_later_format_is_refused() {
     fs::write(folder.path().join("archive.json"), r#"{"version": 2}"#).unwrap();
     let opened = Archive::open(&Place::Folder(folder.path().into()), log.roster()).await;
     assert!(matches!(opened, Err(Error::OtherFormat(2))));
+}
+
+#[tokio::test]
+async fn one_gauges_history_is_whole_and_true_or_refused() {
+    let (folder, mut log, mut rng) = (TempDir::new().unwrap(), log(), ChaCha8Rng::seed_from_u64(1));
+    while log.size() < 5 * 4096 + 700 {
+        log.grow_to(log.size() + 1, rng.random_range(0..9)..rng.random_range(9..40));
+    }
+    let (mut copier, size) = (copier(folder.path(), &log, 4096).await.unwrap(), log.size() - 1);
+    copy(&mut copier, &log, size).await.unwrap();
+    let history = async |sensor, from| {
+        copier
+            .archive()
+            .history(SensorId(sensor), from, copier.tree())
+            .map_ok(|(run, _)| run)
+            .try_concat()
+            .await
+    };
+    let logged = |sensor, from: u64| {
+        let (entries, mut all) = (&log.entries[..size as usize], Vec::new());
+        for (index, entry) in (0..).zip(entries).filter(|(_, entry)| entry.sensor() == SensorId(sensor)) {
+            let time = entries[index as usize..]
+                .iter()
+                .find_map(Entry::mark)
+                .map(|mark| mark.time)
+                .unwrap_or_default();
+            all.extend((index >= from).then(|| Dated { index, time, entry: entry.clone() }));
+        }
+        all
+    };
+    for (sensor, from) in [(0, 0), (8, 0), (8, 4096), (20, 9000), (38, 5 * 4096 + 1), (39, 0)] {
+        let mut found = history(sensor, from).await.unwrap();
+        found.retain(|it| it.index >= from);
+        assert_eq!(found, logged(sensor, from), "sensor {sensor} from {from}");
+    }
+
+    let file = folder.path().join("segments/000000/000000002.seg");
+    let (sound, whole, mut refused) = (fs::read(&file).unwrap(), logged(8, 0), 0);
+    for at in (0..sound.len()).step_by(997) {
+        fs::write(&file, [&sound[..at], &[sound[at] ^ 1], &sound[at + 1..]].concat()).unwrap();
+        match history(8, 0).await {
+            Ok(found) => assert_eq!(found, whole),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!((10..sound.len() / 997 / 2).contains(&refused), "{refused} were refused");
 }

@@ -1,9 +1,13 @@
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
+use tidewatch_archive::{Archive, Dated};
 use tidewatch_follower::export::{Format, Logged};
+use tidewatch_proof::Entry;
+use tidewatch_proof::merkle::Frontier;
 
 use super::Stored;
 use crate::commands::tail::find_sensor;
@@ -16,9 +20,15 @@ pub(super) struct Args {
     /// Start at this index
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     from: u64,
-    /// Print this sensor's entries only
+    /// Print this sensor's entries only. That reads a small part of the archive
     #[arg(long, value_name = "ID|NAME")]
     sensor: Option<String>,
+    /// Of those, print what was logged from this time on, such as 2027-01-07T18:00:00Z
+    #[arg(long, value_name = "TIME", requires = "sensor", conflicts_with = "from", value_parser = parse_second)]
+    since: Option<u64>,
+    /// And up to this time
+    #[arg(long, value_name = "TIME", requires = "sensor", value_parser = parse_second)]
+    until: Option<u64>,
     /// text, json, csv or senml
     #[arg(long, default_value = "text")]
     format: Format,
@@ -26,7 +36,7 @@ pub(super) struct Args {
 
 impl Args {
     pub(super) async fn run(self) -> anyhow::Result<()> {
-        let (archive, place) = (self.stored.open().await?, || self.stored.archive.to_string());
+        let (mut archive, place) = (self.stored.open().await?, || self.stored.archive.to_string());
         let end = archive.end().await.with_context(place)?.map(|end| end.tree).unwrap_or_default();
         ensure!(
             self.from <= end.size(),
@@ -34,18 +44,45 @@ impl Args {
             self.from,
             end.size()
         );
-        let roster = archive.newest_roster().await.with_context(place)?;
+        archive.follow_changes().await.with_context(place)?;
+        let roster = archive.roster().clone();
         let sensor = self.sensor.as_deref().map(|sensor| find_sensor(&roster, sensor)).transpose()?;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
         self.format.write_header(&mut out)?;
-        let mut runs = pin!(archive.entries(self.from, &end));
-        while let Some((start, entries)) = runs.try_next().await.with_context(place)? {
-            let wanted =
-                (start..).zip(&entries).filter(|(_, entry)| sensor.is_none_or(|it| it == entry.sensor()));
-            for logged in wanted.filter_map(|(index, entry)| Logged::new(&roster, index, entry)) {
-                self.format.write(&mut out, logged)?;
+        let mut write = |index, entry: &Entry| {
+            Logged::new(&roster, index, entry).map_or(Ok(()), |logged| self.format.write(&mut out, logged))
+        };
+        if let Some(sensor) = sensor {
+            let mut runs =
+                pin!(archive.history(sensor, self.start(&archive, &end).await.with_context(place)?, &end));
+            while let Some((run, reach)) = runs.try_next().await.with_context(place)? {
+                run.iter().filter(|it| self.wants(it)).try_for_each(|it| write(it.index, &it.entry))?;
+                if self.until.is_some_and(|until| reach.seconds() > Some(until)) {
+                    break;
+                }
+            }
+        } else {
+            let mut runs = pin!(archive.entries(self.from, &end));
+            while let Some((start, entries)) = runs.try_next().await.with_context(place)? {
+                (start..).zip(&entries).try_for_each(|(index, entry)| write(index, entry))?;
             }
         }
         Ok(out.flush()?)
     }
+
+    async fn start(&self, archive: &Archive, end: &Frontier) -> anyhow::Result<u64> {
+        let Some(before) = self.since.and_then(|since| since.checked_sub(1)) else { return Ok(self.from) };
+        Ok(archive.snapshot_until(before, end.size()).await?.map_or(0, |(prefix, _)| prefix.tree.size()))
+    }
+
+    /// An entry with no log time is in no span of time.
+    fn wants(&self, dated: &Dated) -> bool {
+        let span = self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);
+        let is_in_span = dated.time.seconds().is_some_and(|time| span.contains(&time));
+        dated.index >= self.from && (is_in_span || self.since.or(self.until).is_none())
+    }
+}
+
+fn parse_second(text: &str) -> anyhow::Result<u64> {
+    Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_secs())
 }
