@@ -61,9 +61,9 @@ impl Reader {
     /// The highest floor at or below an index that the log could have now, if that is above its own. It reads the disk.
     pub fn floor_below(&self, index: u64) -> Result<Option<Floor>, ReadError> {
         let head = self.head().ok_or(NotSealed)?;
-        let on_disk_alone = self.shared.view.lock().first_hot();
+        let written = self.shared.view.lock().written;
         // The floor's own piece must be in the files, where its frame's start is found.
-        let piece = (index.min(head.size) / PIECE_ENTRIES).min(on_disk_alone.saturating_sub(1));
+        let piece = (index.min(head.size) / PIECE_ENTRIES).min(written.saturating_sub(1));
         if piece <= self.shared.volumes.floor().piece {
             return Ok(None);
         }
@@ -83,6 +83,7 @@ impl Shared {
     /// From now on nothing below the floor is read, mended or called damaged.
     pub(super) fn raise_floor(&self, floor: Floor) {
         if floor.piece > self.volumes.floor().piece {
+            self.view.lock().forget_below(floor.piece);
             self.volumes.set_floor(Arc::new(floor));
             self.loans.lock().clear();
         }

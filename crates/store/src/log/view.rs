@@ -130,6 +130,11 @@ impl View {
         self.nodes.retain(|node, _| is_near(*node, first_hot));
     }
 
+    /// Lets go of the written pieces below a floor, whose proofs would need nodes that are dropped.
+    pub(super) fn forget_below(&mut self, floor: u64) {
+        self.hot.drain(..floor.saturating_sub(self.first_hot()) as usize);
+    }
+
     pub(super) fn piece(&self, number: u64) -> Option<&Arc<Piece>> {
         if number == self.stored {
             return Some(&self.tail);

@@ -128,7 +128,7 @@ fn every_read_is_right_at_every_floor_and_the_room_stays_flat() {
     let (disk, mut used) = (MemoryDisk::new(), Vec::new());
     let mut store = create(&disk).unwrap();
     for turn in 1..=42 {
-        propose(&store, store.frontier().size().saturating_sub(6 * PIECE_ENTRIES));
+        propose(&store, store.frontier().size().saturating_sub([6, 6, 0][turn % 3] * PIECE_ENTRIES));
         grow(&mut store, 777).unwrap();
         if turn % 4 == 0 {
             store = open(&disk).unwrap().0;

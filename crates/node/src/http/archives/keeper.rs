@@ -65,6 +65,11 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
         let roster = keeper.api.archives.roster();
         let mut pause = (PAUSE_PER_NODE * roster.params().nodes as u32).max(PAUSE_MIN);
         let is_serving = keeper.api.bridge.is_serving();
+        if !is_serving {
+            // An approval must not wait for a checkpoint that may be hours away.
+            keeper.api.log.drop_below(None);
+            pause = pause.min(PAUSE_BEHIND_MAX);
+        }
         if let Some(retention) = &roster.file().retention {
             let mut looks = keeper.look(&roster).await;
             if is_serving {
@@ -77,9 +82,6 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
                 return;
             }
             keeper.report(&looks);
-        }
-        if !is_serving {
-            pause = pause.min(PAUSE_BEHIND_MAX);
         }
         sleep(pause).await;
     }
