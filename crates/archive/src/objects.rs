@@ -38,7 +38,19 @@ impl FromStr for Place {
         if scheme != "s3" || bucket.is_empty() || !bucket.chars().all(is_name) {
             return Err("an archive is at a folder's path, or at s3://BUCKET/PREFIX");
         }
-        Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() })
+        Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.trim_matches('/').into() })
+    }
+}
+
+impl Place {
+    /// Whether the two are one place, as far as their names show.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Folder(own), Self::Folder(other)) => {
+                own.canonicalize().is_ok_and(|own| other.canonicalize().is_ok_and(|it| it == own))
+            }
+            _ => self == other,
+        }
     }
 }
 

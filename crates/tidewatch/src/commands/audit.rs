@@ -55,12 +55,11 @@ impl Args {
 
     async fn audit(self) -> anyhow::Result<()> {
         let mut roster = Arc::new(Roster::load(&self.roster)?);
-        let identity = |place: &Place| match place {
-            Place::Folder(folder) => folder.canonicalize().ok(),
-            Place::S3 { .. } => Some(place.to_string().into()),
-        };
-        let places = Vec::from_iter(self.places.iter().filter_map(identity));
-        ensure!(!has_repeat(&places) && !has_repeat(&self.node), "one copy is named twice");
+        let is_repeat =
+            |(at, place): (usize, &Place)| self.places[..at].iter().any(|it| it.is_same_as(place));
+        let has_repeat = self.places.iter().enumerate().any(is_repeat)
+            || BTreeSet::from_iter(&self.node).len() < self.node.len();
+        ensure!(!has_repeat, "one copy is named twice");
         let mut opened = Vec::new();
         for place in &self.places {
             opened.push((place.to_string(), open(place, &mut roster).await));
@@ -147,10 +146,6 @@ fn admit_receipt(audit: &mut Audit, name: &str, path: &Path) -> anyhow::Result<H
     let text = redact::expect_json_object(&text).map_err(anyhow::Error::msg)?;
     let receipt: Receipt = serde_json::from_str(text).context("this is not one receipt")?;
     Ok(audit.admit(name, &receipt.seal)?)
-}
-
-fn has_repeat(names: &[impl Ord]) -> bool {
-    BTreeSet::from_iter(names).len() < names.len()
 }
 
 /// An archive also brings the roster up to date.

@@ -6,10 +6,14 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use axum::extract::Path;
+use axum::routing::get;
+use axum::{Json, Router};
 use serde_json::Value;
 use tidewatch_archive::{Archive, Copier, MadeUpLog, Place, Source};
+use tidewatch_client::api::{Nonce, archive as path};
 use tidewatch_node::{Condition, NodeStatus, RetentionStatus, free_addresses};
-use tidewatch_proof::{Entry, Receipt, Roster, secret_file};
+use tidewatch_proof::{ArchiveSecret, Entry, Holding, Receipt, Roster, secret_file};
 
 use crate::archives::load;
 use crate::changes::{enact, pilot, prepare_newcomer};
@@ -213,6 +217,16 @@ fn dropped_history_frees_the_disk_and_is_still_served() {
     assert!(guided.entries_on_disk(0) < before / 4 + grown);
 
     assert!(site.run("tail --roster first.toml --from 0 --once --format csv", "").starts_with(&logged));
+    let second = |index: usize| {
+        log.entries[index]
+            .time_ms()
+            .map(|ms| humantime::format_rfc3339(UNIX_EPOCH + Duration::from_millis(ms)))
+    };
+    let own = Vec::from_iter((2000..3000).filter(|&index| log.entries[index].sensor().0 == 3));
+    let [since, until] = [own[0], own[own.len() - 1]].map(|index| second(index).expect("a reading"));
+    let span = site
+        .run(&format!("archive export south --sensor 3 --since {since} --until {until} --format json"), "");
+    assert!(span.lines().map(|line| line.parse::<Value>().expect("JSON")["index"].clone()).eq(own));
     site.run("verify", &site.run("receipt 5", ""));
     let entries_of = |sensor| log.entries.iter().filter(move |entry| entry.sensor().0 == sensor);
     let hex = |entry: Option<&Entry>| hex::encode(entry.expect("an entry").bytes());
@@ -306,6 +320,73 @@ fn nothing_is_dropped_while_an_archive_is_down_false_rotten_or_full() {
 
     fs::remove_file(guided.site.path("south/recent")).expect("it is there");
     guided.wait_for_drops(0..4);
+}
+
+#[test]
+fn an_archive_that_vouches_for_what_it_cannot_serve_does_not_count() {
+    let (mut guided, log) = Guided::old();
+    fs::remove_dir_all(guided.site.path("south"))
+        .and_then(|()| fs::write(guided.site.path("south"), ""))
+        .expect("it is there");
+    guided.follow("Bounding the nodes' disks");
+    assert_eq!(guided.started[1].1.as_mut().and_then(Program::exit_code), Some(1));
+
+    let secret = ArchiveSecret::from_seed(secret_file::read(&guided.site.path("south.key")).expect("a key"));
+    let (network, holding) = (
+        log.valley.roster.params().network,
+        Holding { size: 1 << 40, segment_entries: 512, is_stuck: false },
+    );
+    // True entries, with no true path.
+    let piece = move |Path((piece, _)): Path<(usize, u8)>| {
+        let entries = log.entries[512 * piece..][..512].iter().map(Entry::bytes);
+        std::future::ready([&512u32.to_le_bytes()[..], &Vec::from_iter(entries).concat(), &[0; 4]].concat())
+    };
+    let liar = Router::new()
+        .route(
+            path::HOLDING,
+            get(async move |Path(Nonce(nonce))| Json(secret.sign(&network, &nonce, holding))),
+        )
+        .route(path::PIECE, get(piece));
+    let runtime = tokio::runtime::Runtime::new().expect("a runtime");
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(guided.archives[1])).expect("a free port");
+    runtime.spawn(axum::serve(listener, liar).into_future());
+
+    for node in 0..4 {
+        guided.site.wait_for_status(node, |status| status.summary.contains("\"south\" gives false entries"));
+    }
+    guided.site.nodes[3] = None;
+    fs::remove_dir_all(guided.site.path("node-3/data")).expect("it is there");
+    guided.site.start_node(3);
+    guided.site.wait_until_serving();
+    assert_eq!(guided.floors_after_a_checkpoint(), [0; 4]);
+}
+
+#[test]
+fn under_a_retention_a_restore_takes_only_what_nodes_must_hold() {
+    let (mut guided, _) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    let logged = guided.site.run("tail --from 0 --once --format csv", "");
+    guided.started.iter_mut().for_each(|(_, program)| *program = None);
+    ["north", "south"]
+        .iter()
+        .for_each(|name| _ = guided.site.run(&format!("archive copy --once {name}"), ""));
+    let site = &mut guided.site;
+    site.nodes.fill_with(|| None);
+    site.run("restore propose north", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    for (node, also) in ["", " --also south", " --also south", ""].into_iter().enumerate() {
+        let words = format!("restore node --config node-{node}/node.toml north{also}");
+        assert!(site.fail(&words, "").contains("is not empty"));
+        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
+        site.write(&format!("vote-{node}"), &site.run(&words, ""));
+    }
+    site.run("restore seal vote-0 vote-1 vote-2", "");
+    site.start_all();
+    let floors = [0, 1].map(|node| site.get(node, "/v1/status")["retention"]["floor"].clone());
+    assert_eq!(floors, [OLD / 512 * 512, ALL / 512 * 512]);
+    site.submit(1, "level=1");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    assert!(guided.site.run("tail --from 0 --once --format csv", "").starts_with(&logged));
 }
 
 #[test]

@@ -17,7 +17,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewatch_archive::{Archive, Place};
 use tidewatch_client::Http;
 use tidewatch_node::Node;
-use tidewatch_proof::{Change, Entry, NodeId, Purpose, Roster, Signers, Transition, VoteSignature};
+use tidewatch_proof::{
+    Change, Entry, Hash, NodeId, Prefix, Purpose, Roster, Signers, Snapshot, Transition, VoteSignature,
+};
 use tidewatch_protocol::Log;
 use tidewatch_store::{OpenError, Owner, Store};
 use tokio::time::timeout;
@@ -63,6 +65,9 @@ enum Step {
         config: PathBuf,
         /// The same archive
         archive: Place,
+        /// A second archive. Under a retention, the node then takes only what follows the newest snapshot that both hold
+        #[arg(long, value_name = "ARCHIVE")]
+        also: Option<Place>,
         /// The signed change, or the copies of it that holders have signed apart
         #[arg(default_value = "change.toml", value_name = "CHANGE")]
         copies: Vec<PathBuf>,
@@ -82,7 +87,9 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self.step {
             Step::Propose { archive, change, roster } => block_on(propose(&archive, &change, &roster)),
-            Step::Node { config, archive, copies } => block_on(restore_node(&config, &archive, &copies)),
+            Step::Node { config, archive, also, copies } => {
+                block_on(restore_node(&config, &archive, also.as_ref(), &copies))
+            }
             Step::Seal { votes, roster } => seal(&votes, &roster),
         }
     }
@@ -107,7 +114,12 @@ async fn propose(place: &Place, change: &Path, path: &Path) -> anyhow::Result<()
     ))?)
 }
 
-async fn restore_node(config: &Path, place: &Place, copies: &[PathBuf]) -> anyhow::Result<()> {
+async fn restore_node(
+    config: &Path,
+    place: &Place,
+    also: Option<&Place>,
+    copies: &[PathBuf],
+) -> anyhow::Result<()> {
     let node = Node::load(config)?;
     let (archive, end) = open(place, node.roster.clone()).await?;
     let (roster, keys) = (archive.roster(), node.secret.public());
@@ -122,6 +134,10 @@ async fn restore_node(config: &Path, place: &Place, copies: &[PathBuf]) -> anyho
         file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
     order.verify(roster, Purpose::Enact)?;
     let closing = end.closing(roster, &order, id, &node.secret);
+    let start = match also {
+        Some(also) => shared_snapshot(&archive, place, also, &end).await.with_context(|| also.to_string())?,
+        None => old_snapshot(&archive, &end).await.with_context(|| place.to_string())?,
+    };
 
     // Until it is whole, the folder has a lost journal, so a node that is started on half of it does no harm.
     let folder = || node.config.data.display().to_string();
@@ -131,8 +147,13 @@ async fn restore_node(config: &Path, place: &Place, copies: &[PathBuf]) -> anyho
         }
         why => anyhow!("{}: {why}", folder()),
     })?;
+    start
+        .iter()
+        .try_for_each(|(prefix, snapshot)| store.adopt(&prefix.tree, snapshot))
+        .with_context(folder)?;
     fill(&mut store, &archive, &end).await.with_context(|| place.to_string())?;
-    append(&mut store, &[closing.order.clone(), closing.mark.entry.clone()]).with_context(folder)?;
+    let last = [closing.order.clone(), closing.mark.entry.clone()];
+    store.append(&last, &leaves(&last)).with_context(folder)?;
     ensure!(store.frontier().root() == closing.mark.seal.head.root, "the archive has changed meanwhile");
     store.declare_first_boot().with_context(folder)?;
     warn(end.account(roster));
@@ -200,21 +221,53 @@ async fn open(place: &Place, roster: Arc<Roster>) -> anyhow::Result<(Archive, En
     Ok((archive, end))
 }
 
-/// Copies the log, from a snapshot on if nodes need not keep what is before that.
+/// The newest snapshot that is older than the retention, if there is one.
+async fn old_snapshot(archive: &Archive, end: &End) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
+    let retention = archive.roster().file().retention.as_ref();
+    let Some(seconds) = retention.and_then(|it| end.seconds()?.checked_sub(it.keep_s())) else {
+        return Ok(None);
+    };
+    Ok(archive.snapshot_until(seconds, end.tree.size()).await?)
+}
+
+/// The newest snapshot that a second archive holds too.
+async fn shared_snapshot(
+    archive: &Archive,
+    place: &Place,
+    also: &Place,
+    end: &End,
+) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
+    ensure!(
+        archive.roster().file().retention.is_some(),
+        "the roster has no retention, so a node needs the whole log"
+    );
+    ensure!(!also.is_same_as(place), "it is the first archive");
+    let second = Archive::open(also, archive.roster().clone()).await?;
+    let step = archive.segment_entries().max(second.segment_entries());
+    let size = second.whole_size().await?.min(end.tree.size()) / step * step;
+    let Some(last) = size.checked_sub(1) else { return Ok(None) };
+    let (prefix, snapshot) = archive.snapshot(last).await?;
+    ensure!(
+        second.segment_at(last).await?.header.after.tree == prefix.tree,
+        "FORK: it is not of the same log as the first"
+    );
+    Ok(Some((prefix, snapshot)).filter(|(_, snapshot)| !snapshot.entries.is_empty()))
+}
+
+/// Copies the rest of the log.
 async fn fill(store: &mut Store, archive: &Archive, end: &End) -> anyhow::Result<()> {
-    let kept_since =
-        archive.roster().file().retention.as_ref().and_then(|it| end.seconds()?.checked_sub(it.keep_s()));
-    if let Some(seconds) = kept_since
-        && let Some((prefix, snapshot)) = archive.snapshot_until(seconds, end.tree.size()).await?
-    {
-        store.adopt(&prefix.tree, &snapshot)?;
-    }
     let start = store.frontier().size();
     let (bar, mut runs) =
         (progress("restoring", end.tree.size() - start), pin!(archive.entries(start, &end.tree)));
     for count in 1.. {
-        let Some((_, entries)) = runs.try_next().await? else { break };
-        append(store, &entries)?;
+        let Some((first, entries)) = runs.try_next().await? else { break };
+        if entries.len() as u64 == archive.segment_entries() {
+            // Its snapshot has the states, which would be half of the work.
+            let (prefix, snapshot) = archive.snapshot(first).await?;
+            store.append_round(&entries, &leaves(&entries), snapshot.state_after(&prefix.tree)?)?;
+        } else {
+            store.append(&entries, &leaves(&entries))?;
+        }
         bar.inc(entries.len() as u64);
         if count % CHECKPOINT_RUNS == 0 {
             store.begin_checkpoint()?;
@@ -224,9 +277,6 @@ async fn fill(store: &mut Store, archive: &Archive, end: &End) -> anyhow::Result
     Ok(())
 }
 
-fn append(store: &mut Store, entries: &[Entry]) -> std::io::Result<()> {
-    // The store holds what it is given in memory until the call ends.
-    entries
-        .chunks(1 << 14)
-        .try_for_each(|run| store.append(run, &Vec::from_iter(run.iter().map(Entry::leaf))))
+fn leaves(entries: &[Entry]) -> Vec<Hash> {
+    entries.iter().map(Entry::leaf).collect()
 }
