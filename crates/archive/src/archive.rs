@@ -18,20 +18,19 @@ use crate::{Error, Header, Place, Result, Segment};
 /// The entries in a whole segment, unless the archive was made with fewer: two minutes of the full valley.
 pub const SEGMENT_ENTRIES: u64 = ENTRIES_MAX;
 /// So that no listing is long.
-const FOLDER_SEGMENTS: u64 = 1000;
+pub(crate) const FOLDER_SEGMENTS: u64 = 1000;
 /// The whole segments that a reader has on their way.
 const READ_AHEAD: usize = 2;
 
 const MANIFEST: &str = "archive.json";
-const KEY: &str = "vouched-by";
 const FIRST_ROSTER: &str = "first-roster.toml";
 
 #[derive(Serialize, Deserialize)]
-struct Manifest {
+pub(crate) struct Manifest {
     version: u16,
     #[serde(with = "hex")]
-    network: Hash,
-    segment_entries: u64,
+    pub(crate) network: Hash,
+    pub(crate) segment_entries: u64,
 }
 
 /// An archive, and the roster that its objects are checked against.
@@ -95,11 +94,8 @@ impl Archive {
         let mut folders = self.objects.list("segments").await?;
         folders.sort();
         while let Some(folder) = folders.pop() {
-            let names = self.objects.list(&format!("segments/{folder}")).await?;
-            if let Some(last) =
-                names.iter().filter_map(|name| name.strip_suffix(".seg")?.parse::<u32>().ok()).max()
-            {
-                return Ok((u64::from(last) + 1) * self.segment_entries);
+            if let Some(last) = self.segments_in(&folder).await?.last() {
+                return Ok((last + 1) * self.segment_entries);
             }
         }
         Ok(0)
@@ -207,16 +203,6 @@ impl Archive {
             }
         }
         Ok(found)
-    }
-
-    /// Fails if another key has vouched for these objects.
-    pub(crate) async fn bind_key(&self, key: &[u8; 32]) -> Result<()> {
-        let own = hex::encode(key);
-        // A full disk must not keep the archive from serving.
-        if let Err(Error::Missing(_)) = self.objects.read(KEY).await {
-            self.objects.create(KEY, own.clone().into()).await?;
-        }
-        (self.objects.read(KEY).await? == own).then_some(()).ok_or(Error::OtherKey)
     }
 
     /// Stores the changes that `roster` has, and goes on under it if it is later.
@@ -345,7 +331,7 @@ impl Segment {
     }
 }
 
-async fn manifest(objects: &Objects) -> Result<Manifest> {
+pub(crate) async fn manifest(objects: &Objects) -> Result<Manifest> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u16,

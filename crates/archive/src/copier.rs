@@ -140,6 +140,7 @@ impl Copier {
     /// Writes the entries from `start` to the tip, and reads back whichever copier's segment is there then.
     async fn store(&mut self, source: &impl Source, start: u64, snapshot: Option<Snapshot>) -> Result<()> {
         let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await?);
+        self.archive.check_place().await?;
         self.archive.store_roster(source.roster(), &mut self.rosters).await?;
         let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
         let mut before = self.before.clone();

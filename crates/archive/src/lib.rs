@@ -15,6 +15,7 @@ mod s3;
 mod segment;
 mod server;
 mod tip;
+mod upkeep;
 
 pub use archive::{Archive, SEGMENT_ENTRIES};
 pub use copier::{Copier, Source};

@@ -1,10 +1,11 @@
 //! Answering nodes: what the archive holds, and the history that they have dropped.
 //!
-//! All answers prove themselves but the holding, which is signed. That never reaches past a segment which has failed a read.
+//! All answers prove themselves but the holding, which is signed. That never reaches past a segment which is missing or has
+//! failed a read, and says nothing at all of a place that another archive has taken.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
@@ -14,13 +15,14 @@ use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::{BoxFuture, OptionFuture, Shared};
 use rayon::prelude::*;
 use tidewatch_client::api::{Nonce, Problem, archive as path};
 use tidewatch_proof::{ArchiveSecret, Entry, Hash, Holding, SensorId, SignedHolding, merkle};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+use crate::archive::FOLDER_SEGMENTS;
 use crate::segment::{self, PIECE_ENTRIES};
 use crate::{Archive, Copier, Error, Result, Segment};
 
@@ -42,6 +44,7 @@ type Opening = Shared<BoxFuture<'static, Answer<Arc<Open>>>>;
 /// Serves an archive, and watches it for damage.
 pub struct Server {
     known: Mutex<Known>,
+    key: OnceLock<[u8; 32]>,
     /// By their first indices, with the last used at the back.
     open: Mutex<VecDeque<(u64, Instant, Opening)>>,
     /// Subtrees of whole segments, by their first and last indices.
@@ -55,8 +58,11 @@ struct Known {
     size: u64,
     /// Until when the copier counts as working.
     works_until: Option<Instant>,
-    /// Why each segment failed its last read, by its first index.
-    damaged: BTreeMap<u64, String>,
+    /// The first indices of the segments that are missing, or have failed their last read.
+    damaged: BTreeSet<u64>,
+    /// Whether the place was still this archive's at the last look.
+    is_in_place: bool,
+    list_next: u64,
     scrub_next: u64,
     scrubbed_at: Instant,
 }
@@ -71,13 +77,31 @@ struct Refusal(StatusCode, String);
 
 impl Server {
     /// For the archive that this copier writes. The scrub begins at `random`, since no run knows how far the last has come.
-    pub fn new(copier: &Copier, random: u64) -> Arc<Self> {
-        let (archive, size) = (copier.archive().clone(), copier.whole_size());
-        let (scrub_next, scrubbed_at) = (random % size.max(1), Instant::now());
-        let works_until = Some(scrubbed_at + REPORT_LATE_AFTER);
-        let known = Known { archive, size, works_until, damaged: BTreeMap::new(), scrub_next, scrubbed_at };
-        let (open, nodes) = Default::default();
-        Arc::new(Self { known: Mutex::new(known), open, nodes, searches: Semaphore::new(SEARCHES_MAX) })
+    pub async fn new(copier: &Copier, random: u64) -> Result<Arc<Self>> {
+        let (archive, size, now) = (copier.archive().clone(), copier.whole_size(), Instant::now());
+        let (noted, holes) = (archive.noted_damage().await?, archive.holes(0..size).await?);
+        let mut known = Known {
+            damaged: noted
+                .into_iter()
+                .filter(|&start| start < size && archive.whole_at(start).start == start)
+                .collect(),
+            archive,
+            size,
+            works_until: Some(now + REPORT_LATE_AFTER),
+            is_in_place: true,
+            list_next: 0,
+            scrub_next: random % size.max(1),
+            scrubbed_at: now,
+        };
+        known.note_holes(holes);
+        let (key, open, nodes) = Default::default();
+        Ok(Arc::new(Self {
+            known: Mutex::new(known),
+            key,
+            open,
+            nodes,
+            searches: Semaphore::new(SEARCHES_MAX),
+        }))
     }
 
     /// Notes how far the copier has come. If it works, its next report is due after `pause`.
@@ -88,9 +112,15 @@ impl Server {
         known.works_until = pause.map(|pause| Instant::now() + pause + REPORT_LATE_AFTER);
     }
 
-    /// Reads the first damaged segment again, and the next of all if that is due. Returns what is still wrong.
+    /// Checks the place, and lists one more folder. Reads the first damaged segment again, and the next of all if that is due.
+    /// Returns what is still wrong.
     pub async fn scrub(&self) -> Option<String> {
         lock(&self.open).retain(|(_, since, _)| since.elapsed() < OPEN_FOR);
+        let listed = self.list().await;
+        lock(&self.known).is_in_place = listed.is_ok();
+        if let Err(error) = listed {
+            return Some(error.to_string());
+        }
         let due = {
             let mut known = lock(&self.known);
             let is_due = known.size > 0 && known.scrubbed_at.elapsed() >= SCRUB_EVERY;
@@ -105,7 +135,7 @@ impl Server {
             _ = self.read(start).await;
         }
         loop {
-            let start = *lock(&self.known).damaged.first_key_value()?.0;
+            let start = *lock(&self.known).damaged.first()?;
             if let Err(error) = self.read(start).await {
                 return Some(error.to_string());
             }
@@ -114,7 +144,7 @@ impl Server {
 
     /// Begins to answer, and vouches with this key. No other may do so for the same archive, or one copy would count as two.
     pub async fn listen(self: &Arc<Self>, listener: TcpListener, secret: ArchiveSecret) -> Result<()> {
-        self.archive().bind_key(&secret.public()).await?;
+        self.archive().bind_key(self.key.get_or_init(|| secret.public())).await?;
         let holding = async move |State(server): State<Arc<Self>>, Path(Nonce(nonce)): Path<Nonce>| {
             Json(server.holding(&secret, &nonce))
         };
@@ -130,12 +160,10 @@ impl Server {
 
     fn holding(&self, secret: &ArchiveSecret, nonce: &Hash) -> SignedHolding {
         let known = lock(&self.known);
-        let holding = Holding {
-            size: known.damaged.first_key_value().map_or(known.size, |(&start, _)| start),
-            segment_entries: known.archive.segment_entries(),
-            is_stuck: !known.damaged.is_empty()
-                || known.works_until.is_none_or(|until| until < Instant::now()),
-        };
+        let size = if known.is_in_place { known.damaged.first().copied().unwrap_or(known.size) } else { 0 };
+        let is_copying = known.works_until.is_some_and(|until| Instant::now() <= until);
+        let is_stuck = !is_copying || !known.is_in_place || !known.damaged.is_empty();
+        let holding = Holding { size, segment_entries: known.archive.segment_entries(), is_stuck };
         secret.sign(&known.archive.roster().params().network, nonce, holding)
     }
 
@@ -151,21 +179,51 @@ impl Server {
         (size <= known.size).then(|| known.archive.clone()).ok_or_else(short)
     }
 
+    async fn check_place(&self, archive: &Archive) -> Result<()> {
+        archive.check_place().await?;
+        OptionFuture::from(self.key.get().map(|key| archive.check_key(key))).await.unwrap_or(Ok(()))
+    }
+
+    async fn list(&self) -> Result<()> {
+        let (archive, indices) = {
+            let mut known = lock(&self.known);
+            let start = if known.list_next < known.size { known.list_next } else { 0 };
+            known.list_next = start + FOLDER_SEGMENTS * known.archive.segment_entries();
+            (known.archive.clone(), start..known.list_next.min(known.size))
+        };
+        self.check_place(&archive).await?;
+        let holes = archive.holes(indices).await?;
+        lock(&self.known).note_holes(holes);
+        Ok(())
+    }
+
+    /// The place is checked too, so that no sample is served from another archive's objects.
     async fn read(&self, start: u64) -> Result<Segment> {
         let archive = self.archive();
-        let segment = self.noting(start, archive.read(archive.whole_at(start)).await)?;
-        lock(&self.known).damaged.remove(&start);
+        let segment = self.noting(start, archive.read(archive.whole_at(start)).await).await?;
+        self.check_place(&archive).await.inspect_err(|_| lock(&self.known).is_in_place = false)?;
+        if lock(&self.known).damaged.remove(&start) {
+            archive.note_damage(start, false).await;
+        }
         Ok(segment)
     }
 
-    fn noting<T>(&self, start: u64, read: Result<T>) -> Result<T> {
-        read.inspect_err(|error| _ = lock(&self.known).damaged.insert(start, error.to_string()))
+    async fn noting<T>(&self, start: u64, read: Result<T>) -> Result<T> {
+        if read.is_err() {
+            lock(&self.known).damaged.insert(start);
+        }
+        if let Err(Error::Damaged { .. }) = read {
+            self.archive().note_damage(start, true).await;
+        }
+        read
     }
 
     /// All who ask share one read, which ends even if they leave. On a slow link their next try then finds it done.
     async fn open(self: &Arc<Self>, start: u64) -> Answer<Arc<Open>> {
-        if let Some(why) = lock(&self.known).damaged.get(&start) {
-            return Err(Refusal::unavailable(why));
+        if lock(&self.known).damaged.contains(&start) {
+            return Err(Refusal::unavailable(format!(
+                "its segment from index {start} on is missing or damaged"
+            )));
         }
         let opening = {
             let mut open = lock(&self.open);
@@ -212,13 +270,20 @@ impl Server {
             let hash = of(range.clone()).filter(|_| is_true);
             hash.ok_or("its header contradicts itself").map_err(Error::damaged(&archive.name(&last)))
         };
-        let hash = self.noting(last.start, header.await)?;
+        let hash = self.noting(last.start, header.await).await?;
         let mut nodes = lock(&self.nodes);
         if nodes.len() >= NODES_MAX {
             nodes.clear();
         }
         nodes.insert((range.start, range.end), hash);
         Ok(hash)
+    }
+}
+
+impl Known {
+    fn note_holes(&mut self, holes: Vec<Range<u64>>) {
+        let step = self.archive.segment_entries() as usize;
+        self.damaged.extend(holes.into_iter().flat_map(|hole| hole.step_by(step)));
     }
 }
 
@@ -251,7 +316,7 @@ async fn snapshot(State(server): State<Arc<Server>>, Path(size): Path<u64>) -> A
     let (archive, _turn) = (server.reaching(size)?, server.searches.acquire().await);
     let none = || Refusal(StatusCode::NOT_FOUND, "it has no snapshot that early".into());
     let last = archive.whole_at(archive.whole_at(size).start.checked_sub(1).ok_or_else(none)?);
-    Ok(segment::encoded(&server.noting(last.start, archive.snapshot(last.start).await)?))
+    Ok(segment::encoded(&server.noting(last.start, archive.snapshot(last.start).await).await?))
 }
 
 /// Numbers only rise, so this is a binary search over the snapshots.
@@ -264,7 +329,7 @@ async fn index(
     let mut unsearched = 0..size / step;
     while !unsearched.is_empty() {
         let middle = unsearched.start.midpoint(unsearched.end);
-        let (_, snapshot) = server.noting(middle * step, archive.snapshot(middle * step).await)?;
+        let (_, snapshot) = server.noting(middle * step, archive.snapshot(middle * step).await).await?;
         if snapshot.last_number(sensor) >= number {
             unsearched.end = middle;
         } else {

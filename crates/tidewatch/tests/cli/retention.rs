@@ -362,6 +362,55 @@ fn an_archive_that_vouches_for_what_it_cannot_serve_does_not_count() {
 }
 
 #[test]
+fn an_archive_that_has_a_hole_or_has_lost_its_place_vouches_for_none_of_that() {
+    let (mut guided, _) = Guided::old();
+    let run = |guided: &Guided, line: &str| assert!(guided.shell(line).status().is_ok_and(|it| it.success()));
+    guided.site.run("archive copy --once north", "");
+    run(&guided, "mv north/segments/000000/000000009.seg aside; : > south/segments/000000/000000009.seg");
+    assert!(
+        guided
+            .site
+            .fail("archive copy --once north", "")
+            .contains("512 entries are MISSING from it, the first at index 4608")
+    );
+    guided.follow("Bounding the nodes' disks");
+    let sizes = |it: &RetentionStatus| Vec::from_iter(it.archives.iter().map(|it| it.size));
+    // The south finds its damage only when it is asked for that segment, and must not forget it.
+    let ask = || ureq::get(format!("http://{}/v1/archive/pieces/9/9", guided.archives[1])).call();
+    eventually(|| "a refusal".into(), || matches!(ask(), Err(ureq::Error::StatusCode(503))).then_some(()));
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.site.nodes[3] = None;
+    guided.follow("A full disk");
+    let status = guided.site.wait_for_status(3, |it| {
+        it.status.serving && it.retention.as_ref().is_some_and(|it| sizes(it) == [4608; 2])
+    });
+    assert!(status.retention.is_some_and(|it| it.floor <= 4608 && it.sound() == 0));
+
+    run(
+        &guided,
+        "cp aside north/segments/000000/000000009.seg; cp aside south/segments/000000/000000009.seg",
+    );
+    guided.wait_for_retention(3, |it| it.sound() == 2);
+    run(&guided, "mv south gone; ln -s north south");
+    guided.wait_for_retention(3, |it| it.sound() == 1 && sizes(it)[1] == 0);
+    run(&guided, "rm south; mkdir south");
+    load(&guided.site, 600);
+    eventually(
+        || "the south to be stuck".into(),
+        || guided.started[1].1.as_ref()?.has_said("STUCK").then_some(()),
+    );
+    assert_eq!(fs::read_dir(guided.site.path("south")).expect("it is there").count(), 0);
+
+    guided.started.clear();
+    guided.site.nodes.clear();
+    run(&guided, "rm north/segments/000000/000000003.seg");
+    assert!(
+        String::from_utf8_lossy(&guided.site.output("restore propose north", "").stderr)
+            .contains("the first at index 1536")
+    );
+}
+
+#[test]
 fn under_a_retention_a_restore_takes_only_what_nodes_must_hold() {
     let (mut guided, _) = Guided::old();
     guided.follow("Bounding the nodes' disks");

@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES, Server};
 use tidewatch_client::Reader;
 use tidewatch_proof::{ArchiveSecret, secret_file};
@@ -50,7 +50,8 @@ impl Args {
         if self.once {
             return self.copy_once(&mut copier, &reader).await;
         }
-        let (stopped, server) = (interrupted()?, Server::new(&copier, rand::random()));
+        let server = Server::new(&copier, rand::random()).await.with_context(|| self.archive.to_string())?;
+        let stopped = interrupted()?;
         if let Some((address, key)) = self.http.zip(self.key.as_ref()) {
             let secret = ArchiveSecret::from_seed(secret_file::read(key)?);
             let listener =
@@ -88,7 +89,9 @@ impl Args {
             copier.stored(),
             copier.stored() - before
         ));
-        Ok(())
+        super::holes(copier.archive(), copier.stored())
+            .await?
+            .map_or(Ok(()), |holes| Err(anyhow!("{}: {holes}", self.archive)))
     }
 
     async fn keep_scrubbing(&self, server: &Server) {

@@ -68,3 +68,16 @@ impl Stored {
         Archive::open(&self.archive, roster).await.with_context(|| self.archive.to_string())
     }
 }
+
+/// What an archive lacks of its first entries, in words, if anything.
+pub(super) async fn holes(archive: &Archive, size: u64) -> anyhow::Result<Option<String>> {
+    let holes = archive.holes(0..size).await?;
+    let count: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
+    let words = |first: &std::ops::Range<u64>| {
+        format!(
+            "{count} entries are MISSING from it, the first at index {}. Copy their segments from another archive.",
+            first.start
+        )
+    };
+    Ok(holes.first().map(words))
+}

@@ -5,7 +5,7 @@ use tidewatch_follower::export::timestamp;
 use tidewatch_proof::{Entry, Snapshot};
 
 use super::Stored;
-use crate::output::say;
+use crate::output::{say, warn};
 
 /// Say how far an archive reaches
 #[derive(clap::Args)]
@@ -24,6 +24,9 @@ impl Args {
             .with_context(|| self.stored.archive.to_string())?;
         let (roster, snapshot) = (copier.archive().roster(), copier.snapshot());
         let (entries, whole, epoch) = (copier.stored(), copier.whole_size(), roster.params().epoch);
+        if let Some(holes) = super::holes(copier.archive(), entries).await? {
+            warn(format!("{}: {holes}", self.stored.archive));
+        }
         if !self.json {
             let time = log_time(&snapshot)
                 .map_or("that have no log time".into(), |time| format!("logged up to {time}"));

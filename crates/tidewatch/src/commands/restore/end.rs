@@ -47,10 +47,10 @@ impl End {
         let time = self.mark.time.unix_ms().map_or("an unknown time".into(), timestamp);
         let (quorum, nodes) = (roster.params().quorum(), roster.params().nodes);
         format!(
-            "The archive restores the log's first {size} entries, which were logged up to {time}.\n\
+            "The archive reaches to the log's first {size} entries, which were logged up to {time}.\n\
              MISSING is whatever the valley saved after that. Its gauges have had receipts for it, so they no longer hold it.\n\
              Those receipts, and any other under a seal of more than {size} entries, will be refused from now on.\n\
-             `tidewatch archive show --json` gives each gauge's last number that is restored.\n\
+             `tidewatch archive show --json` gives each gauge's last number that is restored, and `tidewatch audit` finds any damage.\n\
              The keys of {quorum} of the {nodes} nodes are needed."
         )
     }

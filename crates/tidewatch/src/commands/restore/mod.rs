@@ -25,6 +25,7 @@ use tidewatch_store::{OpenError, Owner, Store};
 use tokio::time::timeout;
 
 use self::end::End;
+use super::archive::holes;
 use super::connect::block_on;
 use super::roster::change_file::ChangeFile;
 use super::roster::copy;
@@ -202,6 +203,7 @@ fn seal(paths: &[PathBuf], path: &Path) -> anyhow::Result<()> {
 async fn open(place: &Place, roster: Arc<Roster>) -> anyhow::Result<(Archive, End)> {
     let archive = Archive::open(place, roster).await.with_context(|| place.to_string())?;
     let end = End::of(&archive).await.with_context(|| place.to_string())?;
+    tell_of_holes(&archive, place, end.tree.size()).await?;
     let http = &Http::new(archive.roster().clone());
     let ask = async |node| Some((node, timeout(STATUS_TIME_MAX, http.status(node)).await.ok()?.ok()?));
     let nodes = stream::iter((0..archive.roster().params().nodes as u16).map(NodeId));
@@ -219,6 +221,12 @@ async fn open(place: &Place, roster: Arc<Roster>) -> anyhow::Result<(Archive, En
     }
     drop(answers);
     Ok((archive, end))
+}
+
+/// A hole does not stop a restore that begins after it, since the valley is needed whatever its archives lack.
+async fn tell_of_holes(archive: &Archive, place: &Place, size: u64) -> anyhow::Result<()> {
+    holes(archive, size).await?.iter().for_each(|holes| warn(format!("{place}: {holes}")));
+    Ok(())
 }
 
 /// The newest snapshot that is older than the retention, if there is one.
@@ -245,6 +253,7 @@ async fn shared_snapshot(
     let second = Archive::open(also, archive.roster().clone()).await?;
     let step = archive.segment_entries().max(second.segment_entries());
     let size = second.whole_size().await?.min(end.tree.size()) / step * step;
+    tell_of_holes(&second, also, size).await?;
     let Some(last) = size.checked_sub(1) else { return Ok(None) };
     let (prefix, snapshot) = archive.snapshot(last).await?;
     ensure!(
