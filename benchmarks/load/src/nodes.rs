@@ -32,7 +32,7 @@ pub(crate) struct Nodes {
 #[derive(Default)]
 pub(crate) struct Counters(BTreeMap<String, Vec<f64>>);
 
-/// A valley on this machine, whose gauges are entitled to this rate.
+/// A valley on this machine, whose gauges are entitled to this rate, and to their backlogs at once.
 pub(crate) fn valley(options: &Options, rate: f64) -> Result<Valley> {
     let total: f64 = (0..options.gauges).map(|gauge| weight(options, gauge)).sum();
     Ok(Valley::with([9; 32], options.nodes, options.gauges, |file| {
@@ -43,7 +43,8 @@ pub(crate) fn valley(options: &Options, rate: f64) -> Result<Valley> {
         }
         for (gauge, record) in file.sensors.iter_mut().enumerate() {
             let per_s = rate.max(options.calm) * weight(options, gauge) / total;
-            record.allowance = NonZeroU32::new((3600.0 * (1.0 + 2.0 * per_s)) as u32);
+            record.allowance =
+                NonZeroU32::new((3600.0 * (10.0 + 2.0 * per_s + options.backlog as f64 / 2.0)) as u32);
         }
     })?)
 }

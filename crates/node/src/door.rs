@@ -3,7 +3,30 @@
 //! A share is a stretch of a sensor's numbers past its last logged one, and no count of what was handed in. So a stranger
 //! or a forger cannot use it up, and gauges behind one address do not compete for it.
 
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
 use tidewatch_proof::{Entry, SensorId};
+
+/// How long the engine's refusal stands. It is less than the time that clients are told to wait.
+const REFUSAL_TIME: Duration = Duration::from_millis(500);
+
+/// For each sensor, the first true entry that the engine has lately had no room for, as when its allowance is spent.
+#[derive(Default)]
+pub(crate) struct Refusals(HashMap<SensorId, (u64, Instant)>);
+
+impl Refusals {
+    pub(crate) fn note(&mut self, entry: &Entry, now: Instant) {
+        if !self.covers(entry, now) {
+            self.0.insert(entry.sensor(), (entry.number(), now + REFUSAL_TIME));
+        }
+    }
+
+    /// Whether the engine would refuse this one too.
+    pub(crate) fn covers(&self, entry: &Entry, now: Instant) -> bool {
+        self.0.get(&entry.sensor()).is_some_and(|&(number, until)| entry.number() >= number && now < until)
+    }
+}
 
 /// For each entry of a request, whether it is among the `share` entries that follow its sensor's `last` logged number.
 pub fn within_share<'a>(

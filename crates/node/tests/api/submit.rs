@@ -1,9 +1,11 @@
+use std::collections::BTreeSet;
 use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
-use tidewatch_client::{Client, Http, SealCache, Submitter};
+use tidewatch_client::{Client, Http, Request, SealCache, Submitter, Transport};
 use tidewatch_proof::{Entry, Gap, NodeId, Payload, Receipt, SensorId};
 use tidewatch_protocol::Refusal;
 
@@ -75,6 +77,34 @@ fn entries_beyond_a_share_are_refused_unchecked_and_forgeries_use_none_of_it() {
     let (code, answer) = rig.submit(&run, 0);
     assert_eq!(answer.outcomes, [Outcome::Waiting, Outcome::Waiting, excess]);
     assert_eq!((code, answer.share, answer.retry_after_ms), (503, Some(2), Some(1000)));
+}
+
+#[test]
+fn what_follows_an_entry_that_the_engine_had_no_room_for_is_refused_unchecked() {
+    let rig = Rig::serving();
+    rig.script().refusal = Some(Refusal::Overloaded);
+    let [before, refused, after] = [1, 2, 3].map(|number| rig.reading(0, number, 5));
+    let expected = [Reason::BadSignature, Reason::Overloaded].map(Outcome::refused);
+    // The refusal stands for only a moment.
+    until(|| {
+        rig.submit(std::slice::from_ref(&refused), 0);
+        rig.submit(&[forged(&before), forged(&after)], 0).1.outcomes == expected
+    });
+}
+
+#[test]
+fn a_binary_batch_of_many_gauges_gets_their_receipts_and_a_forgery_spoils_only_itself() {
+    let rig = Rig::serving();
+    let mut batch =
+        Vec::from_iter((1..=150).flat_map(|number| [0, 1].map(|sensor| rig.reading(sensor, number, 5))));
+    batch.push(forged(&rig.reading(0, 151, 5)));
+    let request = Request::new(NodeId(0), batch.clone(), Duration::from_secs(30));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let answers: Vec<_> =
+        runtime.block_on(Http::new(rig.valley.roster.clone().into()).submit(request).collect());
+    let saved = answers.iter().flat_map(|answer| receipts(&rig, answer)).map(|receipt| receipt.entry);
+    assert_eq!(BTreeSet::from_iter(saved), BTreeSet::from_iter(batch[..300].iter().cloned()));
+    assert_eq!(answers[0].outcomes[300], Outcome::refused(Reason::BadSignature));
 }
 
 #[test]

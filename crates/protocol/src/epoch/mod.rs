@@ -249,8 +249,9 @@ impl Member {
         let (keys, entropy, trust_lost_journal) = (self.keys.clone(), self.entropy, self.trust_lost_journal);
         let setup = Setup { params, me, keys, entropy, trust_lost_journal };
         self.entropy = blake3::derive_key("tidewatch/2/next-entropy", &entropy);
-        let machine =
+        let mut machine =
             Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;
+        machine.handle(now, Input::Roster(roster.clone()));
         self.role = Some(Role::Seated(Seat::new(machine, |engine| self.host.wrap(engine, &setup, roster))));
         let mut early = std::mem::take(&mut self.early);
         for (from, peer) in self.chain.directory().clone().iter() {

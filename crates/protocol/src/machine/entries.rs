@@ -16,7 +16,7 @@ impl Machine {
             return Err(Refusal::UnknownSensor);
         }
         let last = self.storage.last_number(sensor).max(self.ledger.last(sensor));
-        let admitted = self.mempool.admits(&entry, last);
+        let admitted = self.admits(&entry, last);
         // A client sends again what was refused, so a node that is short of time must refuse cheaply.
         if entry.number() > last && admitted == Err(Refusal::Overloaded) {
             return admitted;
@@ -31,6 +31,18 @@ impl Machine {
         self.forwarder.hurry(sensor);
         self.mempool.insert(entry, last, true, self.cx.now);
         Ok(())
+    }
+
+    /// Whether a client's entry has room here, and is within its gauge's allowance.
+    pub(super) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
+        self.mempool.admits(entry, last)?;
+        // Entries that wait for this one must not keep it out.
+        let before = self
+            .mempool
+            .count_of(entry.sensor())
+            .min(entry.first_number().saturating_sub(last.saturating_add(1)) as usize);
+        let is_allowed = self.allowances.admits(entry, before, self.cx.now, self.clock.read(self.cx.now));
+        if is_allowed || self.mempool.holds(entry) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
     /// The round of this node's next vertex, if it holds a lane.

@@ -1,5 +1,6 @@
 //! Entries that wait for the log: those that clients handed to this node, and those offered to it as an author.
 
+pub(crate) mod allowance;
 pub(crate) mod author;
 pub(crate) mod forwarder;
 mod queue;
@@ -67,6 +68,10 @@ impl Mempool {
     /// Whether this very entry is here, and this node answers for it.
     pub(crate) fn answers_for(&self, entry: &Entry) -> bool {
         self.holds(entry) && self.runs[&entry.sensor()].is_mine(entry)
+    }
+
+    pub(crate) fn count_of(&self, sensor: SensorId) -> usize {
+        self.runs.get(&sensor).map_or(0, Run::len)
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {

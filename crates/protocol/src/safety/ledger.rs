@@ -87,6 +87,7 @@ pub(crate) struct Logged {
     pub(crate) room: Room,
     /// The size of the entries that it added, without its mark.
     pub(crate) bytes: usize,
+    pub(crate) entries: Vec<Entry>,
     /// The roots of nonces that its vertices brought, as the leaves of its mark's tree.
     pub(crate) nonces: Vec<Hash>,
     /// The log's size after it.
@@ -237,6 +238,7 @@ impl Ledger {
                     kept,
                     room,
                     bytes: carried_bytes(&entries),
+                    entries,
                     nonces,
                     size: head.size,
                 });

@@ -38,6 +38,21 @@ pub(crate) const HEAD_START_TURNS: usize = 2;
 /// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
 pub(crate) const OFFER_BATCH_ENTRIES: usize = 256;
 
+// ---- What gauges are entitled to: `mempool/allowance` ----
+
+/// The entries a second of a gauge whose record states no allowance: twenty times the usual rate, as in a great flood.
+pub(crate) const ALLOWANCE_PER_S: f64 = 10.0;
+
+/// The least that all such gauges together may borrow beyond that, for the few that report far more often.
+pub(crate) const POOL_PER_S_MIN: f64 = 500.0;
+
+/// How long a gauge that keeps reporting can save its allowance up, and how long a silent one can.
+pub(crate) const BURST_TIME: Duration = Duration::from_secs(30);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(24 * 3600);
+
+/// The bytes a second that rounds may carry beyond the allowances, which lying nodes can bring in past every door.
+pub(crate) const EXCESS_BYTES_PER_S: f64 = 1.5e6;
+
 // ---- Offering entries to authors: `mempool/forwarder` ----
 
 /// The pause between repeats doubles after this many go unanswered, which loss alone seldom causes.

@@ -11,10 +11,6 @@ pub fn body_bytes_max(params: &Params) -> usize {
     (1536 * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
 }
 
-/// The bytes of entries that rounds may carry in a second, which is what the disks are sized for. Small valleys on quick
-/// links could carry ten times that, and whoever holds sensor keys chooses how much there is to carry.
-pub(crate) const CARRIED_BYTES_PER_S: f64 = 1.5e6;
-
 /// An author on a thin link allows its vertices less room, but not less than this.
 pub(crate) fn crowded_bytes(params: &Params) -> usize {
     (384 * params.pace_ms as usize / usize::from(params.lanes)).clamp(8 << 10, 48 << 10)

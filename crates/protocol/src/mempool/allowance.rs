@@ -1,0 +1,216 @@
+//! What each gauge is entitled to log.
+//!
+//! A gauge earns credit at its allowance, and each logged entry spends one. It keeps no more than it could have earned since
+//! shortly before that entry's reading was taken. So credit builds up only while the gauge is silent or cut off: a backlog
+//! passes, and the thief of a live gauge's key finds next to none.
+//!
+//! Every node counts from its own log, so a gauge gains nothing by going to many. They need not agree, since a node only
+//! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all.
+
+use std::num::NonZeroU32;
+
+use tidewatch_proof::{Entry, Params, Roster};
+
+use crate::Time;
+use crate::tuning::*;
+
+pub(crate) struct Allowances {
+    accounts: Vec<Account>,
+    /// What gauges with no stated allowance may borrow. It has the part of [`EXCESS_BYTES_PER_S`] that is not theirs already.
+    pool: Credit,
+    nodes: usize,
+    started_at: Time,
+    /// The bytes of the last rounds' entries, and of those among them that were beyond their allowances.
+    bytes: f64,
+    excess_bytes: f64,
+}
+
+struct Account {
+    credit: Credit,
+    may_borrow: bool,
+    /// The node cannot know what a gauge had earned before its own start. So its door takes so many entries on trust: a long
+    /// silence's worth if they are from before that, and a burst if not. They count as beyond the allowance all the same.
+    trust: f64,
+}
+
+/// A token bucket, in entries.
+#[derive(Clone, Copy)]
+struct Credit {
+    per_s: f64,
+    entries: f64,
+    at: Time,
+}
+
+impl Allowances {
+    pub(crate) fn new(params: &Params, now: Time) -> Self {
+        let unallotted =
+            EXCESS_BYTES_PER_S / ENTRY_BYTES_USUAL as f64 - ALLOWANCE_PER_S * params.sensors as f64;
+        Self {
+            accounts: Vec::new(),
+            pool: Credit { per_s: unallotted.max(POOL_PER_S_MIN), entries: f64::INFINITY, at: now },
+            nodes: params.nodes,
+            started_at: now,
+            bytes: 1.0,
+            excess_bytes: 1.0,
+        }
+    }
+
+    /// Takes the gauges' allowances. Until then nothing is refused, and all that is logged counts as beyond them.
+    pub(crate) fn set_roster(&mut self, roster: &Roster) {
+        self.accounts =
+            roster.sensors().iter().map(|it| Account::new(it.allowance, self.started_at)).collect();
+    }
+
+    /// Whether a client may hand in this entry, when so many of its sensor are `waiting`. `clock` is the time of day.
+    pub(crate) fn admits(&self, entry: &Entry, waiting: usize, now: Time, clock: Option<Time>) -> bool {
+        let Some(account) = self.accounts.get(entry.sensor().index()) else { return true };
+        let trust = account.trust(age(entry, clock), now - self.started_at);
+        // Other nodes lend from the same pool, and their loans have yet to reach the log.
+        let loan =
+            if account.may_borrow { self.pool.at(now, Time::ZERO).max(0.0) / self.nodes as f64 } else { 0.0 };
+        (waiting as f64) < (account.credit.at(now, SILENCE_MAX) + trust + loan).floor()
+    }
+
+    /// Charges for the entries of a round that has reached the log.
+    pub(crate) fn charge(&mut self, entries: &[Entry], now: Time, clock: Option<Time>) {
+        let (mut bytes, mut excess_bytes) = (0, 0);
+        for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
+            let age = age(entry, clock);
+            let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
+            account.trust = account.trust(age, now - self.started_at);
+            let Account { credit, trust, may_borrow } = account;
+            bytes += entry.bytes().len();
+            if credit.at(now, age) >= 1.0 {
+                credit.spend(now, age);
+                continue;
+            }
+            excess_bytes += entry.bytes().len();
+            if *trust >= 1.0 {
+                *trust -= 1.0;
+            } else if *may_borrow && self.pool.at(now, Time::ZERO) > -self.pool.per_s {
+                self.pool.spend(now, Time::ZERO);
+            }
+        }
+        if bytes > 0 {
+            self.bytes = self.bytes / 2.0 + bytes as f64;
+            self.excess_bytes = self.excess_bytes / 2.0 + excess_bytes as f64;
+        }
+    }
+
+    /// The part of the last rounds' bytes that was beyond the allowances. The next are taken to be like them.
+    pub(crate) fn excess(&self) -> f64 {
+        self.excess_bytes / self.bytes
+    }
+}
+
+impl Account {
+    fn new(per_hour: Option<NonZeroU32>, now: Time) -> Self {
+        let per_s = per_hour.map_or(ALLOWANCE_PER_S, |entries| f64::from(entries.get()) / 3600.0);
+        let trust = per_s * SILENCE_MAX.as_secs_f64();
+        Self { credit: Credit { per_s, entries: 1.0, at: now }, may_borrow: per_hour.is_none(), trust }
+    }
+
+    /// What is left of its trust for an entry of this age. The burst fades as true credit takes its place.
+    fn trust(&self, age: Time, uptime: Time) -> f64 {
+        let burst = self.credit.per_s * BURST_TIME.saturating_sub(uptime).as_secs_f64();
+        if age > uptime + BURST_TIME { self.trust } else { self.trust.min(burst) }
+    }
+}
+
+impl Credit {
+    /// What it holds for an entry of this age.
+    fn at(&self, now: Time, age: Time) -> f64 {
+        (self.entries + self.per_s * (now - self.at).as_secs_f64()).min(self.most(age))
+    }
+
+    fn spend(&mut self, now: Time, age: Time) {
+        (self.entries, self.at) = (self.at(now, age) - 1.0, now);
+    }
+
+    /// However small the allowance, an entry that comes a little early passes.
+    fn most(&self, age: Time) -> f64 {
+        2.0 + self.per_s * (age.min(SILENCE_MAX) + BURST_TIME).as_secs_f64()
+    }
+}
+
+/// A gap may be of any age, and so may any entry to a node that has no time of day.
+fn age(entry: &Entry, clock: Option<Time>) -> Time {
+    clock
+        .zip(entry.time_ms())
+        .map_or(Time::MAX, |(clock, taken)| clock.saturating_sub(Time::from_millis(taken)))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading, SensorId, Valley};
+
+    use super::*;
+
+    /// The time of day at the node's start.
+    const START: Time = Time::from_secs(1_800_000_000);
+
+    /// Sensor 0 is allowed one entry a second, and the others have no stated allowance. The pool is that of 4,000.
+    fn allowances() -> Allowances {
+        let valley =
+            Valley::with([1; 32], 4, 62, |file| file.sensors[0].allowance = NonZeroU32::new(3600)).unwrap();
+        let mut allowances = Allowances::new(&Params { sensors: 4000, ..valley.roster.params() }, Time::ZERO);
+        allowances.set_roster(&valley.roster);
+        allowances
+    }
+
+    /// Logs readings with these times until one is refused, and returns how many passed. Times are seconds from the start.
+    fn log(
+        allowances: &mut Allowances,
+        sensor: u32,
+        now_s: u64,
+        taken_s: impl IntoIterator<Item = i64>,
+    ) -> usize {
+        let (now, clock) = (Time::from_secs(now_s), Some(START + Time::from_secs(now_s)));
+        let passes = |&taken_s: &i64| {
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+            let time_ms = (START.as_secs() as i64 + taken_s) as u64 * 1000;
+            let reading = Reading { sensor: SensorId(sensor), number: 1, time_ms, measurements };
+            let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
+            allowances.admits(&entry, 0, now, clock) && {
+                allowances.charge(&[entry], now, clock);
+                true
+            }
+        };
+        taken_s.into_iter().take_while(passes).count()
+    }
+
+    #[test]
+    fn a_backlog_passes_at_once_after_a_silence() {
+        let mut allowances = allowances();
+        assert_eq!(log(&mut allowances, 0, 10, [10]), 1);
+        assert_eq!(log(&mut allowances, 0, 3610, 11..3610), 3599);
+        assert!(allowances.excess() < 0.01);
+    }
+
+    #[test]
+    fn a_backlog_from_before_the_nodes_start_passes_on_trust() {
+        assert_eq!(log(&mut allowances(), 0, 0, (-40_000..0).step_by(2)), 20_000);
+    }
+
+    #[test]
+    fn the_thief_of_a_live_key_gets_a_burst_and_then_the_allowance_whatever_times_it_gives() {
+        for taken_s in [-1_000_000, 3600, 1_000_000] {
+            let mut allowances = allowances();
+            (0..3600)
+                .step_by(10)
+                .for_each(|now_s| assert_eq!(log(&mut allowances, 0, now_s, [now_s as i64]), 1));
+            assert!((30..=42).contains(&log(&mut allowances, 0, 3600, [taken_s; 1000])), "{taken_s}");
+            assert_eq!(log(&mut allowances, 0, 3605, [taken_s; 1000]), 5, "{taken_s}");
+        }
+    }
+
+    #[test]
+    fn thieves_share_one_pool_and_leave_every_other_gauge_its_own_allowance() {
+        let mut allowances = allowances();
+        let mut steal =
+            |now_s| (1..=60).map(|sensor| log(&mut allowances, sensor, now_s, [0; 100_000])).sum::<usize>();
+        assert!(steal(0) < 34_000);
+        assert!((10_000..11_100).contains(&steal(10)));
+        assert!(log(&mut allowances, 61, 10, [10; 1000]) >= 300);
+    }
+}
