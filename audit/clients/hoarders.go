@@ -3,7 +3,6 @@ package clients
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -26,7 +25,7 @@ func (c *Clients) Hoard() (stop func()) {
 	}
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: c.Target.Source(9015)}}
+	dialer := c.dialer(9015)
 	for node := range c.Size {
 		for range 8 {
 			connection := &http.Transport{Protocols: &protocols, DialContext: dialer.DialContext, MaxConnsPerHost: 1}

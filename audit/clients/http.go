@@ -9,7 +9,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
@@ -19,11 +22,21 @@ import (
 // The ids of clients from this one on are no sensors', and talk to all nodes at once.
 const firstStranger = 9000
 
-// Transport gives a client connections from its own address.
+// dialer connects from a client's own address, and has the port chosen only then. A bind that chooses one searches all of
+// the address's closed connections, so that a spell of timeouts would leave the audit no time for anything else.
+func (c *Clients) dialer(id int) *net.Dialer {
+	deferPort := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			kit.Check(unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
+		})
+	}
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: c.Target.Source(id)}, Control: deferPort}
+}
+
+// Transport gives a client its connections.
 func (c *Clients) Transport(id int) *http.Transport {
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: c.Target.Source(id)}}
 	idle := kit.If(id >= firstStranger, 4*c.Size, 8)
-	return &http.Transport{DialContext: dialer.DialContext, MaxIdleConns: idle, MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}
+	return &http.Transport{DialContext: c.dialer(id).DialContext, MaxIdleConns: idle, MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}
 }
 
 func (c *Clients) connect(id int) *http.Client {

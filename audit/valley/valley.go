@@ -95,7 +95,8 @@ func (v *Valley) connect() {
 		neighbours += fmt.Sprintf("neigh add %s lladdr %s dev DEV\n", address(p), mac(p))
 	}
 	kit.Sh(`mount -t tmpfs none /run; ip link set lo up; ip link add hub address 02:00:00:00:00:fe type bridge
-		ip addr add %s/16 dev hub; ip link set hub up; ip route add local 10.92.0.0/16 dev lo`, Hub)
+		ip addr add %s/16 dev hub; ip link set hub up; ip route add local 10.92.0.0/16 dev lo
+		echo 1 >/proc/sys/net/ipv4/tcp_tw_reuse`, Hub)
 	for _, p := range v.Processes() {
 		kit.Sh(`ip netns add n%[1]d; ip link add v%[1]d type veth peer name eth0 address %[3]s netns n%[1]d
 			ip link set v%[1]d master hub up; bridge fdb replace %[3]s dev v%[1]d master static
