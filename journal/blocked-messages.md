@@ -30,6 +30,11 @@ The library now holds up writes to standard error together with the other writes
 **That is the same symptom, but it does not prove that this was the cause of the first run.** For that, the machine's own disk must have stalled for some seconds just then.
 A pause of the whole machine would look the same, and without the record the two cannot be told apart. The audit now prints the time of a real sync beside each miss.
 
+The pause was then tried: the audit and all four nodes were stopped for 3 s during a hang, in the same plan and seed.
+That made 40 answers late, at all nodes at once, and broke `timely` too. Only the requests that are open can be late, so 419 would take a pause far longer than the 2 s that was seen.
+A node that is frozen alone keeps being sent new requests, as in the 191 above. So the counts favour the blocked messages over a pause.
+They do not rule out [a checker that was short of processor time](one-audit.md#the-first-whole-run), which has made more answers late than that under a backlog.
+
 ## The fix
 
 Messages go through a queue of 256 lines to a thread of their own, by `tracing-appender`. If the queue is full, lines are dropped.

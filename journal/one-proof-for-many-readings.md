@@ -48,6 +48,21 @@ And the empty chain never shows an absence, since an upgraded valley's chains le
 With chains that never match, a gauge at 1,200 bytes a second took 52 receipts for 24 readings. The first guess was that the copies, which no longer paused, had crowded them. Putting the pause back changed nothing.
 A trace showed that the state took the link 0.9 s, so that the gauge asked again. From then on each receipt queued behind the last one's copy, and was asked for twice too. The gauge now waits as long as a state takes on its link.
 
+## Where the bytes of `radio-minute` go
+
+Every datagram of one simulated run was sorted by kind: 16 nodes, 100 gauges, the whole 300 s, `copies = 0`, and no hot sensors. A reading took 251 bytes. The 266 above are of a run of 140 s, in which a gauge's start weighs more.
+
+| Datagram | For each reading | Bytes | The least at 20% loss each way |
+|---|--:|--:|--:|
+| The reading, 104 bytes with its headers | 1.52 | 158 | 157 |
+| Its acknowledgement, 32 bytes | 1.22 | 39 | 39 |
+| A state, about 660 bytes | 0.055 | 36 | 28 |
+| Requests for states, challenges, and runs of readings | 0.17 | 18 | 8 |
+
+The last column is arithmetic: an exchange gets through 0.64 of the time, and one reading in 30 asks for a state. So four fifths are a signature and headers that are sent until they are acknowledged, and all waste together is 19 bytes.
+Among 1,000 nodes a state is about 400 bytes longer, which by arithmetic takes the floor itself to 249. Each copy against liars costs another 197 at least.
+So the limit can be met only with no copies, and then barely. The firmware was left as it is. It would take fewer signatures, as in packs, or no acknowledgements.
+
 ## What is left
 
 - `radio-minute` misses its 250 bytes, even with no copies. The simulator's test of five readings in an interval takes 656 bytes a reading, or 395 with no copies, against the 350 that one covering receipt met.
