@@ -57,10 +57,36 @@ Three bugs are mended: `verify` refused the receipts of marks, `--follow` lost r
 
 - **The 48 disorderly gauges of `restarts.py` no longer reach its floor of 500 documents alone.** With seed 1 the earlier rules write about 700, and `406b4c37` writes 435 alerts and one all-clear,
   since a backlog that is out of order now gets none. So the trial also has 12 orderly gauges, and a floor for each kind of document.
-- **A last entry over CoAP once took 6.05 s,** where 2 s are promised. That was in the plan `quiet-power`, in a resting valley of four, 1.6 s after another node had restarted. Four rounds with nonces were sealed meanwhile. It is not traced.
-- **The plan `known` failed twice at `406b4c37`,** with seven nodes and the audit on four cores that were about 5% idle. In the better run 688 of 134,761 answers were late, 477 of 70,923 over CoAP were,
-  and `coap-once` saw 6 second answers. The cases that were printed came just after all nodes had started, when the audit itself ran 520 ms late. `coap-once` also goes by how long the first answer took,
-  so full cores may explain all three. That is not shown: run it on an idle machine with a release build.
+- **A last entry over CoAP once took 6.05 s,** where 2 s are promised. That was in the plan `quiet-power`, in a resting valley of four, 1.6 s after another node had restarted. Four rounds with nonces were sealed meanwhile.
+  It has not come back, and is not traced. The slowest answers of 1,300 simulated valleys with restarts, wipes, pauses and cuts, leaving out those asked during a fault, took under 2.3 s: a dead author holds a round of nonces for the rest's 1.5 s.
+  Three runs of that plan with 40 gauges and a limit of 2 s on every such request had 11 slower ones, all from a node that was cut off. A further 1,300 questions to real nodes amid restarts had none.
+  The audit had given a resting valley 7 s, as it does a node in doubt. A calm one now has 2 s.
+- **A node that is stopping says for some milliseconds that it is "starting or catching up".** The code and the retry are right, and the words are not.
+- **`outages` and `power` have not passed their checks of time** since marks, for want of a machine with cores to spare.
+
+## The first whole run
+
+This was a release build of the code that had marks, nonces and epochs, with seed 1. The host had 32 cores and a load of 40 to 160. Some plans had four cores to themselves, and the others had what was left.
+
+| Plans | Verdict |
+|---|---|
+| `control`, `short`, `relapse`, `field`, `dry`, `chaos`, `behind`, `hung`, `wayout`, `handover`, `liars`, `mistakes`, `rosters`, `lull`, and `upgrade` in its four ways | Passed |
+| `twins` on 31 nodes, `known` on 49 | Passed, with `-untimed` |
+| `disks` | Three answers were late at a load of 118. A second run passed |
+| `far`, `jitter` | The p99 was 3.03 to 3.21 s where a quorum needs links of 300 ms |
+| `known`, `twins`, `rest`, `quiet`, `power` | Only checks of time failed, with under 20% of the cores idle. `rest` and `quiet` also failed `coap-once` |
+| `outages` | It failed those too, and `true-excuses`: `overloaded` within 0.1 s, by reading from a full queue that the judge does not know of, and the stopping node above. With 1,000 gauges it passed, with its planted lies |
+
+No run lost a saved reading, forked the log, logged a forgery, proved an old view fresh, or opened a gate in a flood. The planted lies of `power` were not tried.
+Two more runs of `outages` never got out of an overload, one of them before the third mend below. In the other, at the lowest priority on the full host, the follower ended behind, and the gauge was killed with rows waiting.
+
+It found three faults in the audit itself.
+
+- **Its own queues counted as the nodes' lateness.** In `known`, 1,810 of 193,000 answers were late. Nearly all ended within two seconds of a quorum's return, at five nodes alike, when the audit itself ran 771 ms late.
+  With the audit at a higher priority than the nodes, 13 of 199,000 were. Those were one node's as it gave out a backlog's receipts, or on cores that were 1% idle. The first run also shared its cores with another plan.
+  A second answer over CoAP is the same lateness: the judge takes a slow first answer for one that had waited, and a node rightly answers a copy of one that had not.
+- **`control` did not end.** It read each log up to the longer fork's size, and each question about the end added a mark to the shorter.
+- **It could spend all its time in `bind`.** Each request that timed out left a closed connection, and each new one searched those for a port. `power` then took 360% of four cores for itself, and did not end. With the port chosen at `connect`, it ended after seven minutes.
 
 ## Wrong guesses
 
@@ -68,3 +94,5 @@ Three bugs are mended: `verify` refused the receipts of marks, `--follow` lost r
 - A forged threshold in the vectors' roster passed the Go verifier, which looked like its bug. All three holders had signed, so a threshold of three was met.
 - When `restarts.py` fell to 210 documents, it was given three times the gauges, on the guess that the new rules only wrote fewer. That hid a bug: floods had no alert of their own while doubt held an all-clear back. It has its 48 again.
 - An `alert` that outlasted low readings by 5.5 s was put down to the follower's restart. The audit's own gauge had dated two readings alike, which [delays the end of an alert](../docs/alerts.md).
+- CoAP was thought to starve beside HTTP, since it yields after each request. Once the audit's own delay was gone, 2 of its answers were late, and 11 over HTTP.
+- A simulated node seemed to need 5 s for a nonce after a cut had ended. The times had included the warm-up, and the cut was still on.
