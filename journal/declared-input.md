@@ -52,6 +52,6 @@ A dry run takes 0.01 to 0.03 s for one row, 5.7 to 6.3 s for a million, and 1.9 
 
 ## What is left
 
-A declaration can be wrong, and then so is the log: nothing checks a unit that the input does not state beside its column. An `only` with a slip of the pen matches no row, which only the dry run says.
+A declaration can be wrong, and then so is the log: nothing checks a unit that the input states only in a title, or not at all. An `only` with a slip of the pen matches no row, which only the dry run says.
 Behind its fault or its 16 MiB, a JSON document is read line by line, so each line is named, and one that is a whole row is signed.
 A value that is set aside leaves no gap in the log, so a gate does not learn that a sum of rain lacks it.

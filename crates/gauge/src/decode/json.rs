@@ -1,14 +1,19 @@
 //! JSON: a row is an object or an array, and a field is a name, a place or a path (RFC 9535) within it.
 
 use std::borrow::Cow;
+use std::rc::Rc;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json_path::PathElement;
+use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
 use super::json_rows::items;
 use super::row::{Cell, Origin};
+use super::unit::{Unit, stated_in};
+use super::unit_field::{self, Stated};
 use super::{BadInput, Pass, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
@@ -41,12 +46,16 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
         None => {
             let rows =
                 items(document).filter(|rows| rows.iter().all(|row| row.get().starts_with(['{', '['])));
-            rows.unwrap_or(vec![document]).into_iter().map(|row| (None, Cow::Borrowed(row))).collect()
+            let around = Rc::<[_]>::default();
+            rows.unwrap_or(vec![document])
+                .into_iter()
+                .map(|row| (None, Cow::Borrowed(row), around.clone()))
+                .collect()
         }
     };
     let mut dated = Vec::new();
-    for (name, row) in &rows {
-        match cells(declaration, name.as_deref(), row) {
+    for (name, row, around) in &rows {
+        match cells(declaration, name.as_deref(), row, around) {
             Ok(all) => {
                 // What is kept of a row must be short, and have its time.
                 let is_whole = all.len() == 1 && !declaration.fields.iter().any(|it| it.from.is_row_name());
@@ -75,25 +84,33 @@ fn cells(
     declaration: &Declaration,
     name: Option<&str>,
     row: &RawValue,
+    around: &[Vec<Stated>],
 ) -> Result<Vec<Vec<Cell<'static>>>, String> {
     let row = serde_json::from_str(row.get()).map_err(|error| error.to_string())?;
     if declaration.fields.is_empty() {
-        own_cells(declaration, &row).map(|cells| vec![cells])
+        own_cells(declaration, &row, around).map(|cells| vec![cells])
     } else {
-        declared_cells(declaration, &name.into(), &row)
+        declared_cells(declaration, &name.into(), &row, around)
     }
 }
 
 /// An object whose names are `time` and the kinds'. Any other may be a unit, a series or the time, so it is passed
 /// over only if the owner has listed the names that count.
-fn own_cells(declaration: &Declaration, row: &Value) -> Result<Vec<Cell<'static>>, String> {
+fn own_cells(
+    declaration: &Declaration,
+    row: &Value,
+    around: &[Vec<Stated>],
+) -> Result<Vec<Cell<'static>>, String> {
     let object = row.as_object().ok_or("it is no JSON object: declare where its values are")?;
     let listed = declaration.columns.as_ref();
+    let kinds = Vec::from_iter(object.keys().filter_map(|name| Role::named(name).ok()?.kind()));
     let mut cells = Vec::new();
     for (name, value) in object {
         match (Role::named(name), listed) {
             (Ok(role), _) if listed.is_none_or(|listed| listed.has(role)) || role == Role::Time => {
-                cells.push(cell(declaration, role, value));
+                let from = Selector::Name(name.clone());
+                let units = role.kind().map(|kind| units(declaration, (kind, &from), row, around, &kinds));
+                cells.push(cell(declaration, role, value, units.unwrap_or_default()));
             }
             (Err(why), None) => {
                 return Err(format!("{why}; or list the names to take in --columns, or declare them"));
@@ -111,7 +128,9 @@ fn declared_cells(
     declaration: &Declaration,
     name: &Value,
     row: &Value,
+    around: &[Vec<Stated>],
 ) -> Result<Vec<Vec<Cell<'static>>>, String> {
+    let kinds = Vec::from_iter(declaration.fields.iter().filter_map(|field| field.role.kind()));
     let mut found = Vec::new();
     for field in &declaration.fields {
         let value = match &field.from {
@@ -123,33 +142,72 @@ fn declared_cells(
                 format!("{} finds several values in one row: {fix}", quoted(text))
             })?,
         };
-        found.extend(value.map(|value| (field, value)));
+        let units =
+            field.role.kind().map(|kind| units(declaration, (kind, &field.from), row, around, &kinds));
+        found.extend(value.map(|value| (field, value, units.unwrap_or_default())));
     }
     let Some(times) =
-        found.iter().find_map(|(field, value)| value.as_array().filter(|_| field.role == Role::Time))
+        found.iter().find_map(|(field, value, _)| value.as_array().filter(|_| field.role == Role::Time))
     else {
-        return Ok(vec![found.iter().map(|(field, value)| cell(declaration, field.role, value)).collect()]);
+        return Ok(vec![
+            found.iter().map(|(field, value, units)| cell(declaration, field.role, value, *units)).collect(),
+        ]);
     };
     // One series, zone or date may stand for all rows, but one value may not.
-    let fits = |(field, value): &&(&Field, &Value)| {
+    let fits = |(field, value, _): &&(&Field, &Value, Units)| {
         value.as_array().map_or(field.role.kind().is_none(), |column| column.len() == times.len())
     };
-    if let Some((field, _)) = found.iter().find(|it| !fits(it)) {
+    if let Some((field, ..)) = found.iter().find(|it| !fits(it)) {
         return Err(format!("{} is no array as long as that of the times", field.from));
     }
     let nth = |nth| {
-        found.iter().map(move |(field, value)| cell(declaration, field.role, value.get(nth).unwrap_or(value)))
+        found.iter().map(move |(field, value, units)| {
+            cell(declaration, field.role, value.get(nth).unwrap_or(value), *units)
+        })
     };
     Ok((0..times.len()).map(|at: usize| nth(at).collect()).collect())
 }
 
-fn cell(declaration: &Declaration, role: Role, value: &Value) -> Cell<'static> {
-    match value {
+/// What a value's name says of its unit, and what another field does.
+type Units = [Option<&'static str>; 2];
+
+fn units(
+    declaration: &Declaration,
+    (kind, from): (Kind, &Selector),
+    row: &Value,
+    around: &[Vec<Stated>],
+    kinds: &[Kind],
+) -> Units {
+    let (name, within) = match from {
+        Selector::Name(name) => (&**name, vec![unit_field::beside(row, name)]),
+        Selector::Path(_, path) => path.query_located(row).first().map_or(("", Vec::new()), |node| {
+            let name = node.location().iter().rev().find_map(|step| match step {
+                PathElement::Name(name) => Some(*name),
+                PathElement::Index(_) => None,
+            });
+            (name.unwrap_or_default(), unit_field::along(row, node.location().iter()))
+        }),
+        Selector::Place(_) => ("", Vec::new()),
+    };
+    let in_array = || {
+        let texts = row.as_array()?.iter().map(|item| item.as_str().unwrap_or_default().into());
+        let Selector::Place(place) = from else { return None };
+        unit_field::in_table(declaration, &Vec::from_iter(texts), (kind, usize::from(*place)), kinds)
+    };
+    let objects = around.iter().chain(&within).rev().map(Vec::as_slice);
+    let in_name = stated_in(name, kind).filter(|_| name.len() > 1).and_then(Unit::named);
+    [in_name, in_array().or_else(|| unit_field::in_objects(declaration, objects, (kind, name), kinds))]
+        .map(|unit| unit.map(Unit::name))
+}
+
+fn cell(declaration: &Declaration, role: Role, value: &Value, [unit, unit_field]: Units) -> Cell<'static> {
+    let cell = match value {
         Value::Null => Cell::new(role, ""),
         Value::String(text) => Cell {
             has_decimal_comma: declaration.has_decimal_comma(),
             ..Cell::new(role, text.trim().to_owned())
         },
         other => Cell::new(role, other.to_string()),
-    }
+    };
+    Cell { unit, unit_field, ..cell }
 }

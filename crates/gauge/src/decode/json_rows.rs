@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
@@ -9,6 +10,10 @@ use serde_json::{Value, from_str};
 use serde_json_path::{JsonPath, LocatedNode};
 
 use super::declaration::Path;
+use super::unit_field::{self, Stated};
+
+/// A longer member beside the rows is data, and not a description of them.
+const DESCRIPTION_BYTES_MAX: usize = 1 << 14;
 
 /// A declaration's `rows`.
 #[derive(Debug, Clone, Deserialize)]
@@ -44,27 +49,32 @@ impl TryFrom<String> for RowPath {
     }
 }
 
-/// A row, and its name if it is a member of an object.
-pub(super) type Found<'a> = (Option<String>, Cow<'a, RawValue>);
+/// A row, its name if it is a member of an object, and the units in the objects around it, with the nearest last.
+pub(super) type Found<'a> = (Option<String>, Cow<'a, RawValue>, Rc<[Vec<Stated>]>);
 
 impl RowPath {
     /// `None` if the document lacks the place for rows. A list that is empty is no fault.
     pub(super) fn find<'a>(&self, document: &'a RawValue) -> serde_json::Result<Option<Vec<Found<'a>>>> {
-        let (mut found, mut has_list) = (vec![(None, document)], false);
+        let (mut found, mut has_list) = (vec![(None, document, Rc::default())], false);
         let found: Vec<_> = match self {
             Self::Plain(steps) => {
                 for step in steps {
                     has_list |= matches!(step, Step::All)
                         && found.iter().any(|it| items(it.1).is_some_and(|it| it.is_empty()));
-                    found = found.into_iter().flat_map(|(_, value)| step.take(value)).collect();
+                    found = Vec::from_iter(found.into_iter().flat_map(|(_, value, around)| {
+                        let around = step.add_units(value, around);
+                        step.take(value).into_iter().map(move |(name, row)| (name, row, around.clone()))
+                    }));
                 }
-                found.into_iter().map(|(name, row)| (name, Cow::Borrowed(row))).collect()
+                found.into_iter().map(|(name, row, around)| (name, Cow::Borrowed(row), around)).collect()
             }
             Self::Other(path) => {
                 let tree: Value = from_str(document.get())?;
                 let own = |node: LocatedNode<'_>| {
                     let name = node.location().last().and_then(|last| last.as_name()).map(String::from);
-                    Ok((name, Cow::Owned(to_raw_value(node.node())?)))
+                    let around = unit_field::along(&tree, node.location().iter()).into_iter();
+                    let around = around.filter(|units| !units.is_empty()).collect();
+                    Ok((name, Cow::Owned(to_raw_value(node.node())?), around))
                 };
                 path.query_located(&tree).into_iter().map(own).collect::<serde_json::Result<_>>()?
             }
@@ -74,6 +84,16 @@ impl RowPath {
 }
 
 impl Step {
+    /// Adds the units that stand beside the member to which it leads.
+    fn add_units(&self, value: &RawValue, around: Rc<[Vec<Stated>]>) -> Rc<[Vec<Stated>]> {
+        let Self::Name(name) = self else { return around };
+        let members = from_str::<BTreeMap<String, &RawValue>>(value.get()).unwrap_or_default().into_iter();
+        let short = members.filter(|(own, it)| own != name && it.get().len() <= DESCRIPTION_BYTES_MAX);
+        let object = short.filter_map(|(name, it)| Some((name, from_str::<Value>(it.get()).ok()?))).collect();
+        let units = unit_field::beside(&object, name);
+        if units.is_empty() { around } else { around.iter().cloned().chain([units]).collect() }
+    }
+
     fn take<'a>(&self, value: &'a RawValue) -> Vec<(Option<String>, &'a RawValue)> {
         let members = || from_str::<BTreeMap<String, &RawValue>>(value.get()).unwrap_or_default();
         let (named, unnamed) = (|(name, value)| (Some(name), value), |value| (None, value));

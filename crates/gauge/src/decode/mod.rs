@@ -21,6 +21,7 @@ mod table;
 mod tests;
 mod time;
 mod unit;
+mod unit_field;
 mod value;
 
 use tidewatch_proof::redact::quoted;

@@ -17,12 +17,14 @@ pub(super) struct Cell<'a> {
     pub(super) text: Cow<'a, str>,
     /// The unit that the input states for it.
     pub(super) unit: Option<&'a str>,
+    /// The one that another field gives it.
+    pub(super) unit_field: Option<&'static str>,
     pub(super) has_decimal_comma: bool,
 }
 
 impl<'a> Cell<'a> {
     pub(super) fn new(role: Role, text: impl Into<Cow<'a, str>>) -> Self {
-        Self { role, text: text.into(), unit: None, has_decimal_comma: false }
+        Self { role, text: text.into(), unit: None, unit_field: None, has_decimal_comma: false }
     }
 }
 
@@ -158,7 +160,7 @@ impl Pass<'_> {
         if text.is_empty() {
             return Ok(None);
         }
-        for unit in cell.unit.into_iter().chain(unit) {
+        for unit in cell.unit.into_iter().chain(unit).chain(cell.unit_field) {
             rule.check_unit(kind, unit)?;
         }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;

@@ -15,8 +15,9 @@ pub use self::columns::Columns;
 pub(super) use self::header::read_comment;
 use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, Origin};
+use super::unit::Unit;
 use super::value::number;
-use super::{BadInput, Pass};
+use super::{BadInput, Pass, unit_field};
 
 /// What the lines so far have shown of a table.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -124,11 +125,15 @@ fn read_row(
     check_growth(pass, &columns, cells)?;
     let table = &mut pass.state.table;
     table.stage = Stage::Rows;
+    let kinds = Vec::from_iter(columns.read.iter().filter_map(|column| column.role.kind()));
     let row = columns.read.iter().map(|column| {
         let text = column.cell(cells);
         let has_decimal_comma =
             column.role.kind().is_some() && table.mark_of(declaration, text) == Mark::Comma;
-        Cell { unit: column.unit.as_deref(), has_decimal_comma, ..Cell::new(column.role, text) }
+        let unit_field = column.role.kind().and_then(|kind| {
+            unit_field::in_table(declaration, cells, (kind, column.place.into()), &kinds).map(Unit::name)
+        });
+        Cell { unit: column.unit.as_deref(), unit_field, has_decimal_comma, ..Cell::new(column.role, text) }
     });
     let row = row.collect();
     pass.take_row(row, origin);

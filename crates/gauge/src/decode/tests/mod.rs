@@ -2,6 +2,7 @@ mod declarations;
 mod formats;
 mod own_forms;
 mod times;
+mod unit_fields;
 mod values;
 
 use super::*;
