@@ -9,7 +9,7 @@ use serde::Deserialize;
 pub(super) struct Heading {
     /// Each line that has this begins a section.
     pub(super) label: String,
-    /// What follows the label above the rows that are wanted.
+    /// All that follows the label, up to a separator, above the rows that are wanted.
     name: String,
 }
 
@@ -26,8 +26,9 @@ impl Heading {
     /// The section that this line begins, if it begins one.
     pub(super) fn section_of(&self, line: &str) -> Option<Section> {
         let rest = line.split_once(&self.label)?.1.trim_start().strip_prefix(&self.name);
-        let is_wanted =
-            rest.is_some_and(|rest| !rest.starts_with(|next: char| next.is_alphanumeric() || next == '_'));
+        // `Weir` is not `Weir-2`, nor `Weir Upper`.
+        let goes_on = |next: char| next.is_alphanumeric() || "_-./:+".contains(next);
+        let is_wanted = rest.is_some_and(|rest| !rest.strip_prefix(' ').unwrap_or(rest).starts_with(goes_on));
         Some(if is_wanted { Section::Wanted } else { Section::Other })
     }
 }

@@ -32,7 +32,7 @@ pub(super) enum TimeFormat {
     Unix(f64),
     /// Units of so many milliseconds since this day began on the logger's clock.
     Since(Date, f64),
-    /// The first that fits.
+    /// Those that fit must agree.
     Patterns(Vec<String>),
 }
 
@@ -148,6 +148,9 @@ impl TimeRule {
         now_ms: u64,
     ) -> Result<u64, String> {
         let (local, offset) = self.parse(text).ok_or_else(|| match &self.format {
+            TimeFormat::Patterns(all) if by_patterns(all, text).len() > 1 => {
+                format!("{} is more than one time by the patterns of `time.format`", quoted(text))
+            }
             TimeFormat::Patterns(all) => {
                 format!("{} is not a time of the form {}", quoted(text), all.join(" or "))
             }
@@ -253,9 +256,10 @@ impl TimeRule {
                 Some((since(*origin, *unit_ms)?.round(jiff::Unit::Second).ok()?, None))
             }
             TimeFormat::Since(origin, unit_ms) => Some((since(*origin, *unit_ms)?, None)),
-            TimeFormat::Patterns(all) => all.iter().find_map(|pattern| {
-                or_end_of_day(&with_full_width(pattern, text)?, |text| by_pattern(pattern, text))
-            }),
+            TimeFormat::Patterns(all) => match by_patterns(all, text)[..] {
+                [time] => Some(time),
+                _ => None,
+            },
         }
     }
 
@@ -279,6 +283,18 @@ fn by_iso_8601(text: &str) -> Option<(DateTime, Option<Offset>)> {
     let text = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
     let pieces = DateTimeParser::new().parse_pieces(&text).ok()?;
     Some((pieces.date().to_datetime(pieces.time()?), pieces.to_numeric_offset()))
+}
+
+/// The different times that the patterns make of a text. `%Y` also takes `26`, which counts only if nothing else does.
+fn by_patterns(patterns: &[String], text: &str) -> Vec<(DateTime, Option<Offset>)> {
+    let mut times = Vec::from_iter(patterns.iter().filter_map(|pattern| {
+        or_end_of_day(&with_full_width(pattern, text)?, |text| by_pattern(pattern, text))
+    }));
+    if times.iter().any(|(time, _)| time.year() >= 100) {
+        times.retain(|(time, _)| time.year() >= 100);
+    }
+    times.dedup();
+    times
 }
 
 fn by_pattern(pattern: &str, text: &str) -> Option<(DateTime, Option<Offset>)> {

@@ -28,7 +28,8 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
 }
 
 /// Agencies write their header, and its units, as the last lines of a comment. It must have every declared name. Among
-/// rows it must also be as wide as they are, so that a remark does not pass for one.
+/// rows it must also be as wide as they are, so that a remark does not pass for one. In an input that has had a
+/// header on a line of its own, a comment is only a comment.
 pub(in crate::decode) fn read_comment(pass: &mut Pass<'_>, line: &str) {
     let (declaration, table) = (pass.declaration, &pass.state.table);
     let is_wanted =
@@ -38,13 +39,22 @@ pub(in crate::decode) fn read_comment(pass: &mut Pass<'_>, line: &str) {
     };
     let width_of_rows =
         table.columns(declaration).filter(|_| table.stage != Stage::Head).and_then(|it| it.width);
-    let header = separators(declaration).into_iter().find_map(|separator| {
-        let (columns, lacking) = Columns::by_fields(&declaration.fields, &split(text, separator));
-        let fits = width_of_rows.is_none_or(|width| columns.width == Some(width));
-        (lacking.is_empty() && columns.width > Some(1) && fits).then_some((columns, separator))
+    let may_be_header = table.stage == Stage::Head || table.names_digest != 0;
+    let tries = separators(declaration).into_iter().filter(|_| may_be_header).filter_map(|separator| {
+        let names = split(text, separator);
+        let (columns, lacking) = Columns::by_fields(&declaration.fields, &names);
+        let is_other_header = table.stage == Stage::Rows
+            && !columns.read.is_empty()
+            && names[..width(&names)].iter().all(|name| is_word(name));
+        let fits = columns.width > Some(1) && width_of_rows.is_none_or(|width| columns.width == Some(width));
+        (fits && (lacking.is_empty() || is_other_header)).then_some((lacking.len(), columns, separator))
     });
-    match header {
-        Some((columns, separator)) => follow(pass, columns, separator, text),
+    match tries.min_by_key(|(lacking, ..)| *lacking) {
+        Some((0, columns, separator)) => {
+            follow(pass, columns, separator, text);
+            pass.state.table.names_digest = digest(&[text.as_bytes()]) as u32;
+        }
+        Some(_) => pass.state.table.header = Header::Unknown,
         None if table.stage == Stage::UnderNames => {
             _ = units(pass, &split(text, table.separator(declaration)))
         }
@@ -115,6 +125,7 @@ fn by_declared_names(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) ->
         return true;
     }
     follow(pass, columns, separator, line);
+    pass.state.table.names_digest = 0;
     if !lacking.is_empty() {
         pass.refuse(BadInput::Form(why), line);
     }

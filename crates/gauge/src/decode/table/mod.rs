@@ -28,7 +28,7 @@ pub(super) struct Table {
     separator: Option<u8>,
     /// That of the first number that could be read in one way only.
     mark: Option<Mark>,
-    /// Of the last header in names that the gauge does not know, by which it is known if it comes again.
+    /// Of the last header, if it stood in a comment or had names that nobody has declared. Otherwise 0.
     names_digest: u32,
 }
 

@@ -260,3 +260,36 @@ fn a_row_with_a_columns_name_for_its_value_is_no_header() {
     let declaration = "separator = ' '\ntime = { from = ['YY', 'MM', 'DD'], format = '%Y %m %d', zone = '-08:00' }\nlevel = { from = 'TIDE', missing = 'MM' }";
     read(declaration, "#YY MM DD TIDE\n2027 01 14 MM\n2027 01 15 1\n").is(&["level=1"], &[]);
 }
+
+#[test]
+fn a_time_that_two_patterns_read_differently_is_not_signed() {
+    let declaration =
+        "columns = 'time,level'\ntime = { zone = '-08:00', format = ['%d/%m/%Y', '%m/%d/%Y', '%d/%m/%y'] }";
+    read(declaration, "02/01/2027,1\n15/01/2027,2\n15/01/27,3\n")
+        .is(&["level=2", "level=3"], &["more than one"]);
+}
+
+#[test]
+fn a_section_whose_name_only_begins_with_the_wanted_one_is_passed_over() {
+    let input =
+        ["Weir", "Weir.2", "Weir-2", "Weir Upper"].map(|name| format!("Site: {name}\n{}\n", name.len()));
+    read("section = { label = 'Site:', name = 'Weir' }", input.concat()).is(&["level=4"], &[]);
+}
+
+#[test]
+fn a_comment_replaces_no_header_that_stands_on_a_line_of_its_own() {
+    let declaration = "time.from = 'Date'\nlevel.from = 'Stage'";
+    read(declaration, "Date,Stage (ft)\n# Date, Stage\n1800000000,1\n").is(&[], &["`ft`"]);
+    read(declaration, "Date,Stage,Flow\n1800000000,1,20\n# Date,Flow,Stage\n1800000000,2,20\n")
+        .is(&["level=1", "level=2"], &[]);
+}
+
+#[test]
+fn a_header_in_a_comment_ends_with_the_next() {
+    let (declaration, first) =
+        ("time.from = 'Date'\nlevel.from = 'Stage'", "# Date,Stage,Flow\n1800000000,1,20\n");
+    read(declaration, format!("{first}# Date,Flow,Stage\n1800000000,20,2\n"))
+        .is(&["level=1", "level=2"], &[]);
+    read(declaration, format!("{first}# Date,Batt,Flow\n1800000000,12,20\n"))
+        .is(&["level=1"], &["no header"]);
+}
