@@ -55,3 +55,29 @@ A dry run takes 0.01 to 0.03 s for one row, 5.7 to 6.3 s for a million, and 1.9 
 A declaration can be wrong, and then so is the log: nothing checks a unit that the input states only in a title, or not at all. An `only` with a slip of the pen matches no row, which only the dry run says.
 Behind its fault or its 16 MiB, a JSON document is read line by line, so each line is named, and one that is a whole row is signed.
 A value that is set aside leaves no gap in the log, so a gate does not learn that a sum of rain lacks it.
+
+## A second pair of eyes
+
+Someone who had written none of it tried to make the gauge lose, change or double a row.
+
+| Found | Now |
+|---|---|
+| `value,unit` over `1,ft` was signed as 1 m, and so were `"unit":"ft"` and `"stage_ft"` in JSON | Refused |
+| The section `Weir` took the rows of `Weir-2` and `Weir Upper` | The whole name must fit |
+| With `%d/%m/%Y` and `%m/%d/%Y`, the first decided what `03/11` meant | Patterns that disagree set the row aside |
+| `# Date, Stage` under the header `Date,Stage (ft)` replaced it, and with it the unit | A comment replaces no true header |
+| Under `# Date,Stage,Flow`, a later `# Date,Flow,Batt` left the old columns in force | Its rows are set aside |
+
+For the unit we weighed a key that names its field, and a list of names such as `Unit` and `Einheit`. The first protects only those who have noticed the field, and the second is never whole.
+So a field is known by its text. The price is that of ownership: a lone `mm` beside a level and some rain that is not read is taken for the level's, which is then refused with its reason.
+A capital counts only straight behind its value, since `C`, `F` and `V` are also grades and radio channels.
+
+Three cases are left. A JSON array of units that changes from row to row passes if any is the expected one. Of two JSON members with one time for their name, the last is read.
+A wider header in a comment among rows is taken for a remark, so its rows are refused, except those whose further cells are all empty.
+
+The spool held. 24 gauges on four nodes, a third each begun by 0.1.0, by `a5c118f0` and by this version, took 3,180 rows each through 12 kills and 12 stops, half of them with no valley.
+With one fault at a time (a page or a head rotten in both files, a file removed, or `parity` and `settled` rotten) each row was logged once. With a fault at every stop, five spools signed a gap for two pages:
+nothing reads a waiting page until the valley is back, so faults add up.
+
+On Mosquitto at 250 messages a second, 108 changes of topic with stops or kills lost nothing and doubled 8 messages without times, and 48 plain restarts doubled none.
+That fits the stated limit for copies that wait behind a backlog, though we did not trace them.
