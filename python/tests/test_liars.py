@@ -157,7 +157,7 @@ def test_a_censor_that_hands_over_true_receipts_is_left(roster, vectors, answers
     true, copied, client = vectors["receipts"][0], Event(), Client(roster, node=0)
 
     def request(node, path, body, hear):
-        hear(0.01)
+        hear(0.01, False)
         if node != 0:
             time.sleep(0.2)
             copied.set()

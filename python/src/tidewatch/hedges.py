@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from math import inf
 from threading import Thread
 from typing import Any, TypeVar
 
@@ -11,13 +12,14 @@ from .errors import Invalid, require
 
 T = TypeVar("T")
 # Hands the entry to a node, with its age if it is a copy, and gives the answer's last line.
-# It passes every line's lag to the callback.
-Submit = Callable[[int, float | None, Callable[[float], None]], Any]
+# It passes each lag to the callback, and whether its line names a share.
+Submit = Callable[[int, float | None, Callable[[float, bool], None]], Any]
 
 _TIMEOUT_MAX = 1.8
 _PAUSE = 0.8
 _SLOW_LAG = 0.9
 _BUDGET_MAX, _EARNING_PERIOD = 11, 8
+_PATIENCE, _HEDGES_SURE = 5.2, 4
 _TRUSTED, _LEFT = 3, -3
 # The least time between two requests to one node for one entry.
 _REPEAT = 1.0
@@ -32,8 +34,10 @@ class Hedge:
 
     def __init__(self, pace: float) -> None:
         self.timeout = self._timeout_min = min(0.4 + 2 * pace, _TIMEOUT_MAX)
-        self._spent_until = float("-inf")
+        self._spent_until = -inf
         self.score = 0
+        # Whether the last helper to answer named a share.
+        self.is_log_full = False
 
     def pause(self, hedges: int, age: float) -> float:
         """The time from an entry's last hedge, or from its sending, to the next."""
@@ -49,6 +53,10 @@ class Hedge:
 
     def pay(self, now: float) -> None:
         self._spent_until = max(self._spent_until, now) + _EARNING_PERIOD
+
+    def top_up(self, now: float, liars: int) -> None:
+        """Leaves at least one copy in the budget."""
+        self._spent_until -= max(self.affordable_at(liars) - now, 0)
 
     def refund(self) -> None:
         self._spent_until -= _EARNING_PERIOD
@@ -79,7 +87,7 @@ class Race:
 
     def __init__(self, hedge: Hedge, others: Iterable[int], liars: int, submit: Submit) -> None:
         self._hedge, self._others, self._liars, self._submit = hedge, list(others), liars, submit
-        self._began, self._hedges = time.monotonic(), 0
+        self._began, self._hedges, self._hedged = time.monotonic(), 0, -inf
         self._hedge_at = self._began + hedge.pause(0, 0)
         self._pending: dict[Future[Any], int] = {}
         # When each node in use is to be asked, if it has no request open, and when it last was.
@@ -123,15 +131,18 @@ class Race:
         in_use = {*self._pending.values(), *self._due}
         spare = [node for node in self._others if node not in in_use]
         may_all_lie = len(in_use & {own, *self._forecasts}) <= max(self._liars, 1)
-        hedge_at = (
-            max(self._hedge_at, hedge.affordable_at(self._liars)) if spare and may_all_lie else now + _REPEAT
-        )
+        free_at = max(self._began + _PATIENCE, self._hedged + _PAUSE) if self._hedges < _HEDGES_SURE else inf
+        hedge_at = max(self._hedge_at, min(hedge.affordable_at(self._liars), free_at))
+        hedge_at = hedge_at if spare and may_all_lie else now + _REPEAT
         if hedge_at <= now:
             for node in spare[: hedge.width(self._hedges, self._liars)]:
-                if hedge.affordable_at(self._liars) <= now:
+                can_pay = hedge.affordable_at(self._liars) <= now
+                if can_pay:
                     hedge.pay(now)
+                if can_pay or node == spare[0]:
                     self._others.remove(node)
                     self._due[node] = now
+            self._hedged = now
             self._hedges += 1
             hedge_at = self._hedge_at = now + hedge.pause(self._hedges, now - self._began)
         for node in [node for node, due in self._due.items() if due <= now]:
@@ -143,13 +154,20 @@ class Race:
         request: Future[Any] = Future()
         self._pending[request], self._asked_at[node], lines = node, time.monotonic(), 0
 
-        def hear(lag: float) -> None:
+        def hear(lag: float, is_full: bool) -> None:
             nonlocal lines
             now, lines = time.monotonic(), lines + 1
             lag = max(lag, now - self._asked_at[node]) if lines == 1 else lag
-            if age is not None and node not in self._lags and lag <= max(_SLOW_LAG, self._hedge.timeout):
+            if age is not None:
+                self._hedge.is_log_full = is_full
+            if (
+                age is not None
+                and not is_full
+                and node not in self._lags
+                and lag <= max(_SLOW_LAG, self._hedge.timeout)
+            ):
                 self._hedge.refund()
-            self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else float("inf")
+            self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else inf
             self._forecasts.setdefault(node, now + lag)
 
         def work() -> None:
@@ -164,6 +182,8 @@ class Race:
         now, forecasts = time.monotonic(), dict(self._forecasts)
         lags = [lag for node, (lag, until) in dict(self._lags).items() if node != own and now <= until]
         is_left = self._hedge.judge(now - self._began, lags, self._hedges > 0, first == own)
+        if not self._hedge.is_log_full:
+            self._hedge.top_up(now, self._liars)
         is_gone = forecasts.pop(own, None) is None and first != own
         if not (is_left or is_gone):
             return own
