@@ -20,6 +20,8 @@ _PAUSE = 0.8
 _SLOW_LAG = 0.9
 _BUDGET_MAX, _EARNING_PERIOD = 11, 8
 _PATIENCE, _HEDGES_SURE = 5.2, 4
+# How long it is enough that more nodes have an entry than may lie.
+_ENOUGH_FOR = 2.0
 _TRUSTED, _LEFT = 3, -3
 # The least time between two requests to one node for one entry.
 _REPEAT = 1.0
@@ -133,7 +135,7 @@ class Race:
         may_all_lie = len(in_use & {own, *self._forecasts}) <= max(self._liars, 1)
         free_at = max(self._began + _PATIENCE, self._hedged + _PAUSE) if self._hedges < _HEDGES_SURE else inf
         hedge_at = max(self._hedge_at, min(hedge.affordable_at(self._liars), free_at))
-        hedge_at = hedge_at if spare and may_all_lie else now + _REPEAT
+        hedge_at = max(hedge_at, self._began + _ENOUGH_FOR * (not may_all_lie)) if spare else now + _REPEAT
         if hedge_at <= now:
             for node in spare[: hedge.width(self._hedges, self._liars)]:
                 can_pay = hedge.affordable_at(self._liars) <= now
