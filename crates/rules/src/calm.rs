@@ -9,6 +9,8 @@ use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A backlog from a clock that is further ahead than this would not run through the present.
 const BACKLOG_MS_MAX: i64 = 24 * 3_600_000;
+/// No working clock gains or loses more of the time that passes.
+const DRIFT_ONE_IN: i64 = 500;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Calm {
@@ -189,20 +191,30 @@ impl Calm {
             self.note_wet(rule, it, doubted_at.is_some_and(|then| it.logged - then <= rule.reach_ms()));
             return false;
         }
-        // A clock that stays wrong must not hold an alert for ever, or the next flood would have none.
-        // It keeps pace with log time, which a backlog from before the flood does not.
-        let is_steady =
-            |(_, last, lead): &_| (it.logged - last).max(date - it.logged - lead) <= rule.silent_after_ms;
-        let (dry_since, _, lead) = self.dry.filter(is_steady).unwrap_or((it.logged, 0, date - it.logged));
-        self.dry = Some((dry_since, it.logged, lead));
+        let is_long_dry = self.stay_dry(rule, it);
         if self.may_be_backlog(rule, it) {
             return false;
         }
         let is_whole = self.whole_since.is_some_and(|since| date - since >= rule.window_ms);
         let is_held =
             is_whole && date >= self.down_from && date - *self.down_since.get_or_insert(date) >= rule.hold_ms;
-        is_held && it.class == Class::Sound
-            || it.logged - dry_since > rule.window_ms + rule.hold_ms + rule.silent_after_ms
+        is_held && it.class == Class::Sound || is_long_dry
+    }
+
+    /// Takes a low reading, and returns whether they have come for long enough by log time. A clock that stays wrong
+    /// must not hold an alert for ever, or the next flood would have none. It keeps pace with log time, which a backlog
+    /// from before the flood does not. Uploads can be late, so the pace is that of the promptest.
+    fn stay_dry(&mut self, rule: &Rule, it: &Judged) -> bool {
+        let (lead, enough) = (it.sample.at - it.logged, rule.window_ms + rule.hold_ms + rule.silent_after_ms);
+        let slack = SLACK_MS.min(rule.silent_after_ms) + enough / DRIFT_ONE_IN;
+        let keeps_pace = |first: i64| (lead - first).abs() <= slack;
+        let goes_on = |&(since, last, first): &(i64, i64, i64)| {
+            it.logged - last <= rule.silent_after_ms
+                && (keeps_pace(first) || lead < first && it.logged - since <= 2 * enough)
+        };
+        let (since, _, first) = self.dry.filter(goes_on).unwrap_or((it.logged, 0, lead));
+        self.dry = Some((since, it.logged, first));
+        keeps_pace(first) && it.logged - since > enough
     }
 
     fn note_wet(&mut self, rule: &Rule, it: &Judged, may_be_misplaced: bool) {
