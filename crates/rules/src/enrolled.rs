@@ -1,6 +1,7 @@
 //! What the rosters say of a rule's gauges. Documents go by the roster at their own index, so a later one changes none.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tidewatch_proof::{Roster, SensorId};
 
@@ -16,6 +17,8 @@ pub(crate) struct Enrolled {
     /// The longest that a gauge can be silent before that raises an alert.
     pub(crate) silence_ms_max: i64,
     pub(crate) revoked: BTreeSet<SensorId>,
+    /// Under a rule on silence, the indices over which each gauge was revoked.
+    excuses: Vec<(SensorId, Range<u64>)>,
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
@@ -47,9 +50,18 @@ impl Rule {
     }
 
     /// For how long a gauge may be silent after its reading at this index.
-    pub(crate) fn silence_ms(&self, sensor: SensorId, index: u64) -> i64 {
+    pub fn silence_ms(&self, sensor: SensorId, index: u64) -> i64 {
         let period = self.period_ms(sensor, index).unwrap_or(self.silent_after_ms);
         period.saturating_mul(self.above.0 / 1_000) / 1_000 + LAG_MS
+    }
+
+    /// The gauges whose silence means nothing at this index, since their keys are revoked.
+    pub(crate) fn excused(&self, index: u64) -> impl Iterator<Item = SensorId> {
+        self.enrolled.excuses.iter().filter(move |(_, span)| span.contains(&index)).map(|(id, _)| *id)
+    }
+
+    pub(crate) fn is_excused(&self, sensor: SensorId, index: u64) -> bool {
+        self.excused(index).any(|id| id == sensor)
     }
 
     pub(crate) fn follow(&mut self, roster: &Roster) {
@@ -75,6 +87,14 @@ impl Rule {
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
         if self.take == Take::Silence {
+            let excuses = |id| {
+                let mut start = 0;
+                roster.sensor_records(id).filter_map(move |(end, it)| {
+                    let span = std::mem::replace(&mut start, end)..end;
+                    (!it.is_active()).then_some((id, span))
+                })
+            };
+            self.enrolled.excuses = ids().flat_map(excuses).collect();
             self.enrolled.silence_ms_max =
                 ids().map(|id| self.silence_ms(id, u64::MAX - 1)).max().unwrap_or(0);
         }

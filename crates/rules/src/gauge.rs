@@ -167,6 +167,13 @@ impl Gauge {
         self.calm.is_low_at(rule, date(time_ms)) && self.calm.newest_date() <= Some(self.history.sound_until)
     }
 
+    /// Whether the log has had nothing from it for too long, which no gauge's clock can hide.
+    pub(crate) fn is_lost_at(&self, rule: &Rule, now: LogTime) -> bool {
+        millis(self.logged)
+            .zip(millis(now))
+            .is_some_and(|(then, now)| now - then > rule.silent_after_ms + SLACK_MS)
+    }
+
     /// Why it may be high, if it may.
     pub(crate) fn doubt(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> Option<&'static str> {
         match (self.life, millis(now)) {

@@ -221,7 +221,7 @@ impl Watch {
         }
         self.known.fallen.clear();
         let mut ending = std::mem::take(&mut self.known.ending);
-        ending.retain(|_, it| self.are_too_few(it.at));
+        ending.retain(|_, it| self.are_too_few(it.at, before));
         let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
             heard.pass(before, time);
@@ -325,6 +325,10 @@ impl Watch {
     }
 
     fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
+        for revoked in self.rule.excused(at.index) {
+            self.known.heard.remove(&revoked);
+            self.known.high.remove(&revoked);
+        }
         let Payload::Reading(reading) = record.payload else { return None };
         reading
             .measurements
@@ -419,7 +423,7 @@ impl Watch {
         let gauge = self.subject(sensor);
         if self.known.raised.contains_key(&gauge)
             && !self.known.ending.contains_key(&gauge)
-            && self.are_too_few(at)
+            && self.are_too_few(at, self.known.time)
         {
             let (clears, gauges) = (self.known.raised[&gauge].clone(), vec![(sensor, figure)]);
             self.known.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence, from: None });
@@ -427,11 +431,14 @@ impl Watch {
     }
 
     /// Whether too few gauges may be high to make up an agreement.
-    fn are_too_few(&mut self, at: Moment) -> bool {
+    fn are_too_few(&mut self, at: Moment, logged: LogTime) -> bool {
         let Some(agree) = self.rule.agree else { return true };
         let may_be_high = |id: &SensorId| {
-            !self.known.heard.contains_key(id)
-                && self.gauges.get(id).is_none_or(|it| !it.is_low_at(&self.rule, at.time_ms))
+            let is_low =
+                |it: &Gauge| it.is_low_at(&self.rule, at.time_ms) && !it.is_lost_at(&self.rule, logged);
+            !(self.known.heard.contains_key(id)
+                || self.gauges.get(id).is_some_and(is_low)
+                || self.rule.is_excused(*id, at.index))
         };
         let still_hold = || self.holdouts.iter().filter(|id| may_be_high(id)).count() >= agree;
         if self.known.high.len() >= agree || still_hold() {

@@ -1,5 +1,6 @@
 //! Gauges whose clocks are wrong.
 
+use rand::prelude::*;
 use tidewatch_rules::Answer;
 
 use crate::log::*;
@@ -309,4 +310,41 @@ fn known_issue_a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert
     let story = log.live(0, &[(100, 1.0), (110, 1.0), (120, 1.0)]) + &log.live(-30, &[(92, 2.0)]);
     assert_ne!(log.answer(), Answer::Clear);
     assert!(story.contains('!'), "no alert");
+}
+
+/// Its clock is set back by a day, and gains a minute a day. It reads every 5 minutes.
+#[test]
+fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
+    let day = SUM.replace("1h", "24h");
+    for (keys, minutes) in [(LEVEL, 20), (&format!("{LEVEL}; hold = '10m'"), 30), (SUM, 80), (&day, 1_460)] {
+        for (uploads_seconds, delay_seconds) in [(300, 0), (420, 0), (900, 0), (300, 240), (660, 400)] {
+            let (mut log, mut rng) = (Log::new(keys), StdRng::seed_from_u64(uploads_seconds));
+            assert_eq!(log.live(0, &[(2_000, if keys.contains("rain") { 31.0 } else { 4.0 })]), "!");
+            let mut upload = (0, 0);
+            let ends =
+                (1..).map(|step| 300 * step).take_while(|it| *it < 180 * minutes + 3_600).any(|made: u64| {
+                    if made > upload.0 {
+                        upload =
+                            (made.next_multiple_of(uploads_seconds), rng.random_range(0..=delay_seconds));
+                    }
+                    let values = format!("{}=0", log.watch.rule().kind);
+                    let log = log.at_second(120_010 + upload.0 + upload.1);
+                    log.story(&[(0, 33_600 + made + made / 1_440, &values)]) == "o"
+                });
+            assert!(ends, "{keys}: uploads every {uploads_seconds} s, up to {delay_seconds} s late");
+        }
+    }
+}
+
+/// Gauge 0 keeps local time, eight hours behind. Gauge 2 drowned before it could report the flood.
+#[test]
+fn a_clock_that_is_behind_does_not_make_a_drowned_gauge_count_as_low() {
+    let mut log = Log::new(&LEVEL.replace("0 }", "0, gauge-1 = 1, gauge-2 = 2 }; agree = 2"));
+    let mut report = |minute: u64, gauge: u32, level| {
+        let dated = if gauge == 0 { minute - 480 } else { minute };
+        log.at_minute(minute).story(&[(gauge, 60 * dated, &format!("level={level}"))])
+    };
+    assert_eq!([report(1_000, 2, 1), report(1_010, 0, 4), report(1_011, 1, 4)].concat(), "..!");
+    assert_eq!([report(1_100, 1, 4), report(1_101, 0, 1)].concat(), "..");
+    assert_eq!([report(1_102, 2, 1), report(1_103, 0, 1)].concat(), ".o");
 }

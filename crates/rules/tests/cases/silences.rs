@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use tidewatch_proof::{SensorId, Valley};
+use tidewatch_proof::{Change, Mark, SensorId, SensorRecord, SensorStatus, Valley};
 use tidewatch_rules::Answer::{Alert, Clear, Unknown};
 
 use crate::log::*;
@@ -11,11 +11,27 @@ const SILENCE: &str = "kind = 'level'; take = 'silence'; above = 3";
 
 /// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period.
 fn paced(keys: &str) -> Log {
+    Log::in_valley(&paced_valley(), keys)
+}
+
+fn paced_valley() -> Valley {
     let valley = Valley::with([1; 32], 4, 3, |file| {
         file.sensors[0].period_s = NonZeroU32::new(10);
         file.sensors[1].period_s = NonZeroU32::new(60);
     });
-    Log::in_valley(&valley.expect("a sound valley"), keys)
+    valley.expect("a sound valley")
+}
+
+/// The same, with gauge 0 revoked from the index 3 on. The rule knows that from the start, as `verify` does.
+fn revoked(keys: &str) -> Log {
+    let mut valley = paced_valley().with_authority(&[2; 32], 1, None).expect("an authority");
+    let record = SensorRecord { status: SensorStatus::Revoked, ..valley.roster.sensors()[0].clone() };
+    let (sensors, authority) = ([(SensorId(0), record)].into(), valley.roster.authority().cloned());
+    let change = Change { sensors, authority, ..Change::to(&valley.roster) };
+    valley
+        .enact(&change, 2, &mut vec![Mark { round: 1, ..Mark::default() }.to_entry()])
+        .expect("a sound change");
+    Log::in_valley(&valley, keys)
 }
 
 /// The second of each document while log time runs, with its gauges and whether it is an all-clear.
@@ -74,4 +90,21 @@ fn a_gauge_that_has_drowned_is_believed_for_two_of_its_periods_unless_the_rule_s
         log.read(0, 0, "level=1");
         assert_eq!([life, life + 1].map(|second| log.at_second(second).answer()), [Clear, Unknown]);
     }
+}
+
+#[test]
+fn a_gauge_that_is_revoked_is_not_silent() {
+    let log = &mut revoked(SILENCE);
+    report(log, 0, &[0, 1, 2, 1], "level=1");
+    assert_eq!((wait(log, 0..150), log.answer()), (vec![], Clear));
+}
+
+#[test]
+fn a_silent_gauge_that_is_revoked_leaves_its_agreement() {
+    let log = &mut revoked(&format!("agree = 1; {SILENCE}"));
+    report(log, 0, &[0, 1, 2], "level=1");
+    assert_eq!(wait(log, 0..100), [(45, vec![SensorId(0)], false)]);
+    report(log, 100, &[1], "level=1");
+    let documents = [(105, true), (295, false)].map(|(second, ends)| (second, vec![SensorId(1)], ends));
+    assert_eq!(wait(log, 100..400), documents);
 }
