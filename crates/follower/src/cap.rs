@@ -228,6 +228,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
     parameters.extend(receipts.first().filter(|_| is_full).map(|tipping| ("receipt", json(tipping))));
+    let expires = cap_time(at.1.saturating_add(life_ms(rule, at.0, receipts)));
     let receipts = json(receipts);
     let info = Info {
         category: "Met",
@@ -236,7 +237,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
         urgency: if cleared { Urgency::Past } else { rule.urgency },
         severity: rule.severity,
         certainty: rule.certainty,
-        expires: is_full.then(|| cap_time(at.1.saturating_add(rule.expires_after_ms as u64))),
+        expires: is_full.then_some(expires),
         headline: headline(rule, cleared),
         description: &draft.description,
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
@@ -268,6 +269,13 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
     writer.indent(' ', 2);
     document.serialize(writer).expect("every field has a form in XML");
     xml + "\n"
+}
+
+/// An alert of silence bears the date of the last reading before it, and must outlast that silence.
+fn life_ms(rule: &Rule, index: u64, receipts: &[Receipt]) -> u64 {
+    let silent = receipts.first().filter(|_| rule.take == Take::Silence);
+    let silence_ms = silent.map_or(0, |last| rule.silence_ms(last.entry.sensor(), index));
+    rule.expires_after_ms.max(2 * silence_ms) as u64
 }
 
 impl Area {

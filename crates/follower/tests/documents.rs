@@ -278,3 +278,23 @@ fn a_document_has_an_expiry_and_the_shape_of_its_gauges_or_of_its_rule() {
         assert!(xml.contains("</certainty><expires>2027-01-18T08:00:00-00:00</expires><headline>"), "{xml}");
     }
 }
+
+fn expiry(xml: &str) -> &str {
+    xml.split_once("<expires>").map_or("never", |(_, rest)| &rest[..19])
+}
+
+#[test]
+fn an_alert_of_a_long_silence_has_not_expired_when_it_is_raised() {
+    let mut log =
+        Log::new("kind = 'level'; take = 'silence'; above = 4; silent_after = '24h'").read(0, &[(0, 1.0)]);
+    (1..=97 * 60).for_each(|minute| log.append(LogTime::from_bits(START_SECONDS + 60 * minute), None));
+    let xml = log.xml(&log.documents[0]);
+    assert_eq!((expiry(&xml), log.verdict(&xml)), ("2027-01-23T08:00:20", Some(Whole)));
+}
+
+#[test]
+#[should_panic(expected = "it has expired")]
+fn known_issue_an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised() {
+    let log = Log::new(LEVEL).read(1, &[(7 * 24 * 60, 1.0)]).read(0, &[(0, 4.0)]);
+    assert!(expiry(&log.xml(&log.documents[0])) > "2027-01-22T08", "it has expired");
+}

@@ -218,6 +218,9 @@ impl Rule {
             |c| matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}');
         let wording = [&self.event, &self.headline, &self.instruction, &self.area];
         let is_place = |place: &(f64, f64)| matches!(place, (-90.0..=90.0, -180.0..=180.0));
+        let sides = |corners: &[_]| {
+            corners.iter().zip(corners.iter().cycle().skip(1)).filter(|(a, b)| a != b).count()
+        };
         Err(if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
             format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")
         } else if let Some((id, name)) = self.gauges.iter().find(is_misnamed) {
@@ -233,7 +236,7 @@ impl Rule {
         } else if self
             .polygon
             .as_ref()
-            .is_some_and(|corners| corners.len() < 3 || !corners.iter().all(is_place))
+            .is_some_and(|corners| sides(corners) < 3 || !corners.iter().all(is_place))
         {
             "a `polygon` is three corners or more, each a latitude and then a longitude".into()
         } else if !(0.0..=1_000.0).contains(&self.radius_km) {

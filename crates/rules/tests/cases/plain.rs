@@ -114,6 +114,7 @@ fn an_unsound_file_is_refused_with_the_reason() {
         ("kind = 'level'; above = 1; valid = [9, 0]", "`valid` is"),
         ("kind = 'level'; above = 1; headline = \"a\\u0007\"", "control character"),
         ("kind = 'level'; above = 1; polygon = [[1, 1], [2, 2], [91, 0]]", "a `polygon` is"),
+        ("kind = 'level'; above = 1; polygon = [[1, 1], [2, 2], [1, 1]]", "a `polygon` is"),
         ("kind = 'level'; above = 0.5; take = 'silence'", "a silence is"),
         ("kind = 'level'; above = nan", "out of range"),
         ("kind = 'level'; above = 1; clear = 2", "`clear` must not be higher"),
