@@ -54,6 +54,25 @@ One world in 360,000 then said `clear` in a flood: the wait had hidden that a ba
 
 The two histories that give `clear` are the very entries of a calm day, so no follower can do better than keep the time short. A gauge's period in the roster now does: 34 s for a period of 2 s, where it was 20 minutes.
 
+## A fourth attack
+
+These histories were written by hand, by a reader who had not written the rules.
+
+| Trial | What happened | Mend |
+|---|---|---|
+| After a flood, older readings of each minute come every 32 s | An all-clear in the flood, since dates could gain all of `silent_after`, and lose any amount | They must keep pace to within a minute and 0.2%, either way. Only a backlog within about 5% of the speed of life now passes under the defaults |
+| Two of three gauges are high, the third has drowned, and one that is eight hours behind comes down | An all-clear, since the drowned gauge was judged at the other's date | It must also have been heard lately by log time |
+| A gauge under a rule on silence is revoked | A false alert. In an agreement it stayed high for good, so there was no all-clear, and with `agree = 1` no later alert | Documents leave it out from the index of its revocation, once another of the rule's gauges reports |
+| A silence of four days | The alert had expired a day before it was raised | It lasts twice the silence |
+| A polygon of two corners, with the first repeated | Three points, where CAP wants four. The schema does not check that | It is refused |
+| A flood by a clock that is a week behind | The alert has expired | Open. The expiry needs the log time, which neither a stored draft nor a receipt has, so it takes a new bookmark format and changes what is verified offline |
+
+The stricter pace costs gauges with wrong clocks and uneven uploads a later all-clear. In 36,000 worlds from seed 20,000,000 it turned 199 of 33 million calm answers into `alert`, and changed no count in a flood.
+72,000 more from seed 30,000,000 had no fault. The version stays 3, since no release has it, and only such histories give other documents.
+
+Real valleys of 0.1.0 and of version 2 were stopped in a flood and upgraded. Their bookmarks opened, the alerts stood and were ended, and all 14 documents of each were verified.
+Those and 42 more, with places at the poles, on the date line and at 10⁻⁹ degrees, are valid by the OASIS schema.
+
 ## Documents of 0.1.0
 
 In 2,762 worlds with one gauge, a right clock and no gaps, both releases gave the same documents, with live, late or no log time. So such a document is again either verified or false.
