@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
-use super::submit::copy_body;
+use super::submit::read_body;
 use crate::bridge::Request;
 use crate::keys::Handed;
 use crate::{Program, heap};
@@ -159,9 +159,7 @@ impl Api {
         bytes_max: usize,
         check: impl FnOnce(&Roster, T) -> Result<U, Error> + Send + 'static,
     ) -> Result<U, Failure> {
-        let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
-        let bytes =
-            timeout(self.limits.idle() * 3 / 4, copy_body(body, bytes_max)).await.map_err(too_slow)??;
+        let bytes = read_body(body, bytes_max, self.limits.idle() * 3 / 4).await?;
         // The node keeps what passes, so the client does not pay for it.
         self.on_disk(move |api| {
             heap::uncharged(|| {

@@ -83,14 +83,13 @@ pub(super) async fn lag(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Respo
 }
 
 async fn read_entries(body: Body, patience: Duration, is_binary: bool) -> Result<Vec<Entry>, Failure> {
-    let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
     let malformed = |problem: String| Failure::lasting(StatusCode::BAD_REQUEST, problem);
 
     let (entries_max, bytes_max) = match is_binary {
         true => (BATCH_ENTRIES_MAX, BATCH_ENTRIES_MAX * Entry::BYTES_MAX),
         false => (RUN_ENTRIES_MAX, BODY_BYTES_MAX),
     };
-    let bytes = timeout(patience, copy_body(body, bytes_max)).await.map_err(too_slow)??;
+    let bytes = read_body(body, bytes_max, patience).await?;
     let entries = match is_binary {
         true => Entry::parse_run(&bytes).map_err(|error| malformed(error.to_string()))?,
         false => {
@@ -105,8 +104,13 @@ async fn read_entries(body: Body, patience: Duration, is_binary: bool) -> Result
     Ok(entries)
 }
 
+pub(super) async fn read_body(body: Body, bytes_max: usize, patience: Duration) -> Result<Vec<u8>, Failure> {
+    let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
+    timeout(patience, copy_body(body, bytes_max)).await.map_err(too_slow)?
+}
+
 /// Each piece of a body pins the whole buffer that it was read into, so none is kept.
-pub(super) async fn copy_body(body: Body, bytes_max: usize) -> Result<Vec<u8>, Failure> {
+async fn copy_body(body: Body, bytes_max: usize) -> Result<Vec<u8>, Failure> {
     let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
     while let Some(piece) = pieces.next().await {
         let piece = piece.map_err(|error| Failure::lasting(StatusCode::BAD_REQUEST, error))?;
