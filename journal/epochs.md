@@ -82,7 +82,7 @@ in three seeds. Every reading was saved.
 | The same faults without the changes | 449, 608, 475 | 520, 580, 530 | 137, 137, 138 |
 | With them | 618, 685, 760 | 573, 596, 593 | 172, 168, 168 |
 
-With 4,000 sensors, a test build of the first version saturated the four cores. It stayed safe, but its p99 was 14.7 s and 25 s. The scenario as written, with 100 nodes, has not been run to its end.
+With 4,000 sensors, a test build of the first version saturated the four cores. It stayed safe, but its p99 was 14.7 s and 25 s. [Later runs](rosters-in-the-large.md) are larger.
 
 ## What went wrong
 
@@ -96,6 +96,4 @@ With 4,000 sensors, a test build of the first version saturated the four cores. 
 
 - After an edge, a node with a wiped disk copies the log as a learner, which is slower than a machine's own fetch. Simulated, for 145,000 entries: 4.7 s against 3.0 s at 50 Mbit/s,
   and 30 s against 16 s at 10 Mbit/s.
-- The model check shows that an epoch has one end. It does not cover the fence across an edge, which has unit tests and a directed simulation.
-- Drills and the swarm replace nodes, but never change their number. Only the tests of the commands grow and shrink a valley.
 - A client downloads each change's whole text, which is slow on a thin link after a large enrolment.
