@@ -31,6 +31,14 @@ Readers at one stretch then saw entries up to 8 s late, for a p99 of 1,240 ms ov
 **The question for many machines:** does `succession` keep 3 s on 1,000 real nodes? Each node checks 250 proofs of possession for each change, and a quarter of the machines run twice their processes meanwhile.
 The simulator charges for neither.
 
+One run, at `1d32d221` on 24 machines of 8 cores, kept every promise. The p99 was 2,330 ms, with the busiest machine 93% busy. But it missed in two ways.
+
+- **The longest stall was 2,283 ms.** The worst waits were near second 51, among pauses and power cuts, and shortly before the first replacement was reported in force.
+- **A replacement of 250 nodes took 50 s under load, and 26 to 32 s after it,** where the scenario allows 14. So only the first ran wholly under load, and the last was in force at 147 s. Enrolling 1,000 gauges was reported after 3 s.
+
+Neither was traced. Nodes used about a second of processor time for each replacement after the load, and `apply` lets only 64 nodes take a change at once, their checks of keys included. That would account for about 20 s.
+Try that limit first, and log the time of each step of `apply` in the drill.
+
 ## Thousands of gauges
 
 `benchmarks/roster_changes.py`, on seven real nodes with 4,000 gauges at first and 100 readings a second. A release build on four cores of a busy machine, three runs each, as the roster grew to 16,000.
