@@ -1,15 +1,18 @@
 //! Dropping history, skipping to a snapshot, and reading what is below the floor.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::merkle::{self, Frontier};
-use tidewatch_proof::{Entry, LogState, SensorId, Snapshot};
+use tidewatch_proof::{Entry, Head, LogState, Seal, SensorId, Snapshot};
 use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered};
 
-use super::model::{HISTORY, Model, SENSORS, Step, append, create, open, publish, scrub_all, short_run};
-use crate::{MemoryDisk, ReadError, Reader, Store, Want, Wanted};
+use super::model::{
+    HISTORY, Model, OWNER, SENSORS, Step, append, create, open, publish, scrub_all, short_run,
+};
+use crate::{FolderDisk, MemoryDisk, ReadError, Reader, Store, Want, Wanted};
 
 /// A piece and its path, as a true archive gives them.
 fn archived(tree: &Frontier, piece: u64) -> (Vec<Entry>, Vec<[u8; 32]>) {
@@ -261,4 +264,28 @@ fn nothing_false_is_adopted_or_borrowed() {
     assert!(reader.lend_piece(1, entries.clone(), &path));
     assert!(!reader.lend_index(entries[0].sensor(), entries[0].number() + 1, PIECE_ENTRIES));
     assert_eq!(reader.receipt(600).unwrap().verify_path().ok(), Some(()));
+}
+
+#[test]
+fn a_real_folder_skips_ten_years_and_takes_no_room_for_them() {
+    let (folder, (_, mut snapshot)) = (tempfile::TempDir::new().unwrap(), snapshot(7));
+    let size = (600 << 30) + 12_345 * PIECE_ENTRIES;
+    snapshot.before =
+        Frontier::at(size - snapshot.entries.len() as u64, |range| Some([range.end as u8; 32])).unwrap();
+    let mut tree = snapshot.before.clone();
+    snapshot.entries.iter().for_each(|entry| tree.push(entry.leaf()));
+    let disk = || FolderDisk::open(folder.path()).unwrap();
+    let mut store = Store::create(disk(), OWNER).unwrap();
+    store.adopt(&tree, &snapshot).unwrap();
+    store.append(&HISTORY.entries[3584..], &HISTORY.leaves[3584..]).unwrap();
+    let head = Head { round: 9, size: store.frontier().size(), root: store.frontier().root() };
+    store.publish(Seal { head, ..HISTORY.seal(0) }).and_then(|()| store.begin_checkpoint()).unwrap();
+    drop(store);
+
+    let reader = Store::open(disk(), OWNER).unwrap().0.reader();
+    let receipt = reader.receipt(size + 3).unwrap();
+    assert!(receipt.verify_path().is_ok() && receipt.entry == HISTORY.entries[3587]);
+    assert_eq!(reader.find(receipt.entry.sensor(), receipt.entry.number()), Ok(Some(size + 3)));
+    let blocks = folder.path().read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().blocks());
+    assert!(512 * blocks.sum::<u64>() < 10 << 20);
 }
