@@ -154,6 +154,7 @@ def main() -> None:
         assert digest == bench.timed("tail from archives", entries, "tail --from 0 --once --format csv")
         for share in 0.1, 0.3, 0.6:
             bench.timed("an archived receipt", 0, f"receipt --wait 0s {int(share * floor)}")
+        bench.run("archive copy --once north")
 
     bench.run("restore propose north")
     bench.run("roster sign --key holder-0.key --yes")
