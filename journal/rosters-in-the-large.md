@@ -37,7 +37,7 @@ One run, at `1d32d221` on 24 machines of 8 cores, kept every promise. The p99 wa
 - **A replacement of 250 nodes took 50 s under load, and 26 to 32 s after it,** where the scenario allows 14. So only the first ran wholly under load, and the last was in force at 147 s. Enrolling 1,000 gauges was reported after 3 s.
 
 Neither was traced. Nodes used about a second of processor time for each replacement after the load, and `apply` lets only 64 nodes take a change at once, their checks of keys included. That would account for about 20 s.
-Try that limit first, and log the time of each step of `apply` in the drill.
+The drill now logs each step of `apply`, so the next run can tell.
 
 ## Thousands of gauges
 

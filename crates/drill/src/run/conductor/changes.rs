@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidewatch_client::SealCache;
-use tidewatch_client::roster::{ApplyOptions, SignedChange, apply, newest};
+use tidewatch_client::roster::{ApplyOptions, Progress, SignedChange, Step, apply, newest};
 use tidewatch_proof::{Roster, SensorId, Valley};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -126,6 +126,10 @@ impl Conductor {
         }));
         let signed = (machines.index() == 0).then(|| planned.sign(valley, &roster)).transpose()?;
         let (witness, bulletin, seals) = (self.witness.clone(), bulletin.clone(), seals.clone());
+        let (progress, clock) = (self.stage.progress.clone(), witness.clone());
+        let say = move |step| {
+            progress.say(&format!("{:6.1} s  the change is at the step {step:?}", clock.now().as_secs_f64()))
+        };
         let applying = self.stage.runtime.spawn(async move {
             // An honest gauge's last readings are saved first, so that every one of them is still promised.
             for (sensor, stolen) in thefts {
@@ -136,7 +140,7 @@ impl Conductor {
             }
             exchange(&bulletin, None).await?;
             let failure = match signed {
-                Some((_, change)) => enact(&roster, &change).await.map(|next| seals.advance(next)).err(),
+                Some((_, change)) => enact(&roster, &change, say).await.map(|next| seals.advance(next)).err(),
                 None => None,
             };
             if let Some(why) = exchange(&bulletin, failure).await? {
@@ -153,9 +157,16 @@ impl Conductor {
     }
 }
 
-async fn enact(roster: &Roster, change: &SignedChange) -> Result<Arc<Roster>, String> {
-    let applied = match apply(roster.clone(), change, CAREFUL, |_| {}).await {
-        Err(_) => apply(newest(roster.clone()).await.0, change, BARE, |_| {}).await,
+/// `say` is told of each step of `apply` as it begins.
+async fn enact(roster: &Roster, change: &SignedChange, say: impl Fn(Step)) -> Result<Arc<Roster>, String> {
+    let mut last = None;
+    let mut tell = |it: &Progress| {
+        if last.replace(it.step) != Some(it.step) {
+            say(it.step);
+        }
+    };
+    let applied = match apply(roster.clone(), change, CAREFUL, &mut tell).await {
+        Err(_) => apply(newest(roster.clone()).await.0, change, BARE, tell).await,
         applied => applied,
     };
     applied.map_err(|why| why.to_string())
