@@ -20,8 +20,8 @@ pub(crate) struct Stragglers {
 }
 
 impl Stragglers {
-    /// Notes that the vertex of an author in office has come, in a round that began at `opened_at`. It is slow if an
-    /// author that sent nothing would have timed out by now, and two other lanes were well ahead of it. One would not
+    /// Notes that the vertex of an author in office has come, in a round that began at `opened_at`. It is slow if
+    /// the straggler timeout has passed, and two other lanes were well ahead of it. One would not
     /// do, since a liar can send its own vertex early. None need be if it `has_no_excuse`, or liars in most lanes would
     /// cover for each other.
     pub(crate) fn note(
@@ -36,7 +36,7 @@ impl Stragglers {
         let of_round = self.arrivals.range(Slot { lane: 0, ..slot }..=Slot { lane: Lane::MAX, ..slot });
         let ahead = of_round.filter(|&(_, &at)| at + timers.retry() * 2 < now).count();
         let strikes = self.strikes.entry(slot.lane).or_default();
-        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.author_timeout() {
+        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.straggler_timeout() {
             true => (*strikes + SLOW_WEIGHT).min(3 * SLOW_WEIGHT),
             false => strikes.saturating_sub(1),
         };
@@ -64,7 +64,7 @@ mod tests {
 
     use super::*;
 
-    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. A silent author gets 400.
+    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. One is slow after 400.
     fn straggling(took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
         straggling_if(false, took_ms)
     }

@@ -52,15 +52,19 @@ impl Machine {
         self.pace.enter(&mut self.cx, &self.dag, &mut self.demand)
     }
 
-    /// Shows this node's ticket for a lane's new term, if its turn has come. The turns begin with the term's first
-    /// round, or just before, once the round that it builds on lacks only the certificate for the dismissal's nil.
+    /// Shows this node's ticket for a lane's new term, if its turn has come. The turns begin when the round that the term
+    /// builds on closes, which all nodes see at about one moment, or once it lacks only the certificate for the
+    /// dismissal's nil. Under fire they never begin so early, since the winner would be known long before it could write.
     fn stand(&mut self, lane: Lane) {
-        let (start, is_at_limit) =
-            (self.dag.office(lane).start, self.pace.is_at_limit(&self.cx.params, &self.dag));
-        if let Some(began_at) = self.voter.turns_began_at(start)
+        let (election, is_at_limit) =
+            (self.dag.election(lane), self.pace.is_at_limit(&self.cx.params, &self.dag));
+        let parent = election.office().start.saturating_sub(OVERLAP);
+        let nil_at =
+            self.voter.ballot(parent).and_then(|it| it.ended_by_nil_at).filter(|_| !election.is_under_fire());
+        if let Some(began_at) = nil_at.or(self.dag.is_closed(parent).then_some(self.cx.now))
             && self.dag.is_new_term(lane)
             && let Some(ticket) =
-                self.author.stand(&mut self.cx, &self.dag, &self.safety, lane, began_at, is_at_limit)
+                self.candidacy.stand(&mut self.cx, &self.dag, &self.safety, lane, began_at, is_at_limit)
         {
             self.elect(self.cx.me, ticket);
         }
@@ -71,8 +75,6 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
-        let unheard = self.voter.unheard(cx, dag, &self.broadcast);
-        self.prober.hail(cx, dag, &unheard);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
         let mut failed = self.blame.blamed(cx, dag, is_time_censored);
         let is_in_doubt =
@@ -105,9 +107,12 @@ impl Machine {
     /// Writes the slot's vertex if this node is its author, unless the vertex would come so late as to split the vote.
     fn write(&mut self, slot: Slot, opened_at: Time) {
         let (is_to_write, cx) = (self.is_to_write(slot), &mut self.cx);
+        // If the offers go to other lanes, its ticket only has to be ahead of the vertex.
+        let offer_wait =
+            cx.timers.ticket_spread() / if author::are_new_terms_spared(cx, &self.dag) { 8 } else { 1 };
         if !is_to_write
-            || cx.now > opened_at + cx.timers.author_timeout()
-            || !self.author.has_waited_for_offers(cx, &self.dag)
+            || cx.now > opened_at + cx.timers.vertex_timeout()
+            || self.candidacy.shown_at.is_some_and(|at| !cx.is_due(at + offer_wait))
         {
             return;
         }

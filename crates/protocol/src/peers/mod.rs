@@ -4,7 +4,6 @@
 //! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
-pub(crate) mod contact;
 pub(crate) mod inflow;
 pub(crate) mod outbox;
 pub mod schedule;
@@ -17,12 +16,14 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
-use crate::tuning::{BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENCE_MIN, SILENT_CERTIFICATES, SILENT_FOR};
+use crate::tuning::{AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR};
 use crate::wire::message::Message;
 
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    /// When each last sent a message itself. Its signature may arrive long after its death.
+    spoke_at: Vec<Option<Time>>,
     /// Whether each was silent when it was dismissed as an author, and has been ever since.
     has_deserted: Vec<bool>,
     banned_until: Vec<Time>,
@@ -43,6 +44,7 @@ impl Peers {
         Self {
             me,
             heard_at: vec![None; nodes],
+            spoke_at: vec![None; nodes],
             has_deserted: vec![false; nodes],
             banned_until: vec![Time::ZERO; nodes],
             active_at: vec![None; nodes],
@@ -72,6 +74,7 @@ impl Peers {
 
     /// Notes a peer's message. One that only fetches the log still asks, answers and offers, which shows no part in the rounds.
     pub(crate) fn said(&mut self, peer: NodeId, message: &Message, now: Time) {
+        self.spoke_at[peer.index()] = Some(now);
         let takes_part = match message {
             Message::Probe(probe) => !probe.known.is_empty(),
             Message::Shard(..) | Message::Bare(_) => true,
@@ -93,7 +96,7 @@ impl Peers {
     /// Notes that an author has been dismissed. A silent one is inactive at once: all nodes learn of that at about one
     /// moment, and the next vertices, which carry all that has waited, must not have it for a relay.
     pub(crate) fn dismissed(&mut self, author: NodeId, now: Time) {
-        let is_silent = !self.is_heard_since(author, now.saturating_sub(SILENCE_MIN));
+        let is_silent = !self.is_heard_since(author, now.saturating_sub(AUTHOR_TIMEOUT_MIN));
         self.has_deserted[author.index()] |= is_silent;
     }
 
@@ -145,6 +148,10 @@ impl Peers {
             || self.active_at[peer.index()] >= self.stale_before
                 && !self.has_deserted[peer.index()]
                 && !self.is_banned(peer, now)
+    }
+
+    pub(crate) fn spoke_at(&self, peer: NodeId) -> Time {
+        self.spoke_at[peer.index()].unwrap_or_default()
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
