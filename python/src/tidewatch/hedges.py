@@ -60,15 +60,15 @@ class Hedge:
         """Leaves at least one copy in the budget."""
         self._spent_until -= max(self.affordable_at(liars) - now, 0)
 
-    def refund(self) -> None:
-        self._spent_until -= _EARNING_PERIOD
+    def refund(self, copies: int) -> None:
+        self._spent_until -= _EARNING_PERIOD * copies
 
     def judge(self, waited: float, lags: list[float], was_hedged: bool, is_first: bool) -> bool:
         """Scores the node on a receipt, and returns whether to leave it."""
         votes = sum(1 if waited < lag + self._head_start else 0 if waited <= 2 * lag else -2 for lag in lags)
         if not was_hedged and waited <= self.timeout:
             votes = 2
-            self.refund()
+            self.refund(1)
         elif not is_first and (votes <= 0 or self.score == _TRUSTED):
             votes = min(votes, 0) - 1
         self.score = votes if votes < 0 and self.score == _TRUSTED else min(self.score + votes, _TRUSTED)
@@ -168,7 +168,7 @@ class Race:
                 and node not in self._lags
                 and lag <= max(_SLOW_LAG, self._hedge.timeout)
             ):
-                self._hedge.refund()
+                self._hedge.refund(2)
             self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else inf
             self._forecasts.setdefault(node, now + lag)
 
