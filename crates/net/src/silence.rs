@@ -23,21 +23,22 @@ impl Silence {
         self.since.get_or_insert(now);
     }
 
-    /// The server has sent something.
-    pub fn hear(&mut self, now: Instant) {
-        if let Some(since) = self.since.take() {
-            self.last = now - since;
-        }
+    /// The server has sent something. Returns how long a silence that ends.
+    pub fn hear(&mut self, now: Instant) -> Option<Duration> {
+        self.last = now - self.since.take()?;
+        Some(self.last)
     }
 
-    /// When to give the connection up, unless the server is heard before.
-    pub fn deadline(&self) -> Option<Instant> {
-        self.since.filter(|_| self.has_served).map(|since| since + PATIENCE_MIN.max(2 * self.last))
+    /// When to give the connection up, unless the server is heard before. It gets at least this `patience`.
+    pub fn deadline(&self, patience: Duration) -> Option<Instant> {
+        self.since
+            .filter(|_| self.has_served)
+            .map(|since| since + PATIENCE_MIN.max(2 * self.last).max(patience))
     }
 
     /// Whether the [deadline](Self::deadline) has passed.
     pub fn is_too_long(&self, now: Instant) -> bool {
-        self.deadline().is_some_and(|deadline| now > deadline)
+        self.deadline(Duration::ZERO).is_some_and(|deadline| now > deadline)
     }
 }
 
