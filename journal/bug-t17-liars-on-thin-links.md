@@ -7,7 +7,7 @@ Status: partly fixed.
 ## How it showed
 
 In [`thin-starve`](../scenarios/known-issues/thin-starve.toml), four of 13 nodes starve their peers on 10 Mbit/s, at 2,000 readings a second. Three simulated seeds had a p99 of 7.1 to 9.4 s.
-In [`full-false-clock`](../scenarios/known-issues/full-false-clock.toml), one of four nodes has a false clock, and the nodes send 100 of their links' 125 kB/s. Then 12 of 18 seeds missed, at up to 13 s, against 4 with no lie. At a ninth less load none of six did.
+In [`full-false-clock`](../scenarios/full-false-clock.toml), one of four nodes has a false clock, and the nodes send 100 of their links' 125 kB/s. Then 12 of 18 seeds missed, at up to 13 s, against 4 with no lie. At a ninth less load none of six did.
 [An earlier review](gossip-review.md) saw 78 s nearer to saturation.
 
 Three further attacks had only been described, in [the notes on liars](worst-liars.md) and [a review](attack-review.md). Each is now a liar, and each breaks the 3 s. These are 18 simulated seeds each, with round trips of 60 to 140 ms and a fifth lost. None was run on real nodes.
@@ -15,8 +15,8 @@ Three further attacks had only been described, in [the notes on liars](worst-lia
 | Scenario | The liars, who all begin as authors | Seeds over 3 s | Median p99 | Worst p99 | Worst with no liar |
 |---|---|--:|--:|--:|--:|
 | [`in-turn`](../scenarios/known-issues/in-turn.toml) | Four of 13 fail their slots one after another, and do not vote | 17 | 3.3 s | 4.3 s | 0.8 s |
-| [`false-base`](../scenarios/known-issues/false-base.toml) | Four of 13 base each vertex on the round before | 1 | 1.0 s | 3.7 s | 0.8 s |
-| [`far-call`](../scenarios/known-issues/far-call.toml) | Two of seven call three rounds ahead, and hold empty vertices back, at two readings a second | 1 | 1.7 s | 3.6 s | 0.9 s |
+| [`false-base`](../scenarios/false-base.toml) | Four of 13 base each vertex on the round before | 1 | 1.0 s | 3.7 s | 0.8 s |
+| [`far-call`](../scenarios/far-call.toml) | Two of seven call three rounds ahead, and hold empty vertices back, at two readings a second | 1 | 1.7 s | 3.6 s | 0.9 s |
 
 `far-call` has only 60 readings, so its p99 is its longest wait. At 50 readings a second none of eight seeds missed, and the worst was 1.9 s.
 

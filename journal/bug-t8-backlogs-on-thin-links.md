@@ -11,7 +11,7 @@ Real nodes drained within 30 s. That case was not run again. Three smaller ones 
 - [`flood-at-once`](../scenarios/known-issues/flood-at-once.toml) has 4,000 gauges at one instant on 10 Mbit/s, with a node dead.
 - [`thin-strikes`](../scenarios/known-issues/thin-strikes.toml) freezes the authors and a third of the nodes on 10 Mbit/s.
 
-Our own fixes made it worse. Take [`full-false-clock`](../scenarios/known-issues/full-false-clock.toml) with no liar and 820 gauges, which is 410 readings a second on 1 Mbit/s.
+Our own fixes made it worse. Take [`full-false-clock`](../scenarios/full-false-clock.toml) with no liar and 820 gauges, which is 410 readings a second on 1 Mbit/s.
 Of the same 120 seeds, 58 missed at `01c2cc0`, 72 at `65501da`, and 109 at `9e5c2b0`.
 
 ## The cause

@@ -33,4 +33,4 @@ A node needs a few replies before it looks far. Until then its late ticket can s
 
 ## The test
 
-[`far-ouster`](../scenarios/known-issues/far-ouster.toml) is an expected failure.
+[`far-ouster`](../scenarios/far-ouster.toml) has passed since [the timers were redone](bad-authors.md). With the far node behind a satellite it is still an expected failure.

@@ -70,7 +70,7 @@ A third reader found no fault by reading, nor in 24 further seeds of `end-of-a-s
 ## What is left
 
 The waits stay doubled, for up to 40 s after a storm, wherever probes cannot show that they are needless: for an author that answers and sends no vertex, for echoes that split in the middle of a term, and in valleys of over 128 nodes, which hail nobody.
-[`large-storm`](../scenarios/known-issues/large-storm.toml) is the expected failure for the last of those. Among 129 nodes, five seeds of six missed, at 3.5 to 4.1 s. Among 128 none did, and the worst took 1.9 s.
+[`large-storm`](../scenarios/large-storm.toml) is the expected failure for the last of those. Among 129 nodes, five seeds of six missed, at 3.5 to 4.1 s. Among 128 none did, and the worst took 1.9 s.
 `known_issue_an_author_that_answers_and_writes_nothing_…` is the one for the first, with a liar, `idle`, that only this test has. Among seven nodes 9 of 31 seeds missed, at up to 6.4 s. None did with a silent liar, or after a storm of a second.
 With two such liars among 13 nodes, 8 of 16 missed, at up to 10 s. Echoes that split have no test of their own.
 No fix was tried. A thousand nodes that all hailed one author would fill its link.

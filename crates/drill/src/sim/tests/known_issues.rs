@@ -223,7 +223,7 @@ fn known_issue_liars_that_strike_in_turn_delay_no_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_vertices_based_on_an_unsealed_round_delay_no_reading() {
-    let mut false_base = shipped("known-issues/false-base");
+    let mut false_base = shipped("false-base");
     false_base.network.delay_ms = [100.0, 140.0];
     // About one seed in a hundred misses.
     assert_timely_with(&false_base, &Options::default(), 2047);
@@ -232,19 +232,32 @@ fn known_issue_vertices_based_on_an_unsealed_round_delay_no_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_calls_far_ahead_delay_no_reading() {
-    assert_timely_if("known-issues/far-call", |it| it.network.delay_ms = [100.0, 140.0]);
+    assert_timely_if("far-call", |it| it.network.delay_ms = [100.0, 140.0]);
+}
+
+#[test]
+fn a_false_clock_delays_no_reading_on_full_links() {
+    assert_timely_with(&shipped("full-false-clock"), &Options::default(), OFTEN);
+}
+
+#[test]
+fn a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
+    assert_timely_with(&shipped("far-ouster"), &Options::default(), 15);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
-    assert_timely("full-false-clock", SOMETIMES);
+fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_satellite() {
+    assert_timely_if("far-ouster", |it| {
+        let Effect::Weather(weather) = &mut it.events[0].effect else { unreachable!() };
+        weather.delay_ms = Some([300.0, 300.0]);
+    });
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
-    assert_timely("far-ouster", SOMETIMES);
+fn known_issue_liars_that_split_every_election_and_every_echo_delay_no_reading() {
+    assert_timely("rip", OFTEN);
 }
 
 #[test]
@@ -269,9 +282,8 @@ fn known_issue_a_node_of_a_large_valley_that_loses_its_bandwidth_serves_readings
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_an_author_of_a_large_valley_that_dies_as_a_storm_ends_is_replaced_in_time() {
-    assert_timely("large-storm", OFTEN);
+fn an_author_of_a_large_valley_that_dies_as_a_storm_ends_is_replaced_in_time() {
+    assert_timely_with(&shipped("large-storm"), &Options::default(), 3);
 }
 
 /// About three seeds in ten miss. None of 31 does if the storm lasts a second, or if the liar is silent.
