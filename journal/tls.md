@@ -54,6 +54,21 @@ After a stall of 3.5 s it holds one to every node, and then they are all dead.
 |---|--:|
 | To one node | 0.2 s |
 | To all four, which only pings end | 4.4, 5.0 and 5.0 s |
-| To all four, with `http/silence.rs` | 0.8, 1.0 and 1.7 s |
+| To all four, with `silence.rs` | 0.8, 1.0 and 1.7 s |
 
 Shorter pings or `TCP_USER_TIMEOUT` were not tried, since they would end live connections on thin and lossy links. The rule ends nothing: it only sends new requests another way.
+
+**The NAT, on the way to a broker.** The same fault was left in a follower's MQTT connections, which only pings ended. After a change of address, a piped gauge's reading was saved in 0.2 s, `tail` went on after 4 s,
+a gauge's subscription after 8.7 s, the export after 9.5 s, and a remote gate after 11.5 s (one trial). Only the last breaks a promise, the relay's 5 s.
+
+A broker allows one connection for each client id, so here the rule for silence must end the old one. It watches only the state's connection, since a large alert on a thin link would look like silence at every try.
+The challenges' connection is renewed with it. A gate beside the broker asked as `relay.sh` does, on debug builds in network namespaces. The first column has five changes of address. The others list each wait of over 5 s, in three runs of 150 s.
+
+| Patience | NAT forgets, no delay | 150 ms round trip, 20% loss each way | 600 ms, 5% loss each way |
+|---|---|---|---|
+| Pings alone | 11.6 to 12.2 s | 5.8, 6.0, 6.4, 8.8, 9.1 | 6.2 |
+| 1.5 s, or twice the last wait (d0939b89) | 3.1 to 4.5 s | 5.1, 5.3, 6.1, 6.9, 7.1, 8.3, 8.8 | 5.2, 5.2, 5.3, 5.4, 5.5, 6.7, 8.5, 8.6, 9.1, 10.6, 13.0 |
+| The same, and at least 12 round trips (chosen) | 3.2 to 4.3 s | 8.2, 8.8, 9.0, 10.7, 12.1, 15.3 | 5.2, 6.4, 12.1 |
+
+The guess that the rule would carry over unchanged was wrong: at 600 ms it ended 18 live connections. With 12 round trips it ended none there, so those three waits are TCP's own, and show how noisy the trial is.
+At 20% loss it still ended 22. The relay dropped about as often as before, but for longer, which is not traced. Two things were not tried: more round trips, and a second connection under another client id, which would end nothing.
