@@ -1,15 +1,18 @@
 //! Serving pieces of the log to peers, each within its share. A node that cannot serve a piece says so.
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Entry, NodeId};
 
 use crate::context::Context;
 use crate::peers::outbox::Reply;
 use crate::tuning::{ENTRY_BYTES_USUAL, READING_COST_BYTES};
-use crate::wire::message::{Fragment, Message, Span, encode};
+use crate::wire::message::{Excerpt, Fragment, Message, Span, encode};
 use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Read, Rejected};
 
 /// The bytes of a piece in one datagram.
 const FRAGMENT_BYTES: usize = 1144;
+
+// A request has a bit for each fragment, even if delta coding adds an eighth and the proof is at its longest.
+const _: () = assert!(PIECE_ENTRIES as usize * Entry::BYTES_MAX * 9 / 8 + 4096 <= 128 * FRAGMENT_BYTES);
 
 /// A peer's request for the fragments of a piece whose bits are set.
 pub(crate) struct Request {
@@ -77,8 +80,8 @@ impl Request {
         let Self { from, span, wanted, .. } = *self;
         let kind = Reply::History(span.start);
         let piece = match read {
-            Read::Proved(entries, proof) => (entries, proof),
-            Read::Unproved(entries) if self.proof == Proof::IfAny => (entries, Vec::new()),
+            Read::Proved(entries, proof) => Excerpt(entries, proof),
+            Read::Unproved(entries) if self.proof == Proof::IfAny => Excerpt(entries, Vec::new()),
             Read::Unproved(_) | Read::Missing => {
                 cx.serve(from, kind, READING_COST_BYTES, std::iter::empty());
                 return self.decline(cx);

@@ -93,7 +93,7 @@ mod tests {
     fn laggard() -> (Context, SyncOnly, Standing) {
         let mut cx = Context::first_of_seven(Time::from_secs(10));
         (1..7).for_each(|peer| {
-            cx.inflow.answered(NodeId(peer), cx.now - Time::from_millis(40), &cx.timers, cx.now)
+            cx.inflow.answered(NodeId(peer), cx.now - Time::from_millis(40), Time::ZERO, &cx.timers, cx.now)
         });
         let standing =
             Standing { owed_since: Some(cx.now), sealed_at: cx.now, lacks_most: true, is_far: false };
@@ -111,6 +111,7 @@ mod tests {
             cx.inflow.answered(
                 NodeId(peer),
                 cx.now - Time::from_millis(took_ms + 4 * u64::from(peer)),
+                Time::ZERO,
                 &cx.timers,
                 cx.now,
             );

@@ -40,9 +40,6 @@ pub(crate) const SHARDS_MIN: usize = 3;
 /// Below this yield the links count as lossy, and small, urgent messages go twice.
 pub(crate) const YIELD_CLEAN: f64 = 0.95;
 
-/// Slots under repair at once. The oldest go first, since the log waits for them.
-pub(crate) const REPAIR_SLOTS_MAX: usize = 24;
-
 /// Whoever echoed a vertex had it on disk, and must not compete with those who lack it. But disks are lost, so such a
 /// peer is served too once the vertex is this old.
 pub(crate) const SIGNERS_WAIT: Duration = Duration::from_secs(2);

@@ -11,7 +11,7 @@ use crate::valley::{Valley, params, reading};
 /// `SEEDS=0..1000` searches further.
 #[test]
 fn the_way_out_of_lost_journals_ends_with_a_valley_that_serves_or_a_node_that_says_why_not() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..32".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let mut outcomes = [0; 2];
     // In seed 88 only the vertex of an anchor is gone.

@@ -82,16 +82,15 @@ fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
     assert_timely("satellite-three", SOMETIMES);
 }
 
-/// It takes the delay for a queue, and leaves the rounds.
+/// It took the delay for a queue, cut its window and left the rounds, in one seed of four.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_node_whose_path_turns_long_serves_readings_in_time() {
+fn a_node_whose_path_turns_long_serves_readings_in_time() {
     let rest = "
         load = { sensors = 200 }
         network = { loss = 0.05, delay_ms = [1, 2] }
         event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
         expect = { seen_p99_ms = 3000 }";
-    assert_timely_with(&scenario(7, 10, rest), &Options::default(), SOMETIMES);
+    assert_timely_with(&scenario(7, 10, rest), &Options::default(), OFTEN);
 }
 
 #[test]

@@ -105,10 +105,11 @@ fn nodes_on_radio_modems_are_usually_timely() {
 }
 
 /// The surge of these scenarios ends at 8 s. Every watched node must be within 3 s of the valley 10 s later, and
-/// readings from 12 s on must be seen in 3 s at p99.
+/// stay so in every second. Readings from 12 s on must be seen in 3 s at p99.
 fn assert_level_after_the_surge(scenario: &Scenario, seeds: u64) {
     for report in reports(scenario, seeds) {
-        assert!(report.series[15].seen_p99_ms <= 3000 && report.passed, "{report}");
+        assert!(report.series[15..].iter().all(|second| second.seen_p99_ms <= 3000), "{report}");
+        assert!(report.passed, "{report}");
     }
 }
 
@@ -128,8 +129,19 @@ fn liars_that_feign_a_queue_keep_no_laggard_behind() {
     let mut dragged = shipped("deep-queue");
     let rest = "load = { sensors = 1 }\nliars = [{ nodes = 'reach:0.87-1', act = ['drag'] }]";
     dragged.liars = scenario(dragged.nodes, 1, rest).liars;
-    // The parity that makes up for their shards would fill these links without any surge.
-    let Effect::Weather(narrow) = &mut dragged.events[0].effect else { unreachable!() };
-    narrow.downlink_mbit = Some(1.9);
     assert_level_after_the_surge(&dragged, 2);
+}
+
+/// The first poisoned vertices make the valley wary, and the rest of the attack costs only the proofs.
+#[test]
+fn false_bare_shards_delay_no_reading() {
+    let rest = "
+        pace_ms = 200
+        load = { sensors = 2000 }
+        network = { loss = 0.15, uplink_mbit = 50 }
+        liars = [{ nodes = 'f', act = ['poison'] }]
+        expect = { p99_ms = 1500 }";
+    for report in reports(&scenario(13, 6, rest), 3) {
+        assert!(report.passed && report.faults["poison"] > 0, "{report}");
+    }
 }
