@@ -61,7 +61,7 @@ Each column adds to the one before, on seeds 1 to 6.
 
 The finished timers then ran on seeds 101 to 106, which nothing was tuned on. The program had by then changed in its shards, offers and gauges too, so not every difference is theirs.
 `rip` took 4.35 s, `in-turn` 2.21, `pauses-then-death` 2.56, `far-ouster` 0.80, `ousted-satellite` 2.00 (from 3.13) and `small-foresight` 4.32.
-**Three rows were worse than the old program's on seeds 1 to 6:** `all-far` took 5.29 s against 4.24, `small-siege` 3.58 against 2.85, and `deadly-squall` 2.54 against 2.26. We have not traced that.
+**Three rows were worse than the old program's on seeds 1 to 6:** `all-far` took 5.29 s against 4.24, `small-siege` 3.58 against 2.85, and `deadly-squall` 2.54 against 2.26. On the same new seeds, after one more fix for far nodes, `small-siege` took 2.94 s against 3.25, and `all-far` still 5.03 against 4.31. We have not traced that.
 
 ### Tried by themselves
 
@@ -104,6 +104,7 @@ In those two runs, and in all six of `ambush` under either program, a few dozen 
 
 ### Wrong guesses
 
+- **That 1 s and four rounds make any reading late.** A far node's offers can take longer at 20% loss, and its pleas cost correct authors their lanes in four seeds of twelve. A plea now also waits six retries.
 - **That a node which has just run late should be more patient.** It is often one that was frozen, and the timeout certificate needs its vote.
 - **That a signature in a certificate shows an author to be alive.** The last seal brings it long after the author's death.
 - **That the turns of an election could double with the other waits.** A node that had missed the storm then stood far sooner than its peers, and a pile took 7.8 s to resume.
