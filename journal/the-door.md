@@ -49,6 +49,9 @@ The new program also has other changes of those hours, among them smaller shards
 
 Wherever a backlog drained, no later reading was late. With 4,000 gauges on their own connections and a stall of 8 s, the backlog drained in 7.4 s, where it had not in 15. Nodes still closed 56,000 connections, against 116,000.
 
+On an idle machine of 32 cores, 40,000 gauges sent 20,000 readings a second to 16 nodes with `limits.memory_mb` at 160, three times each in turn. The old program saved 11,500 to 13,100 a second, at 5 to 6 requests each.
+The new one saved all, at a p99 of 0.12 to 0.17 s, with one request and one check for each.
+
 ## Why these rules
 
 - **A share is a stretch of numbers, and no counter.** A counter for each gauge would be spent by whoever names that gauge before the signature is checked.
@@ -61,7 +64,7 @@ Wherever a backlog drained, no later reading was late. With 4,000 gauges on thei
 
 ## What failed
 
-The budget was too tight four times, and the scripted tests passed each time.
+The budget was too tight five times, and the scripted tests passed each time.
 
 | First form | What showed | Now |
 |---|---|---|
@@ -69,6 +72,7 @@ The budget was too tight four times, and the scripted tests passed each time.
 | After a stall, the next copy came in up to 8 s | The swarm's drains rose from 7 s to 12 s | A receipt leaves one copy, and a reading of 5.2 s gets four helpers |
 | No helper beyond f + 1 nodes | One gauge in the swarm waited 12.8 s, with its reading long in the log | Only for the first 2 s |
 | A helper paid back one copy | Liars and lost lines drained the budget at a censor. The longest wait in four seeds of `lying-homes` was 8.0 s, and 2.8 s with no budget | Two, and 2.8 s |
+| A budget of 11, which held a row of five stalls to 20 requests | On 220 real nodes, `ambush` left readings waiting 40 s. On 22 simulated ones, with a stall and the worst liars, the longest waits were 12 to 25 s, against 5 to 8 before. A budget of 24 gave 6 to 10 s, and one of 40 the same as none. A deep budget only for nodes that are not trusted gave 9 to 17 s | 6f − 3, and 48 at most. Those stalls may take 75 requests, as before |
 
 A least room of 128 or 512 entries in place of 4,096 gave 1,300 to 2,200 a second on thin links, which is within the spread of the runs.
 
@@ -78,5 +82,6 @@ A least room of 128 or 512 entries in place of 4,096 gave 1,300 to 2,200 a secon
 - A cold start of 40,000 gauges at 20,000 readings a second, on 16 nodes that share four cores with them, still collapsed to 500 a second. It was not traced. No gauge trusts its node at first, so each sends early copies.
 - 40,000 gauges take 68 MB of a node's heap, so its `limits.memory_mb` must be raised.
 - In one seed of four, lying homes add 0.34 s to the p99 of 31 simulated nodes, against a limit of 0.3.
+- `ambush` was not run again on real nodes with the larger budget. Nor were the loads above: four nodes have the same budget, and 16 have 27 copies for 11.
 - Firmware keeps its own hedges, and CoAP has no share.
 - Gauges within their allowances are bound by no other cap. A thief of many keys can log the sum of theirs, and 1.5 MB/s more with a lying node.

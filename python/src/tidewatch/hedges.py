@@ -18,7 +18,7 @@ Submit = Callable[[int, float | None, Callable[[float, bool], None]], Any]
 _TIMEOUT_MAX = 1.8
 _PAUSE = 0.8
 _SLOW_LAG = 0.9
-_BUDGET_MAX, _EARNING_PERIOD = 11, 8
+_BUDGET_MAX, _EARNING_PERIOD = 48, 8
 _PATIENCE, _HEDGES_SURE = 5.2, 4
 # How long it is enough that more nodes have an entry than may lie.
 _ENOUGH_FOR = 2.0
@@ -51,7 +51,7 @@ class Hedge:
         return 1 if hedges == 0 and self.score == _TRUSTED else min(max(liars, 1), 2)
 
     def affordable_at(self, liars: int) -> float:
-        return self._spent_until - _EARNING_PERIOD * (min(2 * liars + 1, _BUDGET_MAX) - 1)
+        return self._spent_until - _EARNING_PERIOD * (min(6 * max(liars, 1) - 3, _BUDGET_MAX) - 1)
 
     def pay(self, now: float) -> None:
         self._spent_until = max(self._spent_until, now) + _EARNING_PERIOD
