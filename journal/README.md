@@ -21,6 +21,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [laggards](laggards.md) | Why did a node that fell behind on a narrow link never come back, and what brings it back now? |
 | [spare-work](spare-work.md) | Which work does an overloaded node leave out, and which cures for a flood did not help? |
+| [bytes-in-trouble](bytes-in-trouble.md) | Where did the bytes go on full links and in a flood, and which were needless? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |

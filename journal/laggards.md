@@ -82,4 +82,4 @@ On its own 1.6 Mbit/s, the parity that makes up for those liars made the narrow 
 
 - A node whose link the load nearly fills can fall back once or twice after it is level. In one seed of eight it was 3.3 s late again.
 - A node whose round trip jumps from 3 to 600 ms enters the mode for nothing in about one seed of five, and serves readings up to 5 s late until it believes the new path. The hush did not do that.
-  It is the expected failure `known_issue_a_node_whose_path_turns_long_serves_readings_in_time`.
+  That has since been [mended](bytes-in-trouble.md#what-each-change-gains).
