@@ -83,5 +83,8 @@ A least room of 128 or 512 entries in place of 4,096 gave 1,300 to 2,200 a secon
 - 40,000 gauges take 68 MB of a node's heap, so its `limits.memory_mb` must be raised.
 - In one seed of four, lying homes add 0.34 s to the p99 of 31 simulated nodes, against a limit of 0.3.
 - `ambush` was not run again on real nodes with the larger budget. Nor were the loads above: four nodes have the same budget, and 16 have 27 copies for 11.
+- The budget of 48 gives up the limit of 20 requests in five stalls: they take up to 52. A stall of 10 s sends helpers 169 entries of a gauge that reports ten times a second, where it sent under ten.
+  A gauge whose budget is spent waits 5.9 s behind one lying helper. Each of the three is an expected failure in `crates/client/tests/policy`.
+- One stall no longer spends a budget of 48, so the test of a betrayal after a stall passed even when a receipt left no copy. A row of nine stalls now reaches that case.
 - Firmware keeps its own hedges, and CoAP has no share.
 - Gauges within their allowances are bound by no other cap. A thief of many keys can log the sum of theirs, and 1.5 MB/s more with a lying node.
