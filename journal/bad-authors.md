@@ -102,6 +102,31 @@ A sniper who looks every 250 ms then struck all five winners before any could wr
 The runs of 220 nodes compare the timers alone, at about 510 kB/s, 970 datagrams/s and 120 ms/s under the sniper for both. **They show no gain on full cores, and `siege` may be worse.**
 In those two runs, and in all six of `ambush` under either program, a few dozen readings still waited after 60 s. We suspect the gauges' hedging behind lying nodes, and have not traced it.
 
+### A pause, and then two deaths
+
+With the two waits, `pause-then-death` began to miss, where the old timers had missed in none of 100 seeds. We printed every ticket, echo and timeout vote in nine bad seeds, and found three causes.
+
+1. **The paused author stood late.** It had echoed its own vertex, so its turns began with the round's certificate, some 300 ms after its peers' began with their nil. Its better ticket split the echoes four to three, and only the three gave up early.
+   A node that has run late by a retry lets its turn pass, but lateness is remembered only up to 500 ms and fades, so at a retry of 408 ms the rule hardly ever held. Now 250 ms is always enough. The count of peers' echoes, which we deleted, had covered such splits.
+2. **One node named a later round.** It had begun the failed round early and heard the authors' last words in it, so it gave them the long wait there, and the short one in the next round. The five survivors needed its vote, which came 0.85 s late.
+   In commit `95a429e6`, a vote over a missing vertex names the term's oldest open slot of which nothing has come. We had tried much the same above, and dropped it because the mean hardly moved.
+3. **The winner's ticket is lost on its way to one node of a bare quorum,** which echoes the runner-up. The others see no contest, and wait 2.7 s for the certificate. This is not mended.
+
+| Seeds 1 to 200 | Misses | Worst p99, s |
+|---|--:|--:|
+| Before | 11 | 8.1 |
+| The first rule alone (kept) | 8 | 7.5 |
+| The second alone | 4 | 8.1 |
+| Both | 1 | 4.0 |
+| Both, and lateness at any time before its turn bars a node | 1 | 4.0 |
+
+With both, misses on seeds 201 to 500 fell from 20 to 10. Eight of those are under 3.5 s and untraced. The others took 6.8 s, from the third cause, and 10.9 s, in which two elections in a row failed.
+`pauses-then-death` fell from 10 misses in 100 to 6.
+
+**The second rule is not kept yet, so the scenario is an open bug.** With it, seed 1 of `deep-queue` fails: 6 s after the surge, one node's log stands still for over 4 s while its seals go on, and no term changes.
+Some 40 other seeds pass with the rule and without it, so it probably only deals a rare stall in fetching, which we have not traced. Sparing nodes behind a full link changed nothing, and we did not look for a variant that deals a luckier seed.
+Trace that stall, take the rule, and then try sending the ticket twice.
+
 ### Wrong guesses
 
 - **That 1 s and four rounds make any reading late.** A far node's offers can take longer at 20% loss, and its pleas cost correct authors their lanes in four seeds of twelve. A plea now also waits six retries.
