@@ -55,3 +55,8 @@ and a node sent 1,620 kB/s for 1,200. Ignoring the wait for the processor as wel
 
 On a live machine in the flood, a node's ms a second went to datagrams in the kernel and the tunnel (45), Ed25519 (23), HTTP and the gauges themselves (12 to 26), the protocol (11), BLS (9), BLAKE3 (9), the allocator (8) and the journal (6).
 So a flood needs fewer datagrams and requests for each reading before it needs more room.
+
+## After the redesigns
+
+Bare shards, the door and the two waits were then run at full size. That left two questions for the same kind of machines. Does `survivors` always stall for 4 s, as it did in its one run,
+or is that the fault that `pause-then-death` showed? And did the gauges' larger budget of copies make the flood worse, or did the machines slow down?
