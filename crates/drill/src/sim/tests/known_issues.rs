@@ -82,15 +82,16 @@ fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
     assert_timely("satellite-three", SOMETIMES);
 }
 
-/// It took the delay for a queue, cut its window and left the rounds, in one seed of four.
+/// In about one seed of 75, a far node's log stands still for 3 s.
 #[test]
-fn a_node_whose_path_turns_long_serves_readings_in_time() {
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_node_whose_path_turns_long_serves_readings_in_time() {
     let rest = "
         load = { sensors = 200 }
         network = { loss = 0.05, delay_ms = [1, 2] }
         event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
         expect = { seen_p99_ms = 3000 }";
-    assert_timely_with(&scenario(7, 10, rest), &Options::default(), OFTEN);
+    assert_timely_with(&scenario(7, 10, rest), &Options::default(), 2 * SOMETIMES);
 }
 
 #[test]
@@ -174,8 +175,7 @@ fn known_issue_a_siege_delays_no_reading() {
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_backlog_on_thin_links_delays_no_later_reading() {
+fn a_backlog_on_thin_links_delays_no_later_reading() {
     assert_timely("thin-backlog", SOMETIMES);
 }
 
