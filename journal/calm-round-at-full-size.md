@@ -60,3 +60,24 @@ So a flood needs fewer datagrams and requests for each reading before it needs m
 
 Bare shards, the door and the two waits were then run at full size. That left two questions for the same kind of machines. Does `survivors` always stall for 4 s, as it did in its one run,
 or is that the fault that `pause-then-death` showed? And did the gauges' larger budget of copies make the flood worse, or did the machines slow down?
+
+Three sets of machines ran these, so compare only within a set. Each figure is one run's p99 in seconds. [The manual](../docs/performance.md) has the rest of set B.
+
+| Program | Set | `valley` | `moving-flood` | Others |
+|---|---|--:|--:|---|
+| Bare shards and the door, with a budget of 11 copies and the old timers | A | 0.59 | 4.7 | `rolling-reboot` 1.3 |
+| The two waits, without the door | A | | | `sniper` 2.3, `foresight` 3.0, `ambush` 7.4, `siege` 11.4 |
+| All three, `27992548` | B | 0.60 | 3.1 | `ambush` 9.5 |
+| 0.1.0 | B | 0.55, 0.59, 0.57 | 5.4 | |
+| A budget of 48 and later pleas, `6c204aba` | B | 0.70, 0.68, 0.62 | 7.9, 8.6 | `ambush` 13.2, `survivors` 3.9 |
+| `27992548` | C | | 4.3 | |
+| `6c204aba` | C | | 6.5 | |
+| The same with both trial fixes for `pause-then-death`, of which only one has landed | C | | | `survivors` for 25 s: 1.7 and 1.4, against 1.02 for 0.1.0 |
+
+Set B slowed as the runs went on: under 0.1.0's `valley` its busiest machine went from 67 to 77%. That explains some of the gap between the two commits, but set C shows it too.
+
+**So the last two changes seem to have cost the flood half as much again, or more, and `ambush` gained nothing at p99.** They are the larger budget of copies and a longer wait before a plea, and we did not run them apart.
+We suspect the budget, since a flood is short of processor time for requests. It stays for now, because with 11 copies a gauge behind a lying node waited 25 s in the simulator.
+A budget that tells a slow valley from a lying home is what is needed.
+
+`survivors` did not stall again, but two runs cannot show that the fixes are why. The one that names the oldest missing slot, in `95a429e6`, is the likelier, and it has not landed because it fails `deep-queue`. It is slower than in 0.1.0 in any case, and `valley` still takes 11% more processor time.

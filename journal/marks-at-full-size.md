@@ -23,7 +23,7 @@ So we took the cost to be 3% of processor time, and no wait. [Spacing the checkp
 
 ## On 1,000 nodes
 
-**That guess was wrong.** [The figures](../docs/performance.md#this-version-against-010) are of `54b69fa8`. Every reading was saved and no log forked, and 400 gates kept their views under 3.3 s old.
+**That guess was wrong.** The runs are of `54b69fa8`, and their reports are `marks-*` and `released-*` in [`benchmarks/reports`](../benchmarks/reports). The p99 was 1.03, 0.64 and 0.80 s against 0.60, 0.61 and 0.59, and in the flood 21.0 and 12.8 s against 11.7. Every reading was saved and no log forked, and 400 gates kept their views under 3.3 s old.
 But `valley` was slower in all three pairs, and missed its own limit of 700 ms in two. A node took 8 to 9% more processor time, and sent at most 4% more.
 
 The reports' series show where. In calm seconds the p99 is 530 to 660 ms, against 490 to 640 ms in the release's first run. The misses come from the load's first two seconds,
