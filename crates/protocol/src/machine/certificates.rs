@@ -9,7 +9,7 @@ use crate::safety::order::OVERLAP;
 use crate::safety::wal::Record;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
-use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic};
+use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic, all_lanes};
 use crate::{Rejected, Time};
 
 impl Machine {
@@ -39,18 +39,8 @@ impl Machine {
         };
         cx.wal.record(keep_until, &Record::Certificate(certificate.aggregate().clone()));
         match certificate.statement() {
-            Statement::Slots { stage: Stage::Ready, choices, .. }
-                if choices.iter().any(|(_, choice)| choice.is_some()) =>
-            {
-                cx.timers.committed(cx.now);
-            }
             Statement::Slots { .. } => {}
             Statement::Seal(head) => {
-                // The waits are long enough for the valley, even if this node is too slow to log the round, or
-                // to hear how it closed.
-                if self.dag.known_in(head.round).certified != 0 || !self.dag.is_closed(head.round) {
-                    cx.timers.committed(cx.now);
-                }
                 certificate.to_seal().into_iter().for_each(|seal| self.seals.add(seal, &self.ledger, cx.now));
                 if let Some(at) = self.voter.ballot(head.round).and_then(|ballot| ballot.closed_at)
                     && self.safety.has_head(head.round)
@@ -102,12 +92,18 @@ impl Machine {
         let is_whole = dag.slots(round).all(|slot| dag.certified(slot).is_some());
         if round > self.pace.entered() {
             // A node whose pace and waits date from a storm is late for every round, and would never time a quick one.
-            cx.timers.outpaced(is_whole);
+            if is_whole {
+                cx.timers.closed(Time::ZERO);
+            }
             self.pace.closed(round, Time::ZERO);
         } else if let Some(ballot) = self.voter.ballot(round)
             && let Some(opened_at) = ballot.opened_at
         {
-            cx.timers.closed(is_whole.then(|| cx.now - opened_at), cx.now);
+            if ballot.has_outwaited && dag.orphans(round) == all_lanes(cx.params.lanes) {
+                cx.timers.barren();
+            } else if is_whole {
+                cx.timers.closed(cx.now - opened_at);
+            }
             // Orphans are ended by timers, and say nothing of how long rounds and seals need.
             ballot.closed_at = (dag.orphans(dag.sealed() + 1) == 0).then_some(cx.now);
             self.pace.closed(round, ballot.closed_at.map_or(Time::ZERO, |at| at - opened_at));
@@ -119,10 +115,6 @@ impl Machine {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
-        // A small valley has few paths for gossip, and a candidate that misses the ticket shows its own too late.
-        if from == cx.me && cx.params.nodes <= ONE_HOP_NODES_MAX {
-            cx.outbox.send_copy(cx.peers.all(), &message);
-        }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
         cx.peers.took_part(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);

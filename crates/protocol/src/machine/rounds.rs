@@ -60,7 +60,7 @@ impl Machine {
         if let Some(began_at) = self.voter.turns_began_at(start)
             && self.dag.is_new_term(lane)
             && let Some(ticket) =
-                self.author.stand(&mut self.cx, &self.dag, &self.safety, lane, began_at, is_at_limit)
+                self.candidacy.stand(&mut self.cx, &self.dag, &self.safety, lane, began_at, is_at_limit)
         {
             self.elect(self.cx.me, ticket);
         }
@@ -71,8 +71,6 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
-        let unheard = self.voter.unheard(cx, dag, &self.broadcast);
-        self.prober.hail(cx, dag, &unheard);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
         let mut failed = self.blame.blamed(cx, dag, is_time_censored);
         let is_in_doubt =
@@ -105,9 +103,12 @@ impl Machine {
     /// Writes the slot's vertex if this node is its author, unless the vertex would come so late as to split the vote.
     fn write(&mut self, slot: Slot, opened_at: Time) {
         let (is_to_write, cx) = (self.is_to_write(slot), &mut self.cx);
+        // If the offers go to other lanes, its ticket only has to be ahead of the vertex.
+        let offer_wait =
+            cx.timers.offer_wait() / if author::are_new_terms_spared(cx, &self.dag) { 8 } else { 1 };
         if !is_to_write
-            || cx.now > opened_at + cx.timers.author_timeout()
-            || !self.author.has_waited_for_offers(cx, &self.dag)
+            || cx.now > opened_at + cx.timers.vertex_timeout()
+            || self.candidacy.shown_at.is_some_and(|at| !cx.is_due(at + offer_wait))
         {
             return;
         }

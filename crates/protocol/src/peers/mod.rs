@@ -4,7 +4,6 @@
 //! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
-pub(crate) mod contact;
 pub(crate) mod inflow;
 pub(crate) mod outbox;
 pub mod schedule;
@@ -17,7 +16,7 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
-use crate::tuning::{BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENCE_MIN, SILENT_CERTIFICATES, SILENT_FOR};
+use crate::tuning::{AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR};
 use crate::wire::message::Message;
 
 pub(crate) struct Peers {
@@ -92,7 +91,7 @@ impl Peers {
     /// Notes that an author has been dismissed. A silent one is inactive at once: all nodes learn of that at about one
     /// moment, and the next vertices, which carry all that has waited, must not have it for a relay.
     pub(crate) fn dismissed(&mut self, author: NodeId, now: Time) {
-        let is_silent = !self.is_heard_since(author, now.saturating_sub(SILENCE_MIN));
+        let is_silent = !self.is_heard_since(author, now.saturating_sub(AUTHOR_TIMEOUT_MIN));
         self.has_deserted[author.index()] |= is_silent;
     }
 

@@ -7,8 +7,6 @@ use tidewatch_proof::Round;
 
 /// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
 pub(crate) const CANDIDATES: f64 = 16.0;
-/// Candidates answer a worse ticket this long apart for each rank, so that on a short path only the best does.
-pub(crate) const ANSWER_STEP: Duration = Duration::from_millis(2);
 
 /// A term lasts at least this long at the valley's pace, unless its author fails. Terms must end, or liars that had
 /// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
