@@ -52,7 +52,7 @@ SMALL = """all-far deadly-squall far-call far-ouster false-base in-turn pauses-b
     small-siege small-sniper sudden-satellite thaw"""
 LARGE = {
     "survivors": (10, {"at = 8": "at = 3"}),
-    "sniper": (15, {"at = 5": "at = 2", "times = 320": "times = 48"}),
+    "sniper": (15, {"at = 5": "at = 2", "times = 320": "times = 48", "for = 2": "for = 1"}),
     "foresight": (15, {"at = 5": "at = 2", "times = 160": "times = 24", "next:100": "next:30"}),
     "ambush": (18, {"next:333": "next:43", "from = 30": "from = 2"}),
     "siege": (

@@ -1,6 +1,6 @@
 //! Censorship that lasts as long as it can, for liars that hold every lane.
 //!
-//! A crowded round counts for only an eighth against its authors, and one entry of a sensor in such a round clears them.
+//! A crowded round counts for only a thirteenth against its authors, and one entry of a sensor in such a round clears them.
 //! So the liars carry most readings, and let each *victim* have one entry now and then. Pleas cost a lane only if they
 //! keep coming. So after a few seconds of them the liars *relent*, carry all that waits, and then begin again.
 
@@ -15,7 +15,7 @@ use super::Kit;
 /// One sensor in so many is a victim. With many more, the other sensors' readings would not keep the vertices crowded.
 const VICTIM_EVERY: usize = 7;
 
-/// The rounds from one of a victim's entries to the next. Nodes bear 40 crowded rounds without one.
+/// The rounds from one of a victim's entries to the next. Nodes bear 39 crowded rounds without one.
 const TURN_ROUNDS: Round = 27;
 
 /// The liars relent once pleas have come for so long, and until none has come for so long.

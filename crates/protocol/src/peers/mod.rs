@@ -22,6 +22,8 @@ use crate::wire::message::Message;
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    /// When each last sent a message itself. Its signature may arrive long after its death.
+    spoke_at: Vec<Option<Time>>,
     /// Whether each was silent when it was dismissed as an author, and has been ever since.
     has_deserted: Vec<bool>,
     banned_until: Vec<Time>,
@@ -42,6 +44,7 @@ impl Peers {
         Self {
             me,
             heard_at: vec![None; nodes],
+            spoke_at: vec![None; nodes],
             has_deserted: vec![false; nodes],
             banned_until: vec![Time::ZERO; nodes],
             active_at: vec![None; nodes],
@@ -71,6 +74,7 @@ impl Peers {
 
     /// Notes a peer's message. One that only fetches the log still asks, answers and offers, which shows no part in the rounds.
     pub(crate) fn said(&mut self, peer: NodeId, message: &Message, now: Time) {
+        self.spoke_at[peer.index()] = Some(now);
         let takes_part = match message {
             Message::Probe(probe) => !probe.known.is_empty(),
             Message::Shard(..) | Message::Certificate(_) | Message::Ticket(_) | Message::Taken(..) => true,
@@ -143,6 +147,10 @@ impl Peers {
             || self.active_at[peer.index()] >= self.stale_before
                 && !self.has_deserted[peer.index()]
                 && !self.is_banned(peer, now)
+    }
+
+    pub(crate) fn has_spoken_since(&self, peer: NodeId, since: Time) -> bool {
+        self.spoke_at[peer.index()] >= Some(since)
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {

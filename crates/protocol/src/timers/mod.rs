@@ -141,15 +141,9 @@ impl Timers {
         self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
     }
 
-    /// Whether the round trip is longer than that of a usual wide-area link.
-    pub(crate) fn is_path_long(&self) -> bool {
-        self.round_trip() > ROUND_TRIP_FIRST
-    }
-
     /// How long all authors may leave out an entry that the log could take.
     pub(crate) fn inclusion_timeout(&self) -> Time {
-        let wait = if self.is_path_long() { self.vertex_timeout() } else { self.certificate_timeout() };
-        wait.clamp(*WRONGED_AFTER.start(), *WRONGED_AFTER.end())
+        (self.vertex_timeout() * 4).clamp(*WRONGED_AFTER.start(), *WRONGED_AFTER.end())
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's

@@ -22,16 +22,13 @@ pub(crate) const SLOW_WEIGHT: u32 = 6;
 /// An entry counts as censored when it is left out for so long, and for this many rounds with room for it. The time
 /// follows the network between these bounds: a second on good links, so that censors are gone within three.
 pub(crate) const WRONGED_AFTER: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(2);
-pub(crate) const WRONGED_ROUNDS: u32 = 5;
-
-/// On long paths rounds are slow, and a change of author takes over a second. So fewer rounds with room must do.
-pub(crate) const LONG_PATH_WRONGED_ROUNDS: u32 = 3;
+pub(crate) const WRONGED_ROUNDS: u32 = 3;
 
 /// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
 pub(crate) const OWED_ENTRIES_MAX: usize = 16;
 
 /// A crowded round counts this many times less, since its authors may be honest.
-pub(crate) const CROWDED_DISCOUNT: u32 = 8;
+pub(crate) const CROWDED_DISCOUNT: u32 = 13;
 
 /// It is pleaded once it has waited for the least of those times, and through this many rounds that could have taken far more.
 pub(crate) const PLEA_ROUNDS: u32 = 4;

@@ -102,6 +102,16 @@ fn split_echoes_of_an_orphan_cost_one_short_wait_and_no_other_lane() {
     }
 }
 
+/// Some nodes have probably echoed that vertex, so the wait for a certificate of nils would be in vain.
+#[test]
+fn an_orphan_whose_vertex_has_begun_to_arrive_is_given_up_at_once() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.hear(node.peers()[0], &Message::Header(version(0, 0).1)).unwrap();
+    node.certify(DISMISSAL);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
+}
+
 /// The node has echoed one version, so only its longest timer would make it complain.
 #[test]
 fn a_second_header_ends_the_term_with_no_wait_and_then_the_slot() {

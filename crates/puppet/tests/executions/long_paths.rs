@@ -66,7 +66,7 @@ fn a_reading_that_has_outwaited_a_timeout_is_offered_to_every_author() {
 fn a_node_that_has_just_turned_far_sets_orphans_apart_as_soon_as_its_peers_do() {
     let together_ms =
         |peers_trip_ms| afar(Puppet::serving(JOINED), 2500, peers_trip_ms).status().patience.together_ms;
-    assert!(together_ms(20) < 200 && together_ms(FAR_MS as u16) > 4 * FAR_MS);
+    assert!(together_ms(20) < 100 && together_ms(FAR_MS as u16) > 2 * FAR_MS);
 }
 
 /// It stayed with a dead author until the dismissal, by when the other lanes had written their last vertices.
