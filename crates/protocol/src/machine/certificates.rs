@@ -27,6 +27,7 @@ impl Machine {
             cx.peers.voted(&certificate.aggregate().signers);
             self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
+        crate::exp::say(cx, || format!("CERT {}", crate::exp::short(certificate.statement()))); // EXP
         let round = certificate.statement().topic().round();
         let message = Message::Certificate(certificate.aggregate().clone());
         aggregation::forward(cx, round, &message, from, ONE_HOP_NODES_MAX);
@@ -113,6 +114,7 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+        crate::exp::say(cx, || format!("ticket l{} t{} n{} {:.1}", ticket.lane, ticket.term, ticket.holder.0, ticket.rank(&cx.params))); // EXP
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));

@@ -18,6 +18,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+            crate::exp::say(&self.cx, || format!("enter r{round} T {:.0?} A {:.0?} V {:.0?} late {:.0?} q {:.0?}", self.cx.timers.round_trip(), self.cx.timers.author_timeout(), self.cx.timers.voting(), self.cx.timers.lateness(), self.cx.outbox.shard_delay())); // EXP
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
@@ -57,7 +58,11 @@ impl Machine {
     fn stand(&mut self, lane: Lane) {
         let (start, is_at_limit) =
             (self.dag.office(lane).start, self.pace.is_at_limit(&self.cx.params, &self.dag));
-        if let Some(began_at) = self.voter.turns_began_at(start)
+        let began_at = match self.dag.election(lane).is_under_fire() && crate::exp::on("LATE", 1) {
+            true => self.voter.ballot(start).and_then(|ballot| ballot.opened_at).map(|at| at + self.cx.timers.ticket_spread().mul_f64(crate::exp::knob("STAG", 0.0) * f64::from(lane))),
+            false => self.voter.turns_began_at(start),
+        };
+        if let Some(began_at) = began_at
             && self.dag.is_new_term(lane)
             && let Some(ticket) =
                 self.candidacy.stand(&mut self.cx, &self.dag, &self.safety, lane, began_at, is_at_limit)
@@ -106,6 +111,7 @@ impl Machine {
         // If the offers go to other lanes, its ticket only has to be ahead of the vertex.
         let offer_wait =
             cx.timers.offer_wait() / if author::are_new_terms_spared(cx, &self.dag) { 8 } else { 1 };
+        let offer_wait = if self.dag.election(slot.lane).is_under_fire() { offer_wait.mul_f64(crate::exp::knob("OFFER", 1.0)) } else { offer_wait };
         if !is_to_write
             || cx.now > opened_at + cx.timers.vertex_timeout()
             || self.candidacy.shown_at.is_some_and(|at| !cx.is_due(at + offer_wait))
