@@ -21,6 +21,7 @@ mod context;
 pub mod election;
 mod engine;
 pub mod epoch;
+mod exp; // EXP
 mod freshness;
 mod health;
 mod keys;

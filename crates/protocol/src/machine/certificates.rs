@@ -9,7 +9,7 @@ use crate::safety::order::OVERLAP;
 use crate::safety::wal::Record;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
-use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic};
+use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic, all_lanes};
 use crate::{Rejected, Time};
 
 impl Machine {
@@ -27,6 +27,7 @@ impl Machine {
             cx.peers.voted(&certificate.aggregate().signers);
             self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
+        crate::exp::say(cx, || format!("CERT {}", crate::exp::short(certificate.statement()))); // EXP
         let round = certificate.statement().topic().round();
         let message = Message::Certificate(certificate.aggregate().clone());
         aggregation::forward(cx, round, &message, from, ONE_HOP_NODES_MAX);
@@ -39,18 +40,8 @@ impl Machine {
         };
         cx.wal.record(keep_until, &Record::Certificate(certificate.aggregate().clone()));
         match certificate.statement() {
-            Statement::Slots { stage: Stage::Ready, choices, .. }
-                if choices.iter().any(|(_, choice)| choice.is_some()) =>
-            {
-                cx.timers.committed(cx.now);
-            }
             Statement::Slots { .. } => {}
             Statement::Seal(head) => {
-                // The waits are long enough for the valley, even if this node is too slow to log the round, or
-                // to hear how it closed.
-                if self.dag.known_in(head.round).certified != 0 || !self.dag.is_closed(head.round) {
-                    cx.timers.committed(cx.now);
-                }
                 certificate.to_seal().into_iter().for_each(|seal| self.seals.add(seal, &self.ledger, cx.now));
                 if let Some(at) = self.voter.ballot(head.round).and_then(|ballot| ballot.closed_at)
                     && self.safety.has_head(head.round)
@@ -102,12 +93,18 @@ impl Machine {
         let is_whole = dag.slots(round).all(|slot| dag.certified(slot).is_some());
         if round > self.pace.entered() {
             // A node whose pace and waits date from a storm is late for every round, and would never time a quick one.
-            cx.timers.outpaced(is_whole);
+            if is_whole {
+                cx.timers.closed(Time::ZERO);
+            }
             self.pace.closed(round, Time::ZERO);
         } else if let Some(ballot) = self.voter.ballot(round)
             && let Some(opened_at) = ballot.opened_at
         {
-            cx.timers.closed(is_whole.then(|| cx.now - opened_at), cx.now);
+            if ballot.has_outwaited && dag.orphans(round) == all_lanes(cx.params.lanes) {
+                cx.timers.barren();
+            } else if is_whole {
+                cx.timers.closed(cx.now - opened_at);
+            }
             // Orphans are ended by timers, and say nothing of how long rounds and seals need.
             ballot.closed_at = (dag.orphans(dag.sealed() + 1) == 0).then_some(cx.now);
             self.pace.closed(round, ballot.closed_at.map_or(Time::ZERO, |at| at - opened_at));
@@ -117,10 +114,11 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+        crate::exp::say(cx, || format!("ticket l{} t{} n{} {:.1}", ticket.lane, ticket.term, ticket.holder.0, ticket.rank(&cx.params))); // EXP
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
         // A small valley has few paths for gossip, and a candidate that misses the ticket shows its own too late.
-        if from == cx.me && cx.params.nodes <= ONE_HOP_NODES_MAX {
+        if from == cx.me && crate::exp::on("TWICE", 0) {
             cx.outbox.send_copy(cx.peers.all(), &message);
         }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));

@@ -18,6 +18,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+            crate::exp::say(&self.cx, || format!("enter r{round} T {:.0?} A {:.0?} V {:.0?} late {:.0?} q {:.0?}", self.cx.timers.round_trip(), self.cx.timers.author_timeout(), self.cx.timers.voting(), self.cx.timers.lateness(), self.cx.outbox.shard_delay())); // EXP
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
@@ -71,11 +72,9 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
-        let unheard = self.voter.unheard(cx, dag, &self.broadcast);
-        self.prober.hail(cx, dag, &unheard);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
         let mut failed = self.blame.blamed(cx, dag, is_time_censored);
-        let is_in_doubt =
+        let is_in_doubt = crate::exp::on("DOUBT", 1) &&
             self.voter.overdue_since(cx, dag, &self.safety).is_some_and(|at| self.prober.doubts(cx, at));
         for lane in (0..cx.params.lanes).filter(|_| !is_in_doubt) {
             failed.extend(self.voter.failed(cx, dag, &self.broadcast, &self.safety, lane));
@@ -106,7 +105,7 @@ impl Machine {
     fn write(&mut self, slot: Slot, opened_at: Time) {
         let (is_to_write, cx) = (self.is_to_write(slot), &mut self.cx);
         if !is_to_write
-            || cx.now > opened_at + cx.timers.author_timeout()
+            || cx.now > opened_at + cx.timers.vertex_timeout()
             || !self.author.has_waited_for_offers(cx, &self.dag)
         {
             return;

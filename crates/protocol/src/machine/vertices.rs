@@ -35,6 +35,7 @@ impl Machine {
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        crate::exp::say(&self.cx, || format!("  vertex r{} l{} n{} {} entries", vertex.header().slot.round, vertex.header().slot.lane, vertex.header().author.0, vertex.body.entries.len())); // EXP
         self.cx.shares.add_data(vertex.header().entry_bytes.into());
         self.dag.add_vertex(vertex);
     }

@@ -4,7 +4,6 @@
 //! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
-pub(crate) mod contact;
 pub(crate) mod inflow;
 pub(crate) mod outbox;
 pub mod schedule;

@@ -7,12 +7,13 @@
 
 mod round_trip;
 
-use tidewatch_proof::{NodeId, Params};
+use tidewatch_proof::Params;
 
 pub(crate) use self::round_trip::Relief;
 use self::round_trip::RoundTrip;
 use crate::Time;
 use crate::tuning::*;
+use crate::exp::knob; // EXP
 
 pub(crate) struct Timers {
     pace: Time,
@@ -24,12 +25,10 @@ pub(crate) struct Timers {
     /// How long a quorum took to echo the last few rounds after this node had. That includes its syncs. One outage
     /// or one liar can hold up three rounds, and so there are four.
     votings: [Time; 4],
-    doublings: u32,
-    doubled_at: Time,
-    barren_since: Time,
-    barren_rounds: u32,
-    /// The rounds in a row that have had no need of the doubled waits.
-    brisk_rounds: u32,
+    /// The rounds that have shown the waits to be too short, less those that have since had no need of longer ones.
+    backoff: u32,
+    /// How long this node's shards have lately waited for its link.
+    queue: Time,
     watched_at: Time,
     lateness: Time,
     /// Until when a long wait for the processor is remembered.
@@ -44,11 +43,8 @@ impl Timers {
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
             votings: [Time::ZERO; 4],
-            doublings: 0,
-            doubled_at: now,
-            barren_since: now,
-            barren_rounds: 0,
-            brisk_rounds: 0,
+            backoff: 0,
+            queue: Time::ZERO,
             watched_at: now,
             lateness: Time::ZERO,
             late_until: Time::ZERO,
@@ -98,40 +94,23 @@ impl Timers {
         retry_for(self.trip.usual())
     }
 
-    /// What a far node adds to its timeouts for an author that lives. Once the quorum needs its echoes, rounds go at its
-    /// own speed, and on the others' timers it would help liars to dismiss correct authors.
-    pub(crate) fn far_grace(&self) -> Time {
-        let is_needed = self.votings.into_iter().any(|took| took > self.trip.usual() / 2);
-        if is_needed { self.trip.usual().saturating_sub(self.trip.common()) * 15 / 2 } else { Time::ZERO }
-    }
-
-    fn common_retry(&self) -> Time {
-        retry_for(self.trip.common())
-    }
-
-    /// From a round's start until a node votes to dismiss an author that it has not heard from.
+    /// From a round's start until a node votes to dismiss an author that shows no sign of life.
     pub(crate) fn author_timeout(&self) -> Time {
-        self.usual_author_timeout() * (1 << self.doublings)
+        self.first_shard().max(Time::from_millis(knob("FLOOR", 400.0) as u64))
     }
 
-    /// The same without its doublings.
-    pub(crate) fn usual_author_timeout(&self) -> Time {
-        AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.loaded_round_trip() * 9 / 2
+    /// Until a first shard has come: time for a late start, and for three hops.
+    fn first_shard(&self) -> Time {
+        AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.round_trip().mul_f64(knob("TRIPS", 2.0)) + self.strain()
     }
 
-    /// The timeout of an author that answers no probe. The author timeout allows for a late start, two hops and a repair, but
-    /// a reply needs only a round trip. Overwork counts in full, as it does there. Doublings count only once, since they
-    /// are for vertices and votes that take longer than probes.
-    pub(crate) fn silence_timeout(&self, author: NodeId) -> Time {
-        let strain = (self.loaded_round_trip() - self.trip.common()) * 9 / 2;
-        let reply =
-            (self.pace / 4 + strain + self.trip.common() * 8 / 5).max(self.trip.steady_to(author) * 8 / 5);
-        (AUTHOR_TIMEOUT_MIN + reply).max(SILENCE_MIN * (1 << self.doublings.min(1))) + self.lateness * 2
+    /// What full links and processors add to a vertex's way. A median round trip shows neither.
+    fn strain(&self) -> Time {
+        self.sealing().saturating_sub(self.round_trip() * SEAL_ROUND_TRIPS).mul_f64(knob("STRAIN", 0.5)) + (self.lateness + self.queue).mul_f64(knob("QUEUE", 2.0))
     }
 
-    /// The pause between the probes of an author that is overdue.
-    pub(crate) fn hail_pause(&self) -> Time {
-        HAIL_PAUSE_MIN.max(self.trip.usual() / 8)
+    fn stretched(&self, wait: Time) -> Time {
+        wait * (1 << (self.backoff / BACKOFF_ROUNDS))
     }
 
     /// From a round's start until a node asks for a vertex of which it has seen nothing.
@@ -146,12 +125,7 @@ impl Timers {
 
     /// Until it times out on a vertex that has begun to arrive.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.author_timeout() * 5 / 3
-    }
-
-    /// The same without its doublings.
-    pub(crate) fn usual_vertex_timeout(&self) -> Time {
-        self.usual_author_timeout() * 5 / 3
+        self.stretched(self.author_timeout().max(self.first_shard() + self.retry().mul_f64(knob("REPAIR", 3.0)) + self.strain()))
     }
 
     /// From its echoes of a round until it times out because they have brought no certificate.
@@ -167,7 +141,7 @@ impl Timers {
 
     /// Whether the round trip is longer than that of a usual wide-area link.
     pub(crate) fn is_path_long(&self) -> bool {
-        self.trip.common() > ROUND_TRIP_FIRST
+        self.round_trip() > ROUND_TRIP_FIRST
     }
 
     /// How long all authors may leave out an entry that the log could take.
@@ -179,9 +153,7 @@ impl Timers {
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
     pub(crate) fn split_timeout(&self) -> Time {
-        // A node that has just turned far must not hold up a quorum that needs it, while its peers' timers run out.
-        let trip = if self.trip.seems_far() { self.trip.of_peers() } else { self.trip.usual() };
-        (retry_for(trip) * SPLIT_RETRIES).max(self.voting())
+        (retry_for(self.trip.common()).mul_f64(knob("SPLIT", 4.0))).max(self.voting())
     }
 
     /// The least that a quorum has lately taken to echo a round after this node had. Unlike the median round trip, it
@@ -190,27 +162,23 @@ impl Timers {
         self.votings.into_iter().fold(Time::MAX, Time::min)
     }
 
-    /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round
-    /// trip would echo a losing candidate in every term, and a bare quorum would never agree on a vertex. But a ticket is
-    /// as quick as a probe or a vote, so it doubles only as far as the slowest of those give reason to.
+    /// Until a rival's ticket would have come.
     pub(crate) fn ticket_spread(&self) -> Time {
-        let slowest = self.trip.slowest().max(self.voting());
-        (slowest * 2 + self.lateness).clamp(self.common_retry(), self.common_retry() * (1 << self.doublings))
+        self.stretched(retry_for(self.trip.common()))
     }
 
-    /// The same for the waits that keep an election from splitting, which costs far more than they do.
     pub(crate) fn safe_spread(&self) -> Time {
-        self.ticket_spread().max(if self.trip.is_far() { Time::ZERO } else { self.trip.likely() * 5 / 4 })
+        self.ticket_spread()
     }
 
     /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
     pub(crate) fn ticket_delay(&self, rank: f64) -> Time {
-        self.ticket_spread().mul_f64(rank / 4.0)
+        self.ticket_spread().mul_f64(rank / knob("RANKS", 4.0))
     }
 
     /// From showing its ticket until the new author writes: time for the offers to come.
     pub(crate) fn offer_wait(&self) -> Time {
-        self.ticket_spread() * 3 / 2
+        self.ticket_spread().mul_f64(knob("OFFER", 1.5))
     }
 
     /// Notes how long after this node's echoes of a round their first certificate came.
@@ -239,45 +207,29 @@ impl Timers {
 
     /// Notes how old the newest seal is. The time that seals took expires like any sample, or nodes that
     /// have restarted since would give up on every slot before the rest had repeated their votes.
-    pub(crate) fn watch(&mut self, sealed_at: Time, now: Time) {
+    pub(crate) fn watch(&mut self, sealed_at: Time, queue: Time, now: Time) {
+        self.queue = queue;
         if now > sealed_at + SAMPLE_LIFE {
             self.sealings = [Time::ZERO; 2];
         }
         self.watched_at = now;
     }
 
-    /// Notes that a round closed, and how long that took if all its vertices were certified. An outage closes none, so
-    /// it does not lengthen the waits.
-    pub(crate) fn closed(&mut self, took: Option<Time>, now: Time) {
-        let is_brisk = took.is_some_and(|took| took < self.author_timeout() / (1 << self.doublings));
-        self.brisk_rounds = if is_brisk { self.brisk_rounds.saturating_add(1) } else { 0 };
-        self.barren_rounds += 1;
-        if self.barren_rounds >= BARREN_ROUNDS_MIN && now >= self.barren_since + BARREN_FOR {
-            self.doublings = (self.doublings + 1).min(DOUBLINGS_MAX);
-            (self.doubled_at, self.barren_since, self.barren_rounds) = (now, now, 0);
-        }
+    /// Notes that a round lost every author, though one of them at least was alive. The waits may be too short.
+    pub(crate) fn barren(&mut self) {
+        self.backoff = (self.backoff + 1).min(BACKOFF_ROUNDS * DOUBLINGS_MAX);
     }
 
-    /// Notes that a round closed before this node had entered it, and whether all its vertices were certified.
-    pub(crate) fn outpaced(&mut self, is_whole: bool) {
-        self.brisk_rounds = if is_whole { self.brisk_rounds.saturating_add(1) } else { 0 };
-    }
-
-    /// Notes that a slot was committed.
-    pub(crate) fn committed(&mut self, now: Time) {
-        (self.barren_since, self.barren_rounds) = (now, 0);
-        if self.doublings > 0 && (now >= self.doubled_at + CALM_FOR || self.brisk_rounds >= CALM_ROUNDS) {
-            (self.doublings, self.doubled_at, self.brisk_rounds) = (self.doublings - 1, now, 0);
+    /// Notes how long a round took to close with all its vertices.
+    pub(crate) fn closed(&mut self, took: Time) {
+        if took < self.vertex_timeout() / 2 {
+            self.backoff = self.backoff.saturating_sub(2);
         }
     }
 
     /// How long seals take from their rounds' closing, up to a cap.
     pub(crate) fn sealing(&self) -> Time {
-        self.sealings[0].min(self.sealings[1]).min((self.trip.common() + STRAIN_MAX) * SEAL_ROUND_TRIPS)
-    }
-
-    fn loaded_round_trip(&self) -> Time {
-        (self.sealing() / SEAL_ROUND_TRIPS).max(self.trip.common())
+        self.sealings[0].min(self.sealings[1]).min((self.round_trip() + STRAIN_MAX) * SEAL_ROUND_TRIPS)
     }
 }
 
@@ -303,24 +255,5 @@ mod tests {
             timers.sealed(ms(5000), ms(41_000 + 100 * seal));
             assert!(seal == 0 || timers.certificate_timeout() > before * 2);
         }
-    }
-
-    /// One pause holds up the replies to two probes, and the node's own pause a third. Later the path itself is that slow.
-    #[test]
-    fn only_a_lasting_delay_lengthens_the_waits_for_a_peer() {
-        let (ms, peer) = (Time::from_millis, NodeId(1));
-        let mut timers = Context::first_of_seven(Time::ZERO).timers;
-        timers.doublings = DOUBLINGS_MAX;
-        (1..7).for_each(|peer| _ = timers.trip.measured(NodeId(peer), ms(20), ms(20), ms(100)));
-        let waits = |timers: &Timers| (timers.silence_timeout(peer), timers.ticket_spread());
-        let before = waits(&timers);
-        timers.trip.measured(peer, ms(2000), ms(20), ms(3000));
-        timers.trip.measured(peer, ms(1000), ms(20), ms(3001));
-        assert_eq!(waits(&timers), before);
-        timers.trip.runs(ms(3100), ms(4050));
-        timers.trip.measured(peer, ms(1000), ms(20), ms(4050));
-        assert_eq!(waits(&timers), before);
-        timers.trip.measured(peer, ms(1000), ms(20), ms(5100));
-        assert!(waits(&timers).0 > ms(1000) && waits(&timers).1 > before.1);
     }
 }

@@ -15,13 +15,6 @@ struct Sample {
     at: Time,
 }
 
-/// The latest round trip to one peer, and one that had ended before that began. No single pause can have spanned both.
-struct Trips {
-    latest: Time,
-    earlier: Time,
-    earlier_until: Time,
-}
-
 /// What a reply to a probe shows of the end of a slow spell.
 pub(crate) enum Relief {
     /// The way to this one peer has turned far quicker than the timers expect.
@@ -36,12 +29,9 @@ pub(crate) struct RoundTrip {
     /// The median of the samples, which no quick one caps.
     median: Time,
     /// For each peer that has ever replied.
-    trips: BTreeMap<NodeId, Trips>,
+    trips: BTreeMap<NodeId, Time>,
     /// What it was when it last turned far slower or far quicker, and when that was.
     level: (Time, Time),
-    /// Since when this node's round trip has been far longer than most peers', and whether that is long enough to be sure.
-    far_since: Option<Time>,
-    is_far: bool,
     /// The median of what the peers say of their own.
     peers_trip: Time,
     /// When the node last went on after a pause of its own.
@@ -56,8 +46,6 @@ impl RoundTrip {
             median: ROUND_TRIP_FIRST,
             trips: BTreeMap::new(),
             level: (ROUND_TRIP_FIRST, now),
-            far_since: None,
-            is_far: false,
             peers_trip: ROUND_TRIP_FIRST,
             resumed_at: Time::ZERO,
         }
@@ -93,32 +81,17 @@ impl RoundTrip {
 
     /// The one that timeouts and elections follow. A quorum that needs a far node must not wait for its timers too.
     pub(super) fn common(&self) -> Time {
-        if self.is_far { self.peers_trip } else { self.round_trip }
+        if self.is_far() { self.peers_trip } else { self.round_trip }
     }
 
     /// The latest to one peer, or the usual one if that peer has never replied.
     pub(crate) fn to(&self, peer: NodeId) -> Time {
-        self.trips.get(&peer).map_or(self.round_trip, |trips| trips.latest)
-    }
-
-    /// The same, unless only a pause made it so long.
-    pub(super) fn steady_to(&self, peer: NodeId) -> Time {
-        self.trips.get(&peer).map_or(self.round_trip, |trips| trips.latest.min(trips.earlier))
-    }
-
-    /// The longest of those on the panel.
-    pub(super) fn slowest(&self) -> Time {
-        self.samples.iter().map(|sample| self.steady_to(sample.peer)).max().unwrap_or_default()
+        self.trips.get(&peer).copied().unwrap_or(self.round_trip)
     }
 
     /// Whether most nodes are much nearer to each other than to this one. It would then be late for every election.
     pub(crate) fn is_far(&self) -> bool {
-        self.is_far
-    }
-
-    /// Whether it looks that way, though perhaps only because its peers have yet to notice that all links are slow.
-    pub(crate) fn seems_far(&self) -> bool {
-        self.far_since.is_some()
+        self.round_trip.saturating_sub(FAR_MIN) / 2 > self.peers_trip
     }
 
     /// Notes that the node runs, and that a step was due at `due_at`. Replies that waited out a pause come before that step.
@@ -144,7 +117,7 @@ impl RoundTrip {
         let has_sped_up = last.is_none_or(|last| is_far_quicker(round_trip, last.round_trip));
         // A reply that waited out this node's own pause says nothing of the way to that peer.
         if now >= self.resumed_at + round_trip {
-            self.note_trip(peer, round_trip, now);
+            self.trips.insert(peer, round_trip);
         }
         self.samples.retain(|sample| sample.peer != peer && now < sample.at + SAMPLE_LIFE);
         self.samples.truncate(PANEL_MAX - 1);
@@ -158,12 +131,7 @@ impl RoundTrip {
 
         let mut theirs: Vec<_> = self.samples.iter().map(|sample| sample.its_trip).collect();
         theirs.sort_unstable();
-        let usual = theirs[theirs.len() / 2];
-        self.peers_trip = usual;
-        // When the whole valley turns slow, its peers' word is out of date until their samples have been replaced.
-        let is_far = self.round_trip.saturating_sub(FAR_MIN) / 2 > usual;
-        self.far_since = is_far.then(|| self.far_since.unwrap_or(now));
-        self.is_far = self.far_since.is_some_and(|since| now >= since + SAMPLE_LIFE);
+        self.peers_trip = theirs[theirs.len() / 2];
 
         let (level, since) = self.level;
         let has_fallen = is_far_quicker(self.round_trip, level);
@@ -174,15 +142,6 @@ impl RoundTrip {
             return Some(Relief::Sure);
         }
         (has_sped_up && is_far_quicker(round_trip, self.round_trip)).then_some(Relief::Hinted)
-    }
-
-    fn note_trip(&mut self, peer: NodeId, round_trip: Time, now: Time) {
-        let first = Trips { latest: round_trip, earlier: round_trip, earlier_until: now };
-        let trips = self.trips.entry(peer).or_insert(first);
-        if now >= trips.earlier_until + round_trip {
-            (trips.earlier, trips.earlier_until) = (trips.latest, now);
-        }
-        trips.latest = round_trip;
     }
 }
 

@@ -29,13 +29,6 @@ pub(crate) const AUTHOR_TIMEOUT_MIN: Duration = Duration::from_millis(80);
 /// Where the author timeout is shorter, nobody probes it.
 pub(crate) const SILENCE_MIN: Duration = Duration::from_millis(400);
 
-/// Once such an author has come back in time, silence shortens no timeout for this long.
-pub(crate) const PATIENT_FOR: Duration = Duration::from_secs(60);
-
-/// The least pause between those probes, and about what one and its reply take of the author's link.
-pub(crate) const HAIL_PAUSE_MIN: Duration = Duration::from_millis(40);
-pub(crate) const HAIL_BYTES: f64 = 100.0;
-
 /// A seal takes about this many round trips from its round's closing. A median does not show that a third of the
 /// valley is overworked, but seals do, as they need that third.
 pub(crate) const SEAL_ROUND_TRIPS: u32 = 4;
@@ -52,16 +45,9 @@ pub(crate) const LONE_VOTING_MAX: Duration = Duration::from_secs(2);
 /// The longest wait of its own for the processor that a node allows for. It forgets that much in four times as long.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_millis(500);
 
-/// The timeouts double when so many rounds close with no commit for this long, since they must be too short.
-pub(crate) const BARREN_FOR: Duration = Duration::from_secs(3);
-pub(crate) const BARREN_ROUNDS_MIN: u32 = 7;
+/// The waits for living authors double after so many rounds that have lost all of them, and at most so often.
+pub(crate) const BACKOFF_ROUNDS: u32 = 6;
 pub(crate) const DOUBLINGS_MAX: u32 = 4;
-
-/// They halve again after this long, so that one bad spell does not slow every later change of author.
-pub(crate) const CALM_FOR: Duration = Duration::from_secs(10);
-
-/// Or sooner, once so many rounds in a row have been certified within the author timeout as it was before any doubling.
-pub(crate) const CALM_ROUNDS: u32 = 7;
 
 /// Retries that the votes of a whole round get, before its orphans are set apart.
 pub(crate) const SPLIT_RETRIES: u32 = 4;
