@@ -96,17 +96,17 @@ impl Timers {
 
     /// From a round's start until a node votes to dismiss an author that shows no sign of life.
     pub(crate) fn author_timeout(&self) -> Time {
-        self.first_shard().max(Time::from_millis(knob("FLOOR", 400.0) as u64))
+        self.first_shard().max(Time::from_millis(knob("FLOOR", 300.0) as u64))
     }
 
     /// Until a first shard has come: time for a late start, and for three hops.
     fn first_shard(&self) -> Time {
-        AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.round_trip().mul_f64(knob("TRIPS", 2.0)) + self.strain()
+        AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.trip.common().mul_f64(knob("TRIPS", 2.0)) + self.strain()
     }
 
     /// What full links and processors add to a vertex's way. A median round trip shows neither.
     fn strain(&self) -> Time {
-        self.sealing().saturating_sub(self.round_trip() * SEAL_ROUND_TRIPS).mul_f64(knob("STRAIN", 0.5)) + (self.lateness + self.queue).mul_f64(knob("QUEUE", 2.0))
+        self.sealing().saturating_sub(self.round_trip() * SEAL_ROUND_TRIPS).mul_f64(knob("STRAIN", 0.5)) + self.queue.mul_f64(knob("QUEUE", 2.0))
     }
 
     fn stretched(&self, wait: Time) -> Time {
@@ -153,7 +153,7 @@ impl Timers {
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
     pub(crate) fn split_timeout(&self) -> Time {
-        (retry_for(self.trip.common()).mul_f64(knob("SPLIT", 4.0))).max(self.voting())
+        (retry_for(self.trip.common()).mul_f64(knob("SPLIT", 2.0))).max(self.voting())
     }
 
     /// The least that a quorum has lately taken to echo a round after this node had. Unlike the median round trip, it
