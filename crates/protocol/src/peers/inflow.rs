@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::NodeId;
 
-use crate::Time;
 use crate::timers::{Timers, retry_for};
 use crate::tuning::*;
 use crate::wire::vote::Slot;
+use crate::{PAYLOAD_BYTES_MAX, Time};
 
 pub(crate) struct Inflow {
     /// The datagrams that may be on their way. Shards and fragments each fill about one.
@@ -22,8 +22,8 @@ pub(crate) struct Inflow {
     queued_at: Option<Time>,
     /// When the window last held a request back.
     filled_at: Option<Time>,
-    /// When each datagram of the last two horizons came, oldest first.
-    arrivals: VecDeque<Time>,
+    /// The bytes that came in each span of the last seconds, asked for or not. The link can carry the most of those.
+    received: VecDeque<(Time, usize)>,
     requests: BTreeMap<Subject, Request>,
     /// The latest replies to probes, newest first. Shards and history are not timed, since they wait at their senders too.
     answers: VecDeque<Answer>,
@@ -46,6 +46,8 @@ pub(crate) enum Subject {
 struct Answer {
     peer: NodeId,
     sent_at: Time,
+    /// Its round trip, and the same less its wait on the way out.
+    trip: Time,
     took: Time,
 }
 
@@ -63,7 +65,7 @@ impl Inflow {
             window: WINDOW_FIRST,
             queued_at: None,
             filled_at: None,
-            arrivals: VecDeque::new(),
+            received: VecDeque::new(),
             requests: BTreeMap::new(),
             answers: VecDeque::new(),
             delay: Time::ZERO,
@@ -87,15 +89,16 @@ impl Inflow {
         self.queued_at.is_none_or(|at| now >= at + SAMPLE_LIFE)
     }
 
-    /// Whether the answers to what was asked since then rule out a queue on such a path. One that overflows may let none through.
-    pub(crate) fn is_clear_since(&self, since: Time, path: Time, timers: &Timers) -> bool {
+    /// Whether the answers to what was asked since then rule out a queue. One that overflows may let none through.
+    pub(crate) fn is_clear_since(&self, since: Time, timers: &Timers) -> bool {
         let answers = || self.answers.iter().filter(|answer| answer.sent_at >= since);
-        3 * answers().filter(|answer| answer.took <= prompt(path, timers)).count() >= answers().count().max(1)
+        3 * answers().filter(|answer| answer.took <= prompt(self.path(), timers)).count()
+            >= answers().count().max(1)
     }
 
     /// Whether the answers that have come since then took different times, as they do in a queue and not on a long path.
     pub(crate) fn is_uneven_since(&self, since: Time) -> bool {
-        let delays = self.answers.iter().filter(|it| it.sent_at + it.took >= since).map(|it| it.took);
+        let delays = self.answers.iter().filter(|it| it.sent_at + it.took >= since).map(|it| it.trip);
         delays.clone().max() > delays.min().map(|least| least * 33 / 32)
     }
 
@@ -137,6 +140,22 @@ impl Inflow {
         Some(request.due_at(self.retry(timers)))
     }
 
+    /// Until when more of an answer is likely to come, since it or an earlier one has just been arriving.
+    pub(crate) fn flowing_until(&self, subject: Subject, timers: &Timers) -> Time {
+        let retry = self.retry(timers);
+        let until = |request: &Request| (request.moved_at + retry / 4).min(request.sent_at + retry * 3);
+        self.requests.get(&subject).map_or(Time::ZERO, until)
+    }
+
+    /// Notes any datagram from a peer.
+    pub(crate) fn received(&mut self, bytes: usize, now: Time) {
+        match self.received.back_mut().filter(|(since, _)| now < *since + RATE_SPAN) {
+            Some((_, sum)) => *sum += bytes,
+            None => self.received.push_back((now, bytes)),
+        }
+        while self.received.pop_front_if(|(since, _)| *since + SAMPLE_LIFE < now).is_some() {}
+    }
+
     /// Notes a request for so many datagrams.
     pub(crate) fn asked(&mut self, subject: Subject, awaited: usize, now: Time) {
         let request = Request { sent_at: now, has_answer: false, moved_at: now, awaited };
@@ -170,24 +189,39 @@ impl Inflow {
     /// Sets the window by the rate at which answers come. It leaves a short queue, so that the link never stands idle.
     fn resize(&mut self, timers: &Timers, now: Time) {
         let horizon = prompt(self.path(), timers) + QUEUE_MIN * 3;
-        self.arrivals.push_back(now);
-        while self.arrivals.pop_front_if(|at| *at + horizon * 2 < now).is_some() {}
+        let most = self.received.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0) / PAYLOAD_BYTES_MAX;
+        let carried = (most as f64 * horizon.div_duration_f64(RATE_SPAN)) as usize;
         if self.has_queue(timers) {
-            self.window = WINDOW_MIN.max(self.arrivals.len() / 2);
+            // A path that has turned longer delays all answers alike, and asking for less would only slow the node down.
+            let is_path = !self.is_uneven_since(now.saturating_sub(self.delay));
+            self.window =
+                if is_path { self.window.max(WINDOW_FIRST) } else { carried.clamp(WINDOW_MIN, self.window) };
         } else if self.was_full_since(now.saturating_sub(horizon))
-            && (self.queued_at.is_none() || self.window < self.arrivals.len() * 3 / 2)
+            && (self.queued_at.is_none() || self.window < 3 * carried)
         {
             self.window += 1;
         }
     }
 
-    /// Times the reply to a probe that was sent then, or would have been had it not waited on its way out.
-    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, timers: &Timers, now: Time) {
+    /// Times the reply to a probe, which waited so long on its way out.
+    pub(crate) fn answered(
+        &mut self,
+        peer: NodeId,
+        sent_at: Time,
+        on_way_out: Time,
+        timers: &Timers,
+        now: Time,
+    ) {
         // No peer gives more than a third of the answers, or a liar could save up its own and hand them in together.
         let mut own = (0..self.answers.len()).filter(|&at| self.answers[at].peer == peer);
         self.answers.remove(own.nth(ANSWERS_MAX / 3 - 1).unwrap_or(ANSWERS_MAX - 1));
         self.answers.retain(|answer| now < answer.sent_at + answer.took + SAMPLE_LIFE);
-        self.answers.push_front(Answer { peer, sent_at, took: now - sent_at });
+        self.answers.push_front(Answer {
+            peer,
+            sent_at: sent_at + on_way_out,
+            trip: now - sent_at,
+            took: now - sent_at - on_way_out,
+        });
         let mut delays = Vec::from_iter(self.answers.iter().map(|answer| answer.took));
         delays.sort_unstable();
         // Liars can be slow, and neighbours behind the same narrow link are quick. Neither are so many.
@@ -196,9 +230,6 @@ impl Inflow {
         if self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE {
             // A queue would have drained by now, unless pushes keep it standing.
             self.path = self.delay;
-            if !self.is_uneven_since(Time::ZERO) {
-                self.window = self.window.max(WINDOW_FIRST);
-            }
         }
         if self.has_queue(timers) {
             self.queued_at = Some(now);
@@ -235,7 +266,13 @@ mod tests {
 
     fn answer(cx: &mut Context, peers: impl IntoIterator<Item = u16>, took_ms: u64) {
         for peer in peers {
-            cx.inflow.answered(NodeId(peer), cx.now - Time::from_millis(took_ms), &cx.timers, cx.now);
+            cx.inflow.answered(
+                NodeId(peer),
+                cx.now - Time::from_millis(took_ms),
+                Time::ZERO,
+                &cx.timers,
+                cx.now,
+            );
         }
     }
 
@@ -253,9 +290,11 @@ mod tests {
         let [first, second] = [0, 512].map(|start| Subject::Fragments(NodeId(1), start));
         cx.inflow.asked(first, 48, cx.now);
         cx.inflow.asked(second, 48, cx.now);
-        answer(&mut cx, (1..7).chain(1..7), 200);
+        (1..7).chain(1..7).for_each(|peer| answer(&mut cx, [peer], 190 + 4 * u64::from(peer)));
+        (0..25).for_each(|_| cx.inflow.received(PAYLOAD_BYTES_MAX, cx.now - RATE_SPAN));
         for _ in 0..48 {
             cx.now += Time::from_millis(10);
+            cx.inflow.received(PAYLOAD_BYTES_MAX, cx.now);
             cx.inflow.arrived(first, &cx.timers, cx.now);
             assert!(cx.inflow.due_at(second, &cx.timers) > Some(cx.now));
             assert_eq!(cx.inflow.room_for(48, &cx.timers, cx.now), 0);

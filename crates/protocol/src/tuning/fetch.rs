@@ -14,15 +14,18 @@ pub(crate) const PIECES_MAX: usize = 128;
 pub(crate) const WINDOW_MIN: usize = 8;
 pub(crate) const WINDOW_FIRST: usize = 96;
 
+/// What the downlink carries is measured over spans of this length, in which a pause's backlog does not count for much.
+pub(crate) const RATE_SPAN: Duration = Duration::from_millis(250);
+
 /// The latest answers, whose delays are compared. With more, a queue would show late, and with fewer, liars could feign one.
 pub(crate) const ANSWERS_MAX: usize = 9;
 
-/// The last few fragments of a piece are asked for twice, and so are sent twice. That costs little, while one more loss
+/// The last few fragments of a piece, and a piece of no more, are asked for twice, and so are sent twice. That costs little, while one more loss
 /// would hold up all the pieces that follow. While the link has room, it goes for three times as many.
 pub(crate) const TAIL_FRAGMENTS_MAX: usize = 4;
 
-/// The size of an entry with two measurements, for guesses.
-pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
+/// The size of an entry with two measurements, once it is delta coded, for guesses.
+pub(crate) const ENTRY_BYTES_USUAL: u64 = 80;
 
 /// What a request is charged beyond its reply, since even one fragment costs reading its piece.
 pub(crate) const READING_COST_BYTES: usize = 4096;

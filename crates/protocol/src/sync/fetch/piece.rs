@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::peers::inflow::Subject;
 use crate::sync::serve::usual_fragments;
 use crate::tuning::{QUEUE_MIN, TAIL_FRAGMENTS_MAX, TARGET_EXPIRY};
-use crate::wire::message::{Fragment, Message, Span};
+use crate::wire::message::{Excerpt, Fragment, Message, Span};
 use crate::{Rejected, Time};
 
 pub(super) struct Piece {
@@ -154,7 +154,7 @@ impl Piece {
         let has_room = cx.inflow.has_headroom(cx.now)
             && !cx.inflow.was_full_since(cx.now.saturating_sub(cx.timers.retry()));
         let tail = TAIL_FRAGMENTS_MAX * if has_room { 3 } else { 1 };
-        if !self.fragments.is_empty() && missing.len() <= tail {
+        if missing.len() <= tail {
             cx.outbox.send_copy([transfer.peer], &request);
         }
         cx.inflow.asked(Subject::Fragments(transfer.peer, self.span.start), count, cx.now);
@@ -191,7 +191,7 @@ impl Piece {
     }
 
     fn verify(&self, bytes: &[u8]) -> Option<State> {
-        let (entries, proof): (Vec<Entry>, Vec<Hash>) = borsh::from_slice(bytes).ok()?;
+        let Excerpt(entries, proof) = borsh::from_slice(bytes).ok()?;
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
         let Span { start, end, size } = self.span;
         let before = prefix_root(start, &leaves, &proof, size, &self.root)?;

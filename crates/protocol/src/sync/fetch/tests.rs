@@ -50,7 +50,7 @@ fn wear_out(cx: &Context, fetch: &mut Fetch, peers: std::ops::Range<u16>) {
 fn a_piece_is_asked_first_of_a_peer_that_answers() {
     for peer in (1..7).map(NodeId) {
         let (mut cx, mut fetch) = far_fetch();
-        cx.inflow.answered(peer, cx.now, &cx.timers, cx.now);
+        cx.inflow.answered(peer, cx.now, Time::ZERO, &cx.timers, cx.now);
         fetch.ask(&mut cx);
         assert_eq!(holder(&fetch), Some(peer));
     }
