@@ -241,6 +241,11 @@ pub fn piece(log: &[Entry], range: Range<u64>, size: u64) -> Option<(Vec<Entry>,
     Some((part(range)?.to_vec(), proof))
 }
 
+/// A piece as its fragments carry it.
+pub fn encode_piece((entries, proof): (Vec<Entry>, Vec<Hash>)) -> Vec<u8> {
+    borsh::to_vec(&tidewatch_protocol::message::Excerpt(entries, proof)).expect("a vector takes any write")
+}
+
 pub(crate) fn root(entries: &[Entry]) -> Hash {
     merkle::root(&Vec::from_iter(entries.iter().map(Entry::leaf)))
 }

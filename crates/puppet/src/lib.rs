@@ -17,7 +17,7 @@ use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
 use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View};
 
 use self::disk::Mounted;
-pub use self::disk::{Disk, piece};
+pub use self::disk::{Disk, encode_piece, piece};
 pub use self::peers::{
     author, certificate, head, marked, probe, reading, shards, shards_in, slot, ticket, timeout_vote,
 };

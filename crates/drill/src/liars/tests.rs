@@ -31,6 +31,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::FalseTime,
         Act::Fickle,
         Act::Drag,
+        Act::Poison,
         Act::Overwork,
         Act::Burst,
         Act::Restless,

@@ -1,6 +1,6 @@
 //! Serving pieces of the log to peers, each within its share. A node that cannot serve a piece says so.
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Entry, NodeId};
 
 use crate::context::Context;
 use crate::peers::outbox::Reply;
@@ -10,6 +10,9 @@ use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Read, Rejected};
 
 /// The bytes of a piece in one datagram.
 const FRAGMENT_BYTES: usize = 1144;
+
+// A request has a bit for each fragment, even if delta coding adds an eighth and the proof is at its longest.
+const _: () = assert!(PIECE_ENTRIES as usize * Entry::BYTES_MAX * 9 / 8 + 4096 <= 128 * FRAGMENT_BYTES);
 
 /// A peer's request for the fragments of a piece whose bits are set.
 pub(crate) struct Request {

@@ -7,7 +7,7 @@ use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Refusal, Rejected};
 use tidewatch_puppet::{
-    PARAMS, Puppet, author, certificate, head, piece, reading, shards, slot, timeout_vote,
+    PARAMS, Puppet, author, certificate, encode_piece, head, piece, reading, shards, slot, timeout_vote,
 };
 
 use crate::{JOINED, NEXT, dismiss_all};
@@ -99,7 +99,7 @@ fn false_history_is_refused_and_the_true_one_fetched_elsewhere() {
             _ => None,
         });
         let (peer, span) = asked.unwrap();
-        let bytes = borsh::to_vec(&piece(&served, span.start..span.end, span.size).unwrap()).unwrap();
+        let bytes = encode_piece(piece(&served, span.start..span.end, span.size).unwrap());
         assert_eq!(
             node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count: 1, bytes })),
             outcome

@@ -4,7 +4,7 @@ use tidewatch_proof::{Entry, Hash, NodeId};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_protocol::message::{Fragment, Message, Span};
 use tidewatch_protocol::vote::Statement;
-use tidewatch_puppet::{PARAMS, Puppet, head, piece, reading};
+use tidewatch_puppet::{PARAMS, Puppet, encode_piece, head, piece, reading};
 
 use crate::{JOINED, NEXT};
 
@@ -35,8 +35,7 @@ fn serve(node: &mut Puppet, mut reply: impl FnMut(NodeId, Span, bool) -> Reply) 
         for (peer, message) in std::mem::take(&mut node.said) {
             let (Message::Fetch(span, _) | Message::Mend(span, _)) = message else { continue };
             let reply = reply(peer, span, matches!(message, Message::Mend(..)));
-            let bytes =
-                reply.map_or(Vec::new(), |reply| borsh::to_vec(&reply).expect("a vector takes any write"));
+            let bytes = reply.map_or(Vec::new(), encode_piece);
             let count = bytes.len().div_ceil(1000) as u8;
             for index in 0..count.max(1) {
                 let bytes = bytes.chunks(1000).nth(index.into()).unwrap_or_default().to_vec();
@@ -68,7 +67,7 @@ fn a_piece_that_comes_bit_by_bit_between_refusals_is_mended() {
         node.wait_ms(100);
         for (peer, message) in std::mem::take(&mut node.said) {
             let (Message::Fetch(span, wanted) | Message::Mend(span, wanted)) = message else { continue };
-            let bytes = borsh::to_vec(&proved(&log, span).unwrap()).unwrap();
+            let bytes = encode_piece(proved(&log, span).unwrap());
             let count = bytes.len().div_ceil(1000) as u8;
             let parts = (0..).zip(bytes.chunks(1000)).filter(|(index, _)| wanted >> index & 1 == 1);
             let parts = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
@@ -161,7 +160,7 @@ fn false_copies_do_not_keep_the_last_true_one_from_being_tried() {
 fn a_piece_without_a_proof_is_mended_though_each_copy_is_broken_off() {
     let log = log();
     let mut node = damaged(&log, &[0]);
-    let bytes = borsh::to_vec(&(&log[..PIECE_ENTRIES as usize], Vec::<Hash>::new())).unwrap();
+    let bytes = encode_piece((log[..PIECE_ENTRIES as usize].to_vec(), Vec::new()));
     let count = bytes.len().div_ceil(1000) as u8;
     for _ in 0..6000 {
         node.wait_ms(100);
@@ -186,7 +185,7 @@ fn liars_neither_spoil_nor_stop_the_mending_of_a_piece() {
     let (log, f) = (log(), PARAMS.faults());
     let truth = log[..PIECE_ENTRIES as usize].to_vec();
     let lie = Vec::from_iter(truth.iter().rev().cloned());
-    let [truth, lie] = [truth, lie].map(|entries| borsh::to_vec(&(entries, Vec::<Hash>::new())).unwrap());
+    let [truth, lie] = [truth, lie].map(|entries| encode_piece((entries, Vec::new())));
     let count = truth.len().div_ceil(1000) as u8;
     for seed in 0..60u64 {
         let (mut node, mut dice) = (damaged(&log, &[0]), seed);

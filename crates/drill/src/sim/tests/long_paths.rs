@@ -133,3 +133,17 @@ fn liars_that_feign_a_queue_keep_no_laggard_behind() {
     narrow.downlink_mbit = Some(1.9);
     assert_level_after_the_surge(&dragged, 2);
 }
+
+/// The first poisoned vertices make the valley wary, and the rest of the attack costs only the proofs.
+#[test]
+fn false_bare_shards_delay_no_reading() {
+    let rest = "
+        pace_ms = 200
+        load = { sensors = 2000 }
+        network = { loss = 0.15, uplink_mbit = 50 }
+        liars = [{ nodes = 'f', act = ['poison'] }]
+        expect = { p99_ms = 1500 }";
+    for report in reports(&scenario(13, 6, rest), 3) {
+        assert!(report.passed && report.faults["poison"] > 0, "{report}");
+    }
+}
