@@ -193,7 +193,7 @@ impl Inflow {
         let carried = (most as f64 * horizon.div_duration_f64(RATE_SPAN)) as usize;
         if self.has_queue(timers) {
             // A path that has turned longer delays all answers alike, and asking for less would only slow the node down.
-            let is_path = !self.is_uneven_since(now.saturating_sub(self.delay));
+            let is_path = !self.is_uneven_since(Time::ZERO);
             self.window =
                 if is_path { self.window.max(WINDOW_FIRST) } else { carried.clamp(WINDOW_MIN, self.window) };
         } else if self.was_full_since(now.saturating_sub(horizon))
