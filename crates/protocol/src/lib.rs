@@ -14,6 +14,7 @@
 //! and how fast. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
+#[macro_use] pub mod x; // X
 mod aggregation;
 mod broadcast;
 mod clock;

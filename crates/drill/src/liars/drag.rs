@@ -18,7 +18,7 @@ pub(super) struct Drag;
 impl Trick for Drag {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
         let at = match &message {
-            Message::Shard(Hop::GroupRelay | Hop::Push, ..) => return kit.lied(),
+            Message::Shard(Hop::GroupRelay | Hop::Push, ..) | Message::Bare(_) => return kit.lied(),
             Message::Probed { .. } | Message::Shard(Hop::Repair, ..) => {
                 Time::from_millis((kit.now.as_millis() as u64 / BATCH_MS + 2) * BATCH_MS)
             }

@@ -34,7 +34,7 @@ pub(super) struct Flood {
 impl Trick for Flood {
     fn hear(&mut self, kit: &mut Kit, from: NodeId, message: &Message) -> bool {
         let is_replayable =
-            matches!(message, Message::Shard(..) | Message::Certificate(_) | Message::Offer(_));
+            matches!(message, Message::Shard(..) | Message::Bare(_) | Message::Certificate(_) | Message::Offer(_));
         if is_replayable && !kit.band.is_liar(from) {
             self.heard.truncate(HEARD_MAX - 1);
             self.heard.push_front(message.encode());

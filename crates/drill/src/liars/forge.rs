@@ -9,7 +9,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use tidewatch_proof::{Entry, NodeId, Payload, SensorId};
 use tidewatch_protocol::Refusal;
-use tidewatch_protocol::message::Message;
+use tidewatch_protocol::coding::Shard;
+use tidewatch_protocol::message::{Bare, Message};
 
 use super::{Draft, Kit, Trick};
 
@@ -36,8 +37,8 @@ impl Trick for Forge {
                 entries.iter_mut().for_each(|entry| *entry = forge(kit, entry));
                 kit.lied();
             }
-            Message::Shard(_, _, shard) if kit.band.draw("tampered", [to.0.into(), 0]) < TAMPERED_SHARE => {
-                shard.data.iter_mut().for_each(|byte| *byte ^= 1);
+            Message::Shard(_, _, Shard { data, .. }) | Message::Bare(Bare { data, .. }) if kit.band.draw("tampered", [to.0.into(), 0]) < TAMPERED_SHARE => {
+                data.iter_mut().for_each(|byte| *byte ^= 1);
                 kit.lied();
             }
             _ => {}

@@ -77,6 +77,7 @@ impl Trick for Late {
             (Message::Shard(_, signed, _), _) => {
                 straddle(kit, signed.header.slot.round, patience.late_ms, to)
             }
+            (Message::Bare(bare), _) => straddle(kit, bare.slot.round, patience.late_ms, to),
             (Message::Probed { .. }, _) => kit.now + PROBE_HELD,
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
             // Its own requests, its promises to carry entries, and its fellows' tickets go at once.

@@ -143,8 +143,12 @@ impl Twin {
 
     /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
     fn is_common(&self, message: &Message) -> bool {
-        let Message::Shard(_, SignedHeader { header, .. }, _) = message else { return false };
-        !self.is_twin(header.author)
+        match message {
+            Message::Shard(_, SignedHeader { header, .. }, _) => !self.is_twin(header.author),
+            // It is of no use without its header.
+            Message::Bare(_) => true,
+            _ => false,
+        }
     }
 
     fn twins(&self) -> Vec<NodeId> {

@@ -1,5 +1,8 @@
 //! A shard's way: from the author to the relays of two groups, from those to the relay of every other group, and
 //! from each relay to its group. Relays pass a shard on as it comes, without waiting for the vertex.
+//!
+//! The header and the Merkle path are a quarter of a shard's datagram, and serve only to find a forger. So most shards make
+//! their last hop *bare*, until the valley turns [wary](crate::peers::wariness).
 
 use rand::seq::IteratorRandom;
 use tidewatch_proof::NodeId;
@@ -8,8 +11,9 @@ use crate::Time;
 use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
-use crate::tuning::{FIRST_RELAYS, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
-use crate::wire::message::{Hop, Message};
+use crate::peers::wariness::Check;
+use crate::tuning::{DOUBLED_SHARDS_MAX, FIRST_RELAYS, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
+use crate::wire::message::{Bare, Hop, Message};
 use crate::wire::vertex::Header;
 
 /// Starts each shard of this node's own vertex on its way. The author alone knows in which groups, so where there
@@ -23,6 +27,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
     let is_doubled = layout.groups().len() == 1
         && !cx.is_uplink_full()
+        && shape.needed <= DOUBLED_SHARDS_MAX
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
@@ -114,11 +119,15 @@ fn push(cx: &mut Context, assembly: &mut Assembly, index: u16) {
 }
 
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {
-    if !cx.is_sync_only
-        && let Some(shard) = assembly.shard(index)
-    {
-        cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
-    }
+    let Some(shard) = assembly.shard(index).filter(|_| !cx.is_sync_only) else { return };
+    let Header { slot, shape, .. } = assembly.signed.header;
+    // The first few shards, and ever fewer of the rest, bring the header. Relays always get the proof, so they push no forgery.
+    let brings_header = (index + 1).is_power_of_two() || shape.needed == 1 || k!("BARE", 1) == 0.0;
+    let message = match hop == Hop::Push && !brings_header && cx.wariness.check(cx.now) == Check::Unverified {
+        true => Message::Bare(Bare { slot, tag: assembly.tag(), index, data: shard.data }),
+        false => Message::Shard(hop, assembly.signed.clone(), shard),
+    };
+    cx.outbox.send_all(to, &message);
 }
 
 #[cfg(test)]

@@ -74,7 +74,8 @@ impl Peers {
     pub(crate) fn said(&mut self, peer: NodeId, message: &Message, now: Time) {
         let takes_part = match message {
             Message::Probe(probe) => !probe.known.is_empty(),
-            Message::Shard(..) | Message::Certificate(_) | Message::Ticket(_) | Message::Taken(..) => true,
+            Message::Shard(..) | Message::Bare(_) => true,
+            Message::Certificate(_) | Message::Ticket(_) | Message::Taken(..) => true,
             // After a blackout, only these show who is up.
             Message::Hello(_) | Message::Answer(_) => true,
             _ => message.is_work(),

@@ -8,8 +8,14 @@ pub(crate) const GROUP_NODES_MIN: usize = 24;
 /// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
 pub(crate) const FIRST_RELAYS: usize = 2;
 
+/// In a valley of one group, the shards of a vertex that needs so few may leave twice. For a larger one, parity is cheaper.
+pub(crate) const DOUBLED_SHARDS_MAX: u16 = 10;
+
 /// The links that a pushed shard crosses: its author's, a first relay's and its group's relay's.
 pub(crate) const SHARD_HOPS_MAX: u32 = 3;
+
+/// The bare shards that may wait for their headers, from all peers together. It bounds memory, at about 2 MB.
+pub(crate) const EARLY_SHARDS_MAX: usize = 2048;
 
 /// Standard deviations of spare shards. The few nodes that still fall short ask for more.
 pub(crate) const PARITY_DEVIATIONS: f64 = 2.0;

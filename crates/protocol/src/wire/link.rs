@@ -23,7 +23,7 @@ pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 
 /// The version of the wire. Nodes of different versions do not work together. Version 0 stands for all programs from
 /// before there were versions.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 const TAG_BYTES: usize = 16;
 const SENDER_BITS: u32 = 12;

@@ -42,8 +42,7 @@ impl Event {
         match message {
             Message::Vote(statement, _) => Some(Self::Voted(statement)),
             Message::Certificate(sum) => Some(Self::Certificate(sum.into())),
-            Message::Shard(_, signed, _) => Some(Self::Shard(signed.header.slot)),
-            _ => None,
+            _ => message.shard_slot().map(Self::Shard),
         }
     }
 
@@ -52,8 +51,7 @@ impl Event {
         match message {
             Message::Certificate(sum) if !is_from_liar => Some(Self::Certificate(sum.into())),
             Message::Shard(Hop::Repair, signed, _) => Some(Self::Repaired(signed.header.slot)),
-            Message::Shard(_, signed, _) => Some(Self::Shard(signed.header.slot)),
-            _ => None,
+            _ => message.shard_slot().map(Self::Shard),
         }
     }
 }
