@@ -18,3 +18,6 @@ pub fn c(name: &'static str, v: f64) {
 pub fn dump() -> String {
     C.lock().unwrap().iter().map(|(n, (s, k))| format!("# {n:<28} sum {s:>13.0} n {k:>9} mean {:>9.2}\n", s / *k as f64)).collect()
 }
+
+#[macro_export]
+macro_rules! d { ($cx:expr, $($a:tt)*) => { if k!("DBG", -1) == $cx.me.0 as f64 { eprintln!("{:.3} {}", $cx.now.as_secs_f64(), format!($($a)*)); } }; }

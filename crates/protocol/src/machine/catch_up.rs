@@ -19,6 +19,7 @@ impl Machine {
             && self.is_past_repair(since)
             && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
         {
+            d!(self.cx, "aim {} r{} from {}", seal.head.size, seal.head.round, self.storage.frontier().size()); // X
             self.fetch.aim(&self.cx, seal);
         }
         let size = self.storage.frontier().size();
@@ -30,6 +31,7 @@ impl Machine {
             self.on_foreign_log(rival);
         }
         if is_reached {
+            d!(self.cx, "reached; sealed {}", self.dag.sealed()); // X
             self.ledger = Ledger::new(&self.cx.params, &*self.storage);
             self.seals.restart(&self.ledger, self.cx.now);
             self.checkpoints.note_fetch();
@@ -63,6 +65,7 @@ impl Machine {
         if self.sync_only.step(&mut self.cx, standing) {
             self.prober.ask_panel(&mut self.cx);
         }
+        if self.cx.is_sync_only != self.sync_only.is_on() { d!(self.cx, "sync only {}", self.sync_only.is_on()); } // X
         self.cx.is_sync_only = self.sync_only.is_on();
         if self.cx.is_sync_only {
             self.cx.outbox.drop_shards();

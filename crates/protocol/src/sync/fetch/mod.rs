@@ -128,6 +128,7 @@ impl Fetch {
         }
         let Some((transfer, piece)) = asked else { return Ok(()) };
         if fragment.count == 0 {
+            d!(cx, "declined {} by {from}", piece.span.start); // X
             // A copy without a proof counts only if one peer sent all of it, so that peer has until it expires.
             if transfer.has_answered && piece.copies.as_ref().is_some_and(Copies::are_wanted) {
                 return Ok(());

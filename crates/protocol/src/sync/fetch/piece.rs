@@ -131,6 +131,7 @@ impl Piece {
         } else if !cx.is_due(ends_at) {
             return None;
         }
+        d!(cx, "expired {} at {}", self.span.start, transfer.peer); // X
         self.failures += 1;
         self.unassign();
         Some(transfer)
@@ -150,6 +151,7 @@ impl Piece {
             true => Message::Mend(self.span, transfer.wanted),
             false => Message::Fetch(self.span, transfer.wanted),
         };
+        d!(cx, "ask {} of {} for {count}/{} win {} retry {:?} q {}", self.span.start, transfer.peer, missing.len(), cx.inflow.window(), cx.inflow.retry(&cx.timers).as_millis(), cx.inflow.has_queue(&cx.timers)); // X
         cx.outbox.send(transfer.peer, &request);
         let has_room = cx.inflow.has_headroom(cx.now)
             && !cx.inflow.was_full_since(cx.now.saturating_sub(cx.timers.retry()));
@@ -178,6 +180,7 @@ impl Piece {
             return Ok(());
         }
         let bytes = Vec::from_iter(std::mem::take(&mut self.fragments).into_iter().flatten()).concat();
+        d!(cx, "whole {}", self.span.start); // X
         match self.verify(&bytes) {
             Some(checked) => self.state = checked,
             None if self.is_mixed => (self.state, self.is_mixed) = (State::Unassigned, false),
