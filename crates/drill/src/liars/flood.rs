@@ -106,7 +106,7 @@ fn request(kit: &mut Kit) -> Message {
     match kit.rng.random_range(0..4) {
         0 => {
             let slot = Slot { round, lane: kit.rng.random_range(0..lanes) };
-            Message::Want(Want { slot, digest: None, count: u16::MAX, held: Vec::new() })
+            Message::Want(Want { slot, digest: None, count: u16::MAX, first: 0, held: Vec::new() })
         }
         1 if size > 0 => {
             let start = kit.rng.random_range(0..size) / PIECE_ENTRIES * PIECE_ENTRIES;

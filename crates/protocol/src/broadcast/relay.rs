@@ -70,11 +70,13 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely =
         cx.now <= assembly.first_at + cx.inflow.retry(&cx.timers) * 2 + cx.timers.lateness() + queueing(cx);
-    if hop == Hop::Push && from == relay && is_timely {
+    if hop == Hop::Push { crate::x::c("push timely", is_timely as u8 as f64); crate::x::c("push by its relay", (from == relay) as u8 as f64); } // X
+    if hop == Hop::Push && (from == relay || k!("ANY", 0) == 1.0) && (is_timely || k!("LATE", 0) == 1.0 && cx.is_overloaded()) {
         assembly.pushed.insert(index);
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
     let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
+    if matches!(hop, Hop::FirstRelay | Hop::GroupRelay) { crate::x::c("relay not mine", (relay != cx.me) as u8 as f64); crate::x::c("relay stale", is_stale as u8 as f64); } // X
     if relay != cx.me || !matches!(hop, Hop::FirstRelay | Hop::GroupRelay) || is_stale {
         return;
     }

@@ -50,6 +50,13 @@ impl Machine {
         Ok(())
     }
 
+    /// The sealed rounds that the log lacks, and of which the node has no vertex at all.
+    fn unseen_rounds(&self) -> usize {
+        let dag = &self.dag;
+        let owed = self.ledger.speculated().max(dag.floor()) + 1..=dag.sealed();
+        owed.filter(|&round| dag.slots(round).all(|slot| dag.vertices(slot).next().is_none())).count()
+    }
+
     /// Leaves the rounds in order to fetch, or goes back to them.
     fn choose_mode(&mut self) {
         let dag = &self.dag;
@@ -75,11 +82,13 @@ impl Machine {
     /// Whether to give up on the DAG for a seal that the log has lacked since then. A fetch keeps the node from voting for
     /// seals, so repair gets its round trips first, however many rounds the valley seals meanwhile.
     fn is_past_repair(&mut self, since: Time) -> bool {
+        let lacking = self.unseen_rounds();
         let (cx, ordered) = (&mut self.cx, self.ledger.speculated());
         // On a short path a fetch costs too little to put it off.
         let repair_time = cx.inflow.path().saturating_sub(ROUND_TRIP_FIRST) * REPAIR_ROUND_TRIPS;
         ordered < self.dag.floor()
             || cx.is_sync_only
+            || lacking > k!("LACK", 6) as usize + cx.timers.round_trip().div_duration_f64(cx.timers.pace()) as usize
             || cx.is_due(since + repair_time)
                 && (ordered < usual_floor(&cx.params, &self.dag)
                     || cx.is_due(since + cx.timers.vertex_timeout()))

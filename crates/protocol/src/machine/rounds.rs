@@ -19,6 +19,7 @@ impl Machine {
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
             { use crate::x::c; c("period ms", self.pace.period(&self.cx, &self.dag).as_millis() as f64); c("rate kB/s", self.cx.congestion.rate().min(2e7) / 1e3); c("overloaded", self.cx.is_overloaded() as u8 as f64); c("rtt ms", self.cx.timers.round_trip().as_millis() as f64); c("late ms", self.cx.timers.lateness().as_millis() as f64); c("shard delay ms", self.cx.outbox.shard_delay().as_millis() as f64); c("unsealed", round.saturating_sub(self.dag.sealed()) as f64); c("sync only", self.cx.is_sync_only as u8 as f64); } // X
+            crate::x::c("terms", (0..self.cx.params.lanes).map(|l| self.dag.office(l).term as f64).sum()); // X
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));

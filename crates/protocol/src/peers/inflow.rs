@@ -27,10 +27,11 @@ pub(crate) struct Inflow {
     requests: BTreeMap<Subject, Request>,
     /// The latest replies to probes, newest first. Shards and history are not timed, since they wait at their senders too.
     answers: VecDeque<Answer>,
-    /// What over two thirds of those took at least.
+    /// What over two thirds of those took at least, and how much of that was a queue on this node's downlink.
     delay: Time,
-    /// The same without a queue, and when there last was none.
-    path: Time,
+    queue: Time,
+    /// The least that they have lately taken, had the path not grown, and when there last was no queue.
+    least: Time,
     clear_at: Time,
 }
 
@@ -47,6 +48,8 @@ struct Answer {
     peer: NodeId,
     sent_at: Time,
     took: Time,
+    /// Its round trip, less twice what the way out has grown by. A longer path leaves that as it was, and a queue here does not.
+    lopsided: Time,
 }
 
 struct Request {
@@ -67,19 +70,20 @@ impl Inflow {
             requests: BTreeMap::new(),
             answers: VecDeque::new(),
             delay: Time::ZERO,
-            path: Time::MAX,
+            queue: Time::ZERO,
+            least: Time::MAX,
             clear_at: Time::ZERO,
         }
     }
 
     /// The round trip without any queue.
     pub(crate) fn path(&self) -> Time {
-        self.path.min(self.delay)
+        self.delay.saturating_sub(self.queue)
     }
 
     /// Whether answers wait in a queue.
     pub(crate) fn has_queue(&self, timers: &Timers) -> bool {
-        self.delay > prompt(self.path(), timers)
+        self.queue > self.slack(timers)
     }
 
     /// Whether the link has had no queue for some seconds, and so has room for spare shards and copies.
@@ -87,16 +91,26 @@ impl Inflow {
         self.queued_at.is_none_or(|at| now >= at + SAMPLE_LIFE)
     }
 
-    /// Whether the answers to what was asked since then rule out a queue on such a path. One that overflows may let none through.
-    pub(crate) fn is_clear_since(&self, since: Time, path: Time, timers: &Timers) -> bool {
+    /// Whether the answers to what was asked since then rule out a queue. One that overflows may let none through.
+    pub(crate) fn is_clear_since(&self, since: Time, timers: &Timers) -> bool {
         let answers = || self.answers.iter().filter(|answer| answer.sent_at >= since);
-        3 * answers().filter(|answer| answer.took <= prompt(path, timers)).count() >= answers().count().max(1)
+        3 * answers().filter(|answer| self.is_prompt(answer, timers)).count() >= answers().count().max(1)
     }
 
-    /// Whether the answers that have come since then took different times, as they do in a queue and not on a long path.
-    pub(crate) fn is_uneven_since(&self, since: Time) -> bool {
-        let delays = self.answers.iter().filter(|it| it.sent_at + it.took >= since).map(|it| it.took);
-        delays.clone().max() > delays.min().map(|least| least * 33 / 32)
+    /// Whether the latest answer waited on its way in.
+    pub(crate) fn has_waited(&self, timers: &Timers) -> bool {
+        self.answers.front().is_some_and(|answer| !self.is_prompt(answer, timers))
+    }
+
+    fn is_prompt(&self, answer: &Answer, timers: &Timers) -> bool {
+        answer.lopsided.saturating_sub(self.least) <= self.slack(timers)
+    }
+
+    /// The longest wait that is no queue. Asking for less would cure neither a wait for the processor nor a delay that most
+    /// peers have too.
+    fn slack(&self, timers: &Timers) -> Time {
+        let common = timers.trip.of_peers().min(timers.round_trip()).saturating_sub(self.path());
+        common + self.path() / 4 + QUEUE_MIN + timers.lateness()
     }
 
     /// The unit of every wait for an answer. Liars that happen to have given most answers can stretch it only so far.
@@ -137,6 +151,13 @@ impl Inflow {
         Some(request.due_at(self.retry(timers)))
     }
 
+    /// Until when more of an answer is likely to come, since it or an earlier one has just been arriving.
+    pub(crate) fn flowing_until(&self, subject: Subject, timers: &Timers) -> Time {
+        let retry = self.retry(timers);
+        let until = |request: &Request| (request.moved_at + retry / 4).min(request.sent_at + retry * 3);
+        self.requests.get(&subject).map_or(Time::ZERO, until)
+    }
+
     /// Notes a request for so many datagrams.
     pub(crate) fn asked(&mut self, subject: Subject, awaited: usize, now: Time) {
         let request = Request { sent_at: now, has_answer: false, moved_at: now, awaited };
@@ -169,7 +190,7 @@ impl Inflow {
 
     /// Sets the window by the rate at which answers come. It leaves a short queue, so that the link never stands idle.
     fn resize(&mut self, timers: &Timers, now: Time) {
-        let horizon = prompt(self.path(), timers) + QUEUE_MIN * 3;
+        let horizon = self.path() + self.slack(timers) + QUEUE_MIN * 3;
         self.arrivals.push_back(now);
         while self.arrivals.pop_front_if(|at| *at + horizon * 2 < now).is_some() {}
         if self.has_queue(timers) {
@@ -181,38 +202,30 @@ impl Inflow {
         }
     }
 
-    /// Times the reply to a probe that was sent then, or would have been had it not waited on its way out.
-    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, timers: &Timers, now: Time) {
+    /// Times the reply to a probe, whose way out was so much longer than it once was.
+    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, longer_out: Time, timers: &Timers, now: Time) {
         // No peer gives more than a third of the answers, or a liar could save up its own and hand them in together.
         let mut own = (0..self.answers.len()).filter(|&at| self.answers[at].peer == peer);
         self.answers.remove(own.nth(ANSWERS_MAX / 3 - 1).unwrap_or(ANSWERS_MAX - 1));
         self.answers.retain(|answer| now < answer.sent_at + answer.took + SAMPLE_LIFE);
-        self.answers.push_front(Answer { peer, sent_at, took: now - sent_at });
-        let mut delays = Vec::from_iter(self.answers.iter().map(|answer| answer.took));
-        delays.sort_unstable();
+        let took = now - sent_at;
+        self.answers.push_front(Answer { peer, sent_at, took, lopsided: took.saturating_sub(longer_out * 2) });
         // Liars can be slow, and neighbours behind the same narrow link are quick. Neither are so many.
-        self.delay = delays[(delays.len() - 1) / 3];
-        self.path = self.path();
-        if self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE {
-            // A queue would have drained by now, unless pushes keep it standing.
-            self.path = self.delay;
-            if !self.is_uneven_since(Time::ZERO) {
-                self.window = self.window.max(WINDOW_FIRST);
-            }
-        }
+        let third = |time: fn(&Answer) -> Time| {
+            let mut times = Vec::from_iter(self.answers.iter().map(time));
+            *times.select_nth_unstable((self.answers.len() - 1) / 3).1
+        };
+        let (delay, lopsided) = (third(|it| it.took), third(|it| it.lopsided));
+        // A queue would have drained in so long, unless pushes keep it standing.
+        let is_lasting = self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE.mul_f64(k!("LIFE", 1));
+        self.least = if is_lasting { lopsided } else { self.least.min(lopsided) };
+        (self.delay, self.queue) = (delay, lopsided - self.least);
         if self.has_queue(timers) {
             self.queued_at = Some(now);
         } else {
             self.clear_at = now;
         }
     }
-}
-
-/// The longest that an answer takes without a queue. Asking for less would cure neither a wait for the processor nor a
-/// delay that most peers have too.
-fn prompt(path: Time, timers: &Timers) -> Time {
-    let path = path.max(timers.trip.of_peers().min(timers.round_trip()));
-    path * 5 / 4 + QUEUE_MIN + timers.lateness()
 }
 
 impl Request {

@@ -5,7 +5,7 @@ use tidewatch_proof::NodeId;
 use crate::context::Context;
 use crate::peers::outbox::Reply;
 use crate::tuning::{ENTRY_BYTES_USUAL, READING_COST_BYTES};
-use crate::wire::message::{Fragment, Message, Span, encode};
+use crate::wire::message::{Excerpt, Fragment, Message, Span, encode};
 use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Read, Rejected};
 
 /// The bytes of a piece in one datagram.
@@ -77,8 +77,8 @@ impl Request {
         let Self { from, span, wanted, .. } = *self;
         let kind = Reply::History(span.start);
         let piece = match read {
-            Read::Proved(entries, proof) => (entries, proof),
-            Read::Unproved(entries) if self.proof == Proof::IfAny => (entries, Vec::new()),
+            Read::Proved(entries, proof) => Excerpt(entries, proof),
+            Read::Unproved(entries) if self.proof == Proof::IfAny => Excerpt(entries, Vec::new()),
             Read::Unproved(_) | Read::Missing => {
                 cx.serve(from, kind, READING_COST_BYTES, std::iter::empty());
                 return self.decline(cx);

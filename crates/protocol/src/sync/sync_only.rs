@@ -9,17 +9,12 @@
 
 use crate::Time;
 use crate::context::Context;
-use crate::tuning::{REPAIR_ROUND_TRIPS, SAMPLE_LIFE, SILENT_FOR};
+use crate::tuning::{REPAIR_ROUND_TRIPS, SILENT_FOR};
 
 #[derive(Default)]
 pub(crate) struct SyncOnly {
     /// While the mode is on, when the last seal came that found the log late.
     late_at: Option<Time>,
-    /// When it was last off.
-    off_at: Time,
-    /// The round trip without a queue. Pushes can keep one standing for any time, so a longer round trip is believed
-    /// only while the log keeps up, or once it has outlasted them.
-    path: Option<Time>,
 }
 
 /// Where a node stands in the valley.
@@ -44,16 +39,17 @@ impl SyncOnly {
     /// Begins or ends the mode. Returns whether the node should find out if its link has a queue.
     pub(crate) fn step(&mut self, cx: &mut Context, standing: Standing) -> bool {
         let Standing { owed_since, sealed_at, lacks_most, is_far } = standing;
-        let path = self.path(cx, owed_since.is_none() && sealed_at == cx.now);
+        // Leaving the rounds is no cure for a delay that most peers have too.
+        let path = cx.inflow.path().max(cx.timers.trip.of_peers().min(cx.timers.round_trip()));
         let wait = path * REPAIR_ROUND_TRIPS + SILENT_FOR / 2;
         let mut is_in_doubt = false;
         if let Some(since) = owed_since {
             // Prompt answers rule out a queue, so liars cannot put a node out of the rounds by keeping vertices from it.
-            let is_queued = !cx.inflow.is_clear_since(since, path, &cx.timers);
+            let is_queued = !cx.inflow.is_clear_since(since, &cx.timers);
             let is_link_full = if self.is_on() || is_far {
                 is_queued || cx.inflow.was_full_since(since)
             } else {
-                is_queued && lacks_most && cx.inflow.is_uneven_since(since)
+                is_queued && lacks_most && (k!("HASQ", 1) == 0.0 || cx.inflow.has_waited(&cx.timers))
             };
             if is_link_full && sealed_at >= since + wait {
                 self.late_at = Some(sealed_at);
@@ -64,20 +60,6 @@ impl SyncOnly {
         let stay = SILENT_FOR + cx.timers.pace() * 2 + cx.inflow.retry(&cx.timers);
         self.late_at.take_if(|at| cx.is_due(*at + stay));
         is_in_doubt && !self.is_on()
-    }
-
-    /// The round trip that answers are held against. Leaving the rounds is no cure for a delay that most peers have too.
-    fn path(&mut self, cx: &Context, keeps_up: bool) -> Time {
-        if !self.is_on() {
-            self.off_at = cx.now;
-        }
-        let present = cx.inflow.path();
-        let known = self
-            .path
-            .filter(|_| !keeps_up && cx.now < self.off_at + SAMPLE_LIFE)
-            .map_or(present, |path| path.min(present));
-        self.path = (!known.is_zero()).then_some(known);
-        known.max(cx.timers.trip.of_peers().min(cx.timers.round_trip()))
     }
 }
 

@@ -21,8 +21,8 @@ pub(crate) const ANSWERS_MAX: usize = 9;
 /// would hold up all the pieces that follow. While the link has room, it goes for three times as many.
 pub(crate) const TAIL_FRAGMENTS_MAX: usize = 4;
 
-/// The size of an entry with two measurements, for guesses.
-pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
+/// The size of an entry with two measurements, once it is delta coded, for guesses.
+pub(crate) const ENTRY_BYTES_USUAL: u64 = 80;
 
 /// What a request is charged beyond its reply, since even one fragment costs reading its piece.
 pub(crate) const READING_COST_BYTES: usize = 4096;

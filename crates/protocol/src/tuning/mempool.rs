@@ -46,6 +46,9 @@ pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
 /// Further rounds that an author gets while every lane is crowded, since an entry would wait as long in any other.
 pub(crate) const CROWDED_ROUNDS: Round = 4;
 
+/// New entries are offered at once so many times in a row, and then eight times in a round trip.
+pub(crate) const OFFERS_BURST: u32 = 24;
+
 /// Entries offered in one pass, so that a backlog does not make a step long.
 pub(crate) const PASS_ENTRIES_MAX: usize = 512;
 

@@ -2,7 +2,7 @@
 
 use tidewatch_proof::{Params, Round};
 
-use super::SLOWED_PACE_MAX;
+
 
 /// The most entries of one sensor in a vertex, so that one backlog cannot take all its room.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
@@ -10,7 +10,7 @@ pub const SENSOR_ENTRIES_MAX: usize = 512;
 /// The cap on the entries of a body. It lets the valley log about 1.5 MB a second even at the slowest pace that overwork
 /// brings, since fewer rounds help only if they are fuller.
 pub fn body_bytes_max(params: &Params) -> usize {
-    let period_ms = (params.pace_ms as usize).max(SLOWED_PACE_MAX.as_millis() as usize);
+    let period_ms = (params.pace_ms as usize).max(k!("BODYMS", 200) as usize);
     (1536 * period_ms / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
 }
 
@@ -38,7 +38,7 @@ pub(crate) fn unsealed_rounds_max(params: &Params) -> Round {
 pub fn entry_bytes_max(params: &Params, rounds: Round) -> usize {
     match rounds {
         _ if rounds > unsealed_rounds_max(params) => 0,
-        ..=10 => body_bytes_max(params),
+        ..=20 => body_bytes_max(params),
         _ => crowded_bytes(params),
     }
 }

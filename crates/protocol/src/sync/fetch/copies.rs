@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Entry, Hash, NodeId, Params, merkle};
 
 use crate::tuning::{MEND_PROOF_TRIES, MEND_TRIES, MEND_TRIES_MAX};
+use crate::wire::message::Excerpt;
 use crate::{Basis, PIECE_ENTRIES, Rejected};
 
 /// What peers have answered for one damaged piece, short of proving it.
@@ -46,7 +47,7 @@ impl Copies {
         peer: NodeId,
         bytes: &[u8],
     ) -> Result<Option<Candidate>, Rejected> {
-        let (entries, proof): (Vec<Entry>, Vec<Hash>) = borsh::from_slice(bytes).or(Err(Rejected::Forged))?;
+        let Excerpt(entries, proof) = borsh::from_slice(bytes).or(Err(Rejected::Forged))?;
         if entries.len() as u64 != PIECE_ENTRIES || !proof.is_empty() {
             return Err(Rejected::Forged);
         }

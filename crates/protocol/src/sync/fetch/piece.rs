@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::peers::inflow::Subject;
 use crate::sync::serve::usual_fragments;
 use crate::tuning::{QUEUE_MIN, TAIL_FRAGMENTS_MAX, TARGET_EXPIRY};
-use crate::wire::message::{Fragment, Message, Span};
+use crate::wire::message::{Excerpt, Fragment, Message, Span};
 use crate::{Rejected, Time};
 
 pub(super) struct Piece {
@@ -194,7 +194,7 @@ impl Piece {
     }
 
     fn verify(&self, bytes: &[u8]) -> Option<State> {
-        let (entries, proof): (Vec<Entry>, Vec<Hash>) = borsh::from_slice(bytes).ok()?;
+        let Excerpt(entries, proof) = borsh::from_slice(bytes).ok()?;
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
         let Span { start, end, size } = self.span;
         let before = prefix_root(start, &leaves, &proof, size, &self.root)?;
