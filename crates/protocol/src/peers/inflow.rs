@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::NodeId;
 
-use crate::Time;
+use crate::{PAYLOAD_BYTES_MAX, Time};
 use crate::timers::{Timers, retry_for};
 use crate::tuning::*;
 use crate::wire::vote::Slot;
@@ -22,16 +22,15 @@ pub(crate) struct Inflow {
     queued_at: Option<Time>,
     /// When the window last held a request back.
     filled_at: Option<Time>,
-    /// When each datagram of the last two horizons came, oldest first.
-    arrivals: VecDeque<Time>,
+    /// The bytes that came in each span of the last seconds, asked for or not. The link can carry the most of those.
+    received: VecDeque<(Time, usize)>,
     requests: BTreeMap<Subject, Request>,
     /// The latest replies to probes, newest first. Shards and history are not timed, since they wait at their senders too.
     answers: VecDeque<Answer>,
-    /// What over two thirds of those took at least, and how much of that was a queue on this node's downlink.
+    /// What over two thirds of those took at least.
     delay: Time,
-    queue: Time,
-    /// The least that they have lately taken, had the path not grown, and when there last was no queue.
-    least: Time,
+    /// The same without a queue, and when there last was none.
+    path: Time,
     clear_at: Time,
 }
 
@@ -47,9 +46,9 @@ pub(crate) enum Subject {
 struct Answer {
     peer: NodeId,
     sent_at: Time,
+    /// Its round trip, and the same less its wait on the way out.
+    trip: Time,
     took: Time,
-    /// Its round trip, less twice what the way out has grown by. A longer path leaves that as it was, and a queue here does not.
-    lopsided: Time,
 }
 
 struct Request {
@@ -66,24 +65,23 @@ impl Inflow {
             window: WINDOW_FIRST,
             queued_at: None,
             filled_at: None,
-            arrivals: VecDeque::new(),
+            received: VecDeque::new(),
             requests: BTreeMap::new(),
             answers: VecDeque::new(),
             delay: Time::ZERO,
-            queue: Time::ZERO,
-            least: Time::MAX,
+            path: Time::MAX,
             clear_at: Time::ZERO,
         }
     }
 
     /// The round trip without any queue.
     pub(crate) fn path(&self) -> Time {
-        self.delay.saturating_sub(self.queue)
+        self.path.min(self.delay)
     }
 
     /// Whether answers wait in a queue.
     pub(crate) fn has_queue(&self, timers: &Timers) -> bool {
-        self.queue > self.slack(timers)
+        self.delay > prompt(self.path(), timers)
     }
 
     /// Whether the link has had no queue for some seconds, and so has room for spare shards and copies.
@@ -94,23 +92,13 @@ impl Inflow {
     /// Whether the answers to what was asked since then rule out a queue. One that overflows may let none through.
     pub(crate) fn is_clear_since(&self, since: Time, timers: &Timers) -> bool {
         let answers = || self.answers.iter().filter(|answer| answer.sent_at >= since);
-        3 * answers().filter(|answer| self.is_prompt(answer, timers)).count() >= answers().count().max(1)
+        3 * answers().filter(|answer| answer.took <= prompt(self.path(), timers)).count() >= answers().count().max(1)
     }
 
-    /// Whether the latest answer waited on its way in.
-    pub(crate) fn has_waited(&self, timers: &Timers) -> bool {
-        self.answers.front().is_some_and(|answer| !self.is_prompt(answer, timers))
-    }
-
-    fn is_prompt(&self, answer: &Answer, timers: &Timers) -> bool {
-        answer.lopsided.saturating_sub(self.least) <= self.slack(timers)
-    }
-
-    /// The longest wait that is no queue. Asking for less would cure neither a wait for the processor nor a delay that most
-    /// peers have too.
-    fn slack(&self, timers: &Timers) -> Time {
-        let common = timers.trip.of_peers().min(timers.round_trip()).saturating_sub(self.path());
-        common + self.path() / 4 + QUEUE_MIN + timers.lateness()
+    /// Whether the answers that have come since then took different times, as they do in a queue and not on a long path.
+    pub(crate) fn is_uneven_since(&self, since: Time) -> bool {
+        let delays = self.answers.iter().filter(|it| it.sent_at + it.took >= since).map(|it| it.trip);
+        delays.clone().max() > delays.min().map(|least| least * 33 / 32)
     }
 
     /// The unit of every wait for an answer. Liars that happen to have given most answers can stretch it only so far.
@@ -158,6 +146,15 @@ impl Inflow {
         self.requests.get(&subject).map_or(Time::ZERO, until)
     }
 
+    /// Notes any datagram from a peer.
+    pub(crate) fn received(&mut self, bytes: usize, now: Time) {
+        match self.received.back_mut().filter(|(since, _)| now < *since + RATE_SPAN) {
+            Some((_, sum)) => *sum += bytes,
+            None => self.received.push_back((now, bytes)),
+        }
+        while self.received.pop_front_if(|(since, _)| *since + SAMPLE_LIFE < now).is_some() {}
+    }
+
     /// Notes a request for so many datagrams.
     pub(crate) fn asked(&mut self, subject: Subject, awaited: usize, now: Time) {
         let request = Request { sent_at: now, has_answer: false, moved_at: now, awaited };
@@ -190,42 +187,47 @@ impl Inflow {
 
     /// Sets the window by the rate at which answers come. It leaves a short queue, so that the link never stands idle.
     fn resize(&mut self, timers: &Timers, now: Time) {
-        let horizon = self.path() + self.slack(timers) + QUEUE_MIN * 3;
-        self.arrivals.push_back(now);
-        while self.arrivals.pop_front_if(|at| *at + horizon * 2 < now).is_some() {}
+        let horizon = prompt(self.path(), timers) + QUEUE_MIN * 3;
+        let most = self.received.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0) / PAYLOAD_BYTES_MAX;
+        let carried = (most as f64 * horizon.div_duration_f64(RATE_SPAN)) as usize;
         if self.has_queue(timers) {
-            self.window = WINDOW_MIN.max(self.arrivals.len() / 2);
-        } else if self.was_full_since(now.saturating_sub(horizon))
-            && (self.queued_at.is_none() || self.window < self.arrivals.len() * 3 / 2)
-        {
+            // A path that has turned longer delays all answers alike, and asking for less would only slow the node down.
+            let is_path = !self.is_uneven_since(now.saturating_sub(self.delay));
+            self.window = if is_path { self.window.max(WINDOW_FIRST) } else { carried.clamp(WINDOW_MIN, self.window) };
+        } else if self.was_full_since(now.saturating_sub(horizon)) && (self.queued_at.is_none() && k!("FREE", 1) == 1.0 || self.window < k!("GROW", 3) as usize * carried) {
             self.window += 1;
         }
     }
 
-    /// Times the reply to a probe, whose way out was so much longer than it once was.
-    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, longer_out: Time, timers: &Timers, now: Time) {
+    /// Times the reply to a probe that was sent then, or would have been had it not waited on its way out.
+    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, on_way_out: Time, timers: &Timers, now: Time) {
         // No peer gives more than a third of the answers, or a liar could save up its own and hand them in together.
         let mut own = (0..self.answers.len()).filter(|&at| self.answers[at].peer == peer);
         self.answers.remove(own.nth(ANSWERS_MAX / 3 - 1).unwrap_or(ANSWERS_MAX - 1));
         self.answers.retain(|answer| now < answer.sent_at + answer.took + SAMPLE_LIFE);
-        let took = now - sent_at;
-        self.answers.push_front(Answer { peer, sent_at, took, lopsided: took.saturating_sub(longer_out * 2) });
+        self.answers.push_front(Answer { peer, sent_at: sent_at + on_way_out, trip: now - sent_at, took: now - sent_at - on_way_out });
+        let mut delays = Vec::from_iter(self.answers.iter().map(|answer| answer.took));
+        delays.sort_unstable();
         // Liars can be slow, and neighbours behind the same narrow link are quick. Neither are so many.
-        let third = |time: fn(&Answer) -> Time| {
-            let mut times = Vec::from_iter(self.answers.iter().map(time));
-            *times.select_nth_unstable((self.answers.len() - 1) / 3).1
-        };
-        let (delay, lopsided) = (third(|it| it.took), third(|it| it.lopsided));
-        // A queue would have drained in so long, unless pushes keep it standing.
-        let is_lasting = self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE.mul_f64(k!("LIFE", 1));
-        self.least = if is_lasting { lopsided } else { self.least.min(lopsided) };
-        (self.delay, self.queue) = (delay, lopsided - self.least);
+        self.delay = delays[(delays.len() - 1) / 3];
+        self.path = self.path();
+        if self.has_queue(timers) && now >= self.clear_at + SAMPLE_LIFE {
+            // A queue would have drained by now, unless pushes keep it standing.
+            self.path = self.delay;
+        }
         if self.has_queue(timers) {
             self.queued_at = Some(now);
         } else {
             self.clear_at = now;
         }
     }
+}
+
+/// The longest that an answer takes without a queue. Asking for less would cure neither a wait for the processor nor a
+/// delay that most peers have too.
+fn prompt(path: Time, timers: &Timers) -> Time {
+    let path = path.max(timers.trip.of_peers().min(timers.round_trip()));
+    path * 5 / 4 + QUEUE_MIN + timers.lateness()
 }
 
 impl Request {

@@ -49,7 +49,7 @@ impl SyncOnly {
             let is_link_full = if self.is_on() || is_far {
                 is_queued || cx.inflow.was_full_since(since)
             } else {
-                is_queued && lacks_most && (k!("HASQ", 1) == 0.0 || cx.inflow.has_waited(&cx.timers))
+                is_queued && lacks_most && cx.inflow.is_uneven_since(since)
             };
             if is_link_full && sealed_at >= since + wait {
                 self.late_at = Some(sealed_at);

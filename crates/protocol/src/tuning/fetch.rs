@@ -14,6 +14,9 @@ pub(crate) const PIECES_MAX: usize = 128;
 pub(crate) const WINDOW_MIN: usize = 8;
 pub(crate) const WINDOW_FIRST: usize = 96;
 
+/// What the downlink carries is measured over spans of this length, in which a pause's backlog does not count for much.
+pub(crate) const RATE_SPAN: Duration = Duration::from_millis(250);
+
 /// The latest answers, whose delays are compared. With more, a queue would show late, and with fewer, liars could feign one.
 pub(crate) const ANSWERS_MAX: usize = 9;
 

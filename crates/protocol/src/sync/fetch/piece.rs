@@ -156,7 +156,7 @@ impl Piece {
         let has_room = cx.inflow.has_headroom(cx.now)
             && !cx.inflow.was_full_since(cx.now.saturating_sub(cx.timers.retry()));
         let tail = TAIL_FRAGMENTS_MAX * if has_room { 3 } else { 1 };
-        if !self.fragments.is_empty() && missing.len() <= tail {
+        if missing.len() <= tail && (k!("FIRSTCOPY", 1) == 1.0 || !self.fragments.is_empty()) {
             cx.outbox.send_copy([transfer.peer], &request);
         }
         cx.inflow.asked(Subject::Fragments(transfer.peer, self.span.start), count, cx.now);
