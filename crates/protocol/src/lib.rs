@@ -43,3 +43,10 @@ pub use safety::order;
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};
+
+/// A trial's switch, from the bits of `TW`.
+pub fn trial(bit: u32) -> bool {
+    static BITS: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("TW").map_or(0, |it| it.parse().unwrap_or(0)));
+    *BITS & bit != 0
+}

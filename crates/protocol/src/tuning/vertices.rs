@@ -8,7 +8,7 @@ pub const SENSOR_ENTRIES_MAX: usize = 512;
 /// The cap on the entries of a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A
 /// quick pace gets the room of 200 ms, since slow links or disks stretch any round that far.
 pub fn body_bytes_max(params: &Params) -> usize {
-    (1536 * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
+    (if crate::trial(8) { 4608 } else { 1536 } * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
 }
 
 /// The bytes of entries that rounds may carry in a second, which is what the disks are sized for. Small valleys on quick
