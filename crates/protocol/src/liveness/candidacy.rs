@@ -53,7 +53,7 @@ impl Candidacy {
         // would show its ticket after its turn, and unseat an author whose vertex is on its way. These stand only if
         // nobody else does. So does one that has let its turn pass, even if it has since caught up or lost its lane.
         let has_lane = dag.elections().iter().any(|it| it.office().author == Some(cx.me));
-        let is_late = cx.timers.lateness() >= cx.timers.retry() || safety.is_fenced(office.start);
+        let is_late = cx.timers.is_out_of_step() || safety.is_fenced(office.start);
         // At the limit on rounds a vertex carries nothing, and a liar that won for want of rivals could fail term after term.
         let is_free = (!has_lane || is_at_limit) && !cx.timers.trip.is_far();
         let turn_at = *began_at + cx.timers.ticket_delay(ticket.rank(&cx.params));

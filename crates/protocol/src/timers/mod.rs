@@ -72,6 +72,12 @@ impl Timers {
         self.lateness
     }
 
+    /// Whether the node has just lost so much time that it would miss its turn in an election. A retry can be longer than
+    /// any lateness that is remembered, so a real pause counts on every path.
+    pub(crate) fn is_out_of_step(&self) -> bool {
+        self.lateness >= self.retry().min(LATENESS_MAX / 2)
+    }
+
     /// Whether a step has waited long for the processor in the last seconds.
     pub(crate) fn has_run_late(&self, now: Time) -> bool {
         now < self.late_until
