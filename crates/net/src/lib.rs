@@ -9,6 +9,7 @@ mod files;
 mod lookup;
 mod reload;
 mod server;
+pub mod silence;
 mod tcp;
 mod token;
 

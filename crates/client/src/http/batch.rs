@@ -10,11 +10,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
+use tidewatch_net::silence::PATIENCE_MIN;
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
 
-use super::silence::PATIENCE_MIN;
 use super::{Http, lock};
 use crate::api::{BATCH_ENTRIES_MAX, Outcome, Submitted};
 use crate::{Answers, Request};

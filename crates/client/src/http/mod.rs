@@ -3,7 +3,6 @@
 mod batch;
 mod pieces;
 mod pool;
-mod silence;
 
 use std::collections::BTreeMap;
 use std::error::Error;

@@ -21,11 +21,11 @@ use hyper::{Request, Response, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tidewatch_net::silence::Silence;
 use tidewatch_net::{Dialer, Stream, Target, TlsFault};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use super::silence::Silence;
 use super::{HttpError, broken, lock};
 
 /// A connection that has been silent this long is pinged, and closed if as long again brings no reply.

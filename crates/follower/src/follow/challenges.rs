@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::Packet;
 use rumqttc::{AsyncClient, Event};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use super::Mqtt;
-use super::publisher::RECONNECT_AFTER;
+use super::publisher::{Link, RECONNECT_AFTER};
 use crate::state::{Challenge, Secret, wall_ms};
 
 /// A challenge is named in the states of this long.
@@ -51,15 +51,25 @@ struct Notes {
 }
 
 impl Challenges {
-    pub(super) fn listen(mqtt: &Mqtt, secret: Secret) -> Self {
+    /// A subscriber cannot tell a dead connection from a quiet one. So it takes a new one whenever the `state`'s is lost.
+    pub(super) fn listen(mqtt: &Mqtt, secret: Secret, mut state: watch::Receiver<Link>) -> Self {
         let mut options = mqtt.broker.options(&format!("tidewatch-follow-{}.challenge", mqtt.prefix));
         options.set_max_packet_size(Some(PACKET_BYTES_MAX));
         let (client, mut events) = AsyncClient::builder(options).capacity(1).build();
         let (topic, heard) = (Challenge::topic(&mqtt.prefix), Arc::<Heard>::default());
         let (mut connection, noted) = (JoinSet::new(), heard.clone());
         connection.spawn(async move {
+            let mut losses = 0;
             loop {
-                match events.poll().await {
+                let event = tokio::select! {
+                    event = events.poll() => event,
+                    Ok(link) = state.wait_for(|link| link.losses > losses) => {
+                        losses = link.losses;
+                        events.clean();
+                        continue;
+                    }
+                };
+                match event {
                     Ok(Event::Incoming(Packet::ConnAck(_))) => {
                         _ = client.try_subscribe(&topic, QoS::AtMostOnce)
                     }

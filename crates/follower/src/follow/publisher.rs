@@ -1,10 +1,12 @@
 //! Messages to an MQTT broker, each delivered at least once. None is retained.
 
+use std::io;
 use std::time::Duration;
 
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish};
 use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, PublishNoticeError, PublishOptions};
+use tidewatch_mqtt::Watchdog;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -28,6 +30,8 @@ pub(super) struct Publisher {
 pub(super) struct Link {
     /// `None` until the first try has ended.
     pub(super) is_up: Option<bool>,
+    /// How often it has been up and then lost.
+    pub(super) losses: u64,
     /// The largest packet, and the most unacknowledged messages, that the broker last said it takes.
     packet_bytes_max: Option<u32>,
     pub(super) in_flight_max: Option<u16>,
@@ -41,6 +45,21 @@ pub(super) type Message = (String, String);
 impl Publisher {
     /// The client id is `tidewatch-follow-PREFIX`, and then `suffix`.
     pub(super) fn connect(mqtt: &Mqtt, suffix: &str, notify: Notify) -> Result<Self, FollowError> {
+        Self::start(mqtt, suffix, None, notify)
+    }
+
+    /// For the state, which cannot wait for pings to find a connection dead. It has the plain client id, since a broker
+    /// that knows no other must still get the state.
+    pub(super) fn for_states(mqtt: &Mqtt, notify: Notify) -> Result<Self, FollowError> {
+        Self::start(mqtt, "", Some(Watchdog::default()), notify)
+    }
+
+    fn start(
+        mqtt: &Mqtt,
+        suffix: &str,
+        watchdog: Option<Watchdog>,
+        notify: Notify,
+    ) -> Result<Self, FollowError> {
         if !rumqttc::valid_topic(&mqtt.prefix) {
             return Err(FollowError::Broker(format!("`{}` cannot begin a topic", mqtt.prefix)));
         }
@@ -48,7 +67,7 @@ impl Publisher {
         let (client, events) =
             AsyncClient::builder(options).capacity(QUEUED_MAX).try_build().map_err(refused)?;
         let (mut connection, link) = (JoinSet::new(), watch::Sender::default());
-        connection.spawn(stay_connected(events, link.clone(), notify));
+        connection.spawn(stay_connected(events, watchdog, link.clone(), notify));
         Ok(Self { client, prefix: mqtt.prefix.clone(), link, _connection: connection })
     }
 
@@ -93,26 +112,40 @@ impl Publisher {
     }
 }
 
-async fn stay_connected(mut events: EventLoop, link: watch::Sender<Link>, notify: Notify) {
+async fn stay_connected(
+    mut events: EventLoop,
+    mut watchdog: Option<Watchdog>,
+    link: watch::Sender<Link>,
+    notify: Notify,
+) {
     let mut away = false;
     loop {
-        let event = events.poll().await;
+        let event = match &mut watchdog {
+            Some(watchdog) => watchdog.poll(&mut events).await,
+            None => events.poll().await,
+        };
         if let Ok(Event::Incoming(Packet::ConnAck(welcome))) = &event {
             let said = welcome.properties.as_ref();
             let (packet_bytes_max, in_flight_max) =
                 said.map_or((None, None), |it| (it.max_packet_size, it.receive_max));
-            link.send_replace(Link { is_up: Some(true), packet_bytes_max, in_flight_max, round_trip: None });
+            link.send_modify(|link| {
+                *link =
+                    Link { is_up: Some(true), packet_bytes_max, in_flight_max, round_trip: None, ..*link };
+            });
         }
         match event {
             Ok(_) if std::mem::take(&mut away) => notify("the broker is back".into()),
             Ok(_) => {}
             Err(ConnectionError::RequestsDone) => return,
             Err(error) => {
-                link.send_modify(|link| link.is_up = Some(false));
+                link.send_modify(|link| link.losses += u64::from(link.is_up.replace(false) == Some(true)));
                 if !std::mem::replace(&mut away, true) {
                     notify(format!("waiting for the broker: {error}"));
                 }
-                tokio::time::sleep(RECONNECT_AFTER).await;
+                // A silence has been waited out already.
+                if !matches!(&error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::TimedOut) {
+                    tokio::time::sleep(RECONNECT_AFTER).await;
+                }
             }
         }
     }

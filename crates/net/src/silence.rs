@@ -5,31 +5,39 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// It leaves a follower time for a new connection before its view goes stale.
-pub(super) const PATIENCE_MIN: Duration = Duration::from_millis(1_500);
+pub const PATIENCE_MIN: Duration = Duration::from_millis(1_500);
 
 /// How long a server has left requests without a byte.
 #[derive(Default)]
-pub(super) struct Silence {
+pub struct Silence {
     /// Whether it has granted a request. Until then a new connection would do no better, so an outage costs only one.
-    pub(super) has_served: bool,
+    pub has_served: bool,
     since: Option<Instant>,
     /// How long the last silence took to end.
     last: Duration,
 }
 
 impl Silence {
-    pub(super) fn ask(&mut self, now: Instant) {
+    /// A request has left.
+    pub fn ask(&mut self, now: Instant) {
         self.since.get_or_insert(now);
     }
 
-    pub(super) fn hear(&mut self, now: Instant) {
+    /// The server has sent something.
+    pub fn hear(&mut self, now: Instant) {
         if let Some(since) = self.since.take() {
             self.last = now - since;
         }
     }
 
-    pub(super) fn is_too_long(&self, now: Instant) -> bool {
-        self.has_served && self.since.is_some_and(|since| now - since > PATIENCE_MIN.max(2 * self.last))
+    /// When to give the connection up, unless the server is heard before.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.since.filter(|_| self.has_served).map(|since| since + PATIENCE_MIN.max(2 * self.last))
+    }
+
+    /// Whether the [deadline](Self::deadline) has passed.
+    pub fn is_too_long(&self, now: Instant) -> bool {
+        self.deadline().is_some_and(|deadline| now > deadline)
     }
 }
 
