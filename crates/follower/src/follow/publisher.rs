@@ -35,6 +35,8 @@ pub(super) struct Link {
     /// The largest packet, and the most unacknowledged messages, that the broker last said it takes.
     packet_bytes_max: Option<u32>,
     pub(super) in_flight_max: Option<u16>,
+    /// Whether it last said that it takes nothing above QoS 0.
+    lacks_qos_1: bool,
     /// The least time that it has taken to acknowledge a message, since it was last away.
     pub(super) round_trip: Option<Duration>,
 }
@@ -76,13 +78,13 @@ impl Publisher {
     }
 
     /// It returns once the broker has them all, however long it is away.
-    /// It fails if the broker refuses one, or has said that it takes none so large.
+    /// It fails if the broker refuses one, or has said that it takes no such message.
     pub(super) async fn publish(&self, mut messages: &[Message]) -> Result<(), FollowError> {
         while !messages.is_empty() {
             let (mut notices, start) = (Vec::new(), Instant::now());
             for (topic, payload) in messages {
                 let (topic, options) = (format!("{}/{topic}", self.prefix), PublishOptions::at_least_once());
-                self.check_size(&topic, payload)?;
+                self.check(&topic, payload)?;
                 let queued = self.client.publish_tracked(topic, payload.clone(), options);
                 notices.push(queued.await.map_err(refused)?);
             }
@@ -103,8 +105,11 @@ impl Publisher {
         Ok(())
     }
 
-    /// A packet that is too large would end the connection, at every try.
-    fn check_size(&self, topic: &str, payload: &str) -> Result<(), FollowError> {
+    /// A packet that is past the broker's limits would end the connection, at every try.
+    fn check(&self, topic: &str, payload: &str) -> Result<(), FollowError> {
+        if self.link.borrow().lacks_qos_1 {
+            return Err(FollowError::Broker("its Maximum QoS is 0, and a follower needs 1".into()));
+        }
         let packet = Publish { pkid: 1, ..Publish::new(topic, QoS::AtLeastOnce, payload.to_owned(), None) };
         let (size, most) = (packet.size(), self.link.borrow().packet_bytes_max.unwrap_or(u32::MAX) as usize);
         let why = || format!("a message to {topic} is over the broker's maximum packet size of {most} bytes");
@@ -128,9 +133,16 @@ async fn stay_connected(
             let said = welcome.properties.as_ref();
             let (packet_bytes_max, in_flight_max) =
                 said.map_or((None, None), |it| (it.max_packet_size, it.receive_max));
+            let lacks_qos_1 = said.is_some_and(|it| it.max_qos == Some(0));
             link.send_modify(|link| {
-                *link =
-                    Link { is_up: Some(true), packet_bytes_max, in_flight_max, round_trip: None, ..*link };
+                *link = Link {
+                    is_up: Some(true),
+                    packet_bytes_max,
+                    in_flight_max,
+                    lacks_qos_1,
+                    round_trip: None,
+                    losses: link.losses,
+                };
             });
         }
         match event {

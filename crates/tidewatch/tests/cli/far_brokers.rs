@@ -96,3 +96,17 @@ fn a_far_broker_that_takes_few_connections_misses_no_entry() {
     let (_, notices) = export(12, 3);
     assert!(notices.iter().any(|it| it.contains("the export may fall behind")), "{notices:#?}");
 }
+
+#[test]
+fn a_follower_names_a_broker_that_takes_only_qos_0_and_goes_on_once_it_takes_more() {
+    let site = Site::start();
+    let mut broker = Mosquitto::with_settings(&site, "lossy", "allow_anonymous true\nmax_qos 0");
+    site.submit(0, "level=1");
+    let mut follower = site.spawn(&format!("follow --rules rules.toml --mqtt {}", broker.address));
+    follower.wait_for("the state does not go out: cannot publish: its Maximum QoS is 0");
+    follower.wait_for("the export waits: cannot publish: its Maximum QoS is 0");
+
+    site.write("lossy.conf", &site.read("lossy.conf").replace("max_qos 0", ""));
+    broker.restart();
+    broker.states().wait_for("ford-high");
+}
