@@ -1,0 +1,79 @@
+//! Programs behind a NAT that forgets their connections, or picks their ports.
+
+use std::net::SocketAddr;
+use std::thread::sleep;
+use std::time::Duration;
+
+use tidewatch_node::Condition;
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::gates::{ALERT, CLEAR, wait_for_answer};
+use crate::harness::Site;
+use crate::mosquitto::Mosquitto;
+
+const PINGREQ: [u8; 2] = [0xc0, 0];
+const PINGRESP: [u8; 2] = [0xd0, 0];
+
+/// Carries each connection to the broker, until the next change of `forgetting`.
+async fn nat(listener: TcpListener, broker: SocketAddr, forgetting: watch::Sender<()>) -> io::Result<()> {
+    loop {
+        let near = listener.accept().await?.0;
+        tokio::spawn(carry(near, TcpStream::connect(broker).await?, forgetting.subscribe()));
+    }
+}
+
+/// A forgotten connection still has its pings answered, so that a client which waits for them to fail waits for ever.
+async fn carry(
+    mut near: TcpStream,
+    mut far: TcpStream,
+    mut forgetting: watch::Receiver<()>,
+) -> io::Result<()> {
+    tokio::select! {
+        ended = io::copy_bidirectional(&mut near, &mut far) => return ended.map(drop),
+        _ = forgetting.changed() => {}
+    }
+    let mut bytes = Vec::with_capacity(1 << 16);
+    while near.read_buf(&mut bytes).await? > 0 {
+        if bytes.ends_with(&PINGREQ) {
+            near.write_all(&PINGRESP).await?;
+        }
+        bytes.clear();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forgotten_follower_answers_its_gate_again_without_waiting_for_pings() {
+    let (site, runtime) = (Site::start(), Runtime::new().unwrap());
+    let (broker, forgetting) = (Mosquitto::start(&site), watch::Sender::new(()));
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let near = listener.local_addr().unwrap();
+    runtime.spawn(nat(listener, broker.address, forgetting.clone()));
+    site.write("secret", "sixteen bytes or more");
+    let mut follower = site.spawn(&format!("follow --rules rules.toml --mqtt {near} --secret secret"));
+    let ask = format!("ford-high --mqtt {} --secret secret", broker.address);
+    site.submit(0, "level=1");
+    // The second answer shows that the first state's acknowledgement has reached the follower.
+    (0..2).for_each(|_| wait_for_answer(&site, &ask, CLEAR, ""));
+
+    forgetting.send_replace(());
+    site.submit(0, "level=4");
+    follower.wait_for("it has stopped answering");
+    wait_for_answer(&site, &ask, ALERT, "");
+}
+
+/// Its peers see its datagrams come from another port than the roster's, and nothing listens at that one.
+#[test]
+#[should_panic(expected = "its peers answer to the roster's port")]
+fn known_issue_a_node_is_answered_where_its_datagrams_come_from() {
+    let mut site = Site::laid_out();
+    site.write("node-3/node.toml", &format!("udp = \"127.0.0.1:0\"\n{}", site.read("node-3/node.toml")));
+    (0..4).for_each(|node| site.start_node(node));
+    site.submit(0, "level=1");
+    sleep(Duration::from_secs(2));
+    let condition = site.wait_for_status(3, |_| true).condition;
+    assert!(condition != Condition::Asking, "its peers answer to the roster's port");
+}
