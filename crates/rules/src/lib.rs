@@ -15,6 +15,7 @@
 //! A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
 mod calm;
+pub mod dating;
 mod ebb;
 mod enrolled;
 mod file;

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use tidewatch_proof::{Entry, LogTime, Mark, Round};
-use tidewatch_rules::{Alert, Record, Watch};
+
+use crate::{Alert, Record, Watch};
 
 /// No round appends so many. So an entry that is further from the next mark is from before the log had marks.
 const ROUND_ENTRIES_MAX: usize = 1 << 16;
 
 /// Holds a round's entries until its mark has come.
-pub(crate) struct Dater {
+pub struct Dater {
     /// The index of the first that is held.
     next: u64,
     held: Vec<Entry>,
@@ -19,31 +20,35 @@ pub(crate) struct Dater {
 
 /// Entries of one log time.
 #[derive(Clone)]
-pub(crate) struct Stretch {
-    pub(crate) from: u64,
-    pub(crate) entries: Vec<Entry>,
-    pub(crate) time: LogTime,
+pub struct Stretch {
+    /// The index of the first.
+    pub from: u64,
+    /// The entries, of which only the last can be a mark.
+    pub entries: Vec<Entry>,
+    /// Their log time.
+    pub time: LogTime,
     /// The round that `time` is known to follow, and the index after it if that is news.
-    pub(crate) dated: (Round, Option<u64>),
+    pub dated: (Round, Option<u64>),
 }
 
 impl Dater {
-    pub(crate) fn new(next: u64) -> Self {
+    /// For the log from this index on.
+    pub fn new(next: u64) -> Self {
         Self { next, held: Vec::new(), undated: VecDeque::new() }
     }
 
     /// The first index that it has not passed on.
-    pub(crate) fn dated_until(&self) -> u64 {
+    pub fn dated_until(&self) -> u64 {
         self.next
     }
 
     /// The first index that it has not been given.
-    pub(crate) fn end(&self) -> u64 {
+    pub fn end(&self) -> u64 {
         self.next + self.held.len() as u64
     }
 
     /// Takes the next entries, and whether they are known to end a round.
-    pub(crate) fn push(&mut self, entries: Vec<Entry>, ends_round: bool) -> Vec<Stretch> {
+    pub fn push(&mut self, entries: Vec<Entry>, ends_round: bool) -> Vec<Stretch> {
         let mut stretches = Vec::new();
         for entry in entries {
             let mark = entry.mark();
@@ -73,17 +78,18 @@ impl Dater {
 }
 
 impl Stretch {
-    pub(crate) fn end(&self) -> u64 {
+    /// The index after its last entry.
+    pub fn end(&self) -> u64 {
         self.from + self.entries.len() as u64
     }
 
     /// Gives a watch its entries from `from` on, and its time.
-    pub(crate) fn run(&self, watch: &mut Watch, from: u64) -> Vec<Alert> {
+    pub fn run(&self, watch: &mut Watch, from: u64) -> Vec<Alert> {
         self.run_and_look(watch, from, |_, _| {})
     }
 
     /// The same, with a look at the watch after each of its gauges' records.
-    pub(crate) fn run_and_look(
+    pub fn run_and_look(
         &self,
         watch: &mut Watch,
         from: u64,
