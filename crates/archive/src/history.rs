@@ -6,23 +6,12 @@
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, LogTime, SensorId, SensorState};
+use tidewatch_proof::{Dated, Entry, LogTime, SensorId, SensorState};
 
 use crate::{Archive, Error, Result};
 
 /// The segments whose parts are on their way at once.
 const READ_AHEAD: usize = 8;
-
-/// A sensor's entry, with its place in the log.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Dated {
-    /// Its index.
-    pub index: u64,
-    /// Its log time. It has none if it is older than the log's time, or if the archive ends before its mark.
-    pub time: LogTime,
-    /// The entry.
-    pub entry: Entry,
-}
 
 /// Follows one sensor along the log.
 #[derive(Default)]

@@ -20,7 +20,6 @@ mod upkeep;
 pub use archive::{Archive, SEGMENT_ENTRIES};
 pub use copier::{Copier, Source};
 pub use error::{Error, Result};
-pub use history::Dated;
 pub use made_up::MadeUpLog;
 pub use objects::Place;
 pub use segment::{Header, Segment};

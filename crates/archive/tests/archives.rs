@@ -8,8 +8,8 @@ use futures_util::TryStreamExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
-use tidewatch_archive::{Archive, Copier, Dated, Error, MadeUpLog, Place, Result, Source};
-use tidewatch_proof::{Change, Entry, SensorId, SensorStatus, Valley};
+use tidewatch_archive::{Archive, Copier, Error, MadeUpLog, Place, Result, Source};
+use tidewatch_proof::{Change, Dated, Entry, SensorId, SensorStatus, Valley};
 
 const SEGMENT: u64 = 512;
 

@@ -200,6 +200,13 @@ impl Entry {
         Ok((entry, rest))
     }
 
+    /// The writer and the length of the entry at the start of `bytes`, without the cost of reading it.
+    pub fn skim(bytes: &[u8]) -> Option<(SensorId, usize)> {
+        let header = bytes.first_chunk::<HEADER_BYTES>()?;
+        let writer = SensorId(u32::from_le_bytes(*header[SENSOR_AT..].first_chunk()?));
+        Some((writer, length(header).ok()?))
+    }
+
     /// The payload and the signature.
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {

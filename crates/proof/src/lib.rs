@@ -11,6 +11,7 @@ mod entry;
 mod epoch;
 mod error;
 pub mod hex_list;
+mod history;
 mod ids;
 mod keys;
 mod log_time;
@@ -39,6 +40,7 @@ pub use epoch::{
     Staged, Staging, Successor, Terms, TextId, Transition,
 };
 pub use error::{Error, Result};
+pub use history::{Dated, Point};
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
 pub use log_time::LogTime;

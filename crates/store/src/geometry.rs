@@ -16,6 +16,8 @@ pub(crate) struct Geometry {
     pub(crate) hot_pieces: usize,
     /// The pieces between two snapshots: about a minute of a busy valley.
     pub(crate) snapshot_pieces: u64,
+    /// The entries for each sensor between two marks whose states are kept. A state takes 84 bytes.
+    pub(crate) state_entries: u64,
 }
 
 impl Default for Geometry {
@@ -27,6 +29,7 @@ impl Default for Geometry {
             volume_pieces: 1 << 15,
             hot_pieces: 32,
             snapshot_pieces: 256,
+            state_entries: 256,
         }
     }
 }

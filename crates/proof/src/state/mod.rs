@@ -75,7 +75,7 @@ pub struct StateProof {
     #[serde(with = "hex_list")]
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub path: Vec<Hash>,
-    /// The receipt of the last entry under the seal, which is a mark.
+    /// The receipt of that mark. Unless the state is a past one, it is the last entry under the seal.
     pub mark: Receipt,
 }
 
@@ -89,10 +89,16 @@ impl StateProof {
 
     /// Checks the paths alone, for a caller that has checked this seal before.
     pub fn verify_paths(&self) -> Result<Mark> {
-        self.mark.verify_path()?;
+        let mark = self.verify_past_paths()?;
         // An earlier mark would pass an old state off under a new seal.
         let is_last = self.mark.index + 1 == self.mark.seal.head.size;
-        let mark = self.mark.entry.mark().filter(|_| is_last).ok_or(Error::WrongMark)?;
+        is_last.then_some(mark).ok_or(Error::WrongMark)
+    }
+
+    /// The same for a state at any mark under the seal.
+    pub fn verify_past_paths(&self) -> Result<Mark> {
+        self.mark.verify_path()?;
+        let mark = self.mark.entry.mark().ok_or(Error::WrongMark)?;
         let root = StateTree::root_by_path(self.sensor, &self.state, &self.path);
         (root == Some(mark.state)).then_some(mark).ok_or(Error::WrongState)
     }

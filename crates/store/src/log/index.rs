@@ -11,7 +11,7 @@ use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
 use super::Floor;
-use super::layout::Node;
+use super::layout::{Node, entries_of};
 use super::piece::{Piece, Place, Summary};
 use super::tables::{ROW_SENSORS, Table};
 use super::volumes::{Frame, Part, ReadAhead, Volumes};
@@ -94,6 +94,11 @@ impl<'a> Index<'a> {
     pub(super) fn entries(&mut self, piece: u64) -> Option<Vec<Entry>> {
         let start = self.summary(piece)?.start;
         self.unless_damaged(piece, self.frame(piece, start)?.entries())
+    }
+
+    pub(super) fn skim(&mut self, piece: u64, writers: [SensorId; 2]) -> Option<Vec<(u64, Entry)>> {
+        let start = self.summary(piece)?.start;
+        self.unless_damaged(piece, self.frame(piece, start)?.skim(entries_of(piece).start, writers))
     }
 
     /// A piece with its hashes, which must lead to the root that was noted when it was stored.

@@ -8,6 +8,7 @@
 mod checkpoint;
 mod dates;
 mod floor;
+mod history;
 mod index;
 mod inspection;
 mod layout;
@@ -19,6 +20,7 @@ mod piece;
 mod reader;
 mod recall;
 mod scan;
+mod states;
 mod tables;
 mod unwritten;
 mod view;
@@ -29,6 +31,7 @@ use parking_lot::Mutex;
 
 pub(crate) use checkpoint::{CHECKPOINT, Checkpoint, StoredSeal, StoredSensor, StoredState};
 pub use floor::Floor;
+pub use history::Run;
 pub use inspection::Inspection;
 pub use loans::Want;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
@@ -42,6 +45,7 @@ struct Shared {
     /// Never held during a call to the disk.
     view: Mutex<view::View>,
     unwritten: unwritten::Unwritten,
+    states: states::UnwrittenStates,
     /// What the next checkpoint raises the floor to.
     next_floor: Mutex<Option<Floor>>,
     loans: Mutex<loans::Loans>,

@@ -95,6 +95,17 @@ impl Piece {
         own.map(move |(place, _)| (number * PIECE_ENTRIES + place as u64, &self.entries[place]))
     }
 
+    /// The same for two writers, in the log's order.
+    pub(super) fn of_writers(&self, number: u64, writers: [SensorId; 2]) -> Vec<(u64, Entry)> {
+        let all = (number * PIECE_ENTRIES..).zip(&self.sensors).zip(&self.entries);
+        let theirs = all.filter(|((_, writer), _)| writers.contains(writer));
+        theirs.map(|((index, _), entry)| (index, entry.clone())).collect()
+    }
+
+    pub(super) fn may_hold(&self, sensor: SensorId) -> bool {
+        self.filter.may_hold(sensor)
+    }
+
     /// The hash of a complete, aligned range of the log that lies within this piece.
     pub(super) fn subtree(&self, range: &Range<u64>) -> Option<Hash> {
         let last = (range.end - 1) % PIECE_ENTRIES;

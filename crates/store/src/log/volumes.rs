@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewatch_proof::{Entry, Hash};
+use tidewatch_proof::{Entry, Hash, SensorId};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Floor;
@@ -47,6 +47,8 @@ pub(super) enum Part {
     Index,
     /// Nothing waits for this one, so it is never synced. The scrub fills in what it lacks.
     Roots,
+    /// The sensors' states at some marks. It is never synced either.
+    States,
     /// A table other than the first.
     Table(usize),
 }
@@ -114,7 +116,7 @@ impl Volumes {
     }
 
     pub(super) fn parts(&self) -> impl Iterator<Item = Part> + use<> {
-        [Part::Entries, Part::Index, Part::Roots]
+        [Part::Entries, Part::Index, Part::Roots, Part::States]
             .into_iter()
             .chain((1..self.tables.all().len()).map(Part::Table))
     }
@@ -179,7 +181,8 @@ impl Volumes {
     }
 
     pub(super) fn sync_volume(&self, volume: u64, job: &mut Operations) {
-        for part in self.parts().filter(|&part| part != Part::Roots && !self.is_dropped(volume)) {
+        let is_synced = |part| !matches!(part, Part::Roots | Part::States);
+        for part in self.parts().filter(|&part| is_synced(part) && !self.is_dropped(volume)) {
             let unopened = || self.files.create_later(&part.file_name(volume));
             job.sync(&self.opened(part, volume).unwrap_or_else(unopened));
         }
@@ -263,6 +266,7 @@ impl Part {
             Self::Entries => format!("log-{volume:06}.entries"),
             Self::Index => format!("log-{volume:06}.index"),
             Self::Roots => format!("log-{volume:06}.roots"),
+            Self::States => format!("log-{volume:06}.states"),
             Self::Table(number) => format!("log-{volume:06}.table-{number}"),
         }
     }
@@ -273,6 +277,19 @@ impl Frame {
     pub(super) fn bytes(entries: &[Entry]) -> u64 {
         (LENGTH_BYTES + entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + CHECKSUM_BYTES)
             as u64
+    }
+
+    /// The entries of these writers, with their indices if the piece's first has `start`.
+    pub(super) fn skim(&self, start: u64, writers: [SensorId; 2]) -> Option<Vec<(u64, Entry)>> {
+        let (mut rest, mut found) = (&self.wrapped[..], Vec::new());
+        for index in start..start + PIECE_ENTRIES {
+            let (writer, length) = Entry::skim(rest)?;
+            let bytes = rest.split_off(..length)?;
+            if writers.contains(&writer) {
+                found.push((index, Entry::parse(bytes).ok()?));
+            }
+        }
+        Some(found)
     }
 
     pub(super) fn entries(&self) -> Option<Vec<Entry>> {

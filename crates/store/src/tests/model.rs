@@ -20,6 +20,7 @@ pub(super) const SENSORS: u32 = 70;
 pub(super) const GEOMETRY: Geometry = Geometry {
     rows: 1,
     snapshot_pieces: 2,
+    state_entries: 256,
     segment_bytes: 8192,
     span_pieces: 2,
     volume_pieces: 5,

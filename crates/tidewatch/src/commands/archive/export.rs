@@ -4,10 +4,10 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
-use tidewatch_archive::{Archive, Dated};
+use tidewatch_archive::Archive;
 use tidewatch_follower::export::{Format, Logged};
-use tidewatch_proof::Entry;
 use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Dated, Entry};
 
 use super::Stored;
 use crate::commands::tail::find_sensor;
