@@ -57,7 +57,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let valley = Valley::new([1; 32], 4, 4).expect("four nodes make a valley");
     let sign = |payload: Payload| valley.sensors[0].sign(&valley.roster.params().network, &payload);
     let log = (1..=3)
-        .map(|number| sign(reading(0, number).payload().expect("it is a reading")))
+        .map(|number| sign(reading(0, number).payloads().next().expect("it is a reading")))
         .collect::<Result<Vec<_>, _>>();
     let log = log.expect("a reading can be signed");
     Truth { seal: valley.seal(head(1, &log)), valley, log }

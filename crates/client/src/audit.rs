@@ -187,7 +187,7 @@ impl Pass<'_, '_> {
                 .iter_mut()
                 .try_for_each(|state| state.check(index, entry))
                 .map_err(|_| Flaw::FalseMark(index))?;
-            self.readings += u64::from(entry.is_reading());
+            self.readings += entry.reading_count() as u64;
             self.frontier.push(entry.leaf());
             self.meet_claims();
         }

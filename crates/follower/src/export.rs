@@ -1,10 +1,11 @@
-//! The log in the forms that other systems read. Every form carries each entry's index.
+//! The log in the forms that other systems read. Each reading stands alone in them, with a place that no other has.
 
+use std::fmt;
 use std::io::{self, Write};
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 use tidewatch_proof::{Entry, Kind, Payload, Reading, Roster, SensorId};
 
@@ -41,18 +42,26 @@ impl FromStr for Format {
     }
 }
 
-/// A sensor's entry at its place in the log.
-#[derive(Clone, Copy)]
+/// A reading or a gap at its place in the log.
 pub struct Logged<'a> {
     /// For the gauges' names.
     roster: &'a Roster,
-    index: u64,
+    index: Place,
     entry: &'a Entry,
+    payload: Payload,
+}
+
+/// An entry's index, and for a reading in a pack its row from 1, as two decimals. Programs drop repeats by this figure,
+/// so the readings of a pack must not share one.
+#[derive(Clone, Copy)]
+struct Place {
+    index: u64,
+    row: Option<u8>,
 }
 
 #[derive(Serialize)]
 struct JsonLine<'a> {
-    index: u64,
+    index: Place,
     sensor: SensorId,
     gauge: &'a str,
     number: u64,
@@ -67,8 +76,8 @@ impl Format {
         if self == Self::Csv { writeln!(out, "{}", CSV_HEADER.join(",")) } else { Ok(()) }
     }
 
-    /// Writes one entry, as whole lines.
-    pub fn write(self, out: &mut dyn Write, logged: Logged<'_>) -> io::Result<()> {
+    /// Writes one reading or gap, as whole lines.
+    pub fn write(self, out: &mut dyn Write, logged: &Logged<'_>) -> io::Result<()> {
         match self {
             Self::Text => writeln!(out, "{}", logged.text()),
             Self::Json => writeln!(out, "{}", logged.json()),
@@ -79,9 +88,20 @@ impl Format {
 }
 
 impl<'a> Logged<'a> {
-    /// `None` for a mark or an order, which exports leave out.
-    pub fn new(roster: &'a Roster, index: u64, entry: &'a Entry) -> Option<Self> {
-        entry.is_of_sensor().then_some(Self { roster, index, entry })
+    /// All that an entry holds. Exports leave marks and orders out.
+    pub fn all(roster: &'a Roster, index: u64, entry: &'a Entry) -> impl Iterator<Item = Self> {
+        entry.payloads().zip(1..).map(move |(payload, row)| {
+            let index = Place { index, row: entry.is_pack().then_some(row) };
+            Self { roster, index, entry, payload }
+        })
+    }
+
+    /// A reading's date.
+    pub fn time_ms(&self) -> Option<u64> {
+        match &self.payload {
+            Payload::Reading(reading) => Some(reading.time_ms),
+            Payload::Gap(_) => None,
+        }
     }
 
     /// Whose entry it is.
@@ -91,41 +111,41 @@ impl<'a> Logged<'a> {
 
     /// One line for people.
     pub fn text(&self) -> String {
-        let content = match self.payload() {
+        let content = match &self.payload {
             Payload::Gap(gap) => format!("gap from #{}", gap.from),
             Payload::Reading(reading) => {
                 let measurements: Vec<_> = reading.measurements.iter().map(ToString::to_string).collect();
                 format!("{}  {}", timestamp(reading.time_ms), measurements.join(" "))
             }
         };
-        format!("{:>8}  {} #{}  {content}", self.index, self.gauge(), self.entry.number())
+        format!("{:>8}  {} #{}  {content}", self.index, self.gauge(), self.number())
     }
 
     /// One JSON object.
     pub fn json(&self) -> String {
-        let content = match self.payload() {
+        let content = match &self.payload {
             Payload::Gap(gap) => json!({ "gap": { "from": gap.from, "to": gap.to } }),
             Payload::Reading(Reading { time_ms, measurements, .. }) => {
                 let measurements = measurements.iter().map(|measured| {
                     let kind = measured.kind;
                     json!({ "kind": kind.to_string(), "value": measured.to_f64(), "unit": kind.unit() })
                 });
-                json!({ "time": timestamp(time_ms), "measurements": measurements.collect::<Value>() })
+                json!({ "time": timestamp(*time_ms), "measurements": measurements.collect::<Value>() })
             }
         };
         let (index, entry, gauge) = (self.index, self.entry, self.gauge());
-        let line = JsonLine { index, sensor: entry.sensor(), gauge, number: entry.number(), content, entry };
+        let line = JsonLine { index, sensor: entry.sensor(), gauge, number: self.number(), content, entry };
         serde_json::to_string(&line).expect("every field has a form in JSON")
     }
 
     /// A gap is one row of kind `gap`, whose value is the first number that it covers.
     fn csv(&self) -> io::Result<Vec<u8>> {
-        let (index, sensor, number) = (self.index, self.entry.sensor(), self.entry.number());
+        let (index, sensor, number) = (self.index, self.entry.sensor(), self.number());
         // A spreadsheet would run such a name as a formula.
         let guard = if self.gauge().trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         let gauge = &format!("{guard}{}", self.gauge());
         let mut rows = csv::Writer::from_writer(Vec::new());
-        match self.payload() {
+        match &self.payload {
             Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
             Payload::Reading(reading) => {
                 let time = timestamp(reading.time_ms);
@@ -144,9 +164,9 @@ impl<'a> Logged<'a> {
         let base = self.senml_name();
         let mut pack = vec![
             json!({ "bn": base, "n": "index", "v": self.index }),
-            json!({ "n": "number", "v": self.entry.number() }),
+            json!({ "n": "number", "v": self.number() }),
         ];
-        match self.payload() {
+        match &self.payload {
             Payload::Gap(gap) => pack.push(json!({ "n": "gap_from", "v": gap.from })),
             Payload::Reading(reading) => {
                 if (SENML_TIME_MS_MIN..=TIME_MS_MAX).contains(&reading.time_ms) {
@@ -190,12 +210,33 @@ impl<'a> Logged<'a> {
         if is_taken { format!("tidewatch:{name}/{own}:") } else { format!("tidewatch:{name}:") }
     }
 
-    fn payload(&self) -> Payload {
-        self.entry.payload().expect("it was made of a sensor's entry")
+    fn number(&self) -> u64 {
+        match &self.payload {
+            Payload::Reading(reading) => reading.number,
+            Payload::Gap(gap) => gap.to,
+        }
     }
 
     fn gauge(&self) -> &str {
         gauge_name(self.roster, self.entry.sensor())
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.row {
+            Some(row) => out.pad(&format!("{}.{row:02}", self.index)),
+            None => self.index.fmt(out),
+        }
+    }
+}
+
+impl Serialize for Place {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.row {
+            Some(row) => serializer.serialize_f64((self.index as f64 * 100.0 + f64::from(row)) / 100.0),
+            None => serializer.serialize_u64(self.index),
+        }
     }
 }
 

@@ -128,8 +128,8 @@ impl<'a> Case<'a> {
         let reading = self
             .tipping
             .entry
-            .reading()
-            .filter(|it| rule.gauges.contains_key(&it.sensor))
+            .readings()
+            .find(|it| rule.gauges.contains_key(&it.sensor))
             .ok_or_else(not_raised)?;
         let measured = reading.measurements.iter().find(|it| it.kind == rule.kind).ok_or_else(not_raised)?;
         if claim.clears.iter().any(|at| at.0 >= index) || claim.from() > Some(index) {

@@ -104,7 +104,7 @@ impl Log {
     /// The verdicts on a document for one of its readings: if it is an earlier release's, if it says that it rests on an
     /// edit, and if it names the first index 0.
     fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 3] {
-        let reading = |number: u64| self.entries[3 * number as usize].reading().expect("a reading");
+        let reading = |number: u64| self.entries[3 * number as usize].readings().next().expect("a reading");
         let moment = |number| Moment { index: 3 * number, time_ms: reading(number).time_ms };
         [None, Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
             let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];

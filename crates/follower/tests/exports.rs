@@ -22,7 +22,7 @@ fn export(format: Format, payloads: &[Payload]) -> String {
     format.write_header(&mut out).expect("room");
     for (index, payload) in (70..).zip(payloads) {
         let entry = Entry::new(payload, [0; 64]).expect("an entry");
-        format.write(&mut out, Logged::new(&roster, index, &entry).expect("a sensor's")).expect("room");
+        Logged::all(&roster, index, &entry).for_each(|it| format.write(&mut out, &it).expect("room"));
     }
     String::from_utf8(out).expect("text")
 }

@@ -72,7 +72,7 @@ impl Gauge {
             let _turn = if result.is_err() { Some(asking.lock().await) } else { None };
             match reader.confirm(&entry, result).await {
                 // It was logged under the sensor's earlier key.
-                Err(Refused::NumberTaken(receipt)) if receipt.entry.payload() == Some(payload) => {
+                Err(Refused::NumberTaken(receipt)) if receipt.entry.payloads().eq([payload]) => {
                     (held, Some(Ok(*receipt)))
                 }
                 result => (held, Some(result)),

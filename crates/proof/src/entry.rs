@@ -5,9 +5,10 @@
 //! gap      2 | sensor u32 | from u64   | to u64      | signature
 //! order    3 | 2^20 u32   | epoch u64  | 0 u64       | length u8 | body
 //! mark     4 | 2^20+1 u32 | round u64  | time u64    | length u8 | body
+//! pack     5 | sensor u32 | number u64 | time_ms u64 | length u8 | count u8 | rows | signature
 //! ```
 //!
-//! Integers are little-endian. Kind 5 is reserved for packed readings. Kinds from 128 on are reserved for further
+//! Integers are little-endian. Kinds from 128 on are reserved for further
 //! entries that are framed like marks. Those never hold a reading, so they are the only unknown kinds that parse.
 
 use std::cmp::Ordering;
@@ -18,6 +19,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::pack::Rows;
 use crate::params::tagged;
 use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, hex_list, mark, merkle};
 
@@ -25,6 +27,7 @@ const READING: u8 = 1;
 const GAP: u8 = 2;
 const ORDER: u8 = 3;
 pub(crate) const MARK: u8 = 4;
+pub(crate) const PACK: u8 = 5;
 const SKIPPABLE_MIN: u8 = 128;
 const SENSOR_AT: usize = 1;
 /// A reading's number, or a gap's `from`.
@@ -33,9 +36,9 @@ const FIRST_AT: usize = 5;
 const SECOND_AT: usize = 13;
 /// A reading's count, or the end of a gap.
 const COUNT_AT: usize = 21;
-const HEADER_BYTES: usize = COUNT_AT + 1;
+pub(crate) const HEADER_BYTES: usize = COUNT_AT + 1;
 const MEASUREMENT_BYTES: usize = 6;
-const SIGNATURE_BYTES: usize = 64;
+pub(crate) const SIGNATURE_BYTES: usize = 64;
 /// A reading of four measurements.
 const INLINE_BYTES_MAX: usize = HEADER_BYTES + 4 * MEASUREMENT_BYTES + SIGNATURE_BYTES;
 const CUT_SHORT: Error = Error::Entry("it is cut short");
@@ -79,7 +82,7 @@ impl Gap {
     pub const LENGTH_MAX: u64 = 1 << 20;
 }
 
-/// All that a sensor can sign.
+/// What a sensor can say. It signs each alone, or several readings as a [`Pack`](crate::Pack).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Payload {
@@ -89,16 +92,18 @@ pub enum Payload {
     Gap(Gap),
 }
 
-impl Payload {
+/// What a sensor can sign into an entry.
+pub trait Signable {
     /// The signed layout. [`Entry::parse`] judges its limits.
-    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        let start = |tag: u8, sensor: SensorId, first: u64, second: u64| {
-            [&[tag][..], &sensor.0.to_le_bytes(), &first.to_le_bytes(), &second.to_le_bytes()].concat()
-        };
+    fn encode(&self) -> Result<Vec<u8>>;
+}
+
+impl Signable for Payload {
+    fn encode(&self) -> Result<Vec<u8>> {
         match self {
-            Self::Gap(gap) => Ok(start(GAP, gap.sensor, gap.from, gap.to)),
+            Self::Gap(gap) => Ok(header(GAP, gap.sensor, gap.from, gap.to)),
             Self::Reading(reading) => {
-                let mut bytes = start(READING, reading.sensor, reading.number, reading.time_ms);
+                let mut bytes = header(READING, reading.sensor, reading.number, reading.time_ms);
                 bytes.push(u8::try_from(reading.measurements.len()).map_err(|_| BAD_COUNT)?);
                 for measurement in &reading.measurements {
                     bytes.extend([measurement.kind.0, measurement.exponent.cast_unsigned()]);
@@ -112,7 +117,7 @@ impl Payload {
 
 /// A well-formed leaf of the log, whose signature may yet be false. Cheap to clone; hex in JSON.
 ///
-/// Only a sensor's entries have a [`Entry::payload`]. The others have writers that are in no roster.
+/// Only a sensor's entries have [`Entry::payloads`]. The others have writers that are in no roster.
 #[derive(Clone, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
 #[cfg_attr(feature = "openapi", schema(pattern = "^([0-9a-fA-F]{2}){85,182}$"))]
@@ -148,7 +153,7 @@ impl Entry {
         Self::BYTES_MIN - HEADER_BYTES..=Self::BYTES_MAX - HEADER_BYTES;
 
     /// Joins a payload to a signature, without checking the signature.
-    pub fn new(payload: &Payload, signature: [u8; 64]) -> Result<Self> {
+    pub fn new(payload: &dyn Signable, signature: [u8; 64]) -> Result<Self> {
         Self::parse(&[&payload.encode()?[..], &signature].concat())
     }
 
@@ -158,9 +163,8 @@ impl Entry {
     }
 
     pub(crate) fn framed(kind: u8, writer: SensorId, numbers: [u64; 2], body: &[u8]) -> Result<Self> {
-        let (numbers, length) =
-            (numbers.map(u64::to_le_bytes), u8::try_from(body.len()).map_err(|_| BAD_FRAME)?);
-        Self::parse(&[&[kind][..], &writer.0.to_le_bytes(), numbers.as_flattened(), &[length], body].concat())
+        let length = u8::try_from(body.len()).map_err(|_| BAD_FRAME)?;
+        Self::parse(&[&header(kind, writer, numbers[0], numbers[1])[..], &[length], body].concat())
     }
 
     /// Reads exactly one entry.
@@ -190,6 +194,9 @@ impl Entry {
         let (first, last) = (entry.first_number(), entry.number());
         if first == 0 || last > Self::NUMBER_MAX {
             return Err(Error::Entry("numbers run from 1 to 2^63 - 1"));
+        }
+        if entry.is_pack() {
+            entry.rows().check(entry.reading_count())?;
         }
         if first > last || last - first >= Gap::LENGTH_MAX {
             return Err(Error::Entry("a gap covers 1 to 2^20 numbers"));
@@ -225,41 +232,56 @@ impl Entry {
         self.field(self.bytes().len() - SIGNATURE_BYTES)
     }
 
-    /// What its sensor signed. A mark or an order has no payload.
-    pub fn payload(&self) -> Option<Payload> {
-        if !self.is_of_sensor() {
-            return None;
-        }
-        let sensor = self.sensor();
-        let (first, second) = (self.first_number(), u64::from_le_bytes(self.field(SECOND_AT)));
-        if self.is_gap() {
-            return Some(Payload::Gap(Gap { sensor, from: first, to: second }));
-        }
-        let (chunks, _) = self.payload_bytes()[HEADER_BYTES..].as_chunks::<MEASUREMENT_BYTES>();
-        let measurements = chunks.iter().map(|&[kind, exponent, value @ ..]| Measurement {
-            kind: Kind(kind),
-            exponent: exponent.cast_signed(),
-            value: i32::from_le_bytes(value),
-        });
-        Some(Payload::Reading(Reading {
-            sensor,
-            number: first,
-            time_ms: second,
-            measurements: measurements.collect(),
-        }))
+    /// What its sensor says in it: a gap, or each of its readings. A mark or an order has none.
+    pub fn payloads(&self) -> impl Iterator<Item = Payload> {
+        self.gap().map(Payload::Gap).into_iter().chain(self.readings().map(Payload::Reading))
     }
 
-    /// A reading's date, without the cost of decoding it.
+    /// Its readings, oldest first.
+    pub fn readings(&self) -> impl Iterator<Item = Reading> {
+        let mut rows = self.is_pack().then(|| self.rows());
+        self.numbers().take(self.reading_count()).map(move |number| {
+            let (time_ms, measurements) = match &mut rows {
+                Some(rows) => {
+                    (rows.advance().expect("a pack is checked when it is made"), rows.measurements())
+                }
+                None => (u64::from_le_bytes(self.field(SECOND_AT)), self.lone_measurements()),
+            };
+            Reading { sensor: self.sensor(), number, time_ms, measurements }
+        })
+    }
+
+    /// Its reading with this number.
+    pub fn reading(&self, number: u64) -> Option<Reading> {
+        self.readings().find(|reading| reading.number == number)
+    }
+
+    /// How many readings it has.
+    pub fn reading_count(&self) -> usize {
+        match self.bytes()[0] {
+            READING => 1,
+            PACK => self.bytes()[HEADER_BYTES].into(),
+            _ => 0,
+        }
+    }
+
+    /// Its first reading's date, without the cost of decoding it.
+    pub fn first_time_ms(&self) -> Option<u64> {
+        self.has_readings().then(|| u64::from_le_bytes(self.field(SECOND_AT)))
+    }
+
+    /// Its last reading's date.
     pub fn time_ms(&self) -> Option<u64> {
-        self.is_reading().then(|| u64::from_le_bytes(self.field(SECOND_AT)))
+        if !self.is_pack() {
+            return self.first_time_ms();
+        }
+        let mut rows = self.rows();
+        std::iter::from_fn(|| rows.advance()).last()
     }
 
-    /// The reading, if it is one.
-    pub fn reading(&self) -> Option<Reading> {
-        match self.payload()? {
-            Payload::Reading(reading) => Some(reading),
-            Payload::Gap(_) => None,
-        }
+    /// The gap, if it is one.
+    pub fn gap(&self) -> Option<Gap> {
+        self.is_gap().then(|| Gap { sensor: self.sensor(), from: self.first_number(), to: self.number() })
     }
 
     /// The mark, if it is one.
@@ -278,14 +300,19 @@ impl Entry {
         SensorId(u32::from_le_bytes(self.field(SENSOR_AT)))
     }
 
-    /// Whether it is a reading or a gap.
+    /// Whether it is a reading, a pack or a gap.
     pub fn is_of_sensor(&self) -> bool {
-        self.is_reading() || self.is_gap()
+        self.has_readings() || self.is_gap()
     }
 
-    /// Whether it is a reading.
-    pub fn is_reading(&self) -> bool {
-        self.bytes()[0] == READING
+    /// Whether it is a reading or a pack.
+    pub fn has_readings(&self) -> bool {
+        matches!(self.bytes()[0], READING | PACK)
+    }
+
+    /// Whether it is a pack.
+    pub fn is_pack(&self) -> bool {
+        self.bytes()[0] == PACK
     }
 
     /// Whether it is a mark.
@@ -298,24 +325,52 @@ impl Entry {
         self.bytes()[0] == GAP
     }
 
-    /// A reading's number, or a gap's `from`.
+    /// The first of its numbers.
     pub fn first_number(&self) -> u64 {
         u64::from_le_bytes(self.field(FIRST_AT))
     }
 
-    /// A reading's number, or a gap's `to`: the sensor's last number once this is logged.
+    /// The last of its numbers, which is the sensor's last once this is logged.
     pub fn number(&self) -> u64 {
+        match self.bytes()[0] {
+            GAP => u64::from_le_bytes(self.field(SECOND_AT)),
+            PACK => self.first_number().saturating_add(self.reading_count() as u64).saturating_sub(1),
+            _ => self.first_number(),
+        }
+    }
+
+    /// All the numbers that it covers.
+    pub fn numbers(&self) -> RangeInclusive<u64> {
+        self.first_number()..=self.number()
+    }
+
+    /// The number that settles it: a pack's first, or a gap's last. Once the log has that, it holds this entry or never will.
+    pub fn key_number(&self) -> u64 {
         u64::from_le_bytes(self.field(if self.is_gap() { SECOND_AT } else { FIRST_AT }))
     }
 
     /// Whether it may be appended when its sensor's last number is `last`.
     pub fn follows(&self, last: u64) -> bool {
-        (self.first_number() - 1..self.number()).contains(&last)
+        (self.first_number() - 1..self.key_number()).contains(&last)
     }
 
     /// Its hash as a leaf of the log.
     pub fn leaf(&self) -> Hash {
         merkle::leaf_hash(self.bytes())
+    }
+
+    fn rows(&self) -> Rows<'_> {
+        Rows::new(u64::from_le_bytes(self.field(SECOND_AT)), &self.payload_bytes()[HEADER_BYTES + 1..])
+    }
+
+    fn lone_measurements(&self) -> Vec<Measurement> {
+        let (chunks, _) = self.payload_bytes()[HEADER_BYTES..].as_chunks::<MEASUREMENT_BYTES>();
+        let measurements = chunks.iter().map(|&[kind, exponent, value @ ..]| Measurement {
+            kind: Kind(kind),
+            exponent: exponent.cast_signed(),
+            value: i32::from_le_bytes(value),
+        });
+        measurements.collect()
     }
 
     fn body(&self, kind: u8) -> Option<&[u8]> {
@@ -325,6 +380,11 @@ impl Entry {
     fn field<const N: usize>(&self, at: usize) -> [u8; N] {
         *self.bytes()[at..].first_chunk().expect("an entry's length is checked when it is made")
     }
+}
+
+/// The start of an entry, up to its count or length.
+pub(crate) fn header(kind: u8, writer: SensorId, first: u64, second: u64) -> Vec<u8> {
+    [&[kind][..], &writer.0.to_le_bytes(), &first.to_le_bytes(), &second.to_le_bytes()].concat()
 }
 
 /// What a sensor's signature covers.
@@ -344,10 +404,21 @@ fn length(header: &[u8; HEADER_BYTES]) -> Result<usize> {
             Ok(HEADER_BYTES + count * MEASUREMENT_BYTES + SIGNATURE_BYTES)
         }
         (READING, _) => Err(BAD_COUNT),
+        (PACK, body) if body > SIGNATURE_BYTES && Entry::BODY_BYTES.contains(&body) => {
+            Ok(HEADER_BYTES + body)
+        }
+        (PACK, _) => Err(BAD_FRAME),
         (ORDER, body) => framed(SensorId::AUTHORITY, body),
         (MARK, ..mark::FIXED_BYTES) => Err(BAD_FRAME),
         (MARK | SKIPPABLE_MIN.., body) => framed(SensorId::LEDGER, body),
         _ => Err(Error::Entry("its kind is not one that this release can read")),
+    }
+}
+
+/// A sensor's entry can be signed anew.
+impl Signable for Entry {
+    fn encode(&self) -> Result<Vec<u8>> {
+        Ok(self.payload_bytes().to_vec())
     }
 }
 
@@ -365,7 +436,8 @@ impl PartialOrd for Entry {
 
 impl fmt::Debug for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.payload(), self.mark()) {
+        match (self.payloads().next(), self.mark()) {
+            _ if self.is_pack() => write!(f, "Entry(pack of sensor {}, {:?})", self.sensor(), self.numbers()),
             (Some(payload), _) => write!(f, "Entry({payload:?}, {}..)", hex::encode(&self.signature()[..4])),
             (_, Some(mark)) => {
                 write!(f, "Entry(mark of round {}, {}..)", mark.round, hex::encode(&self.leaf()[..4]))

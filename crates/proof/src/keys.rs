@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Hash, Payload, Result, VoteSignature, bls, entry};
+use crate::{Entry, Hash, Result, Signable, VoteSignature, bls, entry};
 
 /// A sensor's Ed25519 secret.
 #[derive(Clone)]
@@ -30,8 +30,8 @@ impl SensorSecret {
         SensorPublic(self.0.verifying_key().to_bytes())
     }
 
-    /// Signs a payload for one network. It fails only if the payload breaks a limit.
-    pub fn sign(&self, network: &Hash, payload: &Payload) -> Result<Entry> {
+    /// Signs a payload or a pack for one network. It fails only if that breaks a limit.
+    pub fn sign(&self, network: &Hash, payload: &dyn Signable) -> Result<Entry> {
         Entry::new(payload, self.0.sign(&entry::message(network, &payload.encode()?)).to_bytes())
     }
 }

@@ -19,6 +19,7 @@ mod mark;
 mod measurement;
 pub mod merkle;
 mod nonce;
+mod pack;
 mod params;
 mod record;
 pub mod redact;
@@ -34,7 +35,7 @@ mod tagger;
 mod valley;
 
 pub use bls::VoteSignature;
-pub use entry::{Entry, Gap, Payload, Reading};
+pub use entry::{Entry, Gap, Payload, Reading, Signable};
 pub use epoch::{
     Authority, Change, ChangeText, Closing, Directory, Edition, Holder, HolderSecret, Order, Peer, Purpose,
     Staged, Staging, Successor, Terms, TextId, Transition,
@@ -47,6 +48,7 @@ pub use log_time::LogTime;
 pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
 pub use nonce::{FreshProof, NonceStep, NonceTree};
+pub use pack::Pack;
 pub use params::{Params, epoch_of};
 pub use record::{NodeRecord, SensorRecord, SensorStatus};
 pub use retention::{ArchiveRecord, ArchiveSecret, Holding, Retention, SignedHolding};

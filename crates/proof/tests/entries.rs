@@ -20,7 +20,7 @@ fn entry(payload: &Payload) -> Entry {
 fn entries_come_back_from_every_encoding() {
     let payloads = [reading(1, 1), gap(2, 1 + Gap::LENGTH_MAX), reading(Entry::NUMBER_MAX, 16)];
     let entries = payloads.each_ref().map(entry);
-    assert_eq!(entries.each_ref().map(|entry| entry.payload().unwrap()), payloads);
+    assert_eq!(entries.each_ref().map(|entry| entry.payloads().next().unwrap()), payloads);
     assert_eq!(entries.each_ref().map(|entry| entry.bytes().len()), [92, Entry::BYTES_MIN, Entry::BYTES_MAX]);
     let run = entries.each_ref().map(Entry::bytes).concat();
     assert_eq!(Entry::parse_run(&run).unwrap(), entries);
@@ -52,7 +52,10 @@ fn damaged_bytes_are_refused_or_read_exactly() {
             let parsed = Entry::parse(&bytes).ok();
             assert_eq!(borsh::from_slice(&bytes).ok(), parsed);
             if let Some(entry) = parsed {
-                assert_eq!(Entry::new(&entry.payload().unwrap(), entry.signature()).unwrap().bytes(), bytes);
+                assert_eq!(
+                    Entry::new(&entry.payloads().next().unwrap(), entry.signature()).unwrap().bytes(),
+                    bytes
+                );
             }
         }
     }

@@ -137,7 +137,7 @@ impl Example {
         let signed = self.log[..5].iter().map(|entry| {
             json!({
                 "seed": hex::encode(self.valley.sensors[entry.sensor().index()].seed()),
-                "payload": entry.payload(),
+                "payload": entry.payloads().next(),
                 "message": hex::encode(self.message(entry)),
                 "entry": entry,
                 "leaf": hex::encode(entry.leaf()),

@@ -97,10 +97,11 @@ impl Stretch {
     ) -> Vec<Alert> {
         let mut alerts = watch.pass(self.time);
         for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
-            if watch.rule().watches(entry.sensor())
-                && let Some(payload) = &entry.payload()
-            {
-                let record = Record { index, logged: self.time, payload };
+            if !watch.rule().watches(entry.sensor()) {
+                continue;
+            }
+            for payload in entry.payloads() {
+                let record = Record { index, logged: self.time, payload: &payload };
                 alerts.extend(watch.take(record));
                 look(watch, record);
             }

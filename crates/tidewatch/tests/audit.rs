@@ -96,7 +96,7 @@ fn prefixes_of_one_log_pass() {
 fn a_forgery_fails_even_under_a_valid_seal_or_beyond_one() {
     let bench = Bench::new();
     let mut entries = bench.entries.clone();
-    entries[900] = Entry::new(&entries[900].payload().unwrap(), entries[901].signature()).unwrap();
+    entries[900] = Entry::new(&entries[900], entries[901].signature()).unwrap();
     bench.folder("sound", &bench.entries[..800]);
     bench.folder("sealed", &entries);
     bench.folder_with("beyond", &entries, &entries[..800], |_| {});

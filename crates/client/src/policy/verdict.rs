@@ -45,6 +45,5 @@ pub(super) fn verdict(
 
 /// Whether `entry` cannot be appended any more, because `logged` holds its number.
 fn displaces(logged: &Entry, entry: &Entry) -> bool {
-    let numbers = logged.first_number()..=logged.number();
-    logged.sensor() == entry.sensor() && numbers.contains(&entry.number())
+    logged.sensor() == entry.sensor() && logged.numbers().contains(&entry.key_number())
 }

@@ -166,7 +166,7 @@ impl Ledger {
         let index = self.size();
         let last = self.last_numbers.entry(entry.sensor()).or_insert(0);
         // The rule is written out again here, so that a mistake in the nodes' own would show.
-        let follows = match entry.payload() {
+        let follows = match entry.payloads().next() {
             Some(Payload::Reading(reading)) => reading.number == *last + 1,
             None if entry.is_mark() => entry.number() >= *last,
             None => entry.number() == *last + 1,

@@ -275,7 +275,7 @@ fn a_skipped_number_breaks_the_sensors_order() {
 #[test]
 fn a_sealed_forgery_is_still_a_forgery() {
     let (mut bench, mut log) = Bench::after_one("");
-    log.push(Entry::new(&bench.entry(2, 20).payload().unwrap(), log[0].signature()).unwrap());
+    log.push(Entry::new(&bench.entry(2, 20).payloads().next().unwrap(), log[0].signature()).unwrap());
     bench.serve(&NODES, 900, &log);
     assert_eq!(bench.broken(), "no_forgery");
 }

@@ -81,7 +81,7 @@ pub(super) async fn narrate(reader: Reader) {
 
 /// Where in the river's picture a reading belongs, and the bar for its level.
 fn bar(roster: &Roster, entry: &Entry) -> Option<(usize, char)> {
-    let reading = entry.reading()?;
+    let reading = entry.readings().last()?;
     let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL)?;
     let height = ((level.to_f64() / BAR_M) as usize).min(BARS.len() - 1);
     Some((reading.sensor.index() * STRETCHES / roster.sensors().len(), BARS[height]))

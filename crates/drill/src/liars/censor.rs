@@ -49,7 +49,7 @@ impl Trick for Censor {
         }
         entries.iter().for_each(|entry| self.drop(kit, entry));
         // The later the promised round, the longer the peer waits before it tries another lane.
-        let promise = entries.iter().map(|entry| (entry.sensor(), entry.number())).collect();
+        let promise = entries.iter().map(|entry| (entry.sensor(), entry.key_number())).collect();
         kit.send(from, &Message::Taken(kit.status.round + OVERLAP, promise));
         false
     }

@@ -79,7 +79,7 @@ impl Trick for Forge {
 
 /// Other values under the old signature, or under noise, or a reading of a sensor that does not exist.
 fn forge(kit: &mut Kit, entry: &Entry) -> Entry {
-    let (Some(mut payload), mut signature) = (entry.payload(), entry.signature()) else {
+    let (Some(mut payload), mut signature) = (entry.payloads().next(), entry.signature()) else {
         return entry.clone();
     };
     match (&mut payload, kit.rng.random_range(0..8)) {

@@ -87,7 +87,7 @@ impl Coap {
 
     /// A real node checks the signature. Radio gauges are honest, so an entry is true if it is the one in the log.
     fn check_logged(&self, entry: &Entry) -> Option<Reason> {
-        let index = self.log.find(entry.sensor(), entry.number()).transpose()?;
+        let index = self.log.find(entry.sensor(), entry.key_number()).transpose()?;
         match index.and_then(|index| self.log.receipt(index)) {
             Ok(receipt) => (receipt.entry != *entry).then_some(Reason::BadSignature),
             Err(_) => Some(Reason::NotReady),
@@ -100,7 +100,8 @@ impl Coap {
                 .is_logged(last(job))
                 .then_some(Verdict::Taken { is_logged: true, lag: self.gate.lag });
         }
-        let number = if job.wants_latest() { self.log.last_number(job.sensor()) } else { last(job).number() };
+        let number =
+            if job.wants_latest() { self.log.last_number(job.sensor()) } else { last(job).key_number() };
         let index = self.log.find(job.sensor(), number).transpose()?;
         Some(match index.and_then(|index| self.log.receipt(index)) {
             Ok(receipt) if job.wants_latest() || receipt.entry == *last(job) => {
@@ -113,7 +114,7 @@ impl Coap {
     }
 
     fn is_logged(&self, entry: &Entry) -> bool {
-        entry.number() <= self.log.last_number(entry.sensor())
+        entry.key_number() <= self.log.last_number(entry.sensor())
     }
 }
 

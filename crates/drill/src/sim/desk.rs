@@ -122,7 +122,7 @@ impl Waiter {
                 return outcome.clone();
             }
             let receipt =
-                log.find(entry.sensor(), entry.number()).transpose().map(|index| log.receipt(index?));
+                log.find(entry.sensor(), entry.key_number()).transpose().map(|index| log.receipt(index?));
             let outcome = match receipt {
                 None => Outcome::Waiting,
                 Some(Ok(receipt)) => Outcome::from_log(entry, receipt.into()),
@@ -159,6 +159,10 @@ impl Call {
     }
 
     fn logged(&self, log: &Reader) -> usize {
-        self.request.entries.iter().filter(|entry| entry.number() <= log.last_number(entry.sensor())).count()
+        self.request
+            .entries
+            .iter()
+            .filter(|entry| entry.key_number() <= log.last_number(entry.sensor()))
+            .count()
     }
 }

@@ -96,7 +96,7 @@ impl Source {
     /// guess costs only readings, whose lack the rules allow for.
     async fn time_before(&mut self, end: u64) -> u64 {
         let entries = self.read(end.saturating_sub(self.pages.size()), end).await;
-        let mut dates = Vec::from_iter(entries.iter().filter_map(Entry::reading).map(|it| it.time_ms));
+        let mut dates = Vec::from_iter(entries.iter().flat_map(Entry::readings).map(|it| it.time_ms));
         dates.sort_unstable();
         let marked = entries.iter().rev().find_map(|entry| entry.mark()?.time.unix_ms());
         marked.or(dates.get(dates.len() / 2).copied()).unwrap_or(0)

@@ -374,5 +374,8 @@ fn checksum(entry: &Entry) -> u64 {
 }
 
 fn sample_of(entry: &Entry) -> Option<Sample> {
-    entry.reading().map(|reading| Sample { time_ms: reading.time_ms, measurements: reading.measurements })
+    entry
+        .readings()
+        .next()
+        .map(|reading| Sample { time_ms: reading.time_ms, measurements: reading.measurements })
 }

@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidewatch_proof::{Entry, Kind, SensorId};
+use tidewatch_proof::{Entry, Kind, Reading, SensorId};
 use tidewatch_store::Reader;
 
 /// How far one search goes back among a gauge's numbers, and how many readings it takes at a step.
@@ -88,7 +88,8 @@ impl Search {
             while !stretch.is_empty() && started.elapsed() < SEARCH_TIME {
                 let start = stretch.end.saturating_sub(STEP_ENTRIES).max(stretch.start);
                 let Ok(excerpt) = log.range(start..stretch.end) else { break };
-                for (index, entry) in (start..).zip(&excerpt.entries).filter(|(_, entry)| entry.is_reading())
+                for (index, entry) in
+                    (start..).zip(&excerpt.entries).filter(|(_, entry)| entry.has_readings())
                 {
                     self.gauges[entry.sensor().index()].take_level(index, entry);
                 }
@@ -162,7 +163,10 @@ fn has_level(reading: &Option<Level>) -> bool {
 }
 
 fn time_and_level(entry: &Entry) -> Option<Level> {
-    let reading = entry.reading()?;
-    let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
-    Some((reading.time_ms, level.map(|level| level.to_f64())))
+    let level_of = |reading: Reading| {
+        let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
+        (reading.time_ms, level.map(|level| level.to_f64()))
+    };
+    // Of equals, this takes the last.
+    entry.readings().map(level_of).max_by_key(|(_, level)| level.is_some())
 }

@@ -26,7 +26,7 @@ fn receipts(rig: &Rig, answer: &Submitted) -> Vec<Receipt> {
 }
 
 fn forged(entry: &Entry) -> Entry {
-    Entry::new(&entry.payload().unwrap(), [1; 64]).unwrap()
+    Entry::new(&entry.payloads().next().unwrap(), [1; 64]).unwrap()
 }
 
 #[test]

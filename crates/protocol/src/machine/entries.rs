@@ -1,6 +1,6 @@
 //! Entries that arrive: from clients, and in offers, calls and pleas.
 
-use tidewatch_proof::{Entry, NodeId, Round};
+use tidewatch_proof::{Entry, NodeId, Pack, Round};
 
 use super::Machine;
 use crate::mempool::Outlook;
@@ -18,13 +18,13 @@ impl Machine {
         let last = self.storage.last_number(sensor).max(self.ledger.last(sensor));
         let admitted = self.admits(&entry, last);
         // A client sends again what was refused, so a node that is short of time must refuse cheaply.
-        if entry.number() > last && admitted == Err(Refusal::Overloaded) {
+        if entry.key_number() > last && admitted == Err(Refusal::Overloaded) {
             return admitted;
         }
         if !self.is_signed(&entry) {
             return Err(Refusal::BadSignature);
         }
-        if entry.number() <= last {
+        if entry.key_number() <= last {
             return Err(Refusal::AlreadyLogged);
         }
         admitted?;
@@ -40,6 +40,7 @@ impl Machine {
         let before = self
             .mempool
             .count_of(entry.sensor())
+            .saturating_mul(Pack::READINGS_MAX)
             .min(entry.first_number().saturating_sub(last.saturating_add(1)) as usize);
         let is_allowed = self.allowances.admits(entry, before, self.cx.now, self.clock.read(self.cx.now));
         if is_allowed || self.mempool.holds(entry) { Ok(()) } else { Err(Refusal::Overloaded) }

@@ -1,8 +1,8 @@
 //! What each gauge is entitled to log.
 //!
-//! A gauge earns credit at its allowance, and each logged entry spends one. It keeps no more than it could have earned since
-//! shortly before that entry's reading was taken. So credit builds up only while the gauge is silent or cut off: a backlog
-//! passes, and the thief of a live gauge's key finds next to none.
+//! A gauge earns credit at its allowance, and each logged reading or gap spends one, packed or not.
+//! It keeps no more than it could have earned since shortly before that reading was taken. So credit builds up only while
+//! the gauge is silent or cut off: a backlog passes, and the thief of a live gauge's key finds next to none.
 //!
 //! Every node counts from its own log, so a gauge gains nothing by going to many. They need not agree, since a node only
 //! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all.
@@ -61,7 +61,8 @@ impl Allowances {
             roster.sensors().iter().map(|it| Account::new(it.allowance, self.started_at)).collect();
     }
 
-    /// Whether a client may hand in this entry, when so many of its sensor are `waiting`. `clock` is the time of day.
+    /// Whether a client may hand in this entry, when so many readings are `waiting` before it. `clock` is the time of day.
+    /// A pack cannot be split, so it passes on the credit for its first reading, and leaves a debt for the rest.
     pub(crate) fn admits(&self, entry: &Entry, waiting: usize, now: Time, clock: Option<Time>) -> bool {
         let Some(account) = self.accounts.get(entry.sensor().index()) else { return true };
         let trust = account.trust(age(entry, clock), now - self.started_at);
@@ -79,16 +80,17 @@ impl Allowances {
             let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
             account.trust = account.trust(age, now - self.started_at);
             let Account { credit, trust, may_borrow } = account;
+            let cost = entry.reading_count().max(1) as f64;
             bytes += entry.bytes().len();
             if credit.at(now, age) >= 1.0 {
-                credit.spend(now, age);
+                credit.spend(cost, now, age);
                 continue;
             }
             excess_bytes += entry.bytes().len();
             if *trust >= 1.0 {
-                *trust -= 1.0;
+                *trust = (*trust - cost).max(0.0);
             } else if *may_borrow && self.pool.at(now, Time::ZERO) > -self.pool.per_s {
-                self.pool.spend(now, Time::ZERO);
+                self.pool.spend(cost, now, Time::ZERO);
             }
         }
         if bytes > 0 {
@@ -123,8 +125,8 @@ impl Credit {
         (self.entries + self.per_s * (now - self.at).as_secs_f64()).min(self.most(age))
     }
 
-    fn spend(&mut self, now: Time, age: Time) {
-        (self.entries, self.at) = (self.at(now, age) - 1.0, now);
+    fn spend(&mut self, cost: f64, now: Time, age: Time) {
+        (self.entries, self.at) = (self.at(now, age) - cost, now);
     }
 
     /// However small the allowance, an entry that comes a little early passes.
@@ -136,13 +138,13 @@ impl Credit {
 /// A gap may be of any age, and so may any entry to a node that has no time of day.
 fn age(entry: &Entry, clock: Option<Time>) -> Time {
     clock
-        .zip(entry.time_ms())
+        .zip(entry.first_time_ms())
         .map_or(Time::MAX, |(clock, taken)| clock.saturating_sub(Time::from_millis(taken)))
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::{Kind, Measurement, Payload, Reading, SensorId, Valley};
+    use tidewatch_proof::{Kind, Measurement, Pack, Payload, Reading, SensorId, Valley};
 
     use super::*;
 
@@ -202,6 +204,24 @@ mod tests {
             assert!((30..=42).contains(&log(&mut allowances, 0, 3600, [taken_s; 1000])), "{taken_s}");
             assert_eq!(log(&mut allowances, 0, 3605, [taken_s; 1000]), 5, "{taken_s}");
         }
+    }
+
+    #[test]
+    fn a_thief_logs_no_more_readings_by_packing_them() {
+        let mut allowances = allowances();
+        let reading = |number| {
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+            Reading { sensor: SensorId(0), number, time_ms: u64::MAX, measurements }
+        };
+        let pack = Pack::of_first(&Vec::from_iter((1..=40).map(reading))).unwrap();
+        let (pack, mut logged) = (Entry::new(&pack, [0; 64]).unwrap(), 0);
+        for now in (0..=10_000).map(|tenths| Time::from_millis(100 * tenths)) {
+            if allowances.admits(&pack, 0, now, Some(START + now)) {
+                allowances.charge(std::slice::from_ref(&pack), now, Some(START + now));
+                logged += pack.reading_count();
+            }
+        }
+        assert!((1_000..=1_080).contains(&logged), "{logged}");
     }
 
     #[test]

@@ -102,9 +102,10 @@ impl Mempool {
         let run = self.runs.get(&entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
         let room = if self.len < MEMPOOL_ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
+        let early = EARLY_ENTRIES_MAX * entry.reading_count().max(1) as u64;
         if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
             Ok(())
-        } else if entry.number() > reach + EARLY_ENTRIES_MAX && !entry.follows(reach) {
+        } else if entry.number() > reach + early && !entry.follows(reach) {
             Err(Refusal::TooFarAhead { next: reach + 1 })
         } else if held >= room || self.len >= MEMPOOL_ENTRIES_MAX {
             Err(Refusal::Overloaded)
@@ -119,7 +120,7 @@ impl Mempool {
         match self.admits(entry, last) {
             Err(Refusal::TooFarAhead { .. }) => {
                 let held = self.runs.get(&entry.sensor()).map_or(0, Run::len);
-                entry.number() <= last + RUN_ENTRIES_MAX as u64
+                entry.number() <= last + RUN_NUMBERS_MAX
                     && held < RUN_ENTRIES_MAX
                     && self.len < MEMPOOL_ENTRIES_MAX / 2
             }
@@ -229,6 +230,6 @@ mod tests {
         let mempool = Mempool::default();
         assert_eq!(mempool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
         assert!(mempool.admits_offer(&reading(1024), 0));
-        assert!(!mempool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
+        assert!(!mempool.admits_offer(&reading(RUN_NUMBERS_MAX + 1), 0));
     }
 }

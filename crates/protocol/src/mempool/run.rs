@@ -23,7 +23,7 @@ pub(crate) struct Run {
     served_at: Time,
 }
 
-/// An entry's last number, and whether it is a gap.
+/// An entry's key number, and whether it is a gap.
 type Key = (u64, bool);
 
 pub(crate) struct Waiting {
@@ -80,7 +80,7 @@ impl Run {
         self.entries.get(&key(entry)).is_some_and(|held| held.is_mine)
     }
 
-    /// The offers of the reading and the gap that end at a number.
+    /// The offers of the entries that have this key number.
     pub(crate) fn offers_mut(&mut self, number: u64) -> impl Iterator<Item = &mut Offer> {
         self.entries.range_mut((number, false)..=(number, true)).filter_map(|(_, held)| held.offer.as_mut())
     }
@@ -164,5 +164,5 @@ fn follow<W: Borrow<Waiting>>(run: impl Iterator<Item = W>, mut last: u64) -> im
 }
 
 fn key(entry: &Entry) -> Key {
-    (entry.number(), entry.is_gap())
+    (entry.key_number(), entry.is_gap())
 }

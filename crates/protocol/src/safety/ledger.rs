@@ -144,7 +144,7 @@ impl Ledger {
 
     /// Whether the log holds an entry's number already. The entry may be unchecked.
     pub(crate) fn has_passed(&self, entry: &Entry) -> bool {
-        self.last.get(entry.sensor()).is_some_and(|last| entry.number() <= last)
+        self.last.get(entry.sensor()).is_some_and(|last| entry.key_number() <= last)
     }
 
     /// A sensor's last number after the tail.

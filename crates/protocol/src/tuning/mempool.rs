@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Round;
+use tidewatch_proof::{Pack, Round};
 
 use super::SENSOR_ENTRIES_MAX;
 
@@ -11,6 +11,7 @@ use super::SENSOR_ENTRIES_MAX;
 /// The most entries that wait at a node, and the most of one sensor. They bound memory, and any more are refused.
 pub(crate) const MEMPOOL_ENTRIES_MAX: usize = 65_536;
 pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
+pub(crate) const RUN_NUMBERS_MAX: u64 = (RUN_ENTRIES_MAX * Pack::READINGS_MAX) as u64;
 
 /// Once the mempool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
 pub(crate) const FAIR_RUN_ENTRIES: usize = 8;

@@ -15,14 +15,14 @@ use crate::{JOINED, NEXT, dismiss_all};
 #[test]
 fn a_vertex_with_one_forged_reading_is_echoed_nil() {
     let mut node = Puppet::serving(JOINED);
-    let forged = Entry::new(&reading(1, 1).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(1, 1).payloads().next().unwrap(), [1; 64]).unwrap();
     assert_eq!(echo_of(&mut node, Puppet::body(NEXT, &[reading(0, 1), forged, reading(2, 1)])), Some(None));
 }
 
 #[test]
 fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
     let mut node = Puppet::serving(JOINED);
-    let forged = Entry::new(&reading(1, 1).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(1, 1).payloads().next().unwrap(), [1; 64]).unwrap();
     let (_, bad) = shards((slot(NEXT, 0), 0), Puppet::body(NEXT, &[forged]));
     let (digest, good) = shards((slot(NEXT, 1), 0), Puppet::body(NEXT, &[reading(0, 1)]));
     node.wait_ms(PARAMS.pace_ms.into());
@@ -38,7 +38,7 @@ fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
 #[test]
 fn a_forgery_among_a_clients_entries_is_refused_alone() {
     let mut node = Puppet::serving(JOINED);
-    let forged = Entry::new(&reading(0, 2).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(0, 2).payloads().next().unwrap(), [1; 64]).unwrap();
     let outcomes = node.submit_all(vec![reading(0, 1), forged, reading(1, 1)]);
     assert_eq!(outcomes, [Ok(()), Err(Refusal::BadSignature), Ok(())]);
 }
@@ -46,7 +46,7 @@ fn a_forgery_among_a_clients_entries_is_refused_alone() {
 /// A node remembers the entries that it has verified. Neither the true reading nor a first try may vouch for a forgery.
 #[test]
 fn a_forgery_is_echoed_nil_whatever_an_earlier_vertex_held() {
-    let forged = Entry::new(&reading(1, 1).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(1, 1).payloads().next().unwrap(), [1; 64]).unwrap();
     for earlier in [reading(1, 1), forged.clone()] {
         let mut node = Puppet::serving(JOINED);
         node.wait_ms(PARAMS.pace_ms.into());
@@ -62,7 +62,7 @@ fn a_forged_copy_of_a_sealed_reading_is_echoed_nil() {
     let mut node = Puppet::serving(JOINED - 1);
     node.seal_round(JOINED, &[], &[reading(1, 1)]);
     assert_eq!(node.status().log_size, 1);
-    let forged = Entry::new(&reading(1, 1).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(1, 1).payloads().next().unwrap(), [1; 64]).unwrap();
     assert_eq!(echo_of(&mut node, Puppet::body(NEXT, &[forged])), Some(None));
 }
 

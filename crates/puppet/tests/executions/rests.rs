@@ -149,7 +149,7 @@ fn an_entry_that_the_log_cannot_take_calls_no_round() {
     for entry in [reading(0, 1), reading(0, 3)] {
         call(&mut node, NEXT, Some(entry)).unwrap();
     }
-    let forged = Entry::new(&reading(1, 1).payload().unwrap(), [1; 64]).unwrap();
+    let forged = Entry::new(&reading(1, 1).payloads().next().unwrap(), [1; 64]).unwrap();
     assert_eq!(call(&mut node, NEXT, Some(forged)), Err(Rejected::Forged));
     node.wait_ms(10_000);
     assert_eq!(node.status().round, JOINED);

@@ -35,7 +35,7 @@ impl Dates {
     /// Takes the entry that follows `last`.
     pub(super) fn take(&mut self, last: Option<(u64, Entry)>, entry: &Entry, logged: LogTime) {
         let now_ms = logged.unix_ms().unwrap_or(0);
-        if entry.number() == 1 || is_timely(entry, now_ms) {
+        if entry.key_number() == 1 || is_timely(entry, now_ms) {
             self.recall = Recall::Done;
         }
         let newest = self.overtaken.take().map(|it| *it).or(last.map(|last| (last, now_ms)));
@@ -43,7 +43,11 @@ impl Dates {
         let Some(newest_date) = newest.1.time_ms() else { return };
         if date > newest_date {
             self.steps.rotate_right(1);
-            self.steps[0] = (date - newest_date).div_ceil(1_000).try_into().unwrap_or(u32::MAX);
+            let step_ms = match entry.first_time_ms().filter(|&first| first < date) {
+                Some(first) => (date - first) / (entry.reading_count() as u64 - 1),
+                None => date - newest_date,
+            };
+            self.steps[0] = step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         } else if date < newest_date
             && newest_date <= now_ms + AHEAD_MS_MAX
             && now_ms.abs_diff(since_ms) <= BACKFILL_MS_MAX

@@ -74,7 +74,8 @@ impl Reader {
         sensors.dedup();
         for piece in lookup.read_ahead(pieces, &sensors) {
             for (index, entry) in entries_of(piece).zip(lookup.entries(piece).unwrap_or_default()) {
-                for place in places.remove(&(entry.sensor(), entry.number())).into_iter().flatten() {
+                let taken = (entry.sensor(), entry.key_number())..=(entry.sensor(), entry.number());
+                for place in places.extract_if(taken, |_, _| true).flat_map(|(_, places)| places) {
                     answers.insert(place, self.prove(&mut lookup, index, wanted[place].size));
                 }
             }

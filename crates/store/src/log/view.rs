@@ -161,7 +161,7 @@ impl View {
             if entry.number() < number {
                 return later;
             }
-            if entry.number() == number {
+            if entry.key_number() <= number {
                 return Some(index);
             }
             later = Some(index);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use humantime::format_duration;
 use serde_json::{Value, json};
 use tidewatch_follower::export::timestamp;
-use tidewatch_proof::{Entry, LogTime};
+use tidewatch_proof::LogTime;
 
 /// A reading that is dated within this of its logging is called neither late nor early.
 const LEEWAY_MS: u64 = 120_000;
@@ -25,27 +25,27 @@ impl Bounds {
     }
 
     /// What follows the entry on its line.
-    pub(super) fn text(self, index: u64, entry: &Entry) -> String {
+    pub(super) fn text(self, index: u64, time_ms: Option<u64>) -> String {
         let logged = match (self.after_ms.map(timestamp), self.before_ms.map(timestamp)) {
             (Some(after), Some(before)) => format!(", logged between {after} and {before}"),
             (Some(after), None) => format!(", logged after {after}"),
             (None, Some(before)) => format!(", logged before {before}"),
             (None, None) => String::new(),
         };
-        logged + &self.caveat(index, entry).map(|caveat| format!(". BUT {caveat}")).unwrap_or_default()
+        logged + &self.caveat(index, time_ms).map(|caveat| format!(". BUT {caveat}")).unwrap_or_default()
     }
 
     /// Adds the same to the entry's JSON object.
-    pub(super) fn json(self, index: u64, entry: &Entry, mut object: Value) -> Value {
+    pub(super) fn json(self, index: u64, time_ms: Option<u64>, mut object: Value) -> Value {
         object["logged_after"] = json!(self.after_ms.map(timestamp));
         object["logged_before"] = json!(self.before_ms.map(timestamp));
-        object["caveat"] = json!(self.caveat(index, entry));
+        object["caveat"] = json!(self.caveat(index, time_ms));
         object
     }
 
     /// `None` for a gap, and for a reading that is proved to be dated about when it was logged.
-    fn caveat(self, index: u64, entry: &Entry) -> Option<String> {
-        let time_ms = entry.reading()?.time_ms;
+    fn caveat(self, index: u64, time_ms: Option<u64>) -> Option<String> {
+        let time_ms = time_ms?;
         let beyond_leeway = |from: Option<u64>, to: Option<u64>| {
             let ms = to?.checked_sub(from?).filter(|&ms| ms > LEEWAY_MS)?;
             Some(format_duration(Duration::from_secs(ms / 1000)))
@@ -70,17 +70,12 @@ impl Bounds {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::{Payload, Reading, SensorId};
-
     use super::*;
 
     #[test]
     fn a_reading_goes_without_a_caveat_only_if_both_bounds_are_near_its_time() {
-        let measurements = vec!["level=1".parse().unwrap()];
-        let reading = Reading { sensor: SensorId(0), number: 1, time_ms: 10_000_000, measurements };
-        let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
         let time = |(era, seconds)| LogTime::new(era, seconds).unwrap_or_default();
-        let caveat = |after, before| Bounds::new(time(after), time(before)).caveat(0, &entry);
+        let caveat = |after, before| Bounds::new(time(after), time(before)).caveat(0, Some(10_000_000));
         assert_eq!(caveat((0, 9_950), (0, 10_060)), None);
         for (after, before, words) in [
             ((0, 13_600), (0, 0), "at least 1h before"),

@@ -54,7 +54,7 @@ fn junk_and_forgeries_are_counted_and_leave_no_mark() {
     assert_eq!(status.protocol.banned, []);
 
     let entry: Entry = serde_json::from_value(first["entry"].clone()).unwrap();
-    let Some(mut next) = entry.reading() else { panic!("a reading was saved") };
+    let Some(mut next) = entry.readings().next() else { panic!("a reading was saved") };
     next.number += 1;
     let forged = Entry::new(&Payload::Reading(next), entry.signature()).unwrap();
     let submit = |entry: &Entry| format!("submit --entry {}", hex::encode(entry.bytes()));

@@ -144,7 +144,7 @@ pub(crate) fn readings(site: &Site) -> Vec<Reading> {
     site.wait_for_status(0, |node| node.status.log_size > last);
     let entries: Vec<Entry> =
         serde_json::from_value(site.get(0, "/v1/log?limit=2048")["entries"].take()).expect("entries");
-    entries[..last as usize].iter().filter_map(Entry::reading).collect()
+    entries[..last as usize].iter().flat_map(Entry::readings).collect()
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(crate) fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading
     let last = || serde_json::from_value::<Receipt>(site.get(0, "/v1/sensors/0")["receipt"].take()).ok();
     let receipt =
         eventually(|| format!("number {number}"), || last().filter(|it| it.entry.number() >= number));
-    let Some(reading) = receipt.entry.reading() else { panic!("a gap was logged") };
+    let Some(reading) = receipt.entry.readings().next() else { panic!("a gap was logged") };
     reading
 }
 

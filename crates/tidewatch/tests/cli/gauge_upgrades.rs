@@ -81,7 +81,7 @@ fn assert_whole(site: &Site, sensor: u32, spool: &str, last: usize) {
         let entries = runtime.block_on(http.page(NodeId(0), next, 2048)).ok()?.entries;
         next += entries.len() as u64;
         let own =
-            entries.iter().filter_map(|entry| entry.reading()).filter(|it| it.sensor == SensorId(sensor));
+            entries.iter().flat_map(|entry| entry.readings()).filter(|it| it.sensor == SensorId(sensor));
         found.extend(own.map(|it| (it.number as usize, it.measurements[0].value as usize)));
         found.last().filter(|(_, value)| *value > last).map(drop)
     };
@@ -191,7 +191,7 @@ fn a_download_that_overlaps_what_an_earlier_release_logged_doubles_no_row() {
         fs::write(segment(1 + deleted), &slots[192 * deleted..]).unwrap();
         site.start_all();
         site.run(GAUGE, "");
-        let readings = site.readings(105).into_iter().filter_map(|(_, entry)| entry.reading());
+        let readings = site.readings(105).into_iter().flat_map(|(_, entry)| Vec::from_iter(entry.readings()));
         let rows = readings.map(|it| format!("time={}e-3,{}\n", it.time_ms, it.measurements[0]));
         site.output(GAUGE, &String::from_iter(rows));
         assert_whole(&site, 0, "spool", 105);

@@ -148,7 +148,7 @@ fn attacks(site: &Site, logged: &[Entry]) -> Vec<Attack> {
     };
     let page = b"GET /v1/log HTTP/1.1\r\n\r\n";
     let forge = |number| {
-        let payload = reading(site, FILLER, number).payload().expect("it is a reading");
+        let payload = reading(site, FILLER, number).payloads().next().expect("it is a reading");
         Entry::new(&payload, logged[0].signature()).expect("it is well formed")
     };
     let forged = post(&Vec::from_iter((10_000..10_064).map(forge)), "keep-alive");

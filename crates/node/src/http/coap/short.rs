@@ -15,7 +15,7 @@ pub(super) fn is_short(bytes: &[u8]) -> bool {
 pub(super) fn expand(bytes: &[u8], latest: impl Fn(SensorId) -> Option<Entry>) -> Option<(Entry, &[u8])> {
     let (&first, mut rest) = bytes.split_first()?;
     let mut next = |width| rest.split_off(..width).map(little_endian);
-    let mut reading = latest(SensorId(next(2)? as u32))?.reading()?;
+    let mut reading = latest(SensorId(next(2)? as u32))?.readings().last()?;
     reading.number = nearest(reading.number, first.into(), 6);
     reading.time_ms = nearest(reading.time_ms, next(2)?, 16);
     let width = if first & WIDE == 0 { 1 } else { 2 };

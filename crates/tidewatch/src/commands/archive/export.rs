@@ -50,7 +50,7 @@ impl Args {
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
         self.format.write_header(&mut out)?;
         let mut write = |index, entry: &Entry| {
-            Logged::new(&roster, index, entry).map_or(Ok(()), |logged| self.format.write(&mut out, logged))
+            Logged::all(&roster, index, entry).try_for_each(|logged| self.format.write(&mut out, &logged))
         };
         if let Some(sensor) = sensor {
             let mut runs =
