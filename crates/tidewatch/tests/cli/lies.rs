@@ -39,10 +39,13 @@ fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
 /// A gate's computer is small, and a follower that is out of memory or of disk raises no alert.
 #[test]
 fn a_liar_can_fill_neither_the_memory_of_a_follower_nor_its_messages() {
-    let site = Site::start();
+    let mut site = Site::start();
     let liars = Liars::start(&site, 1, Lie::Bloats);
     let mut follower = site.spawn(&format!("{FOLLOW} --stale-after 1s"));
     let told = follower.wait_for("left node 0").len();
+    // A follower asks a node that it has left only while no proof comes.
+    site.node(2).stop();
+    site.node(3).stop();
     eventually(|| "20 nonces".into(), || (liars.nonces.load(Ordering::Relaxed) > 20).then_some(()));
     let peak = follower.peak_bytes();
     assert!(peak < 64_000_000 && told < 400, "it held {peak} bytes, and wrote a line of {told}");
