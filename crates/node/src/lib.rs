@@ -20,6 +20,7 @@ pub mod install;
 mod keys;
 mod layout;
 mod node;
+mod paths;
 mod place;
 mod proofs;
 mod release;

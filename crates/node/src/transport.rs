@@ -1,11 +1,11 @@
 //! How datagrams come and go.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use nix::sys::socket::{MsgFlags, MultiHeaders, recvmmsg};
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg, sockopt};
 use tidewatch_proof::{Directory, NodeId};
@@ -23,17 +23,17 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 /// Carries whole datagrams, with no promise that they arrive. No method may block.
 pub trait Transport {
-    /// Queues a datagram.
-    fn send(&mut self, now: Time, to: NodeId, datagram: &[u8]);
+    /// Queues a datagram for a peer, which is at this address.
+    fn send(&mut self, now: Time, to: NodeId, address: SocketAddr, datagram: &[u8]);
 
     /// Numbers the peers as this directory does from now on.
-    fn set_directory(&mut self, directory: &Directory);
+    fn set_directory(&mut self, _directory: &Directory) {}
 
     /// Sends what is queued.
     fn flush(&mut self, now: Time);
 
-    /// Hands over the datagrams that have arrived, or a bounded number of them.
-    fn receive(&mut self, now: Time, deliver: &mut dyn FnMut(&[u8]));
+    /// Hands over the datagrams that have arrived, or a bounded number of them, each with its source.
+    fn receive(&mut self, now: Time, deliver: &mut dyn FnMut(SocketAddr, &[u8]));
 
     /// When to receive and flush again even though the socket is silent.
     fn deadline(&self) -> Option<Time> {
@@ -47,24 +47,20 @@ pub trait Transport {
 /// One UDP socket, read and written in batches.
 pub struct Udp {
     socket: UdpSocket,
-    peers: Vec<SocketAddr>,
+    /// When a failure to send may next raise the question whether its address is gone.
+    doubt_at: Time,
     queue: Vec<(SocketAddrAny, Range<usize>)>,
     queued_bytes: Vec<u8>,
     arrivals: Vec<[u8; DATAGRAM_BYTES_MAX]>,
-    /// With no room for addresses: a peer is known by its key.
-    arrival_headers: MultiHeaders<()>,
+    arrival_headers: MultiHeaders<SockaddrStorage>,
 }
 
 impl Udp {
-    /// Listens at `address`, and sends to `peers`, which are in the directory's order.
-    pub fn bind(address: SocketAddr, peers: Vec<SocketAddr>) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
-        sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
-        sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+    /// Listens at `address`.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
         Ok(Self {
-            socket,
-            peers,
+            socket: open(address)?,
+            doubt_at: Time::ZERO,
             queue: Vec::with_capacity(BATCH),
             queued_bytes: Vec::new(),
             arrivals: vec![[0; DATAGRAM_BYTES_MAX]; BATCH],
@@ -72,7 +68,22 @@ impl Udp {
         })
     }
 
-    fn send_queue(&self) {
+    /// Listens at all of the machine's addresses, if it no longer has the one that the socket is bound to.
+    fn outlive_address(&mut self) -> io::Result<()> {
+        let own = self.socket.local_addr()?;
+        if UdpSocket::bind((own.ip(), 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+        {
+            let any: IpAddr =
+                if own.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+            // The first frees the port, and serves in its place if another program then takes that.
+            self.socket = open((any, 0).into())?;
+            self.socket = open((any, own.port()).into())?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether every datagram had a route.
+    fn send_queue(&self) -> bool {
         let slices: Vec<_> =
             self.queue.iter().map(|(_, range)| [IoSlice::new(&self.queued_bytes[range.clone()])]).collect();
         let mut controls: Vec<_> = self.queue.iter().map(|_| SendAncillaryBuffer::default()).collect();
@@ -80,33 +91,50 @@ impl Udp {
             .map(|(((to, _), slice), control)| MMsgHdr::new_with_addr(to, slice, control))
             .collect();
 
-        let mut next = 0;
+        let (mut next, mut were_routed) = (0, true);
         while next < headers.len() {
             match sendmmsg(&self.socket, &mut headers[next..], SendFlags::empty()) {
                 Ok(sent) => next += sent.max(1),
                 Err(Errno::INTR) => {}
                 // The uplink is full. To the protocol this is loss like any other.
-                Err(Errno::AGAIN) => return,
+                Err(Errno::AGAIN) => break,
                 // One peer without a route must not cost the others their datagrams.
-                Err(_) => next += 1,
+                Err(_) => (next, were_routed) = (next + 1, false),
             }
         }
+        were_routed
     }
 
     /// Returns how many datagrams there were.
-    fn receive_batch(&mut self, deliver: &mut dyn FnMut(&[u8])) -> usize {
+    fn receive_batch(&mut self, deliver: &mut dyn FnMut(SocketAddr, &[u8])) -> usize {
         let mut slices: Vec<_> = self.arrivals.iter_mut().map(|buffer| [IoSliceMut::new(buffer)]).collect();
         let socket = self.socket.as_raw_fd();
-        match recvmmsg(socket, &mut self.arrival_headers, &mut slices, MsgFlags::MSG_DONTWAIT, None) {
-            Ok(batch) => batch.map(|arrival| deliver(arrival.iovs().next().unwrap_or_default())).count(),
-            Err(_) => 0,
+        let batch = recvmmsg(socket, &mut self.arrival_headers, &mut slices, MsgFlags::MSG_DONTWAIT, None);
+        let mut count = 0;
+        for arrival in batch.into_iter().flatten() {
+            count += 1;
+            if let Some(source) = arrival.address.as_ref().and_then(to_address) {
+                deliver(source, arrival.iovs().next().unwrap_or_default());
+            }
         }
+        count
     }
 }
 
+fn open(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+    sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+fn to_address(raw: &SockaddrStorage) -> Option<SocketAddr> {
+    raw.as_sockaddr_in().map(|&it| it.into()).or_else(|| raw.as_sockaddr_in6().map(|&it| it.into()))
+}
+
 impl Transport for Udp {
-    fn send(&mut self, now: Time, to: NodeId, datagram: &[u8]) {
-        let Some(&address) = self.peers.get(to.index()) else { return };
+    fn send(&mut self, now: Time, _: NodeId, address: SocketAddr, datagram: &[u8]) {
         let start = self.queued_bytes.len();
         self.queued_bytes.extend_from_slice(datagram);
         self.queue.push((address.into(), start..self.queued_bytes.len()));
@@ -115,17 +143,17 @@ impl Transport for Udp {
         }
     }
 
-    fn set_directory(&mut self, directory: &Directory) {
-        self.peers = directory.peers().iter().map(|peer| peer.record.udp).collect();
-    }
-
-    fn flush(&mut self, _: Time) {
-        self.send_queue();
+    fn flush(&mut self, now: Time) {
+        if !self.send_queue() && self.doubt_at <= now {
+            self.doubt_at = now + Time::from_secs(1);
+            // The next failure to send tries again.
+            _ = self.outlive_address();
+        }
         self.queue.clear();
         self.queued_bytes.clear();
     }
 
-    fn receive(&mut self, _: Time, deliver: &mut dyn FnMut(&[u8])) {
+    fn receive(&mut self, _: Time, deliver: &mut dyn FnMut(SocketAddr, &[u8])) {
         for _ in 0..BATCHES_MAX {
             if self.receive_batch(deliver) < BATCH {
                 return;
@@ -147,15 +175,14 @@ mod tests {
     #[test]
     fn batches_arrive_whole_past_a_peer_that_cannot_be_reached() {
         let any_port = "127.0.0.1:0".parse().unwrap();
-        let mut receiver = Udp::bind(any_port, vec![]).unwrap();
+        let mut receiver = Udp::bind(any_port).unwrap();
         let other_family = "[::1]:9".parse().unwrap();
-        let mut sender =
-            Udp::bind(any_port, vec![other_family, receiver.socket.local_addr().unwrap()]).unwrap();
+        let mut sender = Udp::bind(any_port).unwrap();
 
         let mut sent: Vec<Vec<u8>> = (0..2 * BATCH + 5).map(|i| vec![i as u8; i * 17]).collect();
         for datagram in &sent {
-            sender.send(Time::ZERO, NodeId(0), datagram);
-            sender.send(Time::ZERO, NodeId(1), datagram);
+            sender.send(Time::ZERO, NodeId(0), other_family, datagram);
+            sender.send(Time::ZERO, NodeId(1), receiver.socket.local_addr().unwrap(), datagram);
         }
         sender.flush(Time::ZERO);
 
@@ -163,10 +190,29 @@ mod tests {
         let patience = Time::from_secs(60).try_into().unwrap();
         while received.len() < sent.len() {
             assert_eq!(poll(&mut [PollFd::new(&receiver.socket, PollFlags::IN)], Some(&patience)), Ok(1));
-            receiver.receive(Time::ZERO, &mut |datagram| received.push(datagram.to_vec()));
+            receiver.receive(Time::ZERO, &mut |source, datagram| {
+                assert_eq!(source, sender.socket.local_addr().unwrap());
+                received.push(datagram.to_vec());
+            });
         }
         sent.sort();
         received.sort();
         assert_eq!(received, sent);
+    }
+
+    #[test]
+    fn a_socket_whose_address_is_gone_sends_from_another() {
+        use rustix::net::{AddressFamily, SocketType, bind, socket};
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut sender = Udp::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        sender.socket = socket(AddressFamily::INET, SocketType::DGRAM, None).unwrap().into();
+        sockopt::set_ip_freebind(&sender.socket, true).unwrap();
+        bind(&sender.socket, &SocketAddr::from(([203, 0, 113, 77], 0))).unwrap();
+        for _ in 0..2 {
+            sender.send(Time::ZERO, NodeId(0), receiver.local_addr().unwrap(), b"tide");
+            sender.flush(Time::ZERO);
+        }
+        receiver.set_read_timeout(Some(Time::from_secs(60))).unwrap();
+        assert!(receiver.recv_from(&mut [0; 4]).unwrap().1.ip().is_loopback());
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! messages                        of the first epoch
+//! 0x7c or 0x7d | 16 bytes         a challenge to an address, or its echo, which the host deals with
 //! 0x7e | epoch u24 | messages     of a later one
 //! 0x7f | letter
 //! ```
@@ -22,8 +23,17 @@ pub const OVERHEAD_BYTES: usize = 4;
 /// The bytes of a subject in one [`Part`].
 pub const PART_BYTES: usize = 1136;
 
+/// The first byte of a challenge.
+pub const CHALLENGE: u8 = 0x7c;
+/// The first byte of its echo.
+pub const ECHO: u8 = 0x7d;
 const LATER: u8 = 0x7e;
 const LETTER: u8 = 0x7f;
+
+/// Whether a payload means the same in all protocols.
+pub(crate) fn is_timeless(payload: &[u8]) -> bool {
+    matches!(payload, [CHALLENGE | ECHO | LETTER, ..])
+}
 
 /// What a datagram holds.
 #[derive(Debug, Clone, PartialEq, Eq)]

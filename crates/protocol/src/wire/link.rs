@@ -1,8 +1,11 @@
-//! Who sent a datagram: `version and sender (u16: 4 and 12 bits) | tag (16 bytes) | payload`.
+//! Who sent a datagram: `version and sender (u16: 4 and 12 bits) | tag (16 bytes) | encrypted payload`.
 //!
 //! The tag is a keyed BLAKE3 hash of the payload. Each pair of nodes derives one key for each
 //! direction from the roster, so there is no handshake, and a datagram cannot be reflected, passed
 //! to a third node or carried into another network. It can be replayed: payloads must bear that.
+//!
+//! The payload is encrypted with BLAKE3's stream for the tag, under a second key. That is the SIV construction
+//! (RFC 5297 has it for AES). It adds no byte, and has no counter that a restart or a twin could repeat.
 //!
 //! A node of the first roster signs as its place there, and a later one as 12 bits of its key. So a node can be reached
 //! whichever roster it has. Several may sign alike, and the tag tells them apart.
@@ -17,7 +20,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Directory, NodeId, NodePublic, NodeSecret, Params, Roster};
 
 use crate::Rejected;
-use crate::wire::envelope::Envelope;
+use crate::wire::envelope::is_timeless;
 
 /// What a datagram holds beyond its payload.
 pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
@@ -25,6 +28,9 @@ pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 /// The version of the wire. Nodes of different versions do not work together. Version 0 stands for all programs from
 /// before there were versions.
 pub const VERSION: u8 = 3;
+
+/// Earlier versions sent the payload as it is.
+const FIRST_ENCRYPTED: u8 = 3;
 
 const TAG_BYTES: usize = 16;
 const SENDER_BITS: u32 = 12;
@@ -72,10 +78,54 @@ impl Name {
 
 #[derive(Clone, Copy)]
 struct LinkKeys {
-    outward: [u8; 32],
-    inward: [u8; 32],
+    outward: OneWay,
+    inward: OneWay,
     /// What the inward key of each version is derived from.
     inward_root: [u8; 32],
+}
+
+/// The keys for one direction in one version.
+#[derive(Clone, Copy)]
+struct OneWay {
+    tag: [u8; 32],
+    cipher: Option<[u8; 32]>,
+}
+
+impl OneWay {
+    /// Each version has its own keys, so nobody can pass a datagram off as one of another.
+    fn new(root: [u8; 32], version: u8) -> Self {
+        let derive = |purpose| blake3::derive_key(purpose, &[&root[..], &[version]].concat());
+        Self {
+            tag: if version == 0 { root } else { derive("tidewatch/1/link-version") },
+            cipher: (version >= FIRST_ENCRYPTED).then(|| derive("tidewatch/3/link-cipher")),
+        }
+    }
+
+    /// Appends the tag and the encrypted payload.
+    fn seal(&self, payload: &[u8], datagram: &mut Vec<u8>) {
+        let tag = tag(&self.tag, payload).to_le_bytes();
+        datagram.extend_from_slice(&tag);
+        self.append_flipped(&tag, payload, datagram);
+    }
+
+    /// Decrypts into `payload`, and returns whether that is authentic.
+    fn open(&self, claimed: &[u8; TAG_BYTES], sealed: &[u8], payload: &mut Vec<u8>) -> bool {
+        payload.clear();
+        self.append_flipped(claimed, sealed, payload);
+        // Compared as one integer, so that timing does not tell how many bytes were right.
+        tag(&self.tag, payload) == u128::from_le_bytes(*claimed)
+    }
+
+    fn append_flipped(&self, tag: &[u8; TAG_BYTES], bytes: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        // Whole blocks are made side by side.
+        out.resize(start + bytes.len().next_multiple_of(blake3::BLOCK_LEN), 0);
+        if let Some(key) = &self.cipher {
+            blake3::Hasher::new_keyed(key).update(tag).finalize_xof().fill(&mut out[start..]);
+        }
+        out.truncate(start + bytes.len());
+        out[start..].iter_mut().zip(bytes).for_each(|(stream, byte)| *stream ^= byte);
+    }
 }
 
 impl Links {
@@ -119,28 +169,30 @@ impl Links {
     pub fn wrap(&self, to: NodeId, payload: &[u8], datagram: &mut Vec<u8>) {
         datagram
             .extend_from_slice(&(u16::from(self.version) << SENDER_BITS | self.me.sender().0).to_le_bytes());
-        datagram.extend_from_slice(&tag(&self.keys(to).outward, payload).to_le_bytes());
-        datagram.extend_from_slice(payload);
+        self.keys(to).outward.seal(payload, datagram);
     }
 
-    /// The sender and payload of a datagram, if a peer made it for this node. Only a letter may be of another version.
-    pub fn unwrap<'a>(&self, datagram: &'a [u8]) -> Result<(NodeId, &'a [u8]), Rejected> {
+    /// The sender and payload of a datagram, if a peer made it for this node. Only a letter or a challenge may be of another version.
+    pub fn unwrap<'a>(
+        &self,
+        datagram: &[u8],
+        payload: &'a mut Vec<u8>,
+    ) -> Result<(NodeId, &'a [u8]), Rejected> {
         let (from, rest) = datagram.split_first_chunk().ok_or(Rejected::Malformed)?;
-        let (claimed, payload) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
+        let (claimed, sealed) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (version, from) = version_and_sender(*from);
-        if payload.len() > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES {
+        if sealed.len() > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES {
             return Err(Rejected::Malformed);
         }
         let has_tagged = |&peer: &NodeId| {
             let keys = self.keys(peer);
             let key =
-                if version == self.version { keys.inward } else { key_of_version(keys.inward_root, version) };
-            // Compared as one integer, so that timing does not tell how many bytes were right.
-            tag(&key, payload) == u128::from_le_bytes(*claimed)
+                if version == self.version { keys.inward } else { OneWay::new(keys.inward_root, version) };
+            key.open(claimed, sealed, payload)
         };
         let namesakes = self.senders.range((from, NodeId(0))..=(from, NodeId(u16::MAX)));
         let from = namesakes.map(|&(_, peer)| peer).find(has_tagged).ok_or(Rejected::Unauthentic)?;
-        if version != self.version && !matches!(Envelope::open(payload), Ok(Envelope::Letter(_))) {
+        if version != self.version && !is_timeless(payload) {
             return Err(Rejected::OtherVersion(from, version));
         }
         Ok((from, payload))
@@ -157,8 +209,8 @@ impl Links {
             };
             let inward_root = root(peer, self.me);
             LinkKeys {
-                outward: key_of_version(root(self.me, peer), self.version),
-                inward: key_of_version(inward_root, self.version),
+                outward: OneWay::new(root(self.me, peer), self.version),
+                inward: OneWay::new(inward_root, self.version),
                 inward_root,
             }
         })
@@ -175,14 +227,6 @@ pub fn claimed_sender(datagram: &[u8]) -> Option<NodeId> {
 fn version_and_sender(bytes: [u8; 2]) -> (u8, NodeId) {
     let both = u16::from_le_bytes(bytes);
     ((both >> SENDER_BITS) as u8, NodeId(both % (1 << SENDER_BITS)))
-}
-
-/// Each version has its own key, so nobody can pass a datagram off as one of another.
-fn key_of_version(root: [u8; 32], version: u8) -> [u8; 32] {
-    match version {
-        0 => root,
-        _ => blake3::derive_key("tidewatch/1/link-version", &[&root[..], &[version]].concat()),
-    }
 }
 
 fn tag(key: &[u8; 32], payload: &[u8]) -> u128 {
@@ -207,17 +251,29 @@ mod tests {
         let mut datagram = Vec::new();
         links("here", 0).wrap(NodeId(1), b"hello", &mut datagram);
         let receiver = links("here", 1);
-        assert_eq!(receiver.unwrap(&datagram), Ok((NodeId(0), &b"hello"[..])));
-        assert_eq!(links("here", 2).unwrap(&datagram), Err(Rejected::Unauthentic));
-        assert_eq!(links("there", 1).unwrap(&datagram), Err(Rejected::Unauthentic));
+        assert_eq!(receiver.unwrap(&datagram, &mut Vec::new()), Ok((NodeId(0), &b"hello"[..])));
+        assert_eq!(links("here", 2).unwrap(&datagram, &mut Vec::new()), Err(Rejected::Unauthentic));
+        assert_eq!(links("there", 1).unwrap(&datagram, &mut Vec::new()), Err(Rejected::Unauthentic));
         for at in 0..datagram.len() {
             let mut changed = datagram.clone();
             changed[at] ^= 2;
-            assert!(receiver.unwrap(&changed).is_err());
-            assert!(receiver.unwrap(&datagram[..at]).is_err());
+            assert!(receiver.unwrap(&changed, &mut Vec::new()).is_err());
+            assert!(receiver.unwrap(&datagram[..at], &mut Vec::new()).is_err());
         }
         let reflected = [&[1], &datagram[1..]].concat();
-        assert_eq!(links("here", 0).unwrap(&reflected), Err(Rejected::Unauthentic));
+        assert_eq!(links("here", 0).unwrap(&reflected, &mut Vec::new()), Err(Rejected::Unauthentic));
+    }
+
+    #[test]
+    fn payloads_that_differ_in_one_bit_share_no_key_stream() {
+        let (mut payload, mut seen) = ([0; 1_000], BTreeSet::new());
+        for (to, last) in [(1, 0), (1, 1), (2, 0)] {
+            let mut datagram = Vec::new();
+            payload[999] = last;
+            links("here", 0).wrap(NodeId(to), &payload, &mut datagram);
+            assert_eq!(datagram.len(), OVERHEAD_BYTES + payload.len());
+            assert!(datagram.windows(8).all(|bytes| seen.insert(bytes.to_vec())));
+        }
     }
 
     #[test]
@@ -233,12 +289,15 @@ mod tests {
             datagram
         });
         let mut receiver = Links::new(&roster, nodes[0].clone());
-        assert_eq!(receiver.unwrap(&datagrams[0]), Err(Rejected::Unauthentic));
+        assert_eq!(receiver.unwrap(&datagrams[0], &mut Vec::new()), Err(Rejected::Unauthentic));
 
         let mut directory = Directory::clone(roster.directory());
         directory.expect(&[NodeRecord { keys: secret.public(), ..roster.nodes()[0].clone() }]);
         receiver.set_directory(directory.into());
-        assert_eq!(datagrams.map(|datagram| receiver.unwrap(&datagram).unwrap().0), [NodeId(4), founder]);
+        assert_eq!(
+            datagrams.map(|datagram| receiver.unwrap(&datagram, &mut Vec::new()).unwrap().0),
+            [NodeId(4), founder]
+        );
     }
 
     #[test]
@@ -246,13 +305,15 @@ mod tests {
         let receiver = links("here", 1);
         let root = receiver.keys(NodeId(2)).inward_root;
         for (made_in, claimed) in (0..16).flat_map(|made_in| (0..16).map(move |claimed| (made_in, claimed))) {
-            let tag = tag(&key_of_version(root, made_in), b"hello").to_le_bytes();
+            let mut datagram = vec![2, claimed << 4];
+            OneWay::new(root, made_in).seal(b"hello", &mut datagram);
+            assert_eq!(datagram.ends_with(b"hello"), made_in < 3);
             let expected = match claimed {
                 _ if claimed != made_in => Err(Rejected::Unauthentic),
                 VERSION => Ok((NodeId(2), &b"hello"[..])),
                 _ => Err(Rejected::OtherVersion(NodeId(2), claimed)),
             };
-            assert_eq!(receiver.unwrap(&[&[2, claimed << 4], &tag[..], b"hello"].concat()), expected);
+            assert_eq!(receiver.unwrap(&datagram, &mut Vec::new()), expected);
         }
     }
 }

@@ -1,8 +1,6 @@
 //! Programs behind a NAT that forgets their connections, or picks their ports.
 
 use std::net::SocketAddr;
-use std::thread::sleep;
-use std::time::Duration;
 
 use tidewatch_node::Condition;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
@@ -67,13 +65,14 @@ fn a_forgotten_follower_answers_its_gate_again_without_waiting_for_pings() {
 
 /// Its peers see its datagrams come from another port than the roster's, and nothing listens at that one.
 #[test]
-#[should_panic(expected = "its peers answer to the roster's port")]
-fn known_issue_a_node_is_answered_where_its_datagrams_come_from() {
+fn a_node_is_found_wherever_its_datagrams_come_from() {
     let mut site = Site::laid_out();
     site.write("node-3/node.toml", &format!("udp = \"127.0.0.1:0\"\n{}", site.read("node-3/node.toml")));
-    (0..4).for_each(|node| site.start_node(node));
-    site.submit(0, "level=1");
-    sleep(Duration::from_secs(2));
-    let condition = site.wait_for_status(3, |_| true).condition;
-    assert!(condition != Condition::Asking, "its peers answer to the roster's port");
+    site.start_all();
+    site.wait_for_status(0, |status| status.counts.moved_peers == 1);
+    site.node(3).stop();
+    site.start_node(3);
+    site.wait_for_status(3, |status| status.condition == Condition::Healthy);
+    site.node(2).stop();
+    assert!(site.run("verify", &site.submit(0, "level=1").to_string()).contains("gauge-0 #1"));
 }

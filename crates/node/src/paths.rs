@@ -1,0 +1,252 @@
+//! Where each peer is reached: at its address in the roster, until it proves that it has moved.
+//!
+//! Datagrams can be replayed from anywhere, so a new source is only a hint. It is sent a challenge, and the echo shows that
+//! the peer receives there. Whoever can copy live datagrams could pass that test by forwarding them, so the present address is
+//! challenged in turn, and is kept if it answers. Nothing is stored: after a restart the peers are found again.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidewatch_proof::NodeId;
+use tidewatch_protocol::Time;
+use tidewatch_protocol::envelope::{CHALLENGE, ECHO};
+
+/// The pause between two challenges to one address.
+const CHALLENGE_PAUSE: Duration = Duration::from_millis(100);
+/// The present address is given up after this many with no echo. It is a count, so that a frozen node gives up none unasked.
+const CHALLENGES: u32 = 10;
+/// A challenge can be echoed for one or two periods of this many seconds.
+const CHALLENGE_LIFE_S: u64 = 4;
+/// A peer may send from one address and receive at another. That source is then left alone for this long for each node of
+/// the valley, so that even a valley of such nodes sends few challenges.
+const ALIAS_REST: Duration = Duration::from_millis(100);
+const ALIAS_REST_MIN: Duration = Duration::from_secs(2);
+
+/// A payload for a peer, and the address to send it to.
+pub(crate) type Note = (NodeId, SocketAddr, [u8; 17]);
+
+pub(crate) struct Paths {
+    secret: [u8; 32],
+    peers: Vec<Path>,
+    moves: BTreeMap<NodeId, Move>,
+    notes: Vec<Note>,
+}
+
+#[derive(Clone, Copy)]
+struct Path {
+    key: [u8; 32],
+    listed: SocketAddr,
+    present: SocketAddr,
+    /// The last other source, and until when it is left alone. Replays from elsewhere can only bring that forward.
+    other: Option<(SocketAddr, Time)>,
+}
+
+/// An address that has answered, while the present one is asked.
+struct Move {
+    to: SocketAddr,
+    challenges: u32,
+    due: Time,
+}
+
+impl Paths {
+    pub(crate) fn new(secret: [u8; 32]) -> Self {
+        Self { secret, peers: Vec::new(), moves: BTreeMap::new(), notes: Vec::new() }
+    }
+
+    /// Takes each peer's key and listed address, in the directory's order. What was learned holds while both stay the same.
+    pub(crate) fn set_peers(&mut self, peers: impl Iterator<Item = ([u8; 32], SocketAddr)>) {
+        let known = BTreeMap::from_iter(self.peers.drain(..).map(|path| ((path.key, path.listed), path)));
+        self.peers.extend(peers.map(|(key, listed)| {
+            known.get(&(key, listed)).copied().unwrap_or(Path { key, listed, present: listed, other: None })
+        }));
+        self.moves.clear();
+    }
+
+    pub(crate) fn address(&self, peer: NodeId) -> SocketAddr {
+        self.peers[peer.index()].present
+    }
+
+    /// The peers that are not at their listed addresses.
+    pub(crate) fn moved(&self) -> usize {
+        self.peers.iter().filter(|path| path.present != path.listed).count()
+    }
+
+    /// Takes a payload that `peer` once made. Returns whether it was a challenge or an echo, and so is not for the engine.
+    pub(crate) fn receive(&mut self, now: Time, peer: NodeId, source: SocketAddr, payload: &[u8]) -> bool {
+        let is_ours = match <[u8; 17]>::try_from(payload) {
+            Ok([CHALLENGE, token @ ..]) => {
+                self.note(peer, source, ECHO, u128::from_le_bytes(token));
+                true
+            }
+            Ok([ECHO, token @ ..]) => {
+                self.on_echo(now, peer, source, u128::from_le_bytes(token));
+                return true;
+            }
+            _ => false,
+        };
+        let path = &mut self.peers[peer.index()];
+        if !is_same(source, path.present)
+            && path.other.is_none_or(|(other, until)| other != source || until <= now)
+        {
+            path.other = Some((source, now + CHALLENGE_PAUSE));
+            self.challenge(now, peer, source);
+        }
+        is_ours
+    }
+
+    fn on_echo(&mut self, now: Time, peer: NodeId, source: SocketAddr, token: u128) {
+        let (period, Path { listed, present, .. }) =
+            (now.as_secs() / CHALLENGE_LIFE_S, self.peers[peer.index()]);
+        let went_to =
+            |address| (period.saturating_sub(1)..=period).any(|it| self.token(it, peer, address) == token);
+        if went_to(present) {
+            if let Some(Move { to, .. }) = self.moves.remove(&peer) {
+                let rest = ALIAS_REST_MIN.max(ALIAS_REST * self.peers.len() as u32);
+                self.peers[peer.index()].other = Some((to, now + rest));
+            }
+        } else if went_to(source) && is_same(source, listed) {
+            self.peers[peer.index()].present = listed;
+            self.moves.remove(&peer);
+        } else if went_to(source) {
+            self.moves.entry(peer).or_insert(Move { to: source, challenges: 0, due: now }).to = source;
+        }
+    }
+
+    /// When [`Self::step`] is next due, if nothing is received.
+    pub(crate) fn deadline(&self) -> Time {
+        self.moves.values().map(|it| it.due).min().unwrap_or(Time::MAX)
+    }
+
+    /// Does what is due, and returns all that is to be sent.
+    pub(crate) fn step(&mut self, now: Time) -> Vec<Note> {
+        for (peer, Move { to, challenges, .. }) in
+            Vec::from_iter(self.moves.extract_if(.., |_, it| it.due <= now))
+        {
+            if challenges == CHALLENGES {
+                self.peers[peer.index()].present = to;
+            } else {
+                self.challenge(now, peer, self.address(peer));
+                self.moves.insert(peer, Move { to, challenges: challenges + 1, due: now + CHALLENGE_PAUSE });
+            }
+        }
+        std::mem::take(&mut self.notes)
+    }
+
+    fn challenge(&mut self, now: Time, peer: NodeId, address: SocketAddr) {
+        self.note(peer, address, CHALLENGE, self.token(now.as_secs() / CHALLENGE_LIFE_S, peer, address));
+    }
+
+    /// Tokens are derived and not kept, so no number of replays can push out the true source's.
+    fn token(&self, period: u64, peer: NodeId, address: SocketAddr) -> u128 {
+        let hash = blake3::keyed_hash(&self.secret, format!("{period} {peer} {address}").as_bytes());
+        u128::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    fn note(&mut self, peer: NodeId, address: SocketAddr, kind: u8, token: u128) {
+        let mut payload = [kind; 17];
+        payload[1..].copy_from_slice(&token.to_le_bytes());
+        self.notes.push((peer, address, payload));
+    }
+}
+
+/// A socket for both families shows an IPv4 source as an IPv6 one.
+fn is_same(a: SocketAddr, b: SocketAddr) -> bool {
+    (a.ip().to_canonical(), a.port()) == (b.ip().to_canonical(), b.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const PEER: NodeId = NodeId(0);
+    const LISTED: u16 = 1;
+
+    fn at(port: u16) -> SocketAddr {
+        ([127, 0, 0, 1], port).into()
+    }
+
+    fn paths(secret: u8) -> Paths {
+        let mut paths = Paths::new([secret; 32]);
+        paths.set_peers([([0; 32], at(LISTED))].into_iter());
+        paths
+    }
+
+    /// Every 50 ms a datagram comes from each source. `echo` says from which port a challenge to a port is echoed, if it is.
+    /// Returns the challenges, each as its echo.
+    fn play(
+        paths: &mut Paths,
+        ms: Range<u64>,
+        sources: &[u16],
+        mut echo: impl FnMut(u16) -> Option<u16>,
+    ) -> Vec<[u8; 17]> {
+        let mut echoes = Vec::new();
+        for now in ms.step_by(50).map(Time::from_millis) {
+            for &source in sources {
+                assert!(!paths.receive(now, PEER, at(source), b"news"));
+            }
+            for (_, to, mut payload) in paths.step(now) {
+                payload[0] = ECHO;
+                echoes.push(payload);
+                if let Some(source) = echo(to.port()) {
+                    assert!(paths.receive(now, PEER, at(source), &payload));
+                }
+            }
+        }
+        echoes
+    }
+
+    #[test]
+    fn a_peer_is_followed_away_and_back_through_loss_and_a_crowd_of_replays() {
+        for seed in 0..50 {
+            let (mut paths, mut random) = (paths(1), SmallRng::seed_from_u64(seed));
+            for (start, port) in [(0, 2), (3_000, 3), (6_000, LISTED)] {
+                let sources = Vec::from_iter(1..20);
+                play(&mut paths, start..start + 3_000, &sources, |to| {
+                    (to == port && random.random_bool(0.64)).then_some(to)
+                });
+                assert_eq!(
+                    (paths.address(PEER), paths.moved()),
+                    (at(port), usize::from(port != LISTED)),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_address_that_answers_is_kept_whoever_forwards_and_costs_few_challenges() {
+        let mut paths = paths(1);
+        let challenges = play(&mut paths, 0..60_000, &[2], |_| Some(2)).len();
+        assert_eq!(paths.address(PEER), at(LISTED));
+        assert!(challenges <= 60, "{challenges}");
+    }
+
+    #[test]
+    fn an_echo_counts_only_in_time_from_its_address_and_for_this_start() {
+        let echo = play(&mut paths(1), 0..50, &[2], |_| None)[0];
+        for (secret, ms, source, port) in
+            [(1, 7_000, 2, 2), (1, 8_000, 2, LISTED), (1, 0, 3, LISTED), (2, 0, 2, LISTED)]
+        {
+            let mut paths = paths(secret);
+            paths.receive(Time::from_millis(ms), PEER, at(source), &echo);
+            play(&mut paths, ms..ms + 2_000, &[], |_| None);
+            assert_eq!(paths.address(PEER), at(port));
+        }
+    }
+
+    #[test]
+    fn a_learned_address_outlasts_a_change_of_roster_unless_that_names_another() {
+        let mut paths = paths(1);
+        play(&mut paths, 0..2_000, &[2], |to| (to == 2).then_some(2));
+        paths.set_peers([([9; 32], at(9)), ([0; 32], at(LISTED))].into_iter());
+        assert_eq!([NodeId(0), NodeId(1)].map(|peer| paths.address(peer)), [at(9), at(2)]);
+        paths.set_peers([([0; 32], at(5))].into_iter());
+        assert_eq!(paths.address(PEER), at(5));
+    }
+}
