@@ -104,7 +104,8 @@ In the order of their writing: the later ones revise the earlier.
 | [memory](memory.md) | What keeps a node under 128 MB? |
 | [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
 | [tls](tls.md) | How do clients get through TLS, tokens, proxies, dead name servers and NATs, and at what cost? |
-| [nodes-behind-nats](nodes-behind-nats.md) | How could a node be found again after its address changes? This is a design, and is not built |
+| [nodes-behind-nats](nodes-behind-nats.md) | How is a node found again after its address changes? |
+| [encrypted-datagrams](encrypted-datagrams.md) | Can datagrams be encrypted for under 3% of a node's processor time? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
 | [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
 | [margin-and-rosters](margin-and-rosters.md) | How many nodes can really be spared, and how does a wrong roster show itself? |

@@ -1,17 +1,15 @@
 # Nodes behind NATs
 
-This is a design. None of it is built or measured.
-
 ## The problem
 
-`Udp` in `crates/node/src/transport.rs` sends to the roster's addresses, and never asks where a datagram came from. Four nodes ran in network namespaces, one of them behind an nftables NAT:
+`Udp` in `crates/node/src/transport.rs` sent to the roster's addresses, and never asked where a datagram came from. Four nodes ran in network namespaces, one of them behind an nftables NAT:
 
 | The NAT | That node |
 |---|---|
 | Picks its own ports, and forwards none | Hears no peer after 30 s |
 | Gets a new public address | Is still stale after 41 s |
 
-The other three went on, with no margin. `known_issue_a_node_is_answered_where_its_datagrams_come_from` shows the first case on loopback.
+The other three went on, with no margin.
 
 ## Options
 
@@ -25,18 +23,30 @@ The other three went on, with no margin. `known_issue_a_node_is_answered_where_i
 
 ## The design
 
-1. The transport hands over each datagram's source. If the tag is good and the source is not that peer's current address, the node sends a challenge there: 16 random bytes under the link's tag.
-   It is sent only in answer to a datagram, and at most once a second for each peer and source, with a few sources remembered. So a replay draws little, and cannot crowd out the true source for long.
-2. The peer echoes the bytes under its own tag. If the echo comes from the challenged address, that becomes the peer's current one. A liar can thus name only an address at which it receives.
-3. Somebody who can copy live datagrams can pass this test by forwarding them, and then drop the rest. So the old address is challenged too, and is kept if it answers. The roster's address is tried again whenever the current one is silent.
-4. A node that hears nobody already sends to its peers, which opens its NAT and starts step 1. Learned addresses are not stored.
+It is in `crates/node/src/paths.rs`.
 
-The rule belongs in the pure core, with addresses as opaque values, so that the simulator can move nodes and replay datagrams. It adds two messages, and so needs a new version of the link.
+1. If a datagram's tag is good and its source is not that peer's present address, the node sends a challenge there.
+2. The peer echoes it under its own tag. A liar can thus name only an address at which it receives.
+3. Somebody who can copy live datagrams can pass this test by forwarding them, and then drop the rest. So the present address gets ten challenges in a second, and is kept if one is echoed.
 
-## What it would leave
+Four things changed between the first sketch and the code:
+
+| The sketch | Why it was wrong | What was built |
+|---|---|---|
+| Remember a few challenged sources for each peer | Replays from many addresses would push the true one out | The challenge is a keyed hash of the peer, the address and the time, so nothing is remembered |
+| An echo counts for the address that it comes from | A host with two addresses receives at one and sends from the other | An echo counts for the address that its challenge went to. Such a source then rests for 0.1 s for each node |
+| Put the rule in the pure core, with a new version of the link | The core has no addresses, and needs none | The host deals with both messages, which mean the same in every version |
+| Only the peers need to change | A socket that is bound to an address which the machine has lost cannot send at all | After a failure to send, the node checks its address, and listens at all of them if that is gone |
+
+## Results
+
+Four nodes ran in network namespaces, once for each case: an nftables NAT that picks its ports, one that gets a new public address, and a machine whose own address is replaced under default settings.
+All three ended with four of four nodes voting and no restart. The time to be found was not measured; the rule takes a second and two round trips.
+
+## What it leaves
 
 - A NAT may forget a UDP mapping after 30 s. Keeping 999 open every 25 s costs that node 40 datagrams a second, even at rest.
 - Two nodes that are both behind carrier NAT cannot reach each other. They need a relay, which a VPN already is.
 - Clients cannot connect to such a node, so it could vote but not serve.
 
-The last two are why [the guide](../docs/tls.md#behind-a-nat) asks for a fixed address or a VPN, and would go on doing so for more than a few such nodes.
+The last two are why [the guide](../docs/tls.md#behind-a-nat) asks for a fixed address or a VPN for all but one such node.
