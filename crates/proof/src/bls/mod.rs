@@ -2,12 +2,13 @@
 
 mod hashed;
 
-use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
+use blst::{BLST_ERROR, MultiPoint, blst_p1_affine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tidewatch_pairing::{Claim, decompress};
 
 use self::hashed::Hashed;
 use crate::{NodeId, Signers};
@@ -17,14 +18,6 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// After this many checks the regulars are drawn up afresh, so that the dead drop out.
 const REGULARS_USES_MAX: u32 = 32;
-
-/// The public key of the secret 1, with the sign bit of its encoding flipped.
-static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
-    let one: [u8; 32] = std::array::from_fn(|at| u8::from(at == 31));
-    let mut bytes = SecretKey::from_bytes(&one).expect("1 is a scalar").sk_to_pk().compress();
-    bytes[0] ^= 0x20;
-    PublicKey::uncompress(&bytes).expect("a point's negation is a point").into()
-});
 
 /// One node's vote, or the sum of many on one message.
 #[derive(
@@ -36,8 +29,7 @@ impl VoteSignature {
     /// Adds up votes. `None` if there are none, or one is not a point of the curve. Whether a point is
     /// in the right subgroup is asked once, of the sum, when that is checked.
     pub fn sum(parts: &[Self]) -> Option<Self> {
-        let points: Vec<_> =
-            parts.iter().map(|part| Signature::uncompress(&part.0).ok()).collect::<Option<_>>()?;
+        let points = decompress(&Vec::from_iter(parts.iter().map(|part| part.0)))?;
         (!points.is_empty()).then(|| Self(points.add().to_signature().compress()))
     }
 }
@@ -106,12 +98,7 @@ impl Voters {
         if signature.validate(true).is_err() {
             return false;
         }
-        // e(hash, key) × e(signature, -generator) = 1. The library's own check runs two Miller loops
-        // one after the other; queued together, they share their squarings.
-        let mut pairing = Pairing::new(true, VOTE_SUITE);
-        pairing.raw_aggregate(&key.into(), &Hashed::of(message).point());
-        pairing.raw_aggregate(&MINUS_GENERATOR, &signature.into());
-        pairing.as_fp12().final_exp() == blst_fp12::default()
+        Claim { hash: Hashed::of(message).point(), key: key.into(), signature: signature.into() }.holds()
     }
 
     /// The sum of the signers' keys, which for a majority is that of the regulars less the absent.
