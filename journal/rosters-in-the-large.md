@@ -75,3 +75,6 @@ After those, 50 single revocations took 1.6 s at the median and 2.4 s at worst, 
 
 Every program checked a proof of possession for each node that had ever joined, at each start. The authority signs only what has passed that check, and a node checks it again when it stages the change. So a change that is in force is no longer checked for it.
 Dropping the check at staging too would speed large changes, but it is the one defence against a signing tool that skips it, so it stays.
+
+The proofs are now checked as one weighted sum. `roster check` of 1,000 nodes and 4,000 gauges took 0.60, 0.75 and 0.78 s of processor time, against 1.45, 1.18 and 1.42, in turns on a busy machine.
+A node also decodes the next roster's 1,000 vote keys when it stages the change. It used to do so on the protocol's thread, at the new epoch's first vote.

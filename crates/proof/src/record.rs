@@ -67,13 +67,15 @@ impl NodeRecord {
         check_km(self.km)
     }
 
-    /// Makes the dear checks: a pairing and a subgroup check.
-    pub(crate) fn check_keys(&self, id: usize) -> Result<(), String> {
-        self.check_link_key(id)?;
-        if !bls::is_possessed(&self.keys.vote_key, &self.keys.possession) {
-            return Err(format!("node {id} does not prove possession of its vote key"));
-        }
-        Ok(())
+    /// Makes the dear checks of these nodes, which come with their ids: a pairing and a subgroup check for each.
+    pub(crate) fn check_keys<'a>(nodes: impl Iterator<Item = (usize, &'a Self)>) -> Result<(), String> {
+        let nodes = Vec::from_iter(nodes);
+        nodes.iter().try_for_each(|&(id, node)| node.check_link_key(id))?;
+        let claims =
+            Vec::from_iter(nodes.iter().map(|(_, node)| (&node.keys.vote_key, &node.keys.possession)));
+        bls::possession::first_unproved(&claims).map_or(Ok(()), |at| {
+            Err(format!("node {} does not prove possession of its vote key", nodes[at].0))
+        })
     }
 
     pub(crate) fn check_link_key(&self, id: usize) -> Result<(), String> {

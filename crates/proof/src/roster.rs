@@ -36,10 +36,23 @@ pub(crate) struct VoteKeys {
     decoded: OnceLock<Option<bls::Voters>>,
 }
 
+impl fmt::Debug for VoteKeys {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} vote keys", self.bytes.len())
+    }
+}
+
 impl VoteKeys {
+    pub(crate) fn new(bytes: Vec<[u8; 96]>) -> Arc<Self> {
+        Arc::new(Self { bytes, decoded: OnceLock::new() })
+    }
+
+    pub(crate) fn decoded(&self) -> Option<&bls::Voters> {
+        self.decoded.get_or_init(|| bls::Voters::decode(self.bytes.iter())).as_ref()
+    }
+
     pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
-        let voters = self.decoded.get_or_init(|| bls::Voters::decode(self.bytes.iter()));
-        voters.as_ref().is_some_and(|voters| voters.check(signers, message, signature))
+        self.decoded().is_some_and(|voters| voters.check(signers, message, signature))
     }
 }
 
@@ -93,16 +106,12 @@ impl Roster {
     /// If that is not what the closing's order names.
     pub fn succeeded_by(
         &self,
-        Successor { file, params, terms }: Successor,
+        Successor { file, params, terms, vote_keys }: Successor,
         transition: &Transition,
     ) -> Self {
         assert_eq!(Order::of(&transition.closing.order).map(|order| order.terms), Some(terms));
         let past = Past::after(self, transition.clone(), &file);
-        let mut next = Self { hash: terms.roster, past, ..Self::assemble(file, params, &self.directory) };
-        if params.seated_in == self.params.seated_in {
-            next.vote_keys = self.vote_keys.clone();
-        }
-        next
+        Self { hash: terms.roster, past, vote_keys, ..Self::assemble(file, params, &self.directory) }
     }
 
     /// The valley's first roster.
@@ -147,7 +156,7 @@ impl Roster {
             hash: params.network,
             past: Past::default(),
             directory: Arc::new(before.seating(&file.nodes)),
-            vote_keys: Arc::new(VoteKeys { bytes, decoded: OnceLock::new() }),
+            vote_keys: VoteKeys::new(bytes),
             node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
             sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
             file,

@@ -122,7 +122,7 @@ impl RosterFile {
     /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.
     pub(crate) fn check_keys(&self) -> Result<()> {
         let check = || {
-            self.nodes.iter().enumerate().try_for_each(|(id, node)| node.check_keys(id))?;
+            NodeRecord::check_keys(self.nodes.iter().enumerate())?;
             self.sensors.iter().enumerate().try_for_each(|(id, sensor)| sensor.check_key(id))
         };
         check().map_err(Error::Roster)

@@ -1,11 +1,12 @@
 //! Votes: BLS12-381 with 48-byte signatures, in the IETF's proof-of-possession scheme.
 
 mod hashed;
+pub(crate) mod possession;
 
 use std::sync::{Arc, Mutex, PoisonError};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, blst_p1_affine};
+use blst::{MultiPoint, blst_p1_affine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_pairing::{Claim, decompress};
@@ -52,15 +53,6 @@ impl Secret {
     pub(crate) fn sign(&self, message: &[u8]) -> VoteSignature {
         VoteSignature(Hashed::of(message).sign(&self.0).compress())
     }
-}
-
-/// Whether a key is a proper point whose maker knows its secret. Without that proof, one node could
-/// choose a key that cancels all the others and sign for the whole valley.
-pub(crate) fn is_possessed(key: &[u8; 96], proof: &[u8; 48]) -> bool {
-    let (Ok(point), Ok(proof)) = (PublicKey::uncompress(key), Signature::uncompress(proof)) else {
-        return false;
-    };
-    proof.verify(true, key, POSSESSION_SUITE, &[], &point, true) == BLST_ERROR::BLST_SUCCESS
 }
 
 /// The vote keys of all nodes, each already known to be possessed.

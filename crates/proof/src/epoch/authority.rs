@@ -86,7 +86,8 @@ impl Authority {
 
     /// Makes the dear check: a pairing for each holder.
     pub(crate) fn check_keys(&self) -> Result<(), String> {
-        match self.holders.iter().position(|holder| !bls::is_possessed(&holder.key, &holder.possession)) {
+        let claims = Vec::from_iter(self.holders.iter().map(|holder| (&holder.key, &holder.possession)));
+        match bls::possession::first_unproved(&claims) {
             Some(place) => Err(format!("holder {place} does not prove possession of their key")),
             None => Ok(()),
         }

@@ -1,11 +1,13 @@
 //! The difference between one roster and the next.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
+use crate::roster::VoteKeys;
 use crate::{
     Authority, ChangeText, Error, Hash, NodeId, NodeRecord, Params, Result, Retention, Roster, RosterFile,
     SensorId, SensorRecord, Terms, redact,
@@ -53,6 +55,7 @@ pub struct Successor {
     pub params: Params,
     /// What holders must sign to put it in force.
     pub terms: Terms,
+    pub(crate) vote_keys: Arc<VoteKeys>,
 }
 
 impl Change {
@@ -138,7 +141,7 @@ impl Change {
     /// Makes the dear checks, of the keys that it brings.
     fn check_keys(&self, roster: &Roster) -> Result<(), String> {
         self.authority.as_ref().map_or(Ok(()), Authority::check_keys)?;
-        self.nodes.iter().try_for_each(|(id, node)| node.check_keys(id.index()))?;
+        NodeRecord::check_keys(self.nodes.iter().map(|(id, node)| (id.index(), node)))?;
         let present = roster.sensors().iter().map(|sensor| sensor.key);
         let used: HashSet<_> = present.chain(roster.past.spent_keys()).collect();
         for (id, sensor) in &self.sensors {
@@ -164,7 +167,10 @@ impl Successor {
     pub fn new(roster: &Roster, text: &ChangeText) -> Result<Self> {
         let change = Change::from_text(text)?;
         let successor = Self::of(roster, &change, text)?;
-        change.check_keys(roster).map_err(Error::Change).map(|()| successor)
+        change.check_keys(roster).map_err(Error::Change)?;
+        // At the epoch's end, the whole valley would wait for this.
+        successor.vote_keys.decoded();
+        Ok(successor)
     }
 
     /// What a change that is in force has led to, if it is what these terms say.
@@ -218,7 +224,8 @@ impl Successor {
             &text.id().bytes.to_le_bytes(),
         ];
         let hash = Sha256::digest(tagged("tidewatch/2/roster", &fields)).into();
-        Ok(Self { file, params, terms: Terms { epoch: old.epoch, roster: hash, text: text.id() } })
+        let vote_keys = if are_nodes_same { roster.vote_keys.clone() } else { VoteKeys::new(vote_keys) };
+        Ok(Self { file, params, vote_keys, terms: Terms { epoch: old.epoch, roster: hash, text: text.id() } })
     }
 }
 
