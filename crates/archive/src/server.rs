@@ -12,14 +12,12 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, Shared};
 use rayon::prelude::*;
 use tidewatch_client::api::{Nonce, Problem, archive as path};
 use tidewatch_proof::{ArchiveSecret, Entry, Hash, Holding, SensorId, SignedHolding, merkle};
-use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::archive::FOLDER_SEGMENTS;
@@ -142,8 +140,8 @@ impl Server {
         }
     }
 
-    /// Begins to answer, and vouches with this key. No other may do so for the same archive, or one copy would count as two.
-    pub async fn listen(self: &Arc<Self>, listener: TcpListener, secret: ArchiveSecret) -> Result<()> {
+    /// What it serves, vouching with this key. No other may do so for the same archive, or one copy would count as two.
+    pub async fn routes(self: &Arc<Self>, secret: ArchiveSecret) -> Result<Router> {
         self.archive().bind_key(self.key.get_or_init(|| secret.public())).await?;
         let holding = async move |State(server): State<Arc<Self>>, Path(Nonce(nonce)): Path<Nonce>| {
             Json(server.holding(&secret, &nonce))
@@ -153,9 +151,7 @@ impl Server {
             .route(path::PIECE, get(piece))
             .route(path::SNAPSHOT, get(snapshot))
             .route(path::INDEX, get(index));
-        let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-        tokio::spawn(axum::serve(listener, routes.with_state(self.clone())).into_future());
-        Ok(())
+        Ok(routes.with_state(self.clone()))
     }
 
     fn holding(&self, secret: &ArchiveSecret, nonce: &Hash) -> SignedHolding {

@@ -97,6 +97,11 @@ impl Dialer {
         INSTALLED.get_or_init(Self::default)
     }
 
+    /// Whether it has a token or a certificate to show.
+    pub fn has_login(&self) -> bool {
+        self.0.identity.is_some() || self.0.token.is_some()
+    }
+
     /// The token, unless it would cross a network in the clear on its way to this server.
     pub fn token_for(&self, target: &Target) -> Option<Arc<Token>> {
         let host = target.bare_host();

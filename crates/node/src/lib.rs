@@ -37,6 +37,7 @@ pub use door::within_share;
 pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
 pub use heap::CountedHeap;
+pub use http::guarded::Guard;
 pub use http::{ArchiveStatus, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, page, refusal_reason};
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};

@@ -61,6 +61,9 @@ fn a_folder_holds_the_log_through_kills_and_a_change() {
 fn a_bucket_holds_the_log_through_kills_and_a_change() {
     let (site, addresses) = (pilot(), free_addresses(2).expect("free ports"));
     fs::create_dir_all(site.path("minio/floods")).expect("a folder");
+    site.make_ca("ca");
+    site.issue("s3", "ca", 1);
+    site.shell("mkdir certs; mv s3.pem certs/public.crt; mv s3.key certs/private.key");
     let mut minio = Command::new("minio");
     minio.args(["server", "--quiet", "--certs-dir", "certs", "--address", &addresses[0].to_string()]);
     minio.args(["--console-address", &addresses[1].to_string(), "minio"]).current_dir(site.path(""));
@@ -71,10 +74,10 @@ fn a_bucket_holds_the_log_through_kills_and_a_change() {
         ("MINIO_UPDATE", "off"),
         ("MINIO_BROWSER", "off"),
     ]);
-    let (minio, url) = (Program::spawn(&mut minio), format!("http://{}", addresses[0]));
+    let (minio, url) = (Program::spawn(&mut minio), format!("https://{}", addresses[0]));
     eventually(
         || format!("MinIO: {:#?}", minio.lines()),
-        || ureq::get(format!("{url}/minio/health/cluster")).call().ok(),
+        || site.curl(&format!("--cacert ca.pem {url}/minio/health/cluster")).ends_with("200").then_some(()),
     );
 
     let mut variables = [
@@ -83,6 +86,7 @@ fn a_bucket_holds_the_log_through_kills_and_a_change() {
         ("AWS_REGION", String::new()),
         ("AWS_ACCESS_KEY_ID", "valley".into()),
         ("AWS_SECRET_ACCESS_KEY", String::new()),
+        ("TIDEWATCH_CA", "ca.pem".into()),
     ];
     for (secret, complaint) in [("", "needs the variable AWS_SECRET_ACCESS_KEY"), ("wrong", "403")] {
         variables[4].1 = secret.into();

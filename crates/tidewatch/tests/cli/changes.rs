@@ -375,7 +375,12 @@ fn a_valley_of_c020446c_adopts_an_authority_at_its_upgrade_and_then_changes() {
     let receipts = Vec::from_iter(site.read("receipts").lines().map(|line| line.parse().expect("a receipt")));
     assert!(!receipts.is_empty());
     check_everywhere(&site, &receipts);
-    site.run("audit --node 0,1,2,3,4", "");
+    site.run("archive copy --roster first.toml --once --segment-entries 512 vault", "");
+    site.run("audit --node 0,1,2,3,4 vault", "");
+    assert_eq!(
+        site.run("archive export --format csv vault", ""),
+        site.run("tail --from 0 --once --format csv", "")
+    );
 }
 
 #[test]

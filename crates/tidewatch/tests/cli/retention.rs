@@ -473,6 +473,41 @@ fn a_blank_node_a_sleeper_and_a_newcomer_start_from_a_snapshot() {
     site.run(&format!("audit north --node 0,3,{id}"), "");
 }
 
+#[test]
+fn private_archives_serve_the_nodes_and_no_stranger() {
+    let (mut guided, _) = Guided::old();
+    guided.site.make_ca("ca");
+    for name in ["tls", "client"] {
+        guided.site.issue(name, "ca", 1);
+    }
+    guided.site.shell("umask 077; openssl rand -hex 16 > token");
+    let logins = [("north", "--tokens token"), ("south", "--tls-client-ca ca.pem")];
+    let _archives = Vec::from_iter(logins.iter().zip(&guided.archives).map(|((name, login), address)| {
+        let (site, copy) = (&guided.site, format!("archive copy {name} --key {name}.key --http"));
+        let keygen = format!("keygen archive --key {name}.key --name {name} --http https://{address}");
+        site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
+        assert!(site.fail(&format!("{copy} 0.0.0.0:0 --token-file token"), "").contains("give it to anyone"));
+        site.spawn(&format!("{copy} {address} --tls-cert tls.pem --tls-key tls.key {login}"))
+    }));
+    for node in 0..4 {
+        let login = "--ca ca.pem --token-file token --cert client.pem --cert-key client.key";
+        guided.site.node(node).stop();
+        guided.site.nodes[node] =
+            Some(guided.site.spawn(&format!("node --config node-{node}/node.toml {login}")));
+    }
+    guided.site.wait_until_serving();
+    enact(&guided.site, "set-retention --keep-days 7 north.toml south.toml");
+    guided.wait_for_drops(0..1);
+    assert_eq!(status_of(&guided.site, 0, "/v1/receipts/5"), 200);
+    for address in &guided.archives {
+        for (scheme, status) in [("https", "401"), ("http", "426")] {
+            let said =
+                guided.site.curl(&format!("--cacert ca.pem {scheme}://{address}/v1/archive/pieces/0/9"));
+            assert!(said.ends_with(status), "{said}");
+        }
+    }
+}
+
 /// Gives a node the first entries of the log, as if it had slept since.
 fn put_an_old_log(site: &Site, node: u16) {
     use tidewatch_protocol::Log;

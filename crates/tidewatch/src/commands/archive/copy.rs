@@ -1,14 +1,11 @@
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES, Server};
 use tidewatch_client::Reader;
-use tidewatch_proof::{ArchiveSecret, secret_file};
-use tokio::net::TcpListener;
 use tokio::time::sleep;
 
+use super::listen::Listen;
 use crate::commands::connect::{Connect, interrupted};
 use crate::output::{progress, warn};
 
@@ -28,12 +25,8 @@ pub(super) struct Args {
     /// How often to copy what is new. A valley that loses every disk loses about so much
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration, conflicts_with = "once")]
     every: Duration,
-    /// Serve the archive to nodes here, so that they may drop what it holds. Whoever reaches this can read the log
-    #[arg(long, value_name = "ADDRESS:PORT", requires = "key", conflicts_with = "once")]
-    http: Option<SocketAddr>,
-    /// The archive's key, from `tidewatch keygen archive`
-    #[arg(long, value_name = "FILE", requires = "http")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    listen: Listen,
     /// The entries in each segment of a new archive: a power of two, from 512
     #[arg(long, value_name = "COUNT", default_value_t = SEGMENT_ENTRIES)]
     segment_entries: u64,
@@ -52,12 +45,9 @@ impl Args {
         }
         let server = Server::new(&copier, rand::random()).await.with_context(|| self.archive.to_string())?;
         let stopped = interrupted()?;
-        if let Some((address, key)) = self.http.zip(self.key.as_ref()) {
-            let secret = ArchiveSecret::from_seed(secret_file::read(key)?);
-            let listener =
-                TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
-            server.listen(listener, secret).await.with_context(|| self.archive.to_string())?;
-        }
+        // For the news of renewed certificates.
+        let _log = tidewatch_node::init_logging(false);
+        self.listen.start(&server).await.with_context(|| self.archive.to_string())?;
         tokio::select! {
             () = self.keep_copying(&mut copier, reader, &server) => Ok(()),
             () = self.keep_scrubbing(&server) => Ok(()),

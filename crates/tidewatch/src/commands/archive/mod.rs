@@ -1,5 +1,6 @@
 mod copy;
 mod export;
+mod listen;
 mod show;
 
 use std::path::PathBuf;
