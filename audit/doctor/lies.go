@@ -139,7 +139,7 @@ var aboutReads = []lie{
 	{check.NotOld, "sensors have no last number", lastFew(99, served(record.Last), forgetsSensor)},
 	{check.NotOld, "lists were asked for 6.5 s later", every(served(record.List), func(e *event) { e.From += 6500 })},
 	{check.TrueExcuses, "a level node doubts its log", lastFew(9, served(record.Last), fails(503, "this node's log may be old"))},
-	{check.TrueExcuses, "a level node refuses a page", lastFew(9, served(record.Page), fails(503, "the node is starting or catching up"))},
+	{check.TrueExcuses, "a level node refuses a page", lastFew(9, served(record.Page), fails(503, "the node is starting, catching up or stopping"))},
 }
 
 var aboutSubmissions = []lie{
