@@ -6,12 +6,15 @@
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Dated, Entry, LogTime, SensorId, SensorState};
+use tidewatch_proof::{Dated, Entry, LogTime, Point, Run, RunBuilder, SensorId, SensorState};
 
-use crate::{Archive, Error, Result};
+use crate::segment::HEADER_BYTES_MAX;
+use crate::{Archive, Error, Header, Result};
 
 /// The segments whose parts are on their way at once.
 const READ_AHEAD: usize = 8;
+/// The segments that one answer to a node reads.
+const RUN_SEGMENTS_MAX: usize = 32;
 
 /// Follows one sensor along the log.
 #[derive(Default)]
@@ -84,17 +87,69 @@ impl Archive {
         })
     }
 
-    async fn part(&self, sensor: SensorId, start: u64) -> Result<Part> {
-        let indices = self.whole_at(start);
-        let (name, (header, place)) = (self.name(&indices), self.header(indices).await?);
+    /// Goes on with a run through some of the whole segments before `size`. Nothing is verified, since its reader will.
+    pub(crate) async fn run(&self, sensor: SensorId, mut builder: RunBuilder, size: u64) -> Result<Run> {
+        let (first, step) = (self.whole_at(builder.left().start).start, self.segment_entries());
+        for start in (first..size).step_by(step as usize).take(RUN_SEGMENTS_MAX) {
+            if builder.left().is_empty() {
+                break;
+            }
+            let name = self.name(&self.whole_at(start));
+            let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
+            let (header, place) = Header::parse(&front).map_err(Error::damaged(&name))?;
+            for (index, entry) in self.blocks_of(sensor, &name, &header, place.end).await? {
+                builder.take(index, entry);
+            }
+            builder.skip_to(start + step);
+        }
+        Ok(builder.run)
+    }
+
+    /// The sizes of the last snapshot whose mark is not beyond a point and of the next, among the first `size` entries.
+    pub(crate) async fn around(&self, point: Point, size: u64) -> Result<[Option<u64>; 2]> {
+        let step = self.segment_entries();
+        let (mut unsearched, mut before, mut after) = (0..size / step, None, None);
+        while !unsearched.is_empty() {
+            let middle = unsearched.start.midpoint(unsearched.end);
+            let ((_, snapshot), end) = (self.snapshot(middle * step).await?, (middle + 1) * step);
+            match snapshot.entries.first().and_then(Entry::mark) {
+                Some(mark) if point.is_before(snapshot.before.size(), &mark) => {
+                    after = Some(end);
+                    unsearched.end = middle;
+                }
+                mark => {
+                    before = mark.map(|_| end);
+                    unsearched.start = middle + 1;
+                }
+            }
+        }
+        Ok([before, after])
+    }
+
+    /// A sensor's entries and the marks in one segment, whose blocks begin at that byte.
+    async fn blocks_of(
+        &self,
+        sensor: SensorId,
+        name: &str,
+        header: &Header,
+        blocks_at: u64,
+    ) -> Result<Vec<(u64, Entry)>> {
+        let start = header.indices().start;
         let mut entries = Vec::new();
-        for (bytes, count) in header.blocks_of([sensor, SensorId::LEDGER], place.end) {
-            let block = crate::columns::unpack(&self.objects.read_part(&name, Some(bytes)).await?, count);
-            let block = block.ok_or("a block of its entries is malformed").map_err(Error::damaged(&name))?;
+        for (bytes, count) in header.blocks_of([sensor, SensorId::LEDGER], blocks_at) {
+            let block = crate::columns::unpack(&self.objects.read_part(name, Some(bytes)).await?, count);
+            let block = block.ok_or("a block of its entries is malformed").map_err(Error::damaged(name))?;
             let wanted = block.into_iter().filter(|(_, entry)| entry.sensor() == sensor || entry.is_mark());
             entries.extend(wanted.map(|(place, entry)| (start + u64::from(place), entry)));
         }
         entries.sort_by_key(|(index, _)| *index);
+        Ok(entries)
+    }
+
+    async fn part(&self, sensor: SensorId, start: u64) -> Result<Part> {
+        let indices = self.whole_at(start);
+        let (name, (header, place)) = (self.name(&indices), self.header(indices).await?);
+        let entries = self.blocks_of(sensor, &name, &header, place.end).await?;
         let bytes = self.objects.read_part(&name, Some(place)).await?;
         let check = move || header.snapshot(&bytes);
         let snapshot = tokio::task::spawn_blocking(check)

@@ -21,6 +21,8 @@ pub struct MadeUpLog {
     pub entries: Vec<Entry>,
     /// The log time of the next round.
     pub seconds: u64,
+    /// Its era.
+    pub era: u16,
     round: Round,
     state: LogState,
     tree: Frontier,
@@ -31,8 +33,8 @@ pub struct MadeUpLog {
 impl MadeUpLog {
     /// An empty log that begins at this time.
     pub fn new(valley: Valley, seconds: u64) -> Self {
-        let (entries, round, state, tree) = Default::default();
-        Self { valley, entries, seconds, round, state, tree, nodes: vec![Vec::new(); 64] }
+        let (entries, era, round, state, tree) = Default::default();
+        Self { valley, entries, seconds, era, round, state, tree, nodes: vec![Vec::new(); 64] }
     }
 
     /// The number of its entries.
@@ -101,8 +103,10 @@ impl MadeUpLog {
     fn end_round(&mut self, mut entries: Vec<Entry>, mark: Mark) {
         let params = self.valley.roster.params();
         self.round = self.round.max(params.base()) + 1;
-        let time = LogTime::new(0, self.seconds).unwrap_or_default();
-        let mark = Mark { round: self.round, time, dated: self.round - 1, ..mark };
+        let time = LogTime::new(self.era, self.seconds).unwrap_or_default();
+        let unmoved = self.state.mark.as_ref().filter(|(_, last)| last.time == time);
+        let dated = unmoved.map_or(self.round - 1, |(_, last)| last.dated);
+        let mark = Mark { round: self.round, time, dated, ..mark };
         self.state.end_round(self.tree.size(), &mut entries, mark, &params.network);
         for leaf in entries.iter().map(Entry::leaf) {
             self.nodes[0].push(leaf);

@@ -71,6 +71,13 @@ impl Header {
 
     /// Reads it from the front of a segment, and checks its seal. Also gives the place of the snapshot.
     pub(crate) fn read(front: &[u8], roster: &Roster) -> Result<(Self, Range<u64>), Flaw> {
+        let (header, snapshot) = Self::parse(front)?;
+        header.after.verify(roster).map_err(|why| format!("its seal does not vouch for it ({why})"))?;
+        Ok((header, snapshot))
+    }
+
+    /// The same without that check.
+    pub(crate) fn parse(front: &[u8]) -> Result<(Self, Range<u64>), Flaw> {
         let mut rest = front.strip_prefix(MAGIC).ok_or("it does not begin as a segment does")?;
         let (version, length) = <(u16, u32)>::deserialize(&mut rest).map_err(|_| "it is cut short")?;
         if version != VERSION {
@@ -84,7 +91,6 @@ impl Header {
         {
             return Err("its header is malformed".into());
         }
-        header.after.verify(roster).map_err(|why| format!("its seal does not vouch for it ({why})"))?;
         let start = START_BYTES as u64 + u64::from(length);
         let snapshot = start..start + u64::from(header.snapshot_bytes);
         Ok((header, snapshot))

@@ -16,8 +16,10 @@ use axum::{Json, Router};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, Shared};
 use rayon::prelude::*;
-use tidewatch_client::api::{Nonce, Problem, archive as path};
-use tidewatch_proof::{ArchiveSecret, Entry, Hash, Holding, SensorId, SignedHolding, merkle};
+use tidewatch_client::api::{Nonce, Problem, SENSOR_ENTRIES_MAX, archive as path};
+use tidewatch_proof::{
+    ArchiveSecret, Entry, Hash, Holding, Point, RunBuilder, SensorId, SignedHolding, merkle,
+};
 use tokio::sync::Semaphore;
 
 use crate::archive::FOLDER_SEGMENTS;
@@ -150,7 +152,9 @@ impl Server {
             .route(path::HOLDING, get(holding))
             .route(path::PIECE, get(piece))
             .route(path::SNAPSHOT, get(snapshot))
-            .route(path::INDEX, get(index));
+            .route(path::INDEX, get(index))
+            .route(path::AROUND, get(around))
+            .route(path::RUN, get(run));
         Ok(routes.with_state(self.clone()))
     }
 
@@ -340,6 +344,26 @@ async fn index(
     found
         .map(|(index, _)| Json(index))
         .ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "it has no such entry".into()))
+}
+
+async fn around(
+    State(server): State<Arc<Server>>,
+    Path((by, value)): Path<(String, u64)>,
+) -> Answer<Json<[Option<u64>; 2]>> {
+    let unknown = || Refusal(StatusCode::BAD_REQUEST, "a point goes by index, time or round".into());
+    let point = Point::from_parts(&by, value).ok_or_else(unknown)?;
+    let (_turn, size) = (server.searches.acquire().await, lock(&server.known).size);
+    Ok(Json(server.archive().around(point, size).await?))
+}
+
+async fn run(
+    State(server): State<Arc<Server>>,
+    Path((sensor, from, to, limit, first_mark)): Path<(SensorId, u64, u64, usize, u64)>,
+) -> Answer<Vec<u8>> {
+    let builder = RunBuilder::new(from..to, limit.min(SENSOR_ENTRIES_MAX), first_mark);
+    let (archive, _turn) = (server.reaching(to)?, server.searches.acquire().await);
+    let size = lock(&server.known).size;
+    Ok(segment::encoded(&archive.run(sensor, builder, size).await?))
 }
 
 impl Refusal {

@@ -13,7 +13,8 @@ use tidewatch_proof::{Entry, Kind, Payload, Reading, Roster, SensorId};
 pub(crate) const TIME_MS_MAX: u64 = 253_402_300_799_999;
 /// SenML takes an earlier time, before July 1978, as one from now.
 const SENML_TIME_MS_MIN: u64 = 1_000 << 28;
-const CSV_HEADER: [&str; 8] = ["index", "sensor", "gauge", "number", "time", "kind", "value", "unit"];
+/// The columns of [`Format::Csv`].
+pub const CSV_HEADER: [&str; 8] = ["index", "sensor", "gauge", "number", "time", "kind", "value", "unit"];
 
 /// A way to write entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,7 +82,11 @@ impl Format {
         match self {
             Self::Text => writeln!(out, "{}", logged.text()),
             Self::Json => writeln!(out, "{}", logged.json()),
-            Self::Csv => out.write_all(&logged.csv()?),
+            Self::Csv => {
+                let mut rows = csv::Writer::from_writer(Vec::new());
+                logged.write_csv(&mut rows, &[])?;
+                out.write_all(&rows.into_inner().map_err(|error| error.into_error())?)
+            }
             Self::Senml => writeln!(out, "{}", logged.senml()),
         }
     }
@@ -123,6 +128,11 @@ impl<'a> Logged<'a> {
 
     /// One JSON object.
     pub fn json(&self) -> String {
+        serde_json::to_string(&self.object()).expect("every field has a form in JSON")
+    }
+
+    /// The same, not yet written.
+    pub fn object(&self) -> impl Serialize {
         let content = match &self.payload {
             Payload::Gap(gap) => json!({ "gap": { "from": gap.from, "to": gap.to } }),
             Payload::Reading(Reading { time_ms, measurements, .. }) => {
@@ -134,29 +144,29 @@ impl<'a> Logged<'a> {
             }
         };
         let (index, entry, gauge) = (self.index, self.entry, self.gauge());
-        let line = JsonLine { index, sensor: entry.sensor(), gauge, number: self.number(), content, entry };
-        serde_json::to_string(&line).expect("every field has a form in JSON")
+        JsonLine { index, sensor: entry.sensor(), gauge, number: self.number(), content, entry }
     }
 
-    /// A gap is one row of kind `gap`, whose value is the first number that it covers.
-    fn csv(&self) -> io::Result<Vec<u8>> {
+    /// Its rows, each followed by `more`. A gap is one row of kind `gap`, whose value is the first number that it covers.
+    pub fn write_csv(&self, rows: &mut csv::Writer<Vec<u8>>, more: &[Option<String>]) -> io::Result<()> {
         let (index, sensor, number) = (self.index, self.entry.sensor(), self.number());
         // A spreadsheet would run such a name as a formula.
         let guard = if self.gauge().trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         let gauge = &format!("{guard}{}", self.gauge());
-        let mut rows = csv::Writer::from_writer(Vec::new());
         match &self.payload {
-            Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
+            Payload::Gap(gap) => {
+                rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, "", more))?
+            }
             Payload::Reading(reading) => {
                 let time = timestamp(reading.time_ms);
                 for measured in &reading.measurements {
                     let (kind, value, unit) =
                         (measured.kind.to_string(), measured.decimal(), measured.kind.unit());
-                    rows.serialize((index, sensor, gauge, number, &time, kind, value, unit))?;
+                    rows.serialize((index, sensor, gauge, number, &time, kind, value, unit, more))?;
                 }
             }
         }
-        rows.into_inner().map_err(|error| error.into_error())
+        Ok(())
     }
 
     /// The index and the number are records like the measurements, since SenML has no other place for them.
@@ -210,14 +220,21 @@ impl<'a> Logged<'a> {
         if is_taken { format!("tidewatch:{name}/{own}:") } else { format!("tidewatch:{name}:") }
     }
 
-    fn number(&self) -> u64 {
+    /// The reading or the gap.
+    pub fn payload(&self) -> &Payload {
+        &self.payload
+    }
+
+    /// A reading's number, or a gap's last.
+    pub fn number(&self) -> u64 {
         match &self.payload {
             Payload::Reading(reading) => reading.number,
             Payload::Gap(gap) => gap.to,
         }
     }
 
-    fn gauge(&self) -> &str {
+    /// Its gauge's name.
+    pub fn gauge(&self) -> &str {
         gauge_name(self.roster, self.entry.sensor())
     }
 }

@@ -43,6 +43,12 @@ pub enum Error {
     /// A state does not lead to the root that a mark holds.
     #[error("the sensors' states do not match the root in the mark")]
     WrongState,
+    /// A sensor's entries do not lead from one of its states to the other.
+    #[error("the gauge's entries do not lead to its sealed state: one is left out, moved or changed")]
+    BrokenChain,
+    /// The stretches of a history begin too late, end too early, or are out of order.
+    #[error("the entries do not cover the whole span, so some of it may be left out")]
+    ShortOfSpan,
     /// A nonce's steps do not lead to the root that a mark holds.
     #[error("the mark does not hold this nonce, so the seal may be old")]
     NotFresh,

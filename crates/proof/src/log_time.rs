@@ -42,6 +42,11 @@ impl LogTime {
         (1..=Self::SECONDS_MAX).contains(&seconds).then(|| Self(u64::from(era) << SECONDS_BITS | seconds))
     }
 
+    /// A bound to compare times with, for any seconds.
+    pub(crate) fn saturating(era: u16, seconds: u64) -> Self {
+        Self(u64::from(era) << SECONDS_BITS | seconds.min(Self::SECONDS_MAX))
+    }
+
     /// How often the log's time had gone back by then.
     pub fn era(self) -> u16 {
         (self.0 >> SECONDS_BITS) as u16

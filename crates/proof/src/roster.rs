@@ -300,10 +300,15 @@ impl Roster {
     /// Whether the entries of the log from index `first` on bear their sensors' signatures, each under the key that
     /// held at its index. Marks and orders rest on the seal.
     pub fn check_logged(&self, first: u64, entries: &[Entry]) -> bool {
-        let of_sensors = entries.iter().zip(0..).filter(|(entry, _)| entry.is_of_sensor());
-        self.check_signatures(of_sensors.map(|(entry, offset)| {
+        self.check_at((0..).map(|offset| first.saturating_add(offset)).zip(entries))
+    }
+
+    /// The same for entries at any indices.
+    pub fn check_at<'a>(&self, entries: impl Iterator<Item = (u64, &'a Entry)>) -> bool {
+        let of_sensors = entries.filter(|(_, entry)| entry.is_of_sensor());
+        self.check_signatures(of_sensors.map(|(index, entry)| {
             let (id, present) = (entry.sensor(), self.sensor_key(entry.sensor()));
-            let ended = self.past.epoch_at(first.saturating_add(offset));
+            let ended = self.past.epoch_at(index);
             (entry, ended.map_or(present, |ended| self.past.sensor_key(&ended.params, id, present)))
         }))
     }

@@ -9,3 +9,8 @@ pub const PIECE: &str = "/v1/archive/pieces/{piece}/{height}";
 pub const SNAPSHOT: &str = "/v1/archive/snapshots/{size}";
 /// `GET` the index of the entry that took a sensor's number, as JSON.
 pub const INDEX: &str = "/v1/archive/indices/{sensor}/{number}";
+/// `GET`, as JSON, the two sizes at which whole segments end around a point, which is `by` `index`, `time` or `round`.
+/// The first one's snapshot has the last mark up to that point, and the second's has one beyond it. Either may be null.
+pub const AROUND: &str = "/v1/archive/around/{by}/{value}";
+/// `GET` the [`Run`](tidewatch_proof::Run) of a sensor's first `limit` entries from one index up to another.
+pub const RUN: &str = "/v1/archive/runs/{sensor}/{from}/{to}/{limit}/{first_mark}";

@@ -9,11 +9,13 @@
 
 pub mod archive;
 mod frame;
+mod history;
 mod read;
 mod roster;
 mod submit;
 
 pub use frame::*;
+pub use history::*;
 pub use read::*;
 pub use roster::*;
 pub use submit::*;
@@ -51,6 +53,12 @@ pub mod path {
     pub const SENSOR: &str = "/v1/sensors/{sensor}";
     /// `GET` with a [`RecentQuery`](super::RecentQuery), for [`Readings`](super::Readings), oldest first.
     pub const RECENT: &str = "/v1/sensors/{sensor}/readings";
+    /// `GET` with a [`HistoryQuery`](super::HistoryQuery), for a [`HistoryPage`](super::HistoryPage).
+    pub const HISTORY: &str = "/v1/sensors/{sensor}/history";
+    /// `GET` with an [`EntriesQuery`](super::EntriesQuery), for [`SensorEntries`](super::SensorEntries).
+    pub const ENTRIES: &str = "/v1/sensors/{sensor}/entries";
+    /// `GET` with a [`PastStateQuery`](super::PastStateQuery), for a [`StateProof`](tidewatch_proof::StateProof) or null.
+    pub const PAST_STATE: &str = "/v1/sensors/{sensor}/past-state";
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";
     /// `GET` with a [`Nonce`](super::Nonce), for a [`FreshProof`](tidewatch_proof::FreshProof) once a round has sealed it.

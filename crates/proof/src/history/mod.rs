@@ -1,8 +1,15 @@
 //! One sensor's part of the log, and the proof that none of it is left out.
 
+mod evidence;
+mod run;
+mod span;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::evidence::{Evidence, History, Stretch};
+pub use self::run::{Run, RunBuilder};
+pub use self::span::{Crest, SpanClock, TimeSpan};
 use crate::{Entry, LogTime, Mark, Round};
 
 /// A sensor's entry, with its place in the log. All but its signature goes into the sensor's chain.
@@ -29,6 +36,21 @@ pub enum Point {
 }
 
 impl Point {
+    /// What it goes by and its value, as a URL gives them.
+    pub fn to_parts(self) -> (&'static str, u64) {
+        match self {
+            Self::Index(index) => ("index", index),
+            Self::Time(time) => ("time", time.to_bits()),
+            Self::Round(round) => ("round", round),
+        }
+    }
+
+    /// The reverse.
+    pub fn from_parts(by: &str, value: u64) -> Option<Self> {
+        let all = [Self::Index(value), Self::Time(LogTime::from_bits(value)), Self::Round(value)];
+        all.into_iter().find(|point| point.to_parts().0 == by)
+    }
+
     /// Whether the mark at this index lies beyond it.
     pub fn is_before(self, index: u64, mark: &Mark) -> bool {
         match self {

@@ -87,6 +87,11 @@ impl StateProof {
         Ok(mark)
     }
 
+    /// The log time of its mark.
+    pub fn time(&self) -> LogTime {
+        self.mark.entry.mark().map(|mark| mark.time).unwrap_or_default()
+    }
+
     /// Checks the paths alone, for a caller that has checked this seal before.
     pub fn verify_paths(&self) -> Result<Mark> {
         let mark = self.verify_past_paths()?;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidewatch_proof::{Dated, Entry, LogTime, Mark, Point, SensorId};
+use tidewatch_proof::{LogTime, Mark, Point, Run, RunBuilder, SensorId};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Reader;
@@ -16,40 +16,21 @@ use crate::error::ReadError;
 /// One call skims about this many pieces at most, which takes some 5 ms from the page cache.
 const SKIMMED_PIECES_MAX: usize = 512;
 
-/// All of a sensor's entries from some index up to `next`.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Run {
-    /// The entries, oldest first.
-    pub entries: Vec<Dated>,
-    /// The index to go on from.
-    pub next: u64,
-}
-
-/// A [`Run`] in the making.
-struct Walk {
-    run: Run,
-    /// The entries that wait for the next mark.
-    undated: Vec<(u64, Entry)>,
-    end: u64,
-    limit: usize,
-    first_mark: u64,
-}
-
 impl Reader {
     /// The first of a sensor's sealed entries among these indices: at most `limit`, and as many as bounded work finds.
     /// Unless the range is empty or begins past the seal, `next` is above its start.
     pub fn dated(&self, sensor: SensorId, indices: Range<u64>, limit: usize) -> Result<Run, ReadError> {
-        let (size, first_mark) = {
-            let view = self.shared.view.lock();
-            (view.sealed_size(), view.first_mark.unwrap_or(u64::MAX))
-        };
-        let run = Run { entries: Vec::new(), next: indices.start };
-        let mut walk = Walk { run, undated: Vec::new(), end: indices.end.min(size), limit, first_mark };
-        let mut lookup = self.lookup();
-        if walk.go(&mut lookup, sensor).is_none() && walk.run.next == indices.start {
+        let sealed = indices.start..indices.end.min(self.size());
+        let (mut builder, mut lookup) = (RunBuilder::new(sealed, limit, self.first_mark()), self.lookup());
+        if walk(&mut builder, &mut lookup, sensor).is_none() && builder.run.next == indices.start {
             return Err(lookup.failure());
         }
-        Ok(walk.run)
+        Ok(builder.run)
+    }
+
+    /// The index of the log's first mark, or `u64::MAX` while it has none.
+    pub fn first_mark(&self) -> u64 {
+        self.shared.view.lock().first_mark.unwrap_or(u64::MAX)
     }
 
     /// The first index whose log time is not before this one. It is the floor at least, and the log's size at most.
@@ -61,9 +42,8 @@ impl Reader {
 
     /// The first sealed mark above the floor that lies beyond a point, and its index.
     pub fn first_mark_after(&self, point: Point) -> Result<Option<(u64, Mark)>, ReadError> {
-        let Some(first) = self.shared.view.lock().first_mark else { return Ok(None) };
         let (size, mut lookup) = (self.size(), self.lookup());
-        let (mut unsearched, mut found) = (first.max(self.floor())..size, None);
+        let (mut unsearched, mut found) = (self.first_mark().max(self.floor())..size, None);
         while !unsearched.is_empty() {
             let probe = unsearched.start.midpoint(unsearched.end);
             let (index, mark) = lookup.first_mark(probe..size).ok_or_else(|| lookup.failure())?;
@@ -78,43 +58,21 @@ impl Reader {
     }
 }
 
-impl Walk {
-    /// If it fails, the run is true as far as it has come.
-    fn go(&mut self, lookup: &mut Lookup, sensor: SensorId) -> Option<()> {
-        let (mut piece, mut skimmed) = (self.run.next / PIECE_ENTRIES, 0);
-        while self.run.next < self.end {
-            if self.undated.is_empty() {
-                piece = lookup.next_piece_of(sensor, piece..self.end.div_ceil(PIECE_ENTRIES))?;
-                self.run.next = entries_of(piece).start.clamp(self.run.next, self.end);
-                if self.run.next == self.end || skimmed >= SKIMMED_PIECES_MAX {
-                    break;
-                }
+fn walk(builder: &mut RunBuilder, lookup: &mut Lookup, sensor: SensorId) -> Option<()> {
+    let (mut piece, mut skimmed) = (builder.left().start / PIECE_ENTRIES, 0);
+    while !builder.left().is_empty() {
+        if !builder.needs_mark() {
+            piece = lookup.next_piece_of(sensor, piece..builder.left().end.div_ceil(PIECE_ENTRIES))?;
+            builder.skip_to(entries_of(piece).start);
+            if builder.left().is_empty() || skimmed >= SKIMMED_PIECES_MAX {
+                break;
             }
-            for (index, entry) in lookup.skim(piece, sensor)? {
-                self.take(index, entry);
-            }
-            piece += 1;
-            skimmed += 1;
         }
-        Some(())
+        for (index, entry) in lookup.skim(piece, sensor)? {
+            builder.take(index, entry);
+        }
+        piece += 1;
+        skimmed += 1;
     }
-
-    fn take(&mut self, index: u64, entry: Entry) {
-        let mut time = entry.mark().map(|mark| mark.time);
-        if entry.is_of_sensor() && (self.run.next..self.end).contains(&index) {
-            self.undated.push((index, entry));
-            time = (index < self.first_mark).then_some(LogTime::NONE);
-            if self.run.entries.len() + self.undated.len() >= self.limit {
-                self.end = index + 1;
-            }
-        }
-        if let Some(time) = time {
-            self.run.entries.extend(self.undated.drain(..).map(|(index, entry)| Dated {
-                index,
-                time,
-                entry,
-            }));
-            self.run.next = (index + 1).clamp(self.run.next, self.end);
-        }
-    }
+    Some(())
 }

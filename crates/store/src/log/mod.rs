@@ -31,7 +31,6 @@ use parking_lot::Mutex;
 
 pub(crate) use checkpoint::{CHECKPOINT, Checkpoint, StoredSeal, StoredSensor, StoredState};
 pub use floor::Floor;
-pub use history::Run;
 pub use inspection::Inspection;
 pub use loans::Want;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};

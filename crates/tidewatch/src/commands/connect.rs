@@ -37,6 +37,11 @@ impl Connect {
         if keys.iter().all(|key| roster.find_sensor(key).is_some()) {
             return roster;
         }
+        self.newest_roster(roster).await
+    }
+
+    /// The last roster that any node can show to follow this one.
+    pub(crate) async fn newest_roster(&self, roster: Arc<Roster>) -> Arc<Roster> {
         let (newest, _) = tidewatch_client::roster::newest(Arc::unwrap_or_clone(roster)).await;
         remember(&self.roster, &newest);
         Arc::new(newest)

@@ -26,8 +26,8 @@ const OLD: u64 = 12_000;
 const ALL: u64 = 14_000;
 
 /// A site, and what the guide's commands have started there.
-struct Guided {
-    site: Site,
+pub(crate) struct Guided {
+    pub(crate) site: Site,
     archives: Vec<SocketAddr>,
     started: Vec<(String, Option<Program>)>,
 }
@@ -39,16 +39,25 @@ impl Guided {
 
     /// A valley with ten days of history, which it has from an archive. Sensor 7 has been silent for most of them.
     fn old() -> (Self, MadeUpLog) {
+        let (guided, log, ()) = Self::with_history(|log| {
+            let now = log.seconds + 10 * DAY_S;
+            log.grow_to(1000, 1..8);
+            log.grow_to(OLD, 1..7);
+            log.seconds = now - DAY_S;
+            log.grow_to(ALL, 1..7);
+        });
+        (guided, log)
+    }
+
+    /// A valley whose history begins ten days ago.
+    pub(crate) fn with_history<T>(write: impl FnOnce(&mut MadeUpLog) -> T) -> (Self, MadeUpLog, T) {
         let mut site = Site::laid_out();
         site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
         secret_file::create(&site.path("holder-0.key"), &site.valley.holders[0].seed())
             .expect("room on the disk");
         let now = UNIX_EPOCH.elapsed().expect("a clock").as_secs();
         let mut log = MadeUpLog::new(site.valley.clone(), now - 10 * DAY_S);
-        log.grow_to(1000, 1..8);
-        log.grow_to(OLD, 1..7);
-        log.seconds = now - DAY_S;
-        log.grow_to(ALL, 1..7);
+        let told = write(&mut log);
         site.write("roster.toml", &site.valley.roster.to_toml());
         site.write("first.toml", &site.read("roster.toml"));
         tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
@@ -61,7 +70,7 @@ impl Guided {
         });
         let mut guided = Self::new(site);
         guided.restore();
-        (guided, log)
+        (guided, log, told)
     }
 
     fn restore(&mut self) -> String {
@@ -75,7 +84,7 @@ impl Guided {
     }
 
     /// Runs the commands of a section, with free ports. Returns what they have printed.
-    fn follow(&mut self, section: &str) -> String {
+    pub(crate) fn follow(&mut self, section: &str) -> String {
         let (_, section) =
             GUIDE.split_once(&format!("\n## {section}\n")).expect("the guide has that section");
         let block = section.split("```sh\n").nth(1).and_then(|rest| rest.split("```").next());
@@ -113,6 +122,10 @@ impl Guided {
 
     /// Keeps the valley busy, so that its checkpoints come soon, until these nodes have dropped what they may.
     fn wait_for_drops(&self, nodes: std::ops::Range<usize>) {
+        self.wait_for_floors(nodes, OLD - 1024);
+    }
+
+    pub(crate) fn wait_for_floors(&self, nodes: std::ops::Range<usize>, above: u64) {
         let floors = || {
             Vec::from_iter(nodes.clone().map(|node| self.site.get(node, "/v1/status")["retention"].clone()))
         };
@@ -120,7 +133,7 @@ impl Guided {
             || format!("drops: {:#?}", floors()),
             || {
                 load(&self.site, 200);
-                floors().iter().all(|it| it["floor"].as_u64() > Some(OLD - 1024)).then_some(())
+                floors().iter().all(|it| it["floor"].as_u64() > Some(above)).then_some(())
             },
         );
     }

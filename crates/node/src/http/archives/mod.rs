@@ -4,6 +4,7 @@
 //! drops old entries, or skips to a snapshot. None of this is on the protocol's thread.
 
 mod borrow;
+mod history;
 mod keeper;
 mod remote;
 
@@ -21,6 +22,8 @@ use crate::bridge::Bridge;
 
 /// The reads that may borrow at once. More would push each other's pieces out of the store's memory.
 const BORROWERS_MAX: usize = 4;
+/// The searches of one sensor's history that may ask archives at once.
+const SEARCHERS_MAX: usize = 2;
 
 pub(super) struct Archives {
     log: Reader,
@@ -30,6 +33,7 @@ pub(super) struct Archives {
     /// The archive that last served comes first.
     remotes: Mutex<Vec<Arc<Remote>>>,
     borrowers: Semaphore,
+    searchers: Semaphore,
     statuses: Mutex<Vec<ArchiveStatus>>,
 }
 
@@ -58,7 +62,8 @@ pub struct ArchiveStatus {
 impl Archives {
     pub(super) fn new(log: Reader, bridge: Arc<Bridge>, given: Arc<Roster>) -> Self {
         let (remotes, statuses) = Default::default();
-        Self { log, bridge, given, remotes, borrowers: Semaphore::new(BORROWERS_MAX), statuses }
+        let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
+        Self { log, bridge, given, remotes, borrowers, searchers, statuses }
     }
 
     /// `None` while the roster has no retention.

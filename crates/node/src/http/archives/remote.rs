@@ -1,11 +1,14 @@
 //! One archive, as a node reaches it. An error completes the sentence "The archive …".
 
+use std::ops::Range;
+
 use borsh::BorshDeserialize;
 use tidewatch_client::Http;
 use tidewatch_client::api::archive as path;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
-    ArchiveRecord, Entry, Hash, Holding, NodeId, Prefix, Roster, SensorId, SignedHolding, Snapshot, epoch_of,
+    ArchiveRecord, Dated, Entry, Hash, Holding, NodeId, Point, Prefix, Roster, Run, SensorId, SignedHolding,
+    Snapshot, epoch_of,
 };
 use tidewatch_protocol::PIECE_ENTRIES;
 
@@ -73,6 +76,31 @@ impl Remote {
         let path =
             path::INDEX.replace("{sensor}", &sensor.to_string()).replace("{number}", &number.to_string());
         serde_json::from_slice(&self.get(&path, SHORT_BYTES_MAX).await.ok()?).ok()
+    }
+
+    /// The sizes of its snapshots before and after a point, as it says.
+    pub(super) async fn around(&self, point: Point) -> Answer<[Option<u64>; 2]> {
+        let (by, value) = point.to_parts();
+        let path = path::AROUND.replace("{by}/{value}", &format!("{by}/{value}"));
+        serde_json::from_slice(&self.get(&path, SHORT_BYTES_MAX).await?)
+            .map_err(|_| "gives a malformed answer".into())
+    }
+
+    /// What it says are a sensor's first entries among some indices.
+    pub(super) async fn run(
+        &self,
+        sensor: SensorId,
+        indices: &Range<u64>,
+        limit: usize,
+        first_mark: u64,
+    ) -> Answer<Run> {
+        let values = format!("{sensor}/{}/{}/{limit}/{first_mark}", indices.start, indices.end);
+        let path = path::RUN.replace("{sensor}/{from}/{to}/{limit}/{first_mark}", &values);
+        let fits = |it: &Dated| it.entry.sensor() == sensor && indices.contains(&it.index);
+        let bytes =
+            self.get(&path, SHORT_BYTES_MAX + limit * (2 * size_of::<u64>() + Entry::BYTES_MAX)).await?;
+        let run = decode(&bytes).filter(|run: &Run| run.next <= indices.end && run.entries.iter().all(fits));
+        run.ok_or_else(|| "gives a malformed answer".into())
     }
 
     async fn get(&self, path: &str, bytes_max: usize) -> Answer<Vec<u8>> {

@@ -1,0 +1,154 @@
+//! What some sensors reported in a span, read from nodes that are not trusted.
+
+mod fill;
+mod plan;
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewatch_proof::{
+    Evidence, History, Point, Receipt, SensorId, SpanClock, StateProof, Stretch, TimeSpan,
+};
+
+use self::fill::Filler;
+pub use self::plan::plan_stretches;
+use crate::api::{Side, path};
+use crate::reader::{Needs, PATIENCE, unproven};
+use crate::{ReadError, Reader, Verifier};
+
+/// A liar can name states that lie far apart. So several nodes are asked before more numbers than this are read.
+const TRUSTED_NUMBERS_MAX: u64 = 100_000;
+/// The search steps back for a clock that is ahead by any mistake of time zone.
+const AHEAD_MS_MAX: u64 = 26 * 3_600_000;
+/// The time proofs that are spread over one sensor's entries, at about 6 kB each.
+const TIME_PROOFS_MAX: usize = 128;
+const SENSORS_AT_ONCE: usize = 4;
+const PROOFS_AT_ONCE: usize = 8;
+
+/// What is kept of the entries that have been verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Keep {
+    /// All, so that others can verify the evidence too.
+    Proof,
+    /// Little more than those of the span.
+    Span,
+}
+
+/// A verified answer.
+#[derive(Debug, Clone)]
+pub struct Answered {
+    /// The entries, and their proofs.
+    pub evidence: Evidence,
+    /// Whether it covers all that was saved before the question. That cannot be shown without a quorum.
+    pub is_current: bool,
+}
+
+impl Reader {
+    /// All that these sensors reported in a span, wherever it is kept now.
+    pub async fn history(
+        &self,
+        sensors: &[SensorId],
+        span: TimeSpan,
+        keep: Keep,
+    ) -> Result<Answered, ReadError> {
+        let answered = self.gather(sensors, span, keep).await?;
+        let stretches = answered.evidence.histories.iter().flat_map(|history| &history.stretches);
+        let firsts = stretches.filter(|it| it.start.is_some()).filter_map(|it| it.entries.first());
+        let lead = firsts.filter_map(|first| {
+            let date = first.entry.time_ms().filter(|&date| date >= span.since_ms)?;
+            date.checked_sub(first.time.unix_ms()?).filter(|&lead| lead > span.ahead_ms)
+        });
+        match lead.max().filter(|_| span.clock == SpanClock::Gauge) {
+            Some(lead) => {
+                let ahead_ms = span.ahead_ms + lead.min(AHEAD_MS_MAX);
+                self.gather(sensors, TimeSpan { ahead_ms, ..span }, keep).await
+            }
+            None => Ok(answered),
+        }
+    }
+
+    /// Adds proofs of when the entries of the span were in the log: for each of a few, or for a sample and the crests.
+    pub async fn add_times(&self, history: &mut History, span: &TimeSpan) -> Result<(), ReadError> {
+        let own = Vec::from_iter(history.entries().filter(|dated| span.payloads(dated).next().is_some()));
+        let sample = own.iter().rev().step_by(own.len().div_ceil(TIME_PROOFS_MAX).max(1)).map(|it| it.index);
+        let indices =
+            BTreeSet::from_iter(sample.chain(span.crests(history.entries()).iter().map(|it| it.index)));
+        let other = self.clone().asking_the_next();
+        let prove = async |index| match self.time_proof(index).await? {
+            proof if proof.later.is_some() => Ok(proof),
+            _ => other.time_proof(index).await,
+        };
+        history.times = stream::iter(indices).map(prove).buffered(PROOFS_AT_ONCE).try_collect().await?;
+        history.times.retain(|proof| proof.later.is_some());
+        Ok(())
+    }
+
+    /// A nonce waits for a round. So the log is read meanwhile, and what has come since is added.
+    async fn gather(&self, sensors: &[SensorId], span: TimeSpan, keep: Keep) -> Result<Answered, ReadError> {
+        let filler = &Filler::new(self, span, keep);
+        let known = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
+        let known = known.buffered(SENSORS_AT_ONCE).try_collect::<(Vec<History>, Vec<Receipt>)>();
+        let ((mut histories, marks), newest) =
+            tokio::try_join!(known, async { Ok(self.newest_mark().await) })?;
+        let is_current = newest.is_ok();
+        let as_of = newest.or_else(|why| marks.into_iter().max_by_key(|mark| mark.index).ok_or(why))?;
+        for history in histories.iter_mut().filter(|it| it.check_reach(&span, &as_of).is_err()) {
+            let last = history.stretches.last_mut().expect("a plan has a stretch");
+            let end = self.state_proof(history.sensor, as_of.index + 1).await?;
+            let mut rest = Stretch::between(Some(std::mem::replace(&mut last.end, end.clone())), end);
+            filler.fill(&mut rest).await?;
+            last.entries.append(&mut rest.entries);
+            assert_eq!(history.check_reach(&span, &as_of), Ok(()), "only the end can fall short");
+        }
+        let changes = self.roster().transitions().cloned().collect();
+        Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
+    }
+
+    /// A sensor's history as far as one node's log goes, and the mark at which that ends.
+    async fn known_history(
+        &self,
+        sensor: SensorId,
+        span: &TimeSpan,
+        filler: &Filler<'_>,
+    ) -> Result<(History, Receipt), ReadError> {
+        let newest = self.state_proof(sensor, 0).await?;
+        let plan = |needs| {
+            plan_stretches(span, &newest, move |point, side| self.past_state(sensor, point, side, needs))
+        };
+        let mut stretches = plan(Needs::Any(PATIENCE)).await?;
+        if stretches.iter().any(|stretch| stretch.numbers() > TRUSTED_NUMBERS_MAX) {
+            stretches = plan(Needs::Correct).await.unwrap_or(stretches);
+        }
+        for stretch in &mut stretches {
+            filler.fill(stretch).await?;
+        }
+        Ok((History { sensor, stretches, times: Vec::new() }, newest.mark))
+    }
+
+    /// A sensor's state at a mark on one side of a point, as near to it as the nodes that are asked have any.
+    async fn past_state(
+        &self,
+        sensor: SensorId,
+        point: Point,
+        side: Side,
+        needs: Needs,
+    ) -> Result<Option<StateProof>, ReadError> {
+        let (is_after, (by, value)) = (side == Side::After, point.to_parts());
+        let (path, side) = (
+            path::PAST_STATE.replace("{sensor}", &sensor.to_string()),
+            if is_after { "after" } else { "before" },
+        );
+        let query = &format!("{path}?side={side}&{by}={value}");
+        let ask = |node| async move {
+            let Some(proof) = self.http.get::<Option<StateProof>>(node, query).await? else {
+                return if is_after { Err(unproven()) } else { Ok(None) };
+            };
+            let proof = StateProof { mark: self.seals.receipt(proof.mark).ok_or_else(unproven)?, ..proof };
+            let fits = |mark| proof.sensor == sensor && point.is_before(proof.mark.index, &mark) == is_after;
+            proof.verify_past_paths().is_ok_and(fits).then_some(Some(proof)).ok_or_else(unproven)
+        };
+        let (found, index) =
+            (self.survey(needs, ask).await?.into_iter().flatten(), |it: &StateProof| it.mark.index);
+        Ok(if is_after { found.min_by_key(index) } else { found.max_by_key(index) })
+    }
+}

@@ -1,0 +1,42 @@
+//! Choosing the stretches of the log that take in a span. Nodes and clients choose alike.
+
+use tidewatch_proof::{Point, StateProof, Stretch, TimeSpan};
+
+use crate::api::Side;
+
+/// The stretches, still empty, that take in a span as far as the `newest` state. `find` gives a state beside a point.
+pub async fn plan_stretches<E, F>(
+    span: &TimeSpan,
+    newest: &StateProof,
+    find: impl Fn(Point, Side) -> F,
+) -> Result<Vec<Stretch>, E>
+where
+    F: Future<Output = Result<Option<StateProof>, E>>,
+{
+    let mut stretches = Vec::<Stretch>::new();
+    // Each era may have its own share of the span, since the log's seconds fall when one begins.
+    for era in 0..=newest.time().era() {
+        // A mark's own time shows only that it was sealed later. So the start is one that a mark before the span dates.
+        let dating = find(Point::Time(span.start_in(era)), Side::Before).await?.map(|state| state.mark);
+        let start = match dating.as_ref().and_then(|receipt| receipt.entry.mark()) {
+            Some(mark) => find(Point::Round(mark.dated), Side::Before).await?,
+            None => None,
+        };
+        let end = match span.end_in(era) {
+            end if end < newest.time() => find(Point::Time(end), Side::After).await?,
+            _ => None,
+        };
+        let end = end.unwrap_or_else(|| newest.clone());
+        let end = start.clone().filter(|start| start.mark.index > end.mark.index).unwrap_or(end);
+        stretches.push(Stretch { dating, ..Stretch::between(start, end) });
+    }
+    stretches.sort_by_key(|stretch| stretch.indices().start);
+    stretches.dedup_by(|next, kept| {
+        let overlaps = next.indices().start <= kept.indices().end;
+        if overlaps && next.indices().end > kept.indices().end {
+            kept.end = next.end.clone();
+        }
+        overlaps
+    });
+    Ok(stretches)
+}

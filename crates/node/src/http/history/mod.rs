@@ -1,0 +1,203 @@
+//! One sensor's history: its entries, the past states that prove them, and its readings in a span.
+
+mod pace;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use tidewatch_client::api::{
+    DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastStateQuery, Problem,
+    SENSOR_ENTRIES_MAX, SensorEntries, Side, path,
+};
+use tidewatch_client::plan_stretches;
+use tidewatch_proof::{Dated, Payload, Point, Run, SensorId, StateProof, Stretch, TimeSpan};
+use tidewatch_store::{ReadError, Reader};
+use tokio::time::Instant;
+
+pub(super) use self::pace::Pace;
+use super::Api;
+use super::failure::{Answer, Failure};
+use super::read::{Otherwise, known};
+use super::recency::Recency;
+
+/// A page begins no further step after this, or once it has so many readings.
+const PAGE_TIME: Duration = Duration::from_millis(500);
+const PAGE_READINGS: usize = 4_096;
+
+/// A sensor's readings in a span of time, with their crests
+///
+/// Backfilled readings are found too, so by the gauge's clock the search goes on to the log's end. This is the node's word.
+/// `tidewatch history` proves the same from `entries` and `past-state`.
+#[utoipa::path(get, path = path::HISTORY, tag = "read", params(("sensor" = u32, Path), HistoryQuery), responses(
+    (status = 200, description = "A page of the readings", body = HistoryPage),
+    (status = 404, description = "The roster has no such sensor, or the log has no mark yet", body = Problem), Otherwise,
+))]
+pub(super) async fn history(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+    query: Result<Query<HistoryQuery>, QueryRejection>,
+    recency: Recency,
+) -> Result<Response, Failure> {
+    let Query(HistoryQuery { since_ms, until_ms, clock, logged_by_ms, from }) = query?;
+    let sensor = known(&api, sensor?.0)?;
+    let span = TimeSpan {
+        logged_by_ms,
+        ..TimeSpan::new(clock.unwrap_or_default(), since_ms.unwrap_or(0), until_ms)
+    };
+    if until_ms.is_some_and(|until_ms| until_ms < span.since_ms) {
+        return Err(Failure::lasting(StatusCode::BAD_REQUEST, "`until_ms` is before `since_ms`"));
+    }
+    // The first page has shown that the log is current.
+    api.end(if from.is_some() { Recency::Any } else { recency }).await?;
+    let newest = api.read(move |log| log.state_proof(sensor)).await?;
+    let stretches = plan_stretches(&span, &newest, |point, side| api.past_state(sensor, point, side)).await?;
+    let left = |from: u64| {
+        stretches.iter().map(Stretch::indices).map(|it| it.start.max(from)..it.end).find(|it| !it.is_empty())
+    };
+    let (began, mut from, mut found, mut readings) = (Instant::now(), from.unwrap_or(0), Vec::new(), 0);
+    while let Some(indices) = left(from).filter(|_| readings < PAGE_READINGS && began.elapsed() < PAGE_TIME) {
+        let run = api.run(sensor, indices, SENSOR_ENTRIES_MAX, rand::random()).await?;
+        from = run.next;
+        for dated in run.entries {
+            if readings >= PAGE_READINGS {
+                from = dated.index;
+                break;
+            }
+            let count = span.payloads(&dated).count();
+            readings += count;
+            found.extend((count > 0).then_some(dated));
+        }
+    }
+    let next = left(from).map(|indices| indices.start);
+    api.paced(move |api| Ok(Json(HistoryPage { next, ..page(api, &span, &found)? }).into_response())).await?
+}
+
+/// A sensor's entries between two indices, with their log times
+///
+/// Those between two marks lead from the sensor's state at the first to its state at the second.
+#[utoipa::path(get, path = path::ENTRIES, tag = "read", params(("sensor" = u32, Path), EntriesQuery), responses(
+    (status = 200, description = "The first of them", body = SensorEntries),
+    (status = 404, description = "The roster has no such sensor, or the log is not that long yet", body = Problem), Otherwise,
+))]
+pub(super) async fn entries(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+    query: Result<Query<EntriesQuery>, QueryRejection>,
+    recency: Recency,
+) -> Result<Response, Failure> {
+    let (Query(EntriesQuery { from, to, limit, attempt }), sensor) = (query?, known(&api, sensor?.0)?);
+    api.reach(to.unwrap_or(u64::MAX), recency).await?;
+    let size = api.seal()?.head.size;
+    let to = Some(to.unwrap_or(size)).filter(|&to| to <= size).ok_or(ReadError::NotSealed)?;
+    let limit = limit.unwrap_or(u64::MAX).min(SENSOR_ENTRIES_MAX as u64) as usize;
+    let (began, mut next, mut entries) = (Instant::now(), from.unwrap_or(0), Vec::new());
+    while next < to && entries.len() < limit && began.elapsed() < PAGE_TIME {
+        let run = api.run(sensor, next..to, limit - entries.len(), attempt.unwrap_or(0)).await?;
+        entries.extend(run.entries);
+        next = run.next;
+    }
+    let first_mark = api.log.first_mark();
+    let unmarked = entries.partition_point(|dated| dated.index < first_mark) as u32;
+    api.paced(move |_| {
+        Json(SensorEntries { entries, unmarked, next: (next < to).then_some(next) }).into_response()
+    })
+    .await
+}
+
+/// A sensor's state at a past mark, with its proof
+///
+/// A node keeps the states of some marks only, and not the same as other nodes.
+#[utoipa::path(get, path = path::PAST_STATE, tag = "read", params(("sensor" = u32, Path), PastStateQuery), responses(
+    (status = 200, description = "The state, under the newest seal; null if the node has none before that point", body = Option<StateProof>),
+    (status = 404, description = "The roster has no such sensor, or the log has no mark yet", body = Problem), Otherwise,
+))]
+pub(super) async fn past_state(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+    query: Result<Query<PastStateQuery>, QueryRejection>,
+) -> Answer<Option<StateProof>> {
+    let (Query(PastStateQuery { side, index, time, round }), sensor) = (query?, known(&api, sensor?.0)?);
+    let named = [("index", index), ("time", time), ("round", round)];
+    let [point] =
+        Vec::from_iter(named.into_iter().filter_map(|(by, value)| Point::from_parts(by, value?)))[..]
+    else {
+        return Err(Failure::lasting(StatusCode::BAD_REQUEST, "give one of `index`, `time` and `round`"));
+    };
+    api.seal()?;
+    api.past_state(sensor, point, side).await.map(Json)
+}
+
+impl Api {
+    async fn past_state(
+        self: &Arc<Self>,
+        sensor: SensorId,
+        point: Point,
+        side: Side,
+    ) -> Result<Option<StateProof>, Failure> {
+        let read = move |log: &Reader| -> Result<_, ReadError> {
+            let (size, first) = (log.size(), log.first_mark_after(point)?);
+            let index = first.as_ref().map_or(size, |(index, _)| *index);
+            let own = match side {
+                Side::Before => log.state_before(sensor, index)?,
+                Side::After => Some(log.state_from(sensor, index)?),
+            };
+            let is_below_floor = first.is_some_and(|(_, mark)| mark.previous < Some(log.floor()));
+            Ok((log.floor() > 0 && (own.is_none() || is_below_floor), own))
+        };
+        let (archives_are_nearer, own) = self.paced(move |api| read(&api.log)).await??;
+        if archives_are_nearer && let Some((index, states)) = self.archives.states(point, side).await? {
+            let mark = self.read_old(move |log| log.receipt(index)).await?;
+            return Ok(Some(StateProof {
+                sensor,
+                state: states.get(sensor),
+                path: states.path(sensor),
+                mark,
+            }));
+        }
+        Ok(own)
+    }
+
+    /// The first of a sensor's entries among some indices, of which there is one at least.
+    async fn run(
+        self: &Arc<Self>,
+        sensor: SensorId,
+        indices: Range<u64>,
+        limit: usize,
+        attempt: u64,
+    ) -> Result<Run, Failure> {
+        let (Range { start, end }, floor) = (indices, self.log.floor());
+        if start >= floor {
+            return Ok(self.paced(move |api| api.log.dated(sensor, start..end, limit)).await??);
+        }
+        match self.archives.run(sensor, start..end.min(floor), limit, attempt).await? {
+            run if run.next > start => Ok(run),
+            // Their mark lies beyond the archive's whole segments.
+            _ => self.read_old(move |log| log.dated(sensor, start..end, limit)).await,
+        }
+    }
+}
+
+fn page(api: &Api, span: &TimeSpan, found: &[Dated]) -> Result<HistoryPage, Failure> {
+    let floor = api.log.floor();
+    if !api.roster().check_at(found.iter().filter(|it| it.index < floor).map(|it| (it.index, &it.entry))) {
+        return Err(Failure::unavailable("an archive gave forged readings: try again"));
+    }
+    let mut page = HistoryPage { clock: span.clock, crests: span.crests(found), ..HistoryPage::default() };
+    for dated @ &Dated { index, time, .. } in found {
+        for payload in span.payloads(dated) {
+            match payload {
+                Payload::Reading(reading) => {
+                    page.readings.push(DatedReading { index, logged_ms: time.unix_ms(), reading })
+                }
+                Payload::Gap(gap) => page.gaps.push(LoggedGap { index, gap }),
+            }
+        }
+    }
+    Ok(page)
+}

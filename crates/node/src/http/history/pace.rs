@@ -1,0 +1,51 @@
+//! Keeping searches of history from slowing the node's other work.
+//!
+//! They take turns at one of the disk's threads, by address. Beyond a first second they get a tenth of its time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::http::Api;
+use crate::http::client::CLIENT;
+use crate::http::failure::Failure;
+
+/// The time that must pass for each unit of work.
+const COST: u32 = 10;
+const BURST: Duration = Duration::from_secs(1);
+
+/// When the work so far will have been paid for.
+pub(in crate::http) struct Pace(Arc<Mutex<Instant>>);
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+}
+
+impl Api {
+    /// Runs a step of a search, which should take milliseconds, in its turn.
+    pub(in crate::http) async fn paced<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (client, pace) = (CLIENT.get(), self.pace.0.clone());
+        let turn = async {
+            let (own, paid_at) = (client.disk.search.lock().await, pace.lock_owned().await);
+            if let Some(start) = paid_at.checked_sub(BURST * COST).filter(|&start| start > Instant::now()) {
+                sleep_until(start).await;
+            }
+            (own, paid_at)
+        };
+        let (_own, mut paid_at) = timeout(self.disk_wait(), turn).await.map_err(|_| Failure::busy())?;
+        // The thread itself charges the work, so a client that leaves is charged too.
+        let charged = move |api: &Self| {
+            let (began, done) = (Instant::now(), work(api));
+            *paid_at = began.max(*paid_at) + began.elapsed().min(BURST) * COST;
+            Ok(done)
+        };
+        self.on_disk(charged).await
+    }
+}

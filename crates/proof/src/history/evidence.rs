@@ -1,0 +1,170 @@
+//! The proof of all that some sensors reported in a span.
+//!
+//! A sensor's entries between two marks lead from its state at the one to its state at the other, so none can be left out,
+//! moved, changed or given another log time. The marks' times then show that the stretch takes in the whole span.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Dated, TimeSpan};
+use crate::{
+    Error, LogTime, Receipt, Result, Roster, Seal, SensorId, SensorState, StateProof, TimeProof, Transition,
+};
+
+/// What some sensors reported in a span, which can be checked offline from the roster alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The span.
+    pub span: TimeSpan,
+    /// The receipt of a mark. Nothing is claimed of what was logged after it.
+    pub as_of: Receipt,
+    /// Each sensor's part.
+    pub histories: Vec<History>,
+    /// The changes of the roster from the first on, so that any roster which the valley has had will do.
+    pub changes: Vec<Transition>,
+}
+
+/// One sensor's part of some [`Evidence`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The sensor.
+    pub sensor: SensorId,
+    /// In the log's order. There is one, unless the log's time has been set back.
+    pub stretches: Vec<Stretch>,
+    /// For some of the entries, by rising index. Each shows when its entry and all before it were in the log.
+    pub times: Vec<TimeProof>,
+}
+
+/// All of a sensor's entries between two marks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Its state at the first, or nothing if the stretch begins with the log.
+    pub start: Option<StateProof>,
+    /// The receipt of a later mark that dates the round of `start`.
+    pub dating: Option<Receipt>,
+    /// The entries.
+    pub entries: Vec<Dated>,
+    /// How many of them are older than the log's first mark, and so in no chain.
+    pub unmarked: usize,
+    /// The receipts of those among the unmarked that are in the span.
+    pub receipts: Vec<Receipt>,
+    /// Its state at the second mark.
+    pub end: StateProof,
+}
+
+impl Evidence {
+    /// Checks every seal, path, signature and chain, and that nothing of the span is left out. Returns the roster
+    /// after its changes.
+    pub fn verify(&self, roster: &Roster) -> Result<Roster> {
+        let mut later = self.changes.iter().skip(roster.transitions().count());
+        let roster = later.try_fold(roster.clone(), |roster, change| roster.follow(change))?;
+        let mut checked = Vec::<&Seal>::new();
+        for Receipt { seal, .. } in self.histories.iter().flat_map(History::receipts).chain([&self.as_of]) {
+            if !checked.contains(&seal) {
+                seal.verify(&roster)?;
+                checked.push(seal);
+            }
+        }
+        self.as_of.verify_path()?;
+        for history in &self.histories {
+            history.stretches.iter().try_for_each(|it| it.check(history.sensor, &self.span, &roster))?;
+            history.times.iter().try_for_each(|proof| proof.verify_paths().map(drop))?;
+            history.check_reach(&self.span, &self.as_of)?;
+        }
+        (!self.histories.is_empty()).then_some(roster).ok_or(Error::ShortOfSpan)
+    }
+}
+
+impl History {
+    /// The entries of all its stretches, of which some lie outside the span.
+    pub fn entries(&self) -> impl Iterator<Item = &Dated> {
+        self.stretches.iter().flat_map(|stretch| &stretch.entries)
+    }
+
+    /// Whether it reaches back before the log's first mark, where a sensor that signed one number twice could have a reading hidden.
+    pub fn rests_on_numbers(&self) -> bool {
+        self.stretches.iter().any(|stretch| stretch.unmarked > 0)
+    }
+
+    /// The time before which the entry at this index was sealed, or [`LogTime::NONE`].
+    pub fn sealed_before(&self, index: u64) -> LogTime {
+        let later = &self.times[self.times.partition_point(|proof| proof.receipt.index < index)..];
+        later.first().map(TimeProof::sealed_before).unwrap_or_default()
+    }
+
+    /// Checks that the stretches are in order, and take in the span in every era up to a mark.
+    pub fn check_reach(&self, span: &TimeSpan, as_of: &Receipt) -> Result<()> {
+        let covers = |stretch: &Stretch, era| {
+            let is_early = |start: &StateProof| {
+                let dating = stretch.dating.as_ref().and_then(|receipt| receipt.entry.mark());
+                dating
+                    .is_some_and(|it| it.dated >= start.mark.entry.number() && it.time <= span.start_in(era))
+            };
+            stretch.start.as_ref().is_none_or(is_early)
+                && (stretch.end.mark.index >= as_of.index || stretch.end.time() > span.end_in(era))
+        };
+        let mut eras = 0..=as_of.entry.mark().ok_or(Error::WrongMark)?.time.era();
+        let is_whole =
+            self.stretches.iter().flat_map(|it| [it.indices().start, it.indices().end]).is_sorted()
+                && self.times.is_sorted_by_key(|proof| proof.receipt.index)
+                && eras.all(|era| self.stretches.iter().any(|stretch| covers(stretch, era)));
+        is_whole.then_some(()).ok_or(Error::ShortOfSpan)
+    }
+
+    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        let of_stretches = self.stretches.iter().flat_map(|it| {
+            it.start.iter().chain([&it.end]).map(|state| &state.mark).chain(&it.dating).chain(&it.receipts)
+        });
+        of_stretches.chain(self.times.iter().flat_map(|it| it.later.iter().chain([&it.receipt, &it.mark])))
+    }
+}
+
+impl Stretch {
+    /// One whose entries are yet to be read.
+    pub fn between(start: Option<StateProof>, end: StateProof) -> Self {
+        Self { start, dating: None, entries: Vec::new(), unmarked: 0, receipts: Vec::new(), end }
+    }
+
+    /// The indices that it covers.
+    pub fn indices(&self) -> std::ops::Range<u64> {
+        self.start.as_ref().map_or(0, |start| start.mark.index)..self.end.mark.index
+    }
+
+    /// How many of the sensor's numbers it covers. It has no more entries than that.
+    pub fn numbers(&self) -> u64 {
+        self.end.state.last.saturating_sub(self.start.as_ref().map_or(0, |start| start.state.last))
+    }
+
+    /// The entries that need receipts.
+    pub fn unmarked_in(&self, span: &TimeSpan) -> impl Iterator<Item = &Dated> {
+        self.entries.iter().take(self.unmarked).filter(|dated| span.payloads(dated).next().is_some())
+    }
+
+    /// Checks all but its seals.
+    pub fn check(&self, sensor: SensorId, span: &TimeSpan, roster: &Roster) -> Result<()> {
+        for proof in self.start.iter().chain([&self.end]) {
+            proof.verify_past_paths()?;
+            (proof.sensor == sensor).then_some(()).ok_or(Error::WrongState)?;
+        }
+        self.dating.iter().chain(&self.receipts).try_for_each(Receipt::verify_path)?;
+        let (unmarked, chained) = self.entries.split_at_checked(self.unmarked).ok_or(Error::BrokenChain)?;
+        let mut state = self.start.as_ref().map(|start| start.state).unwrap_or_default();
+        for Dated { time, entry, .. } in unmarked {
+            if self.start.is_some()
+                || *time != LogTime::NONE
+                || entry.sensor() != sensor
+                || !entry.follows(state.last)
+            {
+                return Err(Error::BrokenChain);
+            }
+            state = SensorState { last: entry.number(), ..state };
+        }
+        let receipts = self.receipts.iter().map(|it| (it.index, &it.entry));
+        let is_whole = chained.first().is_none_or(|first| first.entry.follows(state.last))
+            && chained.iter().fold(state, |state, it| state.after(it.index, it.time, &it.entry))
+                == self.end.state
+            && self.unmarked_in(span).map(|it| (it.index, &it.entry)).eq(receipts);
+        is_whole.then_some(()).ok_or(Error::BrokenChain)?;
+        let is_signed = |run: &[Dated]| roster.check_at(run.iter().map(|it| (it.index, &it.entry)));
+        self.entries.chunks(1024).all(is_signed).then_some(()).ok_or(Error::ForgedEntry)
+    }
+}

@@ -1,0 +1,107 @@
+//! Which of a sensor's readings a question is about.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Dated;
+use crate::{Kind, LogTime, Measurement, Payload};
+
+/// Whose clock a span is in.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum SpanClock {
+    /// The dates that the gauge gave its readings, however late they were logged.
+    #[default]
+    Gauge,
+    /// The log's time when it took them.
+    Log,
+}
+
+/// A span of time, with both its ends. Times are in milliseconds since 1970.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeSpan {
+    /// Whose clock.
+    pub clock: SpanClock,
+    /// Its start.
+    pub since_ms: u64,
+    /// Its end, if it has one.
+    pub until_ms: Option<u64>,
+    /// What has a later log time than this is left out.
+    pub logged_by_ms: Option<u64>,
+    /// The search begins so long before `since_ms`, for a gauge whose clock is ahead.
+    pub ahead_ms: u64,
+}
+
+/// The highest value of one kind, at the first date at which it was reached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Crest {
+    /// The value.
+    pub measurement: Measurement,
+    /// Its reading's date, by the gauge's clock.
+    pub time_ms: u64,
+    /// Its reading's number.
+    pub number: u64,
+    /// Its entry's index.
+    pub index: u64,
+}
+
+impl TimeSpan {
+    /// A span that takes in readings which were logged at any later time, or up to two minutes before their dates.
+    pub fn new(clock: SpanClock, since_ms: u64, until_ms: Option<u64>) -> Self {
+        Self { clock, since_ms, until_ms, logged_by_ms: None, ahead_ms: 120_000 }
+    }
+
+    /// Whether it takes in what has this log time. A gap has no date, so by the gauge's clock any that may concern it counts.
+    pub fn holds(&self, logged: LogTime, payload: &Payload) -> bool {
+        let (times, logged_ms) = (self.since_ms..=self.until_ms.unwrap_or(u64::MAX), logged.unix_ms());
+        let is_within = match (self.clock, payload) {
+            (SpanClock::Log, _) => times.contains(&logged_ms.unwrap_or(0)),
+            (SpanClock::Gauge, Payload::Reading(reading)) => times.contains(&reading.time_ms),
+            (SpanClock::Gauge, Payload::Gap(_)) => logged_ms.is_none_or(|ms| ms >= self.since_ms),
+        };
+        is_within && logged_ms <= Some(self.last_logged_ms())
+    }
+
+    /// What an entry holds of the span.
+    pub fn payloads(&self, dated: &Dated) -> impl Iterator<Item = Payload> {
+        dated.entry.payloads().filter(|payload| self.holds(dated.time, payload))
+    }
+
+    /// The crest of each kind among these entries' readings in the span. Values that no working instrument gives, and
+    /// batteries, have none.
+    pub fn crests<'a>(&self, entries: impl IntoIterator<Item = &'a Dated>) -> Vec<Crest> {
+        let mut crests = BTreeMap::<Kind, (f64, Crest)>::new();
+        for (index, payload) in
+            entries.into_iter().flat_map(|it| self.payloads(it).map(|row| (it.index, row)))
+        {
+            let Payload::Reading(reading) = payload else { continue };
+            for measurement in reading.measurements.into_iter().filter(|it| it.kind != Kind::BATTERY) {
+                let (value, time_ms, number) = (measurement.to_f64(), reading.time_ms, reading.number);
+                let beats = |(best, crest): &(f64, Crest)| (value, crest.time_ms) > (*best, time_ms);
+                if crests.get(&measurement.kind).is_none_or(beats) && measurement.is_plausible() {
+                    crests.insert(measurement.kind, (value, Crest { measurement, time_ms, number, index }));
+                }
+            }
+        }
+        crests.into_values().map(|(_, crest)| crest).collect()
+    }
+
+    /// A round that is dated at this time of an era, or earlier, was sealed before the search must begin.
+    pub fn start_in(&self, era: u16) -> LogTime {
+        let period_ms = LogTime::PERIOD.as_millis() as u64;
+        LogTime::saturating(era, self.since_ms.saturating_sub(self.ahead_ms).saturating_sub(period_ms) / 1000)
+    }
+
+    /// The search must go on to a mark with a later time than this, or to the log's end.
+    pub fn end_in(&self, era: u16) -> LogTime {
+        LogTime::saturating(era, self.last_logged_ms() / 1000)
+    }
+
+    fn last_logged_ms(&self) -> u64 {
+        let until_ms = self.until_ms.filter(|_| self.clock == SpanClock::Log);
+        until_ms.into_iter().chain(self.logged_by_ms).min().unwrap_or(u64::MAX)
+    }
+}

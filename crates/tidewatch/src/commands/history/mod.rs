@@ -1,0 +1,119 @@
+pub(super) mod evidence;
+mod moment;
+pub(super) mod report;
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::{Context, ensure};
+use tidewatch_client::{Answered, Keep, Reader};
+use tidewatch_proof::{Roster, SpanClock, TimeSpan};
+
+use self::moment::Moment;
+use self::report::{Format, Report};
+use super::connect::{Connect, block_on};
+use super::tail::find_sensor;
+use crate::output::warn;
+
+/// The exit code of a true answer that may lack the newest readings.
+const EXIT_MAY_BE_OLD: i32 = 3;
+
+/// Print what gauges reported in a span of time, and the crest, with proof that none is left out
+///
+/// It finds readings that were logged late, and those that only the archives hold. While the valley has no quorum, it
+/// prints what the nodes have, warns, and exits with 3.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    question: Question,
+    /// Print the crests and the summary alone
+    #[arg(long)]
+    crest: bool,
+    /// A table has this machine's time zone, and the others have UTC
+    #[arg(long, value_enum, default_value = "table")]
+    format: Format,
+    /// The same as --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct Question {
+    #[command(flatten)]
+    connect: Connect,
+    /// Each gauge's name or id
+    #[arg(required = true)]
+    gauges: Vec<String>,
+    /// The span's start: 12h for so long ago, 2027-01-07T18:00Z, or in local time 18:00, 2027-01-07 or 2027-01-07T18:00
+    #[arg(long, value_name = "TIME", default_value = "24h")]
+    since: Moment,
+    /// Its end, which counts too [default: none]
+    #[arg(long, value_name = "TIME")]
+    until: Option<Moment>,
+    /// Whose clock those times are by
+    #[arg(long, value_enum, default_value = "gauge")]
+    clock: Clock,
+    /// Leave out what was logged later. The search for late readings otherwise goes on to the present
+    #[arg(long, value_name = "TIME")]
+    logged_by: Option<Moment>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Clock {
+    /// The date that the gauge gave a reading
+    Gauge,
+    /// The time that the nodes had agreed on when they logged it
+    Log,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        block_on(async {
+            let (reader, Answered { evidence, is_current }) = self.question.ask(Keep::Span).await?;
+            let report = Report { evidence, roster: reader.roster(), is_current: Some(is_current) };
+            let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
+            report.write(&mut out, if self.json { Format::Json } else { self.format }, self.crest)?;
+            out.flush()?;
+            exit_unless_current(is_current);
+            Ok(())
+        })
+    }
+}
+
+impl Question {
+    async fn ask(&self, keep: Keep) -> anyhow::Result<(Reader, Answered)> {
+        let (span, mut roster) = (self.span()?, self.connect.roster()?);
+        let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_sensor(roster, gauge)).collect();
+        let mut sensors: anyhow::Result<Vec<_>> = find(&roster);
+        if sensors.is_err() {
+            roster = self.connect.newest_roster(roster).await;
+            sensors = find(&roster);
+        }
+        let reader = self.connect.reader(roster, None)?;
+        let answered = reader.history(&sensors?, span, keep).await.context("cannot read the history")?;
+        Ok((reader, answered))
+    }
+
+    fn span(&self) -> anyhow::Result<TimeSpan> {
+        let now = jiff::Zoned::now();
+        let since = self.since.last_by(&now).context("--since")?;
+        let later = |moment: &Option<Moment>, name: &'static str| {
+            let Some(moment) = moment else { return Ok(None) };
+            let time = moment.first_after(&since, &now).context(name)?;
+            ensure!(time >= since, "{name} is {time:.0}, which is before --since, {since:.0}");
+            Ok(Some(moment::unix_ms(&time)))
+        };
+        let clock = match self.clock {
+            Clock::Gauge => SpanClock::Gauge,
+            Clock::Log => SpanClock::Log,
+        };
+        let span = TimeSpan::new(clock, moment::unix_ms(&since), later(&self.until, "--until")?);
+        Ok(TimeSpan { logged_by_ms: later(&self.logged_by, "--logged-by")?, ..span })
+    }
+}
+
+fn exit_unless_current(is_current: bool) {
+    if !is_current {
+        warn("MAY BE OLD: no quorum answers, so newer readings may have been saved elsewhere.");
+        std::process::exit(EXIT_MAY_BE_OLD);
+    }
+}

@@ -1,0 +1,91 @@
+//! Times as a duty officer types them.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::Context;
+use jiff::civil::{DateTime, Time};
+use jiff::{Timestamp, Zoned};
+
+#[derive(Debug, Clone)]
+pub(super) enum Moment {
+    Exact(Timestamp),
+    Local(DateTime),
+    OfDay(Time),
+    Ago(Duration),
+}
+
+impl FromStr for Moment {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // Digits alone could be an hour, a date or a count of anything.
+        let dated = text.contains(['-', ':']).then(|| {
+            let local = text.parse().map(Self::Exact).or_else(|_| text.parse().map(Self::Local));
+            local.ok().or_else(|| {
+                Time::strptime("%H:%M", text).or_else(|_| Time::strptime("%T", text)).ok().map(Self::OfDay)
+            })
+        });
+        let ago = || humantime::parse_duration(if text == "now" { "0s" } else { text }).ok().map(Self::Ago);
+        dated
+            .flatten()
+            .or_else(ago)
+            .ok_or("write 12h, 18:00, 2027-01-07, 2027-01-07T18:00 or 2027-01-07T18:00Z")
+    }
+}
+
+impl Moment {
+    /// A time of day is the last that has come.
+    pub(super) fn last_by(&self, now: &Zoned) -> anyhow::Result<Zoned> {
+        let local = match *self {
+            Self::Exact(time) => return Ok(time.to_zoned(now.time_zone().clone())),
+            Self::Ago(duration) => return now.checked_sub(duration).context("that is too long ago"),
+            Self::Local(local) => local,
+            Self::OfDay(time) if time <= now.time() => now.date().to_datetime(time),
+            Self::OfDay(time) => now.date().yesterday()?.to_datetime(time),
+        };
+        let time = now.time_zone().to_ambiguous_zoned(local).unambiguous().ok();
+        time.with_context(|| format!("the clocks changed at {local}, so add its offset, such as +01:00"))
+    }
+
+    /// A time of day is the first after `start`.
+    pub(super) fn first_after(&self, start: &Zoned, now: &Zoned) -> anyhow::Result<Zoned> {
+        let Self::OfDay(time) = *self else { return self.last_by(now) };
+        let date = if time > start.time() { start.date() } else { start.date().tomorrow()? };
+        Self::Local(date.to_datetime(time)).last_by(now)
+    }
+}
+
+pub(super) fn unix_ms(time: &Zoned) -> u64 {
+    time.timestamp().as_millisecond().try_into().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::tz::TimeZone;
+
+    use super::*;
+
+    #[test]
+    fn a_night_crosses_midnight_in_local_time_and_a_doubtful_time_is_refused() {
+        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        let now = "2027-01-08T08:30Z".parse::<Timestamp>().unwrap().to_zoned(zone);
+        let since = |text: &str| text.parse::<Moment>().unwrap().last_by(&now);
+        for (text, utc) in [
+            ("18:00", "2027-01-07T17:00:00Z"),
+            ("9:15", "2027-01-08T08:15:00Z"),
+            ("12h", "2027-01-07T20:30:00Z"),
+            ("2026-07-01", "2026-06-30T22:00:00Z"),
+            ("2027-01-07 18:00", "2027-01-07T17:00:00Z"),
+            ("2027-01-07T18:00-05:00", "2027-01-07T23:00:00Z"),
+        ] {
+            assert_eq!(since(text).unwrap().timestamp().to_string(), utc);
+        }
+        let dawn = "06:00".parse::<Moment>().unwrap().first_after(&since("18:00").unwrap(), &now).unwrap();
+        assert_eq!(dawn.timestamp().to_string(), "2027-01-08T05:00:00Z");
+        assert!(since("2026-10-25T02:30").is_err());
+        for text in ["18", "20270107", "2027-01", "2027-13-01", "18:00+02:00", "25:00", ""] {
+            assert!(text.parse::<Moment>().is_err(), "{text}");
+        }
+    }
+}

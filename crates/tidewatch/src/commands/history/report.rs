@@ -1,0 +1,223 @@
+//! Verified evidence as a table, CSV or JSON.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde_json::{Value, json};
+use tidewatch_follower::export::{Logged, timestamp};
+use tidewatch_proof::{Crest, Evidence, History, Measurement, Payload, Roster, SpanClock};
+
+use crate::output::warn;
+
+/// A reading counts as late if the log's time was this far past its date.
+const LATE_MS: u64 = 120_000;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(in crate::commands) enum Format {
+    #[value(alias = "text")]
+    Table,
+    Csv,
+    Json,
+}
+
+pub(in crate::commands) struct Report {
+    pub(super) evidence: Evidence,
+    pub(super) roster: Arc<Roster>,
+    /// A file cannot show that.
+    pub(super) is_current: Option<bool>,
+}
+
+/// A reading or a gap of the span, and the bounds on when it was logged.
+struct Row<'a> {
+    logged: Logged<'a>,
+    after_ms: Option<u64>,
+    before_ms: Option<u64>,
+}
+
+impl Report {
+    pub(in crate::commands) fn write(
+        &self,
+        out: &mut dyn Write,
+        format: Format,
+        only_crests: bool,
+    ) -> io::Result<()> {
+        let rows = |history| {
+            let mut rows = self.rows(history);
+            if only_crests {
+                let crests = self.crests(history);
+                rows.retain(|row| crests.iter().any(|crest| crest.number == row.logged.number()));
+            }
+            rows
+        };
+        let histories = self.evidence.histories.iter();
+        match format {
+            Format::Table => {
+                write_table(out, &Vec::from_iter(histories.flat_map(rows)))?;
+                writeln!(out, "{}", self.summary())
+            }
+            Format::Csv => write_csv(out, histories.flat_map(rows)).map(|()| warn(self.summary())),
+            Format::Json => {
+                writeln!(out, "{}", self.json(histories.map(|it| self.gauge_json(it, &rows(it))).collect()))
+            }
+        }
+    }
+
+    /// The crests, and just what has been proved.
+    pub(super) fn summary(&self) -> String {
+        let (Evidence { span, as_of, histories, .. }, zone) = (&self.evidence, TimeZone::system());
+        let (time, mut lines) = (|ms| local(&zone, ms), Vec::new());
+        for history in histories {
+            let rows = self.rows(history);
+            let dated =
+                Vec::from_iter(rows.iter().filter_map(|row| Some((row.logged.time_ms()?, row.after_ms))));
+            let late =
+                dated.iter().filter(|(date, logged)| Some(date.saturating_add(LATE_MS)) < *logged).count();
+            let (name, gaps) = (self.name(history), rows.len() - dated.len());
+            lines.push(format!("{name}: readings {}, logged late {late}, gaps {gaps}", dated.len()));
+            for Crest { measurement, time_ms, number, .. } in self.crests(history) {
+                lines.push(format!("  crest: {} at {} (#{number})", quantity(&measurement), time(time_ms)));
+            }
+            if history.rests_on_numbers() {
+                lines.push("  Some of its entries are older than the log's time. Only the gauge's own numbers show that none of those is left out.".into());
+            }
+        }
+        let bound = |word, ms: Option<u64>| ms.map(|ms| format!(" {word} {}", time(ms))).unwrap_or_default();
+        let times = format!("from {}{}", time(span.since_ms), bound("to", span.until_ms));
+        let (what, earliest) = match span.clock {
+            SpanClock::Gauge => {
+                (format!("dated {times} by the gauge's own clock"), span.since_ms.checked_sub(span.ahead_ms))
+            }
+            SpanClock::Log => (format!("logged {times} by the log's clock"), None),
+        };
+        lines.push(format!("verified, with none left out: the readings {what}."));
+        lines.push(format!(
+            "That covers the log{} to index {}{}{}.",
+            bound("from", earliest),
+            as_of.index,
+            bound("at log time", self.as_of_ms()),
+            bound("but only what was logged by", span.logged_by_ms)
+        ));
+        lines.join("\n")
+    }
+
+    /// In the order of the span's clock. A gap stays after the reading that it followed.
+    fn rows<'a>(&'a self, history: &'a History) -> Vec<Row<'a>> {
+        let (span, mut rows, mut date) = (&self.evidence.span, Vec::new(), 0);
+        for dated in history.entries() {
+            let (after, before) = (dated.time, history.sealed_before(dated.index));
+            // The nodes' clocks were set back in between, so the two cannot be compared.
+            let (after_ms, before_ms) =
+                (after.unix_ms(), before.unix_ms().filter(|_| before.era() == after.era()));
+            for logged in Logged::all(&self.roster, dated.index, &dated.entry)
+                .filter(|it| span.holds(after, it.payload()))
+            {
+                date = logged.time_ms().filter(|_| span.clock == SpanClock::Gauge).unwrap_or(date);
+                rows.push((date, Row { logged, after_ms, before_ms }));
+            }
+        }
+        rows.sort_by_key(|(date, _)| *date);
+        rows.into_iter().map(|(_, row)| row).collect()
+    }
+
+    fn json(&self, gauges: Value) -> Value {
+        let Evidence { span, as_of, .. } = &self.evidence;
+        let mut report = json!({
+            "clock": span.clock,
+            "since": timestamp(span.since_ms),
+            "until": span.until_ms.map(timestamp),
+            "logged_from": timestamp(span.since_ms.saturating_sub(span.ahead_ms)),
+            "logged_by": span.logged_by_ms.map(timestamp),
+            "as_of": { "index": as_of.index, "time": self.as_of_ms().map(timestamp), "current": self.is_current },
+        });
+        report["gauges"] = gauges;
+        report
+    }
+
+    fn gauge_json(&self, history: &History, rows: &[Row]) -> Value {
+        let crests = self.crests(history).into_iter().map(|Crest { measurement, time_ms, number, .. }| {
+            let (kind, value, time) = (measurement.kind, measurement.to_f64(), timestamp(time_ms));
+            json!({ "kind": kind.to_string(), "value": value, "unit": kind.unit(), "time": time, "number": number })
+        });
+        let object = |row: &Row| {
+            let mut object = json!(row.logged.object());
+            object["logged_after"] = json!(row.after_ms.map(timestamp));
+            object["logged_before"] = json!(row.before_ms.map(timestamp));
+            object
+        };
+        let mut gauge = json!({ "sensor": history.sensor, "gauge": self.name(history), "rests_on_numbers": history.rests_on_numbers() });
+        gauge["crests"] = crests.collect();
+        gauge["readings"] = rows.iter().filter(|row| row.logged.time_ms().is_some()).map(object).collect();
+        gauge["gaps"] = rows.iter().filter(|row| row.logged.time_ms().is_none()).map(object).collect();
+        gauge
+    }
+
+    fn crests(&self, history: &History) -> Vec<Crest> {
+        self.evidence.span.crests(history.entries())
+    }
+
+    fn name(&self, history: &History) -> &str {
+        self.roster.sensor(history.sensor).map_or("unknown", |record| &record.name)
+    }
+
+    fn as_of_ms(&self) -> Option<u64> {
+        self.evidence.as_of.entry.mark()?.time.unix_ms()
+    }
+}
+
+fn write_table(out: &mut dyn Write, rows: &[Row]) -> io::Result<()> {
+    let zone = TimeZone::system();
+    let time = |ms: Option<u64>| ms.map(|ms| local(&zone, ms)).unwrap_or_default();
+    let cells = Vec::from_iter(rows.iter().map(|Row { logged, after_ms, before_ms }| {
+        let values = match logged.payload() {
+            Payload::Reading(reading) => Vec::from_iter(reading.measurements.iter().map(quantity)).join(", "),
+            Payload::Gap(gap) => format!("gap from #{}", gap.from),
+        };
+        [
+            logged.gauge().into(),
+            logged.number().to_string(),
+            time(logged.time_ms()),
+            time(*after_ms),
+            time(*before_ms),
+            values,
+        ]
+    }));
+    let header =
+        ["GAUGE", "NUMBER", "BY THE GAUGE'S CLOCK", "LOGGED AFTER", "AND BEFORE", "VALUES"].map(String::from);
+    let widths: [usize; 5] =
+        std::array::from_fn(|at| cells.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    for [front @ .., values] in cells.first().map(|_| &header).into_iter().chain(&cells) {
+        for at in (0..widths.len()).filter(|&at| widths[at] > 0) {
+            write!(out, "{:1$}  ", front[at], widths[at].max(header[at].len()))?;
+        }
+        writeln!(out, "{values}")?;
+    }
+    Ok(())
+}
+
+/// The columns of `tail`, and two more.
+fn write_csv<'a>(out: &mut dyn Write, rows: impl Iterator<Item = Row<'a>>) -> io::Result<()> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(
+        tidewatch_follower::export::CSV_HEADER.iter().chain(&["logged_after", "logged_before"]),
+    )?;
+    for row in rows {
+        row.logged.write_csv(&mut table, &[row.after_ms, row.before_ms].map(|ms| ms.map(timestamp)))?;
+    }
+    out.write_all(&table.into_inner().map_err(|error| error.into_error())?)
+}
+
+fn quantity(measured: &Measurement) -> String {
+    format!("{} {} {}", measured.kind, measured.decimal(), measured.kind.unit().unwrap_or(""))
+        .trim_end()
+        .into()
+}
+
+fn local(zone: &TimeZone, ms: u64) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(
+        || timestamp(ms),
+        |time| format!("{:.0}", time.display_with_offset(zone.to_offset(time))),
+    )
+}
