@@ -15,17 +15,20 @@ use tidewatch_proof::{NodeId, Roster};
 use tokio::task::{LocalSet, consume_budget, spawn_local};
 use tokio::time::sleep;
 
-use crate::Options;
-use crate::plan::{Plan, WARM_UP_S};
+use crate::plan::{Plan, Planned, WARM_UP_S};
+use crate::{Options, gateway};
 
 pub(crate) struct Gauges {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Result<Vec<Saved>>>>,
 }
 
-struct Shared {
-    roster: Arc<Roster>,
-    seals: Arc<SealCache>,
+/// A gauge, and the place of a reading among its own.
+pub(crate) type Place = (usize, usize);
+
+pub(crate) struct Shared {
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) seals: Arc<SealCache>,
     plan: Arc<Plan>,
     is_apart: bool,
     start: Instant,
@@ -69,7 +72,7 @@ impl Gauges {
             is_stopped: false.into(),
         });
         let spawn = |agenda| {
-            let (shared, cores) = (shared.clone(), options.gauge_cores.clone());
+            let (shared, cores, is_gateway) = (shared.clone(), options.gauge_cores.clone(), options.gateway);
             thread::spawn(move || {
                 cores.as_deref().map(pin_this_thread).transpose()?;
                 // A thread that is short of time reads its answers before its gauges take them for lost.
@@ -77,7 +80,10 @@ impl Gauges {
                     .event_interval(4096)
                     .enable_all()
                     .build()?;
-                LocalSet::new().block_on(&runtime, hand_in(shared, agenda))
+                match is_gateway {
+                    true => LocalSet::new().block_on(&runtime, gateway::hand_in(shared, agenda)),
+                    false => LocalSet::new().block_on(&runtime, hand_in(shared, agenda)),
+                }
             })
         };
         Ok(Self { threads: agendas.into_iter().map(spawn).collect(), shared })
@@ -102,14 +108,31 @@ impl Gauges {
 }
 
 impl Shared {
-    fn now(&self) -> f64 {
+    pub(crate) fn now(&self) -> f64 {
         self.start.elapsed().as_secs_f64()
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        !self.is_stopped.load(Relaxed)
+    }
+
+    pub(crate) fn planned(&self, (gauge, at): Place) -> &Planned {
+        &self.plan.gauges[gauge][at]
+    }
+
+    pub(crate) fn home(&self, gauge: usize) -> NodeId {
+        NodeId((gauge * self.roster.nodes().len() / self.plan.gauges.len()) as u16)
+    }
+
+    pub(crate) fn note_saved(&self, place: Place) -> Saved {
+        let due = self.planned(place).due;
+        self.unsaved.fetch_sub((due < self.surge_end).into(), Relaxed);
+        Saved { due, at: self.now() }
     }
 
     fn client(&self, gauge: usize, http: &Http) -> Client {
         let http = if self.is_apart { Http::new(self.roster.clone()) } else { http.clone() };
-        let home = NodeId((gauge * self.roster.nodes().len() / self.plan.gauges.len()) as u16);
-        let submitter = Submitter::new(&self.roster.params(), home, gauge as u64);
+        let submitter = Submitter::new(&self.roster.params(), self.home(gauge), gauge as u64);
         let (client, task) = Client::with_task(submitter, Arc::new(http), self.seals.clone());
         spawn_local(task);
         client
@@ -126,10 +149,10 @@ impl Record {
     }
 }
 
-async fn hand_in(shared: Arc<Shared>, agenda: Vec<(usize, usize)>) -> Result<Vec<Saved>> {
+async fn hand_in(shared: Arc<Shared>, agenda: Vec<Place>) -> Result<Vec<Saved>> {
     let (http, mut clients) = (Http::new(shared.roster.clone()), HashMap::new());
     let (results, mut agenda) = (Rc::new(RefCell::new(Vec::new())), agenda.into_iter().peekable());
-    while !shared.is_stopped.load(Relaxed) {
+    while shared.is_running() {
         let now = shared.now();
         while let Some((gauge, at)) = agenda.next_if(|&(gauge, at)| shared.plan.gauges[gauge][at].due <= now)
         {
@@ -141,9 +164,8 @@ async fn hand_in(shared: Arc<Shared>, agenda: Vec<(usize, usize)>) -> Result<Vec
             let pending = client.submit(shared.plan.gauges[gauge][at].entry.clone());
             let (shared, results) = (shared.clone(), results.clone());
             spawn_local(async move {
-                let (result, due) = (pending.await, shared.plan.gauges[gauge][at].due);
-                shared.unsaved.fetch_sub((due < shared.surge_end).into(), Relaxed);
-                results.borrow_mut().push(result.map(|_| Saved { due, at: shared.now() }));
+                let result = pending.await.map(|_| shared.note_saved((gauge, at)));
+                results.borrow_mut().push(result);
             });
             consume_budget().await;
         }

@@ -3,6 +3,7 @@
 //! Each rate gets a new valley. The load is calm, surges to that rate, and is calm again until the surge's backlog is saved.
 //! Every receipt is verified, and at the end one node's whole log is compared with what was signed.
 
+mod gateway;
 mod gauges;
 mod nodes;
 mod plan;
@@ -67,6 +68,9 @@ struct Options {
     /// Gives each gauge connections of its own. Otherwise those of a thread share theirs, as a gateway's do.
     #[arg(long)]
     apart: bool,
+    /// Forwards the readings in plain batches, with no client for each gauge, which takes far less of the machine.
+    #[arg(long, conflicts_with = "apart")]
+    gateway: bool,
     /// Each node's uplink to its peers. It needs `unshare`, `ip` and `tc`.
     #[arg(long)]
     link_mbit: Option<f64>,
