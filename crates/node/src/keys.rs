@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, SensorId, Signers, VoteSignature};
-use tidewatch_protocol::{Keys, RosterKeys};
+use tidewatch_protocol::{Keys, RosterKeys, Verdict};
+
+use crate::bridge::Bell;
+use crate::checkers;
 
 /// The signatures of entries that this process has checked, under any roster.
 pub(crate) static CHECKED_ENTRIES: AtomicU64 = AtomicU64::new(0);
@@ -15,7 +18,9 @@ pub(crate) static CHECKED_ENTRIES: AtomicU64 = AtomicU64::new(0);
 /// Alone, a signature costs ten times what it does in a batch. And such an entry comes several times: to the HTTP
 /// thread, from there to the engine, and again whenever its gauge repeats the request.
 pub(crate) struct SharedKeys {
-    keys: RosterKeys,
+    keys: Arc<RosterKeys>,
+    /// Rings when the checkers have a verdict.
+    bell: Arc<Bell>,
     verified: Mutex<HashMap<SensorId, Entry>>,
     /// The entries that the engine is being handed, which the HTTP thread has found true.
     handed: Mutex<Vec<Entry>>,
@@ -40,14 +45,15 @@ impl Handed {
 }
 
 impl SharedKeys {
-    pub(crate) fn new(roster: Arc<Roster>, secret: NodeSecret) -> Self {
-        Self { keys: RosterKeys::new(roster, secret), verified: Mutex::default(), handed: Mutex::default() }
+    pub(crate) fn new(roster: Arc<Roster>, secret: NodeSecret, bell: Arc<Bell>) -> Self {
+        let keys = Arc::new(RosterKeys::new(roster, secret));
+        Self { keys, bell, verified: Mutex::default(), handed: Mutex::default() }
     }
+}
 
-    fn check_anew(&self, entries: &[Entry]) -> bool {
-        CHECKED_ENTRIES.fetch_add(entries.len() as u64, Relaxed);
-        self.keys.check_entries(entries)
-    }
+fn check_anew(keys: &RosterKeys, entries: &[Entry]) -> bool {
+    CHECKED_ENTRIES.fetch_add(entries.len() as u64, Relaxed);
+    keys.check_entries(entries)
 }
 
 impl Keys for SharedKeys {
@@ -79,16 +85,24 @@ impl Keys for SharedKeys {
         if are_among(&self.handed.lock().unwrap_or_else(PoisonError::into_inner)) {
             return true;
         }
-        let [entry] = entries else { return self.check_anew(entries) };
+        let [entry] = entries else { return check_anew(&self.keys, entries) };
         let verified = || self.verified.lock().unwrap_or_else(PoisonError::into_inner);
         if verified().get(&entry.sensor()) == Some(entry) {
             return true;
         }
-        let is_true = self.check_anew(entries);
+        let is_true = check_anew(&self.keys, entries);
         if is_true {
             verified().insert(entry.sensor(), entry.clone());
         }
         is_true
+    }
+
+    fn begin_check(&self, entries: Vec<Entry>) -> Verdict {
+        if entries.len() < checkers::PART_ENTRIES_MIN {
+            return Arc::new(self.check_entries(&entries).into());
+        }
+        let keys = self.keys.clone();
+        checkers::begin(entries, Box::new(move |part| check_anew(&keys, part)), self.bell.clone())
     }
 }
 
@@ -101,7 +115,11 @@ mod tests {
     #[test]
     fn a_remembered_entry_lets_no_forgery_pass() {
         let valley = Valley::new([1; 32], 4, 1).unwrap();
-        let keys = Arc::new(SharedKeys::new(Arc::new(valley.roster.clone()), valley.nodes[0].clone()));
+        let keys = Arc::new(SharedKeys::new(
+            Arc::new(valley.roster.clone()),
+            valley.nodes[0].clone(),
+            Arc::new(Bell::new().unwrap()),
+        ));
         let gap = |to| Payload::Gap(Gap { sensor: SensorId(0), from: 1, to });
         let signed = valley.sensors[0].sign(&valley.roster.params().network, &gap(1)).unwrap();
         let other_payload = Entry::new(&gap(2), signed.signature()).unwrap();

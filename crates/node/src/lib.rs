@@ -7,6 +7,7 @@
 
 mod adoption;
 mod bridge;
+mod checkers;
 mod clock;
 mod condition;
 mod config;

@@ -86,7 +86,8 @@ impl Place {
 
 impl Host for NodeHost {
     fn keys(&mut self, roster: &Arc<Roster>) -> Arc<dyn Keys> {
-        let keys = Arc::new(SharedKeys::new(roster.clone(), self.secret.clone()));
+        let keys =
+            Arc::new(SharedKeys::new(roster.clone(), self.secret.clone(), self.bridge.disk_bell.clone()));
         self.bridge.keys.send_replace(keys.clone());
         keys
     }

@@ -1,8 +1,11 @@
 //! The signatures that the protocol makes and checks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, Signers, VoteSignature};
+
+/// Whether some entries all bear their sensors' signatures, once that is known. To drop it calls the check off.
+pub type Verdict = Arc<OnceLock<bool>>;
 
 /// One node's means to sign and to check. A real node always uses [`RosterKeys`]; the trait lets a
 /// simulator of thousands of nodes put something cheaper in its place.
@@ -21,6 +24,10 @@ pub trait Keys: Send + Sync {
     fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool;
     /// Whether every entry comes from a known sensor and bears its signature.
     fn check_entries(&self, entries: &[Entry]) -> bool;
+    /// Begins that check. A host that does it on other threads steps the node once the verdict is in.
+    fn begin_check(&self, entries: Vec<Entry>) -> Verdict {
+        Arc::new(self.check_entries(&entries).into())
+    }
 }
 
 /// BLS votes and Ed25519 headers and entries, under the keys of a roster.

@@ -1,6 +1,7 @@
 //! Vertices that have become whole, and the check of their entries.
 
 use super::Machine;
+use crate::broadcast::batch::Finding;
 use crate::safety::wal::Record;
 use crate::wire::vertex::Vertex;
 
@@ -15,22 +16,28 @@ impl Machine {
             }
         }
         let vertices = self.batch.take(&mut self.cx, &self.dag);
-        let all_signed = vertices.len() > 1 && !self.has_forgery(&vertices);
-        for vertex in vertices {
-            if !all_signed && self.has_forgery(std::slice::from_ref(&vertex)) {
-                self.broadcast.condemn(&vertex);
-                continue;
-            }
-            self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
-            if let Some(at) =
-                self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at)
-            {
-                self.blame.time(&self.cx, &self.dag, vertex.header(), at);
-            }
-            vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
-            self.take_as_call(&vertex);
-            self.keep(vertex);
+        if !vertices.is_empty() {
+            self.begin_check(vertices);
         }
+        while let Some((vertices, finding)) = self.batch.take_checked(self.dag.floor()) {
+            for vertex in vertices {
+                match finding {
+                    Finding::Signed => self.accept(vertex),
+                    Finding::Forged => self.broadcast.condemn(&vertex),
+                    Finding::Suspect => self.begin_check(vec![vertex]),
+                }
+            }
+        }
+    }
+
+    fn accept(&mut self, vertex: Vertex) {
+        self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
+        if let Some(at) = self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at) {
+            self.blame.time(&self.cx, &self.dag, vertex.header(), at);
+        }
+        vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
+        self.take_as_call(&vertex);
+        self.keep(vertex);
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
@@ -40,12 +47,12 @@ impl Machine {
     }
 
     /// All nodes must agree on this, however far their logs reach. So even an entry that is sealed already is checked.
-    fn has_forgery(&self, vertices: &[Vertex]) -> bool {
+    fn begin_check(&mut self, vertices: Vec<Vertex>) {
         let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
         let entries: Vec<_> = entries
             .filter(|entry| !self.verified.contains(entry) && !self.mempool.holds(entry))
             .cloned()
             .collect();
-        !self.cx.keys.check_entries(&entries)
+        self.batch.await_verdict(vertices, self.cx.keys.begin_check(entries));
     }
 }
