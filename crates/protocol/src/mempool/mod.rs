@@ -5,13 +5,15 @@ pub(crate) mod author;
 pub(crate) mod forwarder;
 mod queue;
 mod run;
+mod runs;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::mempool::queue::Queue;
 use crate::mempool::run::{Run, Waiting};
+use crate::mempool::runs::Runs;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::{Ledger, Room, in_order};
 use crate::tuning::*;
@@ -21,7 +23,7 @@ use crate::{Refusal, Time};
 /// Entries with valid signatures, by sensor and in order.
 #[derive(Default)]
 pub(crate) struct Mempool {
-    runs: BTreeMap<SensorId, Run>,
+    runs: Runs,
     len: usize,
     expire_at: Time,
     queue: Queue,
@@ -62,24 +64,24 @@ impl Mempool {
 
     /// Whether this very entry is here, and so has a valid signature.
     pub(crate) fn holds(&self, entry: &Entry) -> bool {
-        self.runs.get(&entry.sensor()).and_then(|run| run.rival(entry)) == Some(entry)
+        self.runs.get(entry.sensor()).and_then(|run| run.rival(entry)) == Some(entry)
     }
 
     /// Whether this very entry is here, and this node answers for it.
     pub(crate) fn answers_for(&self, entry: &Entry) -> bool {
-        self.holds(entry) && self.runs[&entry.sensor()].is_mine(entry)
+        self.holds(entry) && self.runs.get(entry.sensor()).is_some_and(|run| run.is_mine(entry))
     }
 
     pub(crate) fn count_of(&self, sensor: SensorId) -> usize {
-        self.runs.get(&sensor).map_or(0, Run::len)
+        self.runs.get(sensor).map_or(0, Run::len)
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {
-        self.runs.iter().map(|(&sensor, run)| (sensor, run))
+        self.runs.iter()
     }
 
     pub(crate) fn run_mut(&mut self, sensor: SensorId) -> Option<&mut Run> {
-        self.runs.get_mut(&sensor)
+        self.runs.get_mut(sensor)
     }
 
     /// While vertices are crowded: how long a sensor waits for its next turn in one.
@@ -99,7 +101,7 @@ impl Mempool {
 
     /// Whether there is room for an entry of a sensor whose last number is `last`.
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
-        let run = self.runs.get(&entry.sensor());
+        let run = self.runs.get(entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
         let room = if self.len < MEMPOOL_ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
         let early = EARLY_ENTRIES_MAX * entry.reading_count().max(1) as u64;
@@ -119,7 +121,7 @@ impl Mempool {
     pub(crate) fn admits_offer(&self, entry: &Entry, last: u64) -> bool {
         match self.admits(entry, last) {
             Err(Refusal::TooFarAhead { .. }) => {
-                let held = self.runs.get(&entry.sensor()).map_or(0, Run::len);
+                let held = self.runs.get(entry.sensor()).map_or(0, Run::len);
                 entry.number() <= last + RUN_NUMBERS_MAX
                     && held < RUN_ENTRIES_MAX
                     && self.len < MEMPOOL_ENTRIES_MAX / 2
@@ -130,7 +132,7 @@ impl Mempool {
 
     /// Adds an admitted entry with a valid signature.
     pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
-        let run = self.runs.entry(entry.sensor()).or_default();
+        let run = self.runs.open(entry.sensor());
         let rival = run.rival(&entry);
         self.len += usize::from(rival.is_none());
         if rival.is_some_and(|rival| rival.payload_bytes() != entry.payload_bytes())
@@ -149,7 +151,8 @@ impl Mempool {
             self.expire_at = now + EXPIRE_EVERY;
         }
         let (mut logged, mut next_since) = (0, now);
-        self.runs.retain(|&sensor, run| {
+        self.len = 0;
+        self.runs.update(|sensor, run| {
             logged += run.drop_logged(ledger.last(sensor), now);
             if room == Room::Crowded {
                 next_since = next_since.min(run.next_since(ledger.last(sensor)).unwrap_or(now));
@@ -157,9 +160,8 @@ impl Mempool {
             if is_thorough {
                 run.drop_expired(ledger.last(sensor), now);
             }
-            run.len() > 0
+            self.len += run.len();
         });
-        self.len = self.runs.values().map(Run::len).sum();
         self.queue.note_round(logged, room, now - next_since, now);
         self.queue.note_length(self.len, now);
     }
@@ -174,9 +176,10 @@ impl Mempool {
         is_own: impl Fn(SensorId) -> bool,
         mut bytes_left: usize,
     ) -> Vec<Entry> {
-        let runs = self.runs.range(*first..).chain(self.runs.range(..*first));
-        let chain_of = |(&sensor, run)| Run::chain(run, last(sensor)).take(SENSOR_ENTRIES_MAX);
-        let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
+        let (later, earlier): (Vec<_>, Vec<_>) = self.runs.iter().partition(|(sensor, _)| *sensor >= *first);
+        let runs = later.into_iter().chain(earlier);
+        let chain_of = |(sensor, run)| Run::chain(run, last(sensor)).take(SENSOR_ENTRIES_MAX);
+        let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(*sensor));
         let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
         for turn in 0.. {
             if turn == HEAD_START_TURNS {

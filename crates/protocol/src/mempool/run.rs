@@ -1,8 +1,8 @@
 //! One sensor's waiting entries. A run may be thousands long, so nothing that is done often walks all of it.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
-use std::ops::Bound::{self, Excluded, Included};
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use tidewatch_proof::{Entry, NodeId, Round};
 
@@ -12,7 +12,8 @@ use crate::wire::vote::{Lane, Lanes};
 
 #[derive(Default)]
 pub(crate) struct Run {
-    entries: BTreeMap<Key, Waiting>,
+    /// Sorted by their keys. They nearly always join at the back, and leave at the front.
+    entries: VecDeque<Waiting>,
     /// The number up to which the log could take these entries, one after another.
     reach: u64,
     /// Whether this node answers for any of them, or lately did.
@@ -27,6 +28,7 @@ pub(crate) struct Run {
 type Key = (u64, bool);
 
 pub(crate) struct Waiting {
+    key: Key,
     pub(crate) entry: Entry,
     /// Whether this node answers for getting it to an author.
     pub(crate) is_mine: bool,
@@ -67,22 +69,23 @@ impl Run {
 
     /// The entries that this node answers for.
     pub(crate) fn mine(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(|held| held.is_mine).map(|held| &held.entry)
+        self.entries.iter().filter(|held| held.is_mine).map(|held| &held.entry)
     }
 
     /// The entry that is held in this one's place.
     pub(crate) fn rival(&self, entry: &Entry) -> Option<&Entry> {
-        self.entries.get(&key(entry)).map(|held| &held.entry)
+        self.get(key(entry)).map(|held| &held.entry)
     }
 
     /// Whether this node answers for the entry that is held in this one's place.
     pub(crate) fn is_mine(&self, entry: &Entry) -> bool {
-        self.entries.get(&key(entry)).is_some_and(|held| held.is_mine)
+        self.get(key(entry)).is_some_and(|held| held.is_mine)
     }
 
     /// The offers of the entries that have this key number.
     pub(crate) fn offers_mut(&mut self, number: u64) -> impl Iterator<Item = &mut Offer> {
-        self.entries.range_mut((number, false)..=(number, true)).filter_map(|(_, held)| held.offer.as_mut())
+        let places = self.place((number, false))..self.place_after(number);
+        self.entries.range_mut(places).filter_map(|held| held.offer.as_mut())
     }
 
     /// How far the log could go with these entries, from `last` on.
@@ -92,11 +95,11 @@ impl Run {
 
     /// The entries that the log would take, one after another, from `last` on.
     pub(crate) fn chain(&self, last: u64) -> impl Iterator<Item = &Waiting> {
-        follow(self.entries.range(self.span(last)).map(|(_, held)| held), last)
+        follow(self.entries.range(self.span(last)), last)
     }
 
     pub(crate) fn chain_mut(&mut self, last: u64) -> impl Iterator<Item = &mut Waiting> {
-        follow(self.entries.range_mut(self.span(last)).map(|(_, held)| held), last)
+        follow(self.entries.range_mut(self.span(last)), last)
     }
 
     /// Adds an entry of a sensor whose last number is `last`. Of two readings for one number, the first stays.
@@ -104,8 +107,11 @@ impl Run {
     pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
         self.reach = self.reach(last);
         let extends = entry.follows(self.reach);
-        let new = || Waiting { entry: entry.clone(), is_mine, offer: None, since: now };
-        let held = self.entries.entry(key(&entry)).or_insert_with(new);
+        let (key, at) = (key(&entry), self.place(key(&entry)));
+        if self.entries.get(at).is_none_or(|held| held.key != key) {
+            self.entries.insert(at, Waiting { key, entry: entry.clone(), is_mine, offer: None, since: now });
+        }
+        let held = &mut self.entries[at];
         held.is_mine |= is_mine;
         if entry.first_number() < held.entry.first_number() {
             (held.entry, held.offer, held.since) = (entry, None, now);
@@ -118,12 +124,10 @@ impl Run {
 
     /// Drops the entries up to the log's last number, and returns how many. It is called once for each round.
     pub(crate) fn drop_logged(&mut self, last: u64, now: Time) -> usize {
-        let before = self.entries.len();
-        while let Some(logged) = self.entries.first_entry().filter(|first| first.key().0 <= last) {
-            logged.remove();
-        }
+        let logged = self.place_after(last);
+        self.entries.drain(..logged);
+        self.free_room();
         self.reach = self.reach(last);
-        let logged = before - self.entries.len();
         self.per_round = logged.max(self.per_round * 7 / 8);
         self.served_at = if logged > 0 { now } else { self.served_at };
         logged
@@ -137,19 +141,45 @@ impl Run {
     /// Drops the entries that have waited in vain.
     pub(crate) fn drop_expired(&mut self, last: u64, now: Time) {
         let reach = self.reach(last);
-        self.entries
-            .retain(|&(number, _), held| now < held.since + ENTRY_EXPIRY || held.is_mine && number <= reach);
+        self.entries.retain(|held| now < held.since + ENTRY_EXPIRY || held.is_mine && held.key.0 <= reach);
+        self.free_room();
         self.reach = self.walk(last);
-        self.has_mine = self.entries.values().any(|held| held.is_mine);
+        self.has_mine = self.entries.iter().any(|held| held.is_mine);
     }
 
     /// Where the chain from `last` lies. Past the reach, its end is not known.
-    fn span(&self, last: u64) -> (Bound<Key>, Bound<Key>) {
-        (Excluded((last, true)), Included((if last <= self.reach { self.reach } else { u64::MAX }, true)))
+    fn span(&self, last: u64) -> Range<usize> {
+        self.place_after(last)..if last <= self.reach { self.place_after(self.reach) } else { self.len() }
+    }
+
+    fn get(&self, key: Key) -> Option<&Waiting> {
+        self.entries.get(self.place(key)).filter(|held| held.key == key)
+    }
+
+    /// Where the entry with this key is, or would be. In a run without holes or packs, its number tells.
+    fn place(&self, key: Key) -> usize {
+        let first = self.entries.front().map_or(0, |held| held.key.0);
+        let guess = key.0.saturating_sub(first).min(self.len() as u64) as usize;
+        let is_right = match self.entries.get(guess) {
+            Some(held) => held.key == key || guess == 0 && held.key > key,
+            None => self.entries.back().is_none_or(|held| held.key < key),
+        };
+        if is_right { guess } else { self.entries.partition_point(|held| held.key < key) }
+    }
+
+    fn place_after(&self, number: u64) -> usize {
+        number.checked_add(1).map_or(self.len(), |next| self.place((next, false)))
+    }
+
+    /// The mempool counts only entries, so a run that was once long must not keep its room.
+    fn free_room(&mut self) {
+        if self.entries.capacity() > 3 * (self.len() + 2) {
+            self.entries.shrink_to(2 * self.len());
+        }
     }
 
     fn walk(&self, last: u64) -> u64 {
-        let later = self.entries.range((last, true)..).map(|(_, held)| held);
+        let later = self.entries.range(self.place_after(last)..);
         follow(later, last).last().map_or(last, |held| held.entry.number())
     }
 }
