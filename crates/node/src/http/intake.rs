@@ -38,7 +38,7 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub(super) fn note_submitted(&self, refusal: Option<Reason>) {
+    pub(super) fn note_submitted(&self, refusal: Option<Reason>, count: usize) {
         let outcome = match refusal {
             None => "taken",
             Some(Reason::UnknownSensor) => "unknown_sensor",
@@ -48,16 +48,15 @@ impl Intake {
             Some(Reason::Overloaded) => "overloaded",
             Some(Reason::NotReady) => "not_ready",
         };
-        self.submitted.get_or_create(&[("outcome", outcome)]).inc();
+        self.submitted.get_or_create(&[("outcome", outcome)]).inc_by(count as u64);
     }
 
-    pub(super) fn note_wait(&self, wait: Duration) {
-        self.wait_seconds.observe(wait.as_secs_f64());
-        let mut recent = lock(&self.recent_waits);
-        if recent.len() == RECENT_WAITS_MAX {
-            recent.pop_front();
-        }
-        recent.push_back((Instant::now(), wait));
+    pub(super) fn note_waits(&self, wait: Duration, count: usize) {
+        (0..count).for_each(|_| self.wait_seconds.observe(wait.as_secs_f64()));
+        let (mut recent, count) = (lock(&self.recent_waits), count.min(RECENT_WAITS_MAX));
+        let surplus = (recent.len() + count).saturating_sub(RECENT_WAITS_MAX);
+        recent.drain(..surplus);
+        recent.extend(std::iter::repeat_n((Instant::now(), wait), count));
     }
 
     pub(super) fn note_equivocation(&self, sensor: SensorId) {
