@@ -38,8 +38,16 @@ pub(crate) struct Failures {
 
 impl Valley {
     pub(crate) fn new(nodes: usize, loss: f64) -> Self {
-        let params =
-            Params { network: [0; 32], epoch: 1, seated_in: 0, nodes, sensors: 1, lanes: 1, pace_ms: 200 };
+        let params = Params {
+            network: [0; 32],
+            epoch: 1,
+            seated_in: 0,
+            nodes,
+            sensors: 1,
+            lanes: 1,
+            pace_ms: 200,
+            allowance: 0,
+        };
         Self { params, schedule: Schedule::new(params), loss, rng: ChaCha8Rng::seed_from_u64(1) }
     }
 

@@ -23,6 +23,8 @@ pub struct Params {
     pub lanes: u8,
     /// About how far apart rounds start. A slow network stretches it.
     pub pace_ms: u32,
+    /// How many readings an hour the active sensors are entitled to, all together.
+    pub allowance: u64,
 }
 
 impl Params {

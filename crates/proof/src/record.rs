@@ -84,6 +84,14 @@ impl NodeRecord {
 }
 
 impl SensorRecord {
+    /// The readings an hour of a gauge that states no allowance: twenty times the usual rate, as in a great flood.
+    pub const DEFAULT_ALLOWANCE: u32 = 36_000;
+
+    /// How many readings an hour it is entitled to.
+    pub fn allowance_or_default(&self) -> u32 {
+        self.allowance.map_or(Self::DEFAULT_ALLOWANCE, NonZeroU32::get)
+    }
+
     /// An active gauge, of which nothing more is known.
     pub fn new(key: SensorPublic, name: String, km: f64) -> Self {
         let status = SensorStatus::Active;

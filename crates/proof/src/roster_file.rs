@@ -92,6 +92,7 @@ impl RosterFile {
             hasher.update(node.keys.vote_key);
         }
         self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
+        let active = self.sensors.iter().filter(|sensor| sensor.is_active());
         Ok(Params {
             network: hasher.finalize().into(),
             epoch,
@@ -100,6 +101,7 @@ impl RosterFile {
             sensors,
             lanes,
             pace_ms,
+            allowance: active.map(|sensor| u64::from(sensor.allowance_or_default())).sum(),
         })
     }
 

@@ -23,8 +23,16 @@ pub use self::peers::{
 };
 
 /// The puppet's valley. Its quorum is five.
-pub const PARAMS: Params =
-    Params { network: [1; 32], epoch: 1, seated_in: 0, nodes: 7, sensors: 4, lanes: 2, pace_ms: 100 };
+pub const PARAMS: Params = Params {
+    network: [1; 32],
+    epoch: 1,
+    seated_in: 0,
+    nodes: 7,
+    sensors: 4,
+    lanes: 2,
+    pace_ms: 100,
+    allowance: 0,
+};
 
 /// A node on strings.
 pub struct Puppet {

@@ -25,6 +25,7 @@ const PARAMS: Params = Params {
     sensors: SENSORS as usize,
     lanes: 3,
     pace_ms: 250,
+    allowance: 0,
 };
 /// A round is a quarter of a second at 2,000 readings a second.
 const ROUND_ENTRIES: u64 = 500;

@@ -46,8 +46,16 @@ fn key_nodes_are_the_authors_that_are_up_then_the_busiest() {
 #[test]
 fn liars_placed_by_next_hold_every_lane_for_its_first_term() {
     let text = "name='x'\nnodes=100\nseconds=20\nload.sensors=1\nliars=[{nodes='next:30', act=['late']}]";
-    let params =
-        Params { network: [1; 32], epoch: 1, seated_in: 0, nodes: 100, sensors: 1, lanes: 5, pace_ms: 100 };
+    let params = Params {
+        network: [1; 32],
+        epoch: 1,
+        seated_in: 0,
+        nodes: 100,
+        sensors: 1,
+        lanes: 5,
+        pace_ms: 100,
+        allowance: 0,
+    };
     let plan = Plan::new(&Scenario::parse(text, &Overrides::default()).unwrap(), Some(params));
     assert!(first_authors(&params).iter().all(|author| plan.liars()[author.index()].is_some()));
     assert_eq!(plan.liars().iter().flatten().count(), 30);

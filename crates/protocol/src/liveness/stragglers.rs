@@ -78,6 +78,7 @@ mod tests {
             sensors: 1,
             lanes: 4,
             pace_ms: 200,
+            allowance: 0,
         };
         let (timers, mut stragglers) = (Timers::new(&params, Time::ZERO), Stragglers::default());
         for round in 1..=100 {

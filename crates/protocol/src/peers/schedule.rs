@@ -243,6 +243,7 @@ mod tests {
             sensors: 1,
             lanes: 1,
             pace_ms: 100,
+            allowance: 0,
         };
         let route = Schedule::new(params).route(&Statement::Timeout { lane: 0, term: 0, round: 1 });
         let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_roots(attempt)));
@@ -260,6 +261,7 @@ mod tests {
                 sensors: 1,
                 lanes: 1,
                 pace_ms: 100,
+                allowance: 0,
             };
             let mut schedule = Schedule::new(params);
             for round in 0..200 {

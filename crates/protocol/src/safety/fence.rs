@@ -133,8 +133,16 @@ impl Restart {
 mod tests {
     use super::*;
 
-    const PARAMS: Params =
-        Params { network: [0; 32], epoch: 1, seated_in: 1, nodes: 4, sensors: 1, lanes: 1, pace_ms: 20 };
+    const PARAMS: Params = Params {
+        network: [0; 32],
+        epoch: 1,
+        seated_in: 1,
+        nodes: 4,
+        sensors: 1,
+        lanes: 1,
+        pace_ms: 20,
+        allowance: 0,
+    };
 
     #[test]
     fn lifting_frees_only_the_rounds_that_the_journal_speaks_for() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{Pack, Round};
+use tidewatch_proof::{Pack, Round, SensorRecord};
 
 use super::SENSOR_ENTRIES_MAX;
 
@@ -41,8 +41,8 @@ pub(crate) const OFFER_BATCH_ENTRIES: usize = 256;
 
 // ---- What gauges are entitled to: `mempool/allowance` ----
 
-/// The entries a second of a gauge whose record states no allowance: twenty times the usual rate, as in a great flood.
-pub(crate) const ALLOWANCE_PER_S: f64 = 10.0;
+/// The entries a second of a gauge whose record states no allowance.
+pub(crate) const ALLOWANCE_PER_S: f64 = SensorRecord::DEFAULT_ALLOWANCE as f64 / 3600.0;
 
 /// The least that all such gauges together may borrow beyond that, for the few that report far more often.
 pub(crate) const POOL_PER_S_MIN: f64 = 500.0;

@@ -2,13 +2,20 @@
 
 use tidewatch_proof::{Params, Round};
 
+use super::ENTRY_BYTES_USUAL;
+
 /// The most entries of one sensor in a vertex, so that one backlog cannot take all its room.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
 
 /// The cap on the entries of a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A
 /// quick pace gets the room of 200 ms, since slow links or disks stretch any round that far.
+///
+/// Liars in office can use it all, so it grows only with what the roster asks for: to three eighths of the gauges' allowances.
+/// The upper limit is what the most shards hold at the lowest yield.
 pub fn body_bytes_max(params: &Params) -> usize {
-    (1536 * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
+    let entitled_per_ms = params.allowance * ENTRY_BYTES_USUAL / 3_600_000;
+    let round = (entitled_per_ms * 3 / 8).max(1536) * u64::from(params.pace_ms.max(200));
+    (round / u64::from(params.lanes)).clamp(48 << 10, 240 << 10) as usize
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.

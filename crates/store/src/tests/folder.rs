@@ -16,6 +16,7 @@ const PARAMS: Params = Params {
     sensors: SENSORS as usize,
     lanes: 3,
     pace_ms: 40,
+    allowance: 0,
 };
 
 #[test]

@@ -34,7 +34,16 @@ const LIAR: NodeId = NodeId(3);
 /// A valley of four, with a sensor for each slot. Its pace is so slow that a node prunes three rounds behind its seal.
 fn params(lanes: u8, rounds: Round) -> Params {
     let sensors = usize::from(lanes) * rounds as usize;
-    Params { network: [0; 32], epoch: 1, seated_in: 0, nodes: CORRECT + 1, sensors, lanes, pace_ms: 500 }
+    Params {
+        network: [0; 32],
+        epoch: 1,
+        seated_in: 0,
+        nodes: CORRECT + 1,
+        sensors,
+        lanes,
+        pace_ms: 500,
+        allowance: 0,
+    }
 }
 
 /// A node of such a valley with one lane, just started.
