@@ -51,6 +51,9 @@ struct Options {
     /// The readings a second before and after it.
     #[arg(long, default_value_t = 500.0)]
     calm: f64,
+    /// Offers the surge's rate before and after it too, so that the waits are those of a steady load.
+    #[arg(long, conflicts_with = "calm")]
+    steady: bool,
     /// The longest wait for the backlog's end, in seconds after the surge.
     #[arg(long, default_value_t = 30.0)]
     drain: f64,
@@ -100,7 +103,7 @@ struct Options {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let options = Options::parse();
+    let mut options = Options::parse();
     if let Some(mbit) = options.link_mbit {
         if std::env::var_os(INSIDE).is_none() {
             let mut unshare = Command::new("unshare");
@@ -111,7 +114,8 @@ async fn main() -> Result<()> {
     }
     tidewatch_node::allow_all_descriptors();
     println!("{}", Row::HEADING);
-    for &rate in &options.rates {
+    for rate in options.rates.clone() {
+        options.calm = if options.steady { rate } else { options.calm };
         println!("{}", run(&options, rate).await?);
     }
     Ok(())
