@@ -9,6 +9,7 @@ mod files;
 mod gauge;
 mod node;
 mod store;
+mod updates;
 mod wire;
 
 use std::sync::LazyLock;
@@ -27,7 +28,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "sleeper", run: epochs::sleeper, seeds: epochs::sleeper_seeds },
     Target { name: "change", run: epochs::change, seeds: epochs::change_seeds },
@@ -35,6 +36,7 @@ pub const TARGETS: [Target; 16] = [
     Target { name: "entries", run: wire::entries, seeds: wire::entries_seeds },
     Target { name: "proofs", run: wire::proofs, seeds: wire::proofs_seeds },
     Target { name: "api", run: wire::api, seeds: wire::api_seeds },
+    Target { name: "updates", run: updates::run, seeds: updates::seeds },
     Target { name: "store", run: store::run, seeds: store::seeds },
     Target { name: "roster", run: files::roster, seeds: files::roster_seeds },
     Target { name: "settings", run: files::settings, seeds: files::settings_seeds },

@@ -11,10 +11,10 @@ use tidewatch_proof::{FreshProof, NodeId, Round};
 /// A view is stale after this many *periods*.
 pub(crate) const PERIODS: u32 = 5;
 /// The further nodes that get a nonce while the last is unproved. That is all that an outage adds to the nodes' work.
-const HELPERS: usize = 2;
+pub(crate) const HELPERS: usize = 2;
 /// The same once the view is so old that a resting valley may have only one more round for it. If a third of a large valley lie, all
 /// of so many do once in 6,561 draws.
-const HELPERS_MAX: usize = 8;
+pub(crate) const HELPERS_MAX: usize = 8;
 /// The proofs that are remembered. They reach back past the round that a mark's time names.
 const PROOFS_MAX: usize = 128;
 
@@ -26,8 +26,7 @@ pub struct Freshness {
     /// When the last nonce was drawn, and when the next is.
     drawn_at: Option<Duration>,
     draw_at: Duration,
-    /// Oldest first.
-    proofs: VecDeque<Proof>,
+    pub(crate) proofs: Proofs,
     /// Of the nodes that have brought the newest proof, the one that was asked first.
     bringer: Option<Draw>,
 }
@@ -42,6 +41,10 @@ pub struct Draw {
     /// The node's place among those that get this nonce.
     rank: usize,
 }
+
+/// What a follower's nonces have proved, oldest first.
+#[derive(Default)]
+pub(crate) struct Proofs(VecDeque<Proof>);
 
 struct Proof {
     drawn_at: Duration,
@@ -58,16 +61,14 @@ impl Freshness {
             nodes: nodes.into(),
             drawn_at: None,
             draw_at: Duration::ZERO,
-            proofs: VecDeque::new(),
+            proofs: Proofs::default(),
             bringer: None,
         }
     }
 
     /// Takes the number of nodes in the present roster.
     pub fn set_size(&mut self, nodes: usize) {
-        self.nodes.retain(|node| node.index() < nodes);
-        let first = self.nodes.iter().max().map_or(0, |last| last.0 + 1);
-        self.nodes.extend((first..nodes as u16).map(NodeId));
+        resize(&mut self.nodes, nodes);
     }
 
     /// When to poll next.
@@ -107,17 +108,10 @@ impl Freshness {
 
     /// Takes a proof that has been verified for this draw's nonce.
     pub fn proved(&mut self, now: Duration, draw: Draw, proof: &FreshProof) {
-        if Some(draw.at) > self.proved_at() {
-            if self.proofs.len() == PROOFS_MAX {
-                self.proofs.pop_front();
-            }
-            let (index, round) = (proof.mark.index, proof.mark.entry.number());
-            self.proofs.push_back(Proof { drawn_at: draw.at, index, round });
+        if self.proofs.add(draw.at, proof.mark.index, proof.mark.entry.number()) {
             self.bringer = Some(draw);
-            // A resting valley begins its next round a fixed time after this one. So all its followers draw together, just
-            // before that, and their views are as young as they can be.
-            let in_step = (now + self.period * 9 / 8).min(draw.at + 3 * self.period);
-            self.draw_at = in_step.max(self.drawn_at.unwrap_or_default() + self.period / 2);
+            let earliest = self.drawn_at.unwrap_or_default() + self.period / 2;
+            self.draw_at = in_step(now, draw.at, self.period).max(earliest);
         } else if self.bringer.is_some_and(|first| first.at == draw.at && draw.rank < first.rank) {
             self.bringer = Some(draw);
         }
@@ -125,18 +119,49 @@ impl Freshness {
 
     /// When the newest nonce that has been proved was drawn.
     pub fn proved_at(&self) -> Option<Duration> {
-        self.proofs.back().map(|proof| proof.drawn_at)
+        self.proofs.proved_at()
+    }
+}
+
+impl Proofs {
+    /// Takes the index and the round of the mark that holds a nonce. Returns whether that nonce is the newest so far.
+    pub(crate) fn add(&mut self, drawn_at: Duration, index: u64, round: Round) -> bool {
+        let is_newest = Some(drawn_at) > self.proved_at();
+        if is_newest {
+            self.0.drain(..(self.0.len() + 1).saturating_sub(PROOFS_MAX));
+            self.0.push_back(Proof { drawn_at, index, round });
+        }
+        is_newest
+    }
+
+    pub(crate) fn proved_at(&self) -> Option<Duration> {
+        self.0.back().map(|proof| proof.drawn_at)
     }
 
     /// The latest moment at which all saved entries are proved to have had an index below `next`.
-    pub fn complete_at(&self, next: u64) -> Option<Duration> {
-        self.proofs.iter().rfind(|proof| proof.index < next).map(|proof| proof.drawn_at)
+    pub(crate) fn complete_at(&self, next: u64) -> Option<Duration> {
+        self.0.iter().rfind(|proof| proof.index < next).map(|proof| proof.drawn_at)
     }
 
     /// The latest moment at which this round is proved not to have been sealed.
-    pub fn drawn_before(&self, round: Round) -> Option<Duration> {
-        self.proofs.iter().rfind(|proof| proof.round <= round).map(|proof| proof.drawn_at)
+    pub(crate) fn drawn_before(&self, round: Round) -> Option<Duration> {
+        self.0.iter().rfind(|proof| proof.round <= round).map(|proof| proof.drawn_at)
     }
+}
+
+/// When to draw next, after a proof has come `now`.
+///
+/// A resting valley begins its next round a fixed time after this one. So all its followers draw together, just before that, and
+/// their views are as young as they can be.
+pub(crate) fn in_step(now: Duration, drawn_at: Duration, period: Duration) -> Duration {
+    (now + period * 9 / 8).min(drawn_at + 3 * period)
+}
+
+/// Fits an order of the nodes to a roster of this size.
+pub(crate) fn resize(order: &mut VecDeque<NodeId>, nodes: usize) {
+    order.retain(|node| node.index() < nodes);
+    let first = order.iter().max().map_or(0, |last| last.0 + 1);
+    order.extend((first..nodes as u16).map(NodeId));
 }
 
 #[cfg(test)]

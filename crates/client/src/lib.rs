@@ -4,7 +4,7 @@
 //!   pure state machine, so a simulator can run it too.
 //!   A [`Sensor`] numbers and signs readings on top of that.
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
-//!   A follower's policy for proving its view new is [`Freshness`], which is pure too.
+//!   A follower's policy for proving its view new is [`Freshness`], which is pure too, as is a [`Light`] follower's.
 //! - [`Http`] talks to one node at a time, and checks nothing.
 //! - For a private CA, a client certificate or a token, [install](Dialer::install) a [`Dialer`] before the first request.
 
@@ -22,7 +22,7 @@ mod sensor;
 mod verify;
 
 pub use client::{Answers, Client, Pending, State, Transport};
-pub use follower::{Event, FollowOptions, Follower, Stale};
+pub use follower::{Ask, Event, FollowOptions, Follower, Light, Reply, Stale, Want};
 pub use freshness::{Draw, Freshness};
 pub use history::{Answered, Keep, plan_stretches};
 pub use http::{Http, HttpError};

@@ -50,13 +50,9 @@ impl Gate {
         scenario: &Scenario,
         verifier: &Arc<dyn Verifier>,
     ) -> impl Iterator<Item = (usize, Self)> {
-        let (gates, nodes) = (scenario.load.gates, scenario.nodes);
-        let is_here = move |number: &usize| (2 * number + 1) * nodes / (2 * gates) == home.index();
-        (0..gates).filter(is_here).map(move |number| {
+        spread(scenario.load.gates, home, scenario).map(move |number| {
             let mut rng = scenario.rng("gate", number as u64);
-            let mut order = Vec::from_iter((0..nodes as u16).map(NodeId));
-            order.shuffle(&mut rng);
-            order.sort_by_key(|&node| node != home);
+            let order = order_from(home, scenario, &mut rng);
             let gate = Self {
                 number,
                 sensor: SensorId(rng.random_range(0..scenario.load.sensors as u32)),
@@ -107,6 +103,19 @@ impl Gate {
     fn age(&self, now: Duration) -> Duration {
         now.saturating_sub(self.freshness.proved_at().unwrap_or(self.starts_at))
     }
+}
+
+/// Of so many clients that are spread along the valley, the numbers of those at one node.
+pub(crate) fn spread(count: usize, home: NodeId, scenario: &Scenario) -> impl Iterator<Item = usize> {
+    (0..count).filter(move |number| (2 * number + 1) * scenario.nodes / (2 * count) == home.index())
+}
+
+/// The order in which a client asks the nodes.
+pub(crate) fn order_from(home: NodeId, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<NodeId> {
+    let mut order = Vec::from_iter((0..scenario.nodes as u16).map(NodeId));
+    order.shuffle(rng);
+    order.sort_by_key(|&node| node != home);
+    order
 }
 
 impl Evidence {

@@ -10,6 +10,7 @@
 
 pub mod check;
 pub mod demo;
+mod follower;
 mod gate;
 pub mod liars;
 pub mod load;

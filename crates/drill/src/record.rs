@@ -3,7 +3,7 @@
 //! Signatures and Merkle paths are checked where they are seen, and stay there. What travels is
 //! the outcome of those checks, and the times that only make sense once all machines are together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +15,7 @@ pub type Millis = u32;
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 4\n";
+const MAGIC: &[u8] = b"tidewatch record 5\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,8 @@ pub struct Record {
     pub lasts: Vec<Last>,
     /// The age that each view of a gate here had reached when it was replaced.
     pub view_ages: Vec<Millis>,
+    /// The light followers that ran here.
+    pub followers: Vec<Followed>,
     /// The correct nodes that ran here.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// What those nodes used together, by second of the drill.
@@ -89,6 +91,28 @@ pub struct Last {
     pub sensor: SensorId,
     /// The number.
     pub number: u64,
+}
+
+/// How one light follower got on.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Followed {
+    /// Its sensors.
+    pub sensors: BTreeSet<SensorId>,
+    /// Its view after each change.
+    pub views: Vec<View>,
+    /// What it sent and received.
+    pub bytes: u64,
+}
+
+/// How far a follower had come at a moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct View {
+    /// The moment.
+    pub at: Millis,
+    /// It had all its sensors' entries before this index.
+    pub next: u64,
+    /// It took those for all that were saved by this time.
+    pub complete_at: Option<Millis>,
 }
 
 /// What one correct node served, and what it cost.

@@ -39,7 +39,9 @@ pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
 pub use heap::CountedHeap;
 pub use http::guarded::Guard;
-pub use http::{ArchiveStatus, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, page, refusal_reason};
+pub use http::{
+    ArchiveStatus, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers, page, refusal_reason,
+};
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};
 pub use place::Wrap;

@@ -32,6 +32,7 @@ mod signers;
 mod snapshot;
 mod state;
 mod tagger;
+mod update;
 mod valley;
 
 pub use bls::VoteSignature;
@@ -59,4 +60,5 @@ pub use signers::Signers;
 pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use tagger::Tagger;
+pub use update::{Cursor, Extract, Rows, States, Update};
 pub use valley::Valley;

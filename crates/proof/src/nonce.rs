@@ -34,6 +34,14 @@ impl NonceStep {
             Self::Right(sibling) => node_hash(&hash, sibling),
         })
     }
+
+    /// Whether these steps lead from a nonce to this mark.
+    pub(crate) fn lead_to(nonce: &Hash, steps: &[Self], mark: &Mark) -> bool {
+        // A round without nonces has zeros, which a broken source of randomness could draw.
+        steps.len() <= Self::COUNT_MAX
+            && mark.nonces != Hash::default()
+            && mark.nonces == Self::climb(nonce, steps)
+    }
 }
 
 /// A Merkle tree of the log's shape, whose leaves are nonces or the roots of other such trees.
@@ -93,11 +101,7 @@ impl FreshProof {
     pub fn verify_paths(&self, nonce: &Hash) -> Result<Mark> {
         self.mark.verify_path()?;
         let mark = self.mark.entry.mark().ok_or(Error::WrongMark)?;
-        // A round without nonces has zeros, which a broken source of randomness could draw.
-        let leads_there = self.steps.len() <= NonceStep::COUNT_MAX
-            && mark.nonces != Hash::default()
-            && mark.nonces == NonceStep::climb(nonce, &self.steps);
-        leads_there.then_some(mark).ok_or(Error::NotFresh)
+        NonceStep::lead_to(nonce, &self.steps, &mark).then_some(mark).ok_or(Error::NotFresh)
     }
 
     /// The proof for a nonce from which these steps lead to the one that this proves.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewatch_proof::{Entry, LogTime, Mark, Round};
+use tidewatch_proof::{Dated, Entry, Extract, LogTime, Mark, Round, Update};
 
 use crate::{Alert, Record, Watch};
 
@@ -78,6 +78,26 @@ impl Dater {
 }
 
 impl Stretch {
+    /// Those that give rules over a light follower's gauges the same documents as the whole log would.
+    ///
+    /// It lacks the marks that say by when each round was logged. So entries count as logged by the earliest time that those
+    /// could show, which can only make a gauge look older.
+    pub fn all_in(Extract { from, time_before, entries }: Extract) -> Vec<Self> {
+        let mut stretches = vec![Self { from, entries: Vec::new(), time: time_before, dated: (0, None) }];
+        let mut last = time_before;
+        for Dated { index, time, entry } in entries {
+            if time != last {
+                let soonest = later(last, LogTime::PERIOD.as_secs()).min(time);
+                let time = if Update::is_step(last, time) { soonest } else { time };
+                stretches.push(Self { from: index, entries: Vec::new(), time, dated: (0, Some(index)) });
+            }
+            let dated = (entry.mark().map_or(0, |mark| mark.dated), None);
+            stretches.push(Self { from: index, entries: vec![entry], time, dated });
+            last = time;
+        }
+        stretches
+    }
+
     /// The index after its last entry.
     pub fn end(&self) -> u64 {
         self.from + self.entries.len() as u64

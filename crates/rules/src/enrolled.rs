@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewatch_proof::{Roster, SensorId};
 
-use crate::{LAG_MS, Rule, Take};
+use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
 const GRACE_MS: i64 = 30_000;
@@ -24,6 +24,14 @@ pub(crate) struct Enrolled {
     counts: Vec<(u64, usize)>,
     /// Each gauge's periods, by the index at which each ceased to hold.
     periods: BTreeMap<(SensorId, u64), Option<i64>>,
+}
+
+impl Rules {
+    /// All the gauges that they watch, unless a rule is over the whole valley.
+    pub fn named_gauges(&self) -> Option<BTreeSet<SensorId>> {
+        let named = self.rules.iter().flat_map(|rule| rule.gauges.keys().copied());
+        self.rules.iter().all(|rule| !rule.enrolled.is_all).then(|| named.collect())
+    }
 }
 
 impl Rule {

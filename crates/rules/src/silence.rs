@@ -1,10 +1,10 @@
 //! Whether a gauge has fallen silent, by log time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{LogTime, SensorId};
+use tidewatch_proof::{LogTime, SensorId, Update};
 
 use crate::gauge::millis;
-use crate::{Moment, Rule, SLACK_MS};
+use crate::{Moment, Rule};
 
 /// A gauge's last valid reading, until its silence has been told.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -17,14 +17,17 @@ pub(crate) struct Heard {
 impl Heard {
     /// Takes a step of log time. If that was a leap, the valley was down or had no time, which is no gauge's fault.
     pub(crate) fn pass(&mut self, from: LogTime, to: LogTime) {
-        let step = millis(from).zip(millis(to)).map(|(from, to)| to - from);
-        if from.era() != to.era() || step.is_none_or(|ms| ms > SLACK_MS) {
+        if !Update::is_step(from, to) {
             self.since = to;
         }
     }
 
     pub(crate) fn is_overdue(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> bool {
-        let silence = millis(self.since).zip(millis(now)).map(|(since, now)| now - since);
-        silence > Some(rule.silence_ms(sensor, self.at.index))
+        self.due(rule, sensor).is_some_and(|due| millis(now) > Some(due))
+    }
+
+    /// The log time after which it counts as silent.
+    pub(crate) fn due(&self, rule: &Rule, sensor: SensorId) -> Option<i64> {
+        Some(millis(self.since)?.saturating_add(rule.silence_ms(sensor, self.at.index)))
     }
 }

@@ -228,7 +228,10 @@ impl Watch {
             heard.is_overdue(&self.rule, *sensor, time)
         };
         if before != time {
-            for (sensor, Heard { at, .. }) in Vec::from_iter(self.known.heard.extract_if(.., is_silent)) {
+            let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
+            // In this order it makes no difference which times in between a light follower has missed.
+            silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor));
+            for (sensor, Heard { at, .. }) in silent {
                 let figure = Millionths(self.rule.above.0 + 1);
                 alerts.extend(self.go_up(sensor, at, Vote { figure, evidence: vec![at.index] }));
             }

@@ -13,12 +13,14 @@ mod history;
 mod read;
 mod roster;
 mod submit;
+mod update;
 
 pub use frame::*;
 pub use history::*;
 pub use read::*;
 pub use roster::*;
 pub use submit::*;
+pub use update::*;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,8 @@ pub mod path {
     /// one a line, each starting where the last ended. The first comes at once, and then one with every
     /// new seal, even if it has no entries.
     pub const FOLLOW: &str = "/v1/follow";
+    /// `GET` with an [`UpdateQuery`](super::UpdateQuery), for an [`Updated`](super::Updated).
+    pub const UPDATES: &str = "/v1/updates";
     /// `GET` a [`Receipt`](tidewatch_proof::Receipt); 404 if the log is not that long.
     pub const RECEIPT: &str = "/v1/receipts/{index}";
     /// `GET` a [`TimeProof`](tidewatch_proof::TimeProof); 404 if the log is not that long.

@@ -247,6 +247,22 @@ impl Http {
         }
     }
 
+    /// The next update for a light follower.
+    pub async fn update(&self, node: NodeId, query: &api::UpdateQuery) -> Result<api::Updated, HttpError> {
+        let bytes_max = match (query.nonce, query.from) {
+            (Some(_), None) => PROOF_BYTES_MAX,
+            (None, Some(_)) => ANSWER_BYTES_MAX,
+            _ => PAGE_BYTES_MAX,
+        };
+        let (place, path) = (self.place(node)?, format!("{}?{}", path::UPDATES, query.to_url_query()));
+        let answer: api::Updated = match self.get_at_most(node, &path, bytes_max).await {
+            Err(HttpError::Status { status: 404, .. }) => return Err(HttpError::OlderVersion),
+            bytes => decode_binary(&bytes?)?,
+        };
+        self.catch_up(&place, answer.epoch()).await;
+        Ok(answer)
+    }
+
     /// The log from index `from`, or from its present end, for as long as the node sends it.
     pub fn follow(&self, node: NodeId, from: Option<u64>) -> Values<api::Page> {
         self.follow_with_headers(node, from).map_ok(|(_, pages)| pages).try_flatten_stream().boxed()
@@ -522,6 +538,10 @@ async fn collect(body: Incoming, bytes_max: usize) -> Result<Bytes, HttpError> {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, HttpError> {
     serde_json::from_slice(bytes).map_err(|error| HttpError::Malformed(printable(&error.to_string())))
+}
+
+fn decode_binary<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, HttpError> {
+    borsh::from_slice(bytes).map_err(|error| HttpError::Malformed(printable(&error.to_string())))
 }
 
 /// The innermost cause, which is the one that tells people something.

@@ -15,7 +15,7 @@ use crate::record::{Promise, Violations};
 
 #[derive(Default)]
 pub(super) struct Ledger {
-    entries: Vec<Entry>,
+    pub(super) entries: Vec<Entry>,
     last_numbers: HashMap<SensorId, u64>,
     state: LogState,
     /// The first entry seen for each sensor's number, in any log or receipt.

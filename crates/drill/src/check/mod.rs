@@ -6,6 +6,7 @@
 //! Whatever needs the other machines' evidence goes into the [`Record`], for [`crate::report::judge`].
 
 mod ledger;
+mod sightings;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,8 @@ use std::time::Duration;
 use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, epoch_of, merkle};
 
 use self::ledger::{Ledger, name};
+use self::sightings::BySensor;
+pub(crate) use self::sightings::Sightings;
 use crate::plan::Fault;
 pub use crate::record::Promise;
 use crate::record::{
@@ -106,6 +109,9 @@ pub struct Checker {
     /// Readings that their gauge has called saved without handing over a path, each with its place among its sensor's
     /// fates and the size of the seal that must cover it.
     claims: Vec<(Entry, usize, u64)>,
+    /// The light followers that have stopped, and how many are waited for.
+    followers: Vec<Sightings>,
+    pub(crate) followers_due: usize,
     signed: usize,
     recent_waits: VecDeque<Millis>,
     /// Digests of the seals that verified: many receipts share each one.
@@ -131,6 +137,8 @@ impl Checker {
             ledger: Ledger::default(),
             unsaved: HashMap::new(),
             claims: Vec::new(),
+            followers: Vec::new(),
+            followers_due: 0,
             signed: 0,
             recent_waits: VecDeque::new(),
             good_seals: HashSet::new(),
@@ -202,6 +210,11 @@ impl Checker {
     /// A gate's view became this old before a newer one took its place.
     pub fn view_aged(&mut self, age: Duration) {
         self.record.view_ages.push(millis(age));
+    }
+
+    /// A light follower has stopped.
+    pub(crate) fn followed(&mut self, sightings: Sightings) {
+        self.followers.push(sightings);
     }
 
     /// A correct node refused an honest reading for good.
@@ -332,7 +345,9 @@ impl Checker {
 
     /// Whether every reading is saved, and every correct node here is back and serves the largest seal seen.
     pub fn is_settled(&self) -> bool {
-        self.unsaved.is_empty() && self.all_serve(self.ledger.sealed_size())
+        self.unsaved.is_empty()
+            && self.followers.len() >= self.followers_due
+            && self.all_serve(self.ledger.sealed_size())
     }
 
     /// Whether every correct node here is back, and has since shown a log of `size` entries or more.
@@ -367,6 +382,17 @@ impl Checker {
                     self.ledger.violations.add(Promise::Certified, what);
                 }
             }
+        }
+        let log = BySensor::new(&self.ledger.entries, &self.followers);
+        for sightings in self.followers {
+            if !sightings.agrees_with(&log) {
+                let what = format!(
+                    "a follower of {:?} passed on other entries than the log has",
+                    sightings.followed.sensors
+                );
+                self.ledger.violations.add(Promise::OneOrder, what);
+            }
+            self.record.followers.push(sightings.followed);
         }
         Record { violations: self.ledger.close().0, ..self.record }
     }

@@ -15,6 +15,9 @@ use tidewatch_proof::NodeId;
 use crate::plan::{Fault, Faults};
 use crate::scenario::{Act, Effect, Scenario, Weather, WeatherChange};
 
+/// When TCP sends a segment, and sends it again while it is lost.
+const TCP_TRIES_MS: [u64; 5] = [0, 200, 600, 1_400, 3_000];
+
 /// A datagram that would wait longer than this for an uplink is dropped.
 pub const QUEUE_MAX: Duration = Duration::from_millis(250);
 
@@ -88,6 +91,13 @@ impl Network {
         }
         let weather = self.link(home, node);
         (!rng.random_bool(weather.loss)).then(|| self.delay(&weather, home, node, rng))
+    }
+
+    /// The same for a client that leaves it to TCP to repeat what is lost.
+    pub fn tcp_trip(&self, home: NodeId, node: NodeId, rng: &mut impl Rng) -> Option<Duration> {
+        TCP_TRIES_MS
+            .into_iter()
+            .find_map(|ms| Some(Duration::from_millis(ms) + self.client_trip(home, node, rng)?))
     }
 
     fn delay(&self, weather: &Weather, from: NodeId, to: NodeId, rng: &mut impl Rng) -> Duration {

@@ -7,11 +7,11 @@ use tidewatch_proof::{NodeId, SensorId};
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
 use super::waits::{Waits, percentile, percentiles};
-use super::{Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
+use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
 use crate::check::identity;
 use crate::plan::Plan;
 use crate::record::{
-    Cost, Fate, Firing, Last, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
+    Cost, Fate, Firing, Followed, Last, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
 };
 use crate::scenario::Scenario;
 
@@ -21,6 +21,7 @@ pub fn judge(scenario: &Scenario, records: &[Record]) -> Report {
     drill.check_whole();
     drill.check_logs();
     drill.check_lasts();
+    drill.check_followers();
     let mut report = drill.measure();
     drill.check_expectations(&report);
     let violations = drill.violations.0;
@@ -136,6 +137,25 @@ impl<'a> Drill<'a> {
         }
     }
 
+    /// A view that is proved complete must take in all that was saved by then.
+    fn check_followers(&mut self) {
+        let (all, due) = (self.followers(), self.scenario.load.followers);
+        if all.len() != due {
+            self.violations.add(None, format!("{} of {due} followers have reported", all.len()));
+        }
+        for view in all.iter().flat_map(|follower| &follower.views) {
+            if let Some(at) = view.complete_at.filter(|&at| view.next < self.timeline.size_before(at).into())
+            {
+                let what = format!("a follower took {} entries for all that was saved at {at} ms", view.next);
+                self.violations.add(Promise::Durable, what);
+            }
+        }
+    }
+
+    fn followers(&self) -> Vec<&'a Followed> {
+        self.records.iter().flat_map(|record| &record.followers).collect()
+    }
+
     fn check_expectations(&mut self, report: &Report) {
         let Readings { signed, saved, .. } = report.readings;
         if saved < signed {
@@ -144,7 +164,7 @@ impl<'a> Drill<'a> {
         } else if signed == 0 {
             self.violations.add(None, "no honest reading was signed".into());
         }
-        let expect = &self.scenario.expect;
+        let (expect, followers) = (&self.scenario.expect, report.followers);
         let timely = Some(Promise::Timely);
         let limits = [
             (timely, "saved_ms.p99", report.saved_ms.p99.into(), expect.p99_ms),
@@ -170,6 +190,18 @@ impl<'a> Drill<'a> {
                 "view_age_ms.max",
                 report.view_age_ms.map_or(0, |ages| ages.max).into(),
                 expect.view_age_ms,
+            ),
+            (
+                timely,
+                "followers.reached_ms.p99",
+                followers.map_or(0, |it| it.reached_ms.p99).into(),
+                expect.followed_p99_ms,
+            ),
+            (
+                None,
+                "followers.kbit_per_s",
+                followers.map_or(0.0, |it| it.kbit_per_s),
+                expect.follower_kbit_per_s,
             ),
             (timely, "lying_home_ms", report.lying_home_ms.into(), expect.lying_home_ms),
             (
@@ -221,6 +253,9 @@ impl<'a> Drill<'a> {
             lying_home_ms: saved_ms.p99.saturating_sub(self.p99_at_correct_homes()),
             link_bytes_per_reading: load.link.map(|_| tenths(link_bytes / signed.max(1) as f64)),
             view_age_ms: (load.gates > 0).then(|| percentiles(&mut view_ages)),
+            followers: (load.followers > 0).then(|| {
+                Followers::measure(&self.followers(), &self.sensors, (seconds * 1e3) as Millis, &self.excused)
+            }),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
             node: self.node_cost(),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
@@ -334,6 +369,6 @@ fn sum<'a>(costs: impl Iterator<Item = &'a Cost>) -> Cost {
     total
 }
 
-fn tenths(figure: f64) -> f64 {
+pub(super) fn tenths(figure: f64) -> f64 {
     (figure * 10.0).round() / 10.0
 }

@@ -1,6 +1,7 @@
 //! The verdict on a drill, drawn from the records of all its machines.
 
 mod breakdown;
+mod followers;
 mod html;
 mod judge;
 mod recovery;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::breakdown::{Breakdown, Cause};
+pub use self::followers::Followers;
 pub use self::judge::judge;
 pub use self::recovery::Recovery;
 pub(crate) use self::waits::percentile;
@@ -64,6 +66,9 @@ pub struct Report {
     /// The ages that gates' views had reached when newer ones took their place, if there are gates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub view_age_ms: Option<Percentiles>,
+    /// How the light followers fared, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followers: Option<Followers>,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,
     /// What a correct node costs.

@@ -22,6 +22,10 @@ impl Display for Report {
         if let Some(ages) = self.view_age_ms {
             writeln!(out, "  view age  {ages}")?;
         }
+        if let Some(it) = self.followers {
+            writeln!(out, "  followed  {}, on {} kbit/s", it.reached_ms, it.kbit_per_s)?;
+            writeln!(out, "  their age {}", it.view_age_ms)?;
+        }
         if let Some(breakdown) = &self.breakdown {
             writeln!(out, "{breakdown}")?;
         }

@@ -8,6 +8,7 @@ mod bulletin;
 mod conductor;
 mod fleet;
 mod folder;
+mod followers;
 mod gates;
 mod host;
 mod interrupt;
@@ -48,6 +49,7 @@ pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Errands, Sensors};
 use self::witness::Witness;
 use crate::check::Checker;
+use crate::follower::Follower;
 use crate::gate::Gate;
 use crate::load::{Load, Sign};
 use crate::plan::{Faults, Plan};
@@ -140,6 +142,17 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
     let (sign, cues) = (signer(valley.clone(), scenario.key_seed()), Cues::new(scenario, &plan));
+    let followers = followers::Followers {
+        places: Places::new(seals.clone(), scenario.nodes),
+        network: cues.network.subscribe(),
+        liars: plan.acts().iter().map(Option::is_some).collect(),
+        witness: witness.clone(),
+    };
+    for home in fleet::ids(machines.here()) {
+        for (_, follower) in Follower::at(home, scenario, &verifier) {
+            stage.runtime.spawn(followers.clone().run(follower, home));
+        }
+    }
     let radios = Radios::new(scenario, sign.clone(), seals.clone());
     let mut errands = Errands::default();
     // One stretch for each thread, so that no single one has all the signing to do.

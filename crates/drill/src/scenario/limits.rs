@@ -43,6 +43,8 @@ impl Scenario {
             expect.lying_home_ms,
             expect.link_bytes_per_reading,
             expect.view_age_ms,
+            expect.followed_p99_ms,
+            expect.follower_kbit_per_s,
         ];
         match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
             (None, Some(_)) => {
@@ -62,6 +64,8 @@ impl Scenario {
         within("sensors", load.sensors as f64, 1.0..=1e6)?;
         within("period_ms", load.period_ms as f64, PERIOD_MS)?;
         within("values", load.values as f64, 1.0..=16.0)?;
+        let needs_followers = self.expect.followed_p99_ms.or(self.expect.follower_kbit_per_s).is_some();
+        within("followers", load.followers as f64, f64::from(needs_followers)..=1e5)?;
         within("gates", load.gates as f64, f64::from(self.expect.view_age_ms.is_some())..=1e5)?;
         within("lying_sensors", load.lying_sensors as f64, 0.0..=load.sensors as f64)?;
         within(

@@ -86,6 +86,9 @@ pub struct Load {
     /// How many gates are spread along the valley. Each keeps one sensor's last number proved fresh.
     #[serde(default)]
     pub gates: usize,
+    /// How many light followers are spread along it. Each follows three sensors, drawn from all.
+    #[serde(default)]
+    pub followers: usize,
     /// The honest sensors' radio link. Without one they speak HTTP, and are wired to their own node.
     pub link: Option<Link>,
 }
@@ -147,6 +150,10 @@ pub struct Expect {
     pub lying_home_ms: Option<f64>,
     /// The greatest age that any gate's view reaches.
     pub view_age_ms: Option<f64>,
+    /// The 99th percentile of the wait until a reading has reached a light follower.
+    pub followed_p99_ms: Option<f64>,
+    /// The mean traffic of such a follower.
+    pub follower_kbit_per_s: Option<f64>,
     /// The bytes on the sensors' radio links, for each reading.
     pub link_bytes_per_reading: Option<f64>,
 }
@@ -201,6 +208,10 @@ impl Scenario {
         let table = redact::from_toml(text).map_err(ScenarioError::Malformed)?;
         event::refuse_unknown_keys(&table, &scenario.events)?;
         let names = &mut scenario.overridden;
+        if let Some(nodes) = overrides.nodes {
+            scenario.load.followers =
+                scenario.load.followers.saturating_mul(nodes).div_ceil(scenario.nodes.max(1));
+        }
         replace(&mut scenario.nodes, overrides.nodes, "nodes", names);
         replace(&mut scenario.load.sensors, overrides.sensors, "sensors", names);
         replace(&mut scenario.seed, overrides.seed, "seed", names);

@@ -7,13 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::{SensorLast, Submitted};
-use tidewatch_client::{Request, RequestId};
+use tidewatch_client::{Ask, Request, RequestId};
 use tidewatch_proof::{Entry, Head, NodeId, Receipt, Roster, Round, Seal, SensorId};
 use tidewatch_protocol::Rejected;
 use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::message::Message;
 
 use super::breakdown::Event;
+use super::questions::Asked;
+use crate::check::Sightings;
 use crate::gate::{self, Question};
 use crate::liars::Band;
 use crate::network::Network;
@@ -23,9 +25,6 @@ use crate::scenario::{Effect, Scenario};
 
 /// Links that are given as faster than this take this long.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(200);
-
-/// When TCP sends a segment, and sends it again while it is lost.
-const TCP_TRIES_MS: [u64; 5] = [0, 200, 600, 1_400, 3_000];
 
 /// Something that reaches a site at a certain time.
 pub(super) struct Letter {
@@ -46,8 +45,10 @@ pub(super) enum Content {
     CoapRequest(SensorId, Box<[u8]>),
     /// For a gauge's radio link: when the node sent a datagram, and the datagram.
     CoapAnswer(SensorId, Box<(Duration, Vec<u8>)>),
-    /// For the node, from a gate.
-    Question(Box<Question>),
+    /// For the node, from a gate or a follower.
+    Question(Box<Asked>),
+    /// For the follower with this number, with whether the node lies.
+    Update(Box<(usize, Ask, Option<tidewatch_client::Reply>, bool)>),
     /// For a gate.
     Answer(Box<(Question, SensorLast)>),
     /// A sensor's own alarm.
@@ -77,6 +78,7 @@ pub(super) enum Evidence {
     Refused(Entry, String),
     Radio(Duration, radio::Evidence),
     Gate(gate::Evidence),
+    Follower(Sightings),
     Sealed(Duration, Seal),
     Served(u64, Vec<Entry>),
     /// The node has moved on to this roster.
@@ -173,9 +175,7 @@ impl Post {
 
     /// The same for a client that leaves it to TCP to repeat what is lost.
     pub(super) fn send_by_tcp(&mut self, now: Duration, to: NodeId, content: Content) {
-        let trip =
-            |ms| Some(Duration::from_millis(ms) + self.network.client_trip(self.me, to, &mut self.rng)?);
-        if let Some(took) = TCP_TRIES_MS.into_iter().find_map(trip) {
+        if let Some(took) = self.network.tcp_trip(self.me, to, &mut self.rng) {
             self.send(now, to, now + took, content);
         }
     }

@@ -1,25 +1,32 @@
-//! A simulated node's side of `/v1/sensors/ID?nonce=`: the same answers as over HTTP, as letters.
+//! A simulated node's side of `/v1/sensors/ID?nonce=` and `/v1/updates`: the same answers as over HTTP, as letters.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_client::api::SensorLast;
-use tidewatch_proof::{FreshProof, NodeId, SensorId};
+use tidewatch_client::api::{Page, SensorLast, UpdateQuery, Updated};
+use tidewatch_client::{Ask, Reply, Want};
+use tidewatch_node::light_answers;
+use tidewatch_proof::{FreshProof, Hash, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Input, Phase, Proved};
-use tidewatch_store::Reader;
+use tidewatch_store::{ReadError, Reader};
 
 use super::post::{Content, Post};
+use crate::follower::SPELL;
 use crate::gate::Question;
 
 /// How long a question waits for its proof.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// Liars tell gates the truth for this long, so that gates come to rely on them, and then all lie for as long.
-const SPELL: Duration = Duration::from_secs(7);
+
+pub(super) enum Asked {
+    Gate(Question),
+    /// With its number.
+    Follower(usize, Ask),
+}
 
 #[derive(Default)]
 pub(super) struct Questions {
-    /// Each with its gate's site, and when it came.
-    waiting: Vec<(Question, NodeId, Duration)>,
+    /// Each with its asker's site, and when it came.
+    waiting: Vec<(Asked, NodeId, Duration)>,
     /// Whether the node has begun to lie.
     pub(super) is_liar: bool,
     /// A liar's last true answers.
@@ -27,23 +34,46 @@ pub(super) struct Questions {
 }
 
 impl Questions {
-    pub(super) fn take(&mut self, now: Duration, site: NodeId, question: Question, engine: &mut dyn Engine) {
-        if engine.view(now).phase == Phase::Serving {
-            engine.handle(now, Input::Nonce(question.nonce));
-            self.waiting.push((question, site, now));
+    pub(super) fn take(
+        &mut self,
+        now: Duration,
+        site: NodeId,
+        asked: Asked,
+        engine: &mut dyn Engine,
+        post: &mut Post,
+    ) {
+        if engine.view(now).phase != Phase::Serving {
+            return asked.refuse(now, site, post);
         }
+        if let Some(nonce) = asked.nonce() {
+            engine.handle(now, Input::Nonce(nonce));
+        }
+        // A real follower cancels its last read.
+        self.waiting.retain(|(other, ..)| other.reader().is_none() || other.reader() != asked.reader());
+        self.waiting.push((asked, site, now));
     }
 
-    /// Answers the questions whose nonces are proved, and lets go of those that have waited long enough.
-    pub(super) fn follow_up(&mut self, now: Duration, proved: &Proved, log: &Reader, post: &mut Post) {
-        for (question, site, came) in std::mem::take(&mut self.waiting) {
-            match proved.proof_of(&question.nonce).and_then(|fresh| answer(log, question.sensor, fresh)) {
-                Some(truth) => {
-                    let answer = self.twist(now, &question, truth);
-                    post.send_by_tcp(now, site, Content::Answer(Box::new((question, answer))));
-                }
-                None if now < came + PATIENCE => self.waiting.push((question, site, came)),
-                None => {}
+    /// Answers the questions whose wait is over, and lets go of those that have waited long enough.
+    pub(super) fn follow_up(
+        &mut self,
+        now: Duration,
+        proved: Option<&Proved>,
+        log: &Reader,
+        post: &mut Post,
+    ) {
+        for (asked, site, came) in std::mem::take(&mut self.waiting) {
+            let fresh = asked.nonce().and_then(|nonce| proved?.proof_of(&nonce));
+            let content = match &asked {
+                Asked::Gate(question) => fresh
+                    .and_then(|fresh| answer(log, question.sensor, fresh))
+                    .map(|truth| Content::Answer(Box::new((*question, self.twist(now, question, truth))))),
+                Asked::Follower(number, ask) => reply(log, &ask.want, fresh, now.saturating_sub(came))
+                    .map(|reply| Content::Update(Box::new((*number, ask.clone(), reply.ok(), self.is_liar)))),
+            };
+            match content {
+                Some(content) => post.send_by_tcp(now, site, content),
+                None if now < came + PATIENCE => self.waiting.push((asked, site, came)),
+                None => asked.refuse(now, site, post),
             }
         }
     }
@@ -64,6 +94,58 @@ impl Questions {
             }
         }
     }
+}
+
+impl Asked {
+    /// Ends a follower's request with an error. Gates pay those no heed.
+    pub(super) fn refuse(self, now: Duration, site: NodeId, post: &mut Post) {
+        if let Self::Follower(number, ask) = self {
+            post.send_by_tcp(now, site, Content::Update(Box::new((number, ask, None, false))));
+        }
+    }
+
+    fn nonce(&self) -> Option<Hash> {
+        match self {
+            Self::Gate(question) => Some(question.nonce),
+            Self::Follower(_, Ask { want: Want::Update(query), .. }) => query.nonce.map(|nonce| nonce.0),
+            Self::Follower(..) => None,
+        }
+    }
+
+    /// The follower whose read it is.
+    fn reader(&self) -> Option<usize> {
+        match self {
+            Self::Follower(number, ask) if ask.is_read() => Some(*number),
+            _ => None,
+        }
+    }
+}
+
+/// `None` while the request waits.
+fn reply(
+    log: &Reader,
+    want: &Want,
+    fresh: Option<FreshProof>,
+    waited: Duration,
+) -> Option<Result<Reply, ReadError>> {
+    let query =
+        match *want {
+            Want::Update(ref query) => query,
+            Want::Page(from, limit) => {
+                let found = log.range(from..from + u64::from(limit));
+                return Some(found.map(|it| {
+                    Reply::Page(Page { from, entries: it.entries, proof: it.proof, seal: it.seal })
+                }));
+            }
+        };
+    if query.nonce.is_some() != fresh.is_some() {
+        return None;
+    }
+    if query.wait && !light_answers::has_news(log, query) {
+        return (waited >= UpdateQuery::WAIT_MAX).then_some(Ok(Reply::Update(Updated::Nothing)));
+    }
+    let level = light_answers::level(log, query, fresh.as_ref()).transpose();
+    Some(level.unwrap_or_else(|| light_answers::step(log, query, None)).map(Reply::Update))
 }
 
 fn answer(log: &Reader, sensor: SensorId, fresh: FreshProof) -> Option<SensorLast> {

@@ -1,4 +1,4 @@
-//! One node and the sensors and gates wired to it: the unit that runs alone within a window.
+//! One node and the sensors, gates and followers wired to it: the unit that runs alone within a window.
 
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::iter::once;
@@ -10,7 +10,9 @@ use super::coap::Caller;
 use super::desk::Call;
 use super::host::{Host, Input};
 use super::post::{Content, Ends, Evidence, Letter, Post};
+use super::questions::Asked;
 use super::sensors::Sensors;
+use crate::follower::Follower;
 use crate::gate::Gate;
 
 pub(super) struct Site {
@@ -21,14 +23,30 @@ pub(super) struct Site {
     pub(super) sensors: Sensors,
     pub(super) post: Post,
     gates: BTreeMap<usize, Gate>,
+    followers: BTreeMap<usize, Follower>,
     agenda: BinaryHeap<Letter>,
     /// The datagrams in the downlink's queue, and when each will be through.
     queued: VecDeque<(Duration, Ends, Box<[u8]>)>,
 }
 
 impl Site {
-    pub(super) fn new(host: Host, sensors: Sensors, gates: BTreeMap<usize, Gate>, post: Post) -> Self {
-        Self { host, other: None, sensors, gates, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
+    pub(super) fn new(
+        host: Host,
+        sensors: Sensors,
+        gates: BTreeMap<usize, Gate>,
+        followers: BTreeMap<usize, Follower>,
+        post: Post,
+    ) -> Self {
+        Self {
+            host,
+            other: None,
+            sensors,
+            gates,
+            followers,
+            post,
+            agenda: BinaryHeap::new(),
+            queued: VecDeque::new(),
+        }
     }
 
     /// Hands each of its nodes what the authority has for it.
@@ -62,6 +80,7 @@ impl Site {
                 .gates
                 .values()
                 .filter_map(Gate::deadline)
+                .chain(self.followers.values().filter_map(Follower::deadline))
                 .min()
                 .map_or(Duration::MAX, |at| self.host.origin + at);
             let now = letter_at
@@ -99,7 +118,15 @@ impl Site {
             self.post.evidence.extend(evidence.map(Evidence::Gate));
             for question in questions {
                 let to = self.post.site(self.post.seating.nearest(question.draw.to));
-                self.post.send_by_tcp(now, to, Content::Question(Box::new(question)));
+                self.post.send_by_tcp(now, to, Content::Question(Box::new(Asked::Gate(question))));
+            }
+        }
+        for (&number, follower) in &mut self.followers {
+            let (asks, seen) = follower.poll(now - self.host.origin);
+            self.post.evidence.extend(seen.map(Evidence::Follower));
+            for ask in asks {
+                let to = self.post.site(ask.to);
+                self.post.send_by_tcp(now, to, Content::Question(Box::new(Asked::Follower(number, ask))));
             }
         }
     }
@@ -130,6 +157,11 @@ impl Site {
                 let (question, answer) = &*letter;
                 let gate = self.gates.get_mut(&question.gate).expect("it has asked from here");
                 post.evidence.extend(gate.hear(at - self.host.origin, question, answer).map(Evidence::Gate));
+            }
+            Content::Update(letter) => {
+                let (number, ask, reply, is_liars) = *letter;
+                let follower = self.followers.get_mut(&number).expect("it has asked from here");
+                follower.hear(at - self.host.origin, &ask, reply, is_liars);
             }
             Content::Wake(sensor) => self.sensors.wake(at, sensor, post),
         }

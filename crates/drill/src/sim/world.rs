@@ -21,6 +21,7 @@ use super::signatures::Signatures;
 use super::site::Site;
 use super::{Options, Outcome, SetupError, Traffic};
 use crate::check::{Checker, Promise};
+use crate::follower::Follower;
 use crate::gate::Gate;
 use crate::liars::Band;
 use crate::load::Load;
@@ -111,6 +112,7 @@ impl World {
                 host,
                 sensors,
                 Gate::at(node, scenario, &(signatures.clone() as _)).collect(),
+                Follower::at(node, scenario, &(signatures.clone() as _)).collect(),
                 post,
             ));
         }
@@ -251,6 +253,7 @@ impl World {
                     Evidence::Greedy(taken) => checker.fault("greedy-sensor", taken),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
+                    Evidence::Follower(sightings) => checker.followed(sightings),
                     Evidence::Gate(evidence) => evidence.tell(checker),
                     Evidence::Radio(at, evidence) => evidence.tell(at, checker),
                     Evidence::Sealed(..) | Evidence::Accused(..) if host.liar.is_some() => {}

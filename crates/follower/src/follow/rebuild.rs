@@ -2,9 +2,9 @@
 //!
 //! No flood may wait for that. So a stand-in, which knows only what the bookmark says, serves the log's head meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_client::Reader;
+use tidewatch_client::{Event, FollowOptions, Follower, Reader};
 use tidewatch_proof::{Entry, SensorId};
 use tidewatch_rules::{Alert, Rule, Watch};
 use tokio::sync::watch::Receiver;
@@ -28,6 +28,8 @@ pub(super) struct Rebuild {
 /// The log, and how the follower is getting on with its head.
 pub(super) struct Source {
     reader: Reader,
+    /// The only gauges to read, if not the whole log.
+    gauges: Option<BTreeSet<SensorId>>,
     pages: Pages,
     head: Receiver<u64>,
     is_at_ease: Receiver<bool>,
@@ -58,10 +60,39 @@ impl Rebuild {
     /// Reads as far as the follower has by now.
     pub(super) async fn read_on(mut self: Box<Self>) -> Box<Self> {
         let (end, mut dater) = (*self.source.head.borrow(), Dater::new(self.next));
+        if let Some(gauges) = &self.source.gauges {
+            let options = FollowOptions { from: Some(self.next), ..FollowOptions::default() };
+            let follower = Follower::light(self.source.reader.clone(), options, gauges);
+            return self.read_lightly(follower, dater, end).await;
+        }
         while dater.end() < end {
             let page = self.source.read(dater.end(), end).await;
             let is_last = dater.end() + page.len() as u64 == end;
             dater.push(page, is_last).iter().for_each(|stretch| self.take(stretch));
+        }
+        self
+    }
+
+    async fn read_lightly(
+        mut self: Box<Self>,
+        mut follower: Follower,
+        mut dater: Dater,
+        end: u64,
+    ) -> Box<Self> {
+        while self.next < end {
+            let stretches = match follower.next().await {
+                Event::Entries { entries, .. } => dater.push(entries, false),
+                Event::Extract(extract) => Stretch::all_in(extract),
+                _ => continue,
+            };
+            for mut stretch in stretches {
+                stretch.entries.truncate(end.saturating_sub(stretch.from) as usize);
+                if stretch.from < end {
+                    self.take(&stretch);
+                } else {
+                    self.next = end;
+                }
+            }
         }
         self
     }
@@ -77,8 +108,13 @@ impl Rebuild {
 }
 
 impl Source {
-    pub(super) fn new(reader: Reader, head: Receiver<u64>, is_at_ease: Receiver<bool>) -> Self {
-        Self { pages: Pages::new(reader.clone()), reader, head, is_at_ease }
+    pub(super) fn new(
+        reader: Reader,
+        gauges: Option<BTreeSet<SensorId>>,
+        head: Receiver<u64>,
+        is_at_ease: Receiver<bool>,
+    ) -> Self {
+        Self { pages: Pages::new(reader.clone()), reader, gauges, head, is_at_ease }
     }
 
     /// A page, however many tries that takes. The follower itself says when nodes fail.

@@ -74,6 +74,31 @@ impl StateTree {
         (has_leaf(sensor) && path.len() <= HEIGHT as usize).then(|| (0..HEIGHT).fold(state.leaf(), climb))
     }
 
+    /// What joins some sensors' leaves to the root, level by level and from left to right. `None` stands for an empty subtree.
+    /// Their ids must rise.
+    pub fn siblings(&self, sensors: &[SensorId]) -> Vec<Option<Hash>> {
+        let mut siblings = Vec::new();
+        let note = |level, position: u32| {
+            let mut blocks = self.descent(SensorId(position << level));
+            let (block, place) = blocks.nth(((HEIGHT - 1 - level) / BLOCK_HEIGHT) as usize)?;
+            let hash = block.hashes()[(WIDTH + place) >> (level % BLOCK_HEIGHT)];
+            siblings.push((hash != EMPTY).then_some(hash));
+            Some(())
+        };
+        climb_together(sensors.iter().map(|sensor| (sensor.0, ())).collect(), note, |(), ()| ());
+        siblings
+    }
+
+    /// The root of the tree in which these sensors have these states and these [`StateTree::siblings`].
+    pub fn root_by_siblings(states: &[(SensorId, SensorState)], siblings: &[Option<Hash>]) -> Option<Hash> {
+        if !states.is_sorted_by(|a, b| a.0 < b.0) || !has_leaf(states.last()?.0) {
+            return None;
+        }
+        let leaves = states.iter().map(|(sensor, state)| (sensor.0, state.leaf())).collect();
+        let mut siblings = siblings.iter().map(|hash| hash.unwrap_or(EMPTY));
+        climb_together(leaves, |_, _| siblings.next(), join).filter(|_| siblings.next().is_none())
+    }
+
     /// Folds each item into its sensor's state, in their order. Items of writers that are no sensors are left out.
     pub(super) fn update<T>(
         &mut self,
@@ -180,6 +205,27 @@ impl<C> Block<C> {
             }
         }
     }
+}
+
+/// Joins the nodes at these rising positions up to the root, and asks for each sibling that is not among them.
+fn climb_together<T>(
+    mut nodes: Vec<(u32, T)>,
+    mut sibling: impl FnMut(u32, u32) -> Option<T>,
+    join: impl Fn(&T, &T) -> T,
+) -> Option<T> {
+    for level in 0..HEIGHT {
+        let parents = nodes.chunk_by(|a, b| a.0 / 2 == b.0 / 2).map(|children| {
+            let (position, first) = &children[0];
+            let parent = match children.get(1) {
+                Some((_, second)) => join(first, second),
+                None if position % 2 == 0 => join(first, &sibling(level, position + 1)?),
+                None => join(&sibling(level, position - 1)?, first),
+            };
+            Some((position / 2, parent))
+        });
+        nodes = parents.collect::<Option<_>>()?;
+    }
+    nodes.pop().map(|(_, root)| root)
 }
 
 fn has_leaf(sensor: SensorId) -> bool {

@@ -1,5 +1,7 @@
 //! Reading marks, and what they prove.
 
+use std::ops::Range;
+
 use tidewatch_proof::{Mark, Receipt, Seal, SensorId, StateProof, StateTree, TimeProof};
 use tidewatch_protocol::PIECE_ENTRIES;
 
@@ -64,21 +66,34 @@ impl Reader {
 }
 
 /// The index of the first mark under this one's seal that dates its round.
-///
-/// That is usually a few seconds of the log away, but as far as the clocks were ever lost. So the search gallops.
 fn first_to_date(lookup: &mut Lookup, mark: &Receipt) -> Result<Option<u64>, ReadError> {
-    let (round, size) = (mark.entry.number(), mark.seal.head.size);
-    let (mut unsearched, mut stride, mut found) = (mark.index + 1..size, PIECE_ENTRIES, None);
-    while !unsearched.is_empty() {
-        let probe = unsearched.start.midpoint(unsearched.end).min(unsearched.start.saturating_add(stride));
-        let (index, later) = lookup.first_mark(probe..size).ok_or_else(|| lookup.failure())?;
-        if later.dated >= round {
-            unsearched.end = probe;
-            found = Some(index);
-        } else {
-            unsearched.start = index + 1;
-            stride = stride.saturating_mul(2);
+    let dates = |later: &Mark| later.dated >= mark.entry.number();
+    let found = lookup.first_mark_that(mark.index + 1..mark.seal.head.size, dates);
+    Ok(found.ok_or_else(|| lookup.failure())?.map(|(index, _)| index))
+}
+
+impl Lookup<'_> {
+    /// The first mark of which something holds that also holds of all later ones. A mark ends the range.
+    ///
+    /// It is usually a few seconds of the log away, but as far as the clocks were ever lost. So the search gallops.
+    pub(super) fn first_mark_that(
+        &mut self,
+        mut unsearched: Range<u64>,
+        holds: impl Fn(&Mark) -> bool,
+    ) -> Option<Option<(u64, Mark)>> {
+        let (end, mut stride, mut found) = (unsearched.end, PIECE_ENTRIES, None);
+        while !unsearched.is_empty() {
+            let probe =
+                unsearched.start.midpoint(unsearched.end).min(unsearched.start.saturating_add(stride));
+            let (index, mark) = self.first_mark(probe..end)?;
+            if holds(&mark) {
+                unsearched.end = probe;
+                found = Some((index, mark));
+            } else {
+                unsearched.start = index + 1;
+                stride = stride.saturating_mul(2);
+            }
         }
+        Some(found)
     }
-    Ok(found)
 }

@@ -23,6 +23,7 @@ mod scan;
 mod states;
 mod tables;
 mod unwritten;
+mod updates;
 mod view;
 mod volumes;
 mod writer;
@@ -35,6 +36,7 @@ pub use inspection::Inspection;
 pub use loans::Want;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use scan::{Found, Wanted};
+pub use updates::{Anchor, Interest};
 pub(crate) use writer::Writer;
 
 /// What the writer shares with its readers.

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tidewatch_proof::{LogState, Receipt, SensorId, SensorState, StateProof, StateTree};
 use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::Reader;
 use super::layout::Cell;
 use super::volumes::{Part, ReadAhead, Volumes};
+use super::{Anchor, Reader};
 use crate::checksum::CHECKSUM_BYTES;
 use crate::error::ReadError;
 
@@ -66,6 +66,26 @@ impl Reader {
         kept.unwrap_or_else(|| self.state_proof(sensor))
     }
 
+    /// The states at the last such mark before an index, or at the newest.
+    pub fn anchor_before(&self, index: u64) -> Option<Anchor> {
+        let newest = self.newest_anchor().ok().filter(|(newest, _)| *newest < index);
+        newest.or_else(|| {
+            self.kept(self.floor()..index.min(self.size())).rev().find_map(|it| self.read_kept(it))
+        })
+    }
+
+    /// The states at the first such mark from an index on, or else at the newest.
+    pub fn anchor_from(&self, index: u64) -> Result<Anchor, ReadError> {
+        let kept = self.kept(index.max(self.floor())..self.size()).find_map(|it| self.read_kept(it));
+        kept.map_or_else(|| self.newest_anchor(), Ok)
+    }
+
+    fn read_kept(&self, (index, cell): (u64, Cell)) -> Option<Anchor> {
+        let states: Vec<(SensorId, SensorState)> =
+            self.shared.volumes.read_cell(&ReadAhead::default(), cell)?;
+        Some((index, StateTree::from_iter(states)))
+    }
+
     fn kept(&self, indices: std::ops::Range<u64>) -> impl DoubleEndedIterator<Item = (u64, Cell)> {
         let volumes = &self.shared.volumes;
         let volume_of = |index| volumes.geometry.volume_of(index / PIECE_ENTRIES);
@@ -73,15 +93,9 @@ impl Reader {
         all.filter(move |(index, _)| indices.contains(index))
     }
 
-    fn prove_kept(
-        &self,
-        sensor: SensorId,
-        (index, cell): (u64, Cell),
-    ) -> Option<Result<StateProof, ReadError>> {
-        let states: Vec<(SensorId, SensorState)> =
-            self.shared.volumes.read_cell(&ReadAhead::default(), cell)?;
+    fn prove_kept(&self, sensor: SensorId, kept: (u64, Cell)) -> Option<Result<StateProof, ReadError>> {
+        let (index, states) = self.read_kept(kept)?;
         let prove = |mark: Receipt| {
-            let states = StateTree::from_iter(states);
             let proof = StateProof { sensor, state: states.get(sensor), path: states.path(sensor), mark };
             proof.verify_past_paths().is_ok().then_some(proof)
         };

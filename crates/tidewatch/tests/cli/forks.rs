@@ -7,6 +7,7 @@ use serde_json::Value;
 use tidewatch_proof::Seal;
 
 use crate::harness::Site;
+use crate::light_followers::{FOLLOW, name_gauges};
 
 fn back_up(site: &Site, node: u16) {
     let [data, copy] = [format!("node-{node}/data"), format!("old-{node}")].map(|name| site.path(&name));
@@ -44,6 +45,31 @@ fn readers_that_meet_another_log_say_so_and_pass_none_of_it_on() {
     for follower in [&mut running, &mut restarted] {
         follower.stop();
         assert!(!follower.has_said("\"sensor\":2"), "{:#?}", follower.lines());
+    }
+}
+
+#[test]
+fn light_followers_that_meet_another_log_say_so() {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| back_up(&site, node));
+    site.start_all();
+    name_gauges(&site, [1, 2]);
+    let [mut running, mut restarted] =
+        ["follow --rules named.toml", FOLLOW].map(|command| site.spawn(command));
+    let lost = site.submit(0, "level=3")["index"].as_u64().unwrap();
+    running.wait_for("ALERT");
+    restarted.wait_for("ALERT");
+    restarted.stop();
+
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| restore(&site, node));
+    site.start_all();
+    // With other gauges it cannot use its cursor.
+    name_gauges(&site, [3, 4]);
+    let restarted = site.spawn(FOLLOW);
+    while ![&running, &restarted].iter().all(|follower| follower.has_said("the log has forked")) {
+        assert!(site.submit(1, "level=2")["index"].as_u64() < Some(lost + 2_000), "{:#?}", restarted.lines());
     }
 }
 

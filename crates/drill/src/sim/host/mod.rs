@@ -27,12 +27,12 @@ use super::post::{Evidence, Post};
 use super::signatures::Signatures;
 use super::{Options, Traffic};
 use crate::check::Usage;
-use crate::gate::Question;
 use crate::liars::{self, Band, Cue};
 use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
 use crate::sim::clock::time_of_day;
+use crate::sim::questions::Asked;
 
 /// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
 const LAST_OPERATIONS_MAX: u64 = 8;
@@ -48,7 +48,7 @@ pub(super) enum Input {
     /// From the authority.
     Handle(tidewatch_protocol::Input),
     Order(Entry),
-    Question(NodeId, Box<Question>),
+    Question(NodeId, Box<Asked>),
 }
 
 pub(super) struct Host {
@@ -234,6 +234,7 @@ impl Host {
         match (&mut self.process, input) {
             (Some(process), input) => process.accept(now, input),
             (None, Input::Call(call)) => call.reply(now, None, post),
+            (None, Input::Question(site, asked)) => asked.refuse(now, site, post),
             (None, _) => {}
         }
     }

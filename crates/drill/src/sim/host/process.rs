@@ -149,7 +149,7 @@ impl Process {
                 Input::Order(order) => _ = self.engine.submit(woken, vec![order]),
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
                 Input::Question(site, question) => {
-                    self.questions.take(woken, site, *question, &mut *self.engine)
+                    self.questions.take(woken, site, *question, &mut *self.engine, line.post)
                 }
                 Input::Coap(caller, datagram) => {
                     self.coap.take(woken, caller, &datagram, &mut *self.engine, line.post)
@@ -176,9 +176,7 @@ impl Process {
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());
         let View { decided, proved, share, .. } = self.engine.view(self.free_at);
-        if let Some(proved) = proved {
-            self.questions.follow_up(self.free_at, &proved, &self.log, line.post);
-        }
+        self.questions.follow_up(self.free_at, proved.as_deref(), &self.log, line.post);
         let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));
         line.post.evidence.extend(new.copied().map(Evidence::Ordered));
         self.decided = decided;

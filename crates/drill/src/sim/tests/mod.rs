@@ -1,5 +1,6 @@
 mod breakdown;
 mod epochs;
+mod followers;
 mod gates;
 mod known_issues;
 mod log_time;

@@ -1,0 +1,153 @@
+//! How far a light follower has come: what it asks for next, and what it makes of the answers.
+
+use tidewatch_proof::{Cursor, Extract, Head, SensorId, Update};
+
+use crate::api::{Page, UpdateQuery};
+use crate::{Event, Verifier};
+
+/// The most entries that wait for the states that prove them.
+const UNPROVED_MAX: usize = 1 << 20;
+
+/// What to ask a node for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Want {
+    /// An update, an opening or a nonce's proof.
+    Update(UpdateQuery),
+    /// So many whole entries from an index on. No chain holds those before the log's first mark, and only a page shows a fork.
+    Page(u64, u32),
+}
+
+/// The answer is false, or is not what was asked for.
+pub(super) struct Unproven;
+
+pub(super) struct Course {
+    sensors: Vec<SensorId>,
+    /// The first index that has not been reported, once that is known.
+    pub(super) next: Option<u64>,
+    pub(super) cursor: Option<Cursor>,
+    /// What one node has sent beyond the cursor, and has yet to prove.
+    unproved: Option<(Cursor, Extract)>,
+    /// A head that the log must pass through, whether an answer may have contradicted it, and whether one has.
+    pub(super) held: Option<Head>,
+    is_in_doubt: bool,
+    pub(super) is_forked: bool,
+}
+
+impl Course {
+    pub(super) fn new(sensors: Vec<SensorId>, next: Option<u64>) -> Self {
+        Self { sensors, next, cursor: None, unproved: None, held: None, is_in_doubt: false, is_forked: false }
+    }
+
+    /// Goes on from what an earlier follower had. A cursor of other sensors, or at another place, is of no use.
+    pub(super) fn resume(&mut self, held: Option<Head>, cursor: Option<Cursor>) {
+        let fits =
+            |it: &Cursor| Some(it.next()) == self.next && it.sensors().eq(self.sensors.iter().copied());
+        self.cursor = cursor.filter(fits);
+        self.held = held;
+        self.is_in_doubt = held.is_some() && self.cursor.is_none();
+    }
+
+    /// Whether it has all that a log of this size holds.
+    pub(super) fn has_reached(&self, size: u64) -> bool {
+        self.unproved.is_none() && !self.is_in_doubt && self.base().is_some_and(|it| it.next() >= size)
+    }
+
+    /// Whether another node could go on from here, with nothing lost.
+    pub(super) fn is_settled(&self) -> bool {
+        self.unproved.is_none() && self.cursor.as_ref().is_some_and(|it| Some(it.next()) >= self.next)
+    }
+
+    /// The request that leads on from here, and the cursor to check its answer with.
+    pub(super) fn step(&self, limit: u32) -> (Want, Option<Cursor>) {
+        let unmarked = self.next.zip(self.cursor.as_ref().map(Cursor::next)).filter(|(next, end)| next < end);
+        match (self.held.filter(|_| self.is_in_doubt), unmarked) {
+            (Some(held), _) => (Want::Page(held.size.saturating_sub(1), 1), None),
+            (_, Some((next, end))) => (Want::Page(next, (end - next).min(limit.into()) as u32), None),
+            _ => {
+                let base = self.unproved.as_ref().map(|(cursor, _)| cursor).or(self.base());
+                (Want::Update(self.query(base, limit)), base.cloned())
+            }
+        }
+    }
+
+    /// The proved cursor, unless whole entries must be read first.
+    pub(super) fn base(&self) -> Option<&Cursor> {
+        self.cursor.as_ref().filter(|it| Some(it.next()) <= self.next)
+    }
+
+    pub(super) fn query(&self, base: Option<&Cursor>, limit: u32) -> UpdateQuery {
+        let (sensors, from) = (self.sensors.clone(), base.map(Cursor::next));
+        let since = self.next.filter(|_| self.next != from);
+        UpdateQuery { sensors, from, since, limit: from.and(Some(limit)), ..UpdateQuery::default() }
+    }
+
+    /// Drops what rests on one node's word. That includes an opening, since a liar would choose one from years ago.
+    pub(super) fn change_node(&mut self) {
+        self.unproved = None;
+        self.cursor.take_if(|it| Some(it.next()) < self.next);
+    }
+
+    /// A follower that starts at the log's end takes no opening of a log shorter than `size`.
+    pub(super) fn open(&mut self, opening: &Update, size: u64) -> Result<(), Unproven> {
+        let cursor = Cursor::open(&self.sensors, opening).or(Err(Unproven))?;
+        let is_first =
+            opening.marks.last().and_then(|it| it.1.mark()).is_some_and(|it| it.previous.is_none());
+        if !self.next.map_or(cursor.next() >= size, |next| cursor.next() <= next || is_first) {
+            return Err(Unproven);
+        }
+        self.next.get_or_insert(cursor.next());
+        self.cursor = Some(cursor);
+        Ok(())
+    }
+
+    /// Takes an update under a verified seal. It `goes_on` if it answers [`Self::step`].
+    pub(super) fn take(
+        &mut self,
+        base: &Cursor,
+        update: &Update,
+        goes_on: bool,
+    ) -> Result<Option<Event>, Unproven> {
+        let next = self.next.ok_or(Unproven)?;
+        let Ok((cursor, mut extract)) = base.after(update, next) else {
+            self.is_in_doubt = self.held.is_some();
+            return Err(Unproven);
+        };
+        if let Some((_, mut earlier)) = self.unproved.take_if(|_| goes_on) {
+            earlier.entries.append(&mut extract.entries);
+            extract = earlier;
+        }
+        extract.skip_to(next);
+        if update.states.is_none() {
+            (goes_on && extract.entries.len() <= UNPROVED_MAX).then_some(()).ok_or(Unproven)?;
+            self.unproved = Some((cursor, extract));
+            return Ok(None);
+        }
+        if self.cursor.as_ref().is_some_and(|own| own.next() >= cursor.next()) {
+            return Ok(None);
+        }
+        let head = Head { size: cursor.next(), root: cursor.root(), ..update.seal.head };
+        self.held = self.held.filter(|held| held.size > head.size).or(Some(head));
+        self.next = Some(next.max(cursor.next()));
+        self.cursor = Some(cursor);
+        self.unproved = None;
+        self.is_in_doubt = false;
+        Ok((!extract.entries.is_empty()).then_some(Event::Extract(extract)))
+    }
+
+    pub(super) fn take_page(
+        &mut self,
+        (from, limit): (u64, u32),
+        page: Page,
+        verifier: &dyn Verifier,
+    ) -> Result<Option<Event>, Unproven> {
+        let is_whole = page.from == from && page.entries.len() == limit as usize;
+        let seal = page.verify(verifier).filter(|_| is_whole).ok_or(Unproven)?;
+        if let Some(held) = self.held.filter(|_| std::mem::take(&mut self.is_in_doubt)) {
+            self.is_forked = page.root_at(held.size).is_some_and(|root| root != held.root);
+        } else if self.next == Some(from) && self.cursor.is_some() {
+            self.next = Some(from + u64::from(limit));
+            return Ok(Some(Event::Entries { from, entries: page.entries, seal }));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,332 @@
+//! Following a few sensors through one node: a pure state machine.
+//!
+//! A nonce's answer usually brings the sensors' news with it, so a level follower makes one request for each proof. A second
+//! request, the *read*, catches up when that is not enough. While it has bytes to spare, the read waits at the node for the next entry.
+
+mod course;
+mod driver;
+mod thrift;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_proof::{Cursor, NodeId, Round, SensorId};
+
+pub use self::course::Want;
+use self::course::{Course, Unproven};
+pub(super) use self::driver::Driver;
+use self::thrift::{OVERHEAD_BYTES, Thrift};
+use super::paging::{PAGE_ENTRIES_FIRST, Paging, pause_after};
+use super::{Event, FollowOptions};
+use crate::Verifier;
+use crate::api::{Nonce, Page, UpdateQuery, Updated};
+use crate::freshness::{PERIODS, Proofs, resize};
+
+/// A light follower's whole policy. Times count from any start, on a steady clock.
+pub struct Light {
+    course: Course,
+    proofs: Proofs,
+    thrift: Thrift,
+    paging: Paging,
+    period: Duration,
+    /// Its own node, and then the others in the order in which they help.
+    nodes: VecDeque<NodeId>,
+    /// The size that proofs have shown the log to have.
+    owed: u64,
+    /// When its node last brought a proof, and a helper that has brought one since.
+    served_at: Duration,
+    helper: Option<NodeId>,
+    /// The number of the last read, whether that is under way, and the earliest time for the next.
+    reads: u64,
+    read: Option<Read>,
+    read_at: Duration,
+    /// Since when its node has owed a proved step, and how long it has for one.
+    turn: Option<Duration>,
+    patience: Duration,
+    /// Nodes in a row that failed.
+    failures: u32,
+    /// Since when the log has been in a later epoch than the roster, and when its node is left for that.
+    roster_due: Option<(Duration, Duration)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Read {
+    Step,
+    Wait,
+}
+
+/// A request, which goes back to [`Light::hear`] with its answer.
+#[derive(Debug, Clone)]
+pub struct Ask {
+    /// The node to ask.
+    pub to: NodeId,
+    /// What for.
+    pub want: Want,
+    at: Duration,
+    base: Option<Cursor>,
+    /// The read's number, or `None` for a nonce.
+    read: Option<u64>,
+}
+
+/// What a node answers to a [`Want`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Reply {
+    /// To [`Want::Update`].
+    Update(Updated),
+    /// To [`Want::Page`].
+    Page(Page),
+}
+
+impl Light {
+    /// For 1 to 256 sensors. It relies on the first of `nodes`. The others must be in an order that liars cannot foresee.
+    pub fn new(sensors: &BTreeSet<SensorId>, nodes: Vec<NodeId>, options: FollowOptions) -> Self {
+        let period = options.stale_after / PERIODS;
+        Self {
+            course: Course::new(sensors.iter().copied().collect(), options.from),
+            proofs: Proofs::default(),
+            thrift: Thrift::new(period),
+            paging: Paging::default(),
+            period,
+            nodes: nodes.into(),
+            owed: 0,
+            served_at: Duration::ZERO,
+            helper: None,
+            reads: 0,
+            read: None,
+            read_at: Duration::ZERO,
+            turn: None,
+            patience: period * 3 / 2,
+            failures: 0,
+            roster_due: None,
+        }
+    }
+
+    /// Takes the number of nodes in the present roster.
+    pub fn set_size(&mut self, nodes: usize) {
+        resize(&mut self.nodes, nodes);
+    }
+
+    /// The latest moment at which all that was saved of its sensors is proved to have been reported.
+    pub fn complete_at(&self) -> Option<Duration> {
+        self.proofs.complete_at(self.course.next?)
+    }
+
+    /// The first index that has not been reported, once that is known.
+    pub fn position(&self) -> Option<u64> {
+        self.course.next
+    }
+
+    /// About how many bytes it has sent and received.
+    pub fn bytes(&self) -> u64 {
+        self.thrift.bytes
+    }
+
+    /// When to poll next.
+    pub fn deadline(&self) -> Duration {
+        let turn_ends = self.turn.map(|since| since + self.patience);
+        self.next_read()
+            .map(|(at, _)| at)
+            .into_iter()
+            .chain(turn_ends)
+            .fold(self.thrift.draw_at, Duration::min)
+    }
+
+    /// The requests that are due, and word of a node that is left. A new read makes the last one needless.
+    pub fn poll(&mut self, now: Duration, random: &mut impl Rng) -> (Vec<Ask>, Option<Event>) {
+        let (mut asks, mut event) = (Vec::new(), None);
+        if self.turn.is_some_and(|since| now >= since + self.patience) {
+            // Our own link may be slow, or the next proof far.
+            self.patience *= 2;
+            self.paging.shrink();
+            event = Some(self.leave(now, "it lags behind what other nodes have sealed"));
+        }
+        if let Some(helper) = self.helper.take_if(|_| now >= self.read_at) {
+            event = Some(self.leave(now, "it brings no proof, and other nodes do"));
+            self.nodes.make_contiguous().sort_by_key(|&node| node != helper);
+        }
+        if let Some(helpers) = self.thrift.draw(now, self.proofs.proved_at()) {
+            asks = self.draw(now, helpers, Nonce(random.random()));
+        }
+        if let Some((_, read)) = self.next_read().filter(|(at, _)| now >= *at) {
+            let (mut want, base) = self.course.step(self.paging.limit);
+            match (read, &mut want) {
+                (Read::Wait, Want::Update(query)) => query.wait = true,
+                _ => _ = self.turn.get_or_insert(now),
+            }
+            self.reads += 1;
+            self.read = Some(read);
+            asks.push(Ask { to: self.nodes[0], want, at: now, base, read: Some(self.reads) });
+        }
+        self.thrift.spend(now, asks.len() * OVERHEAD_BYTES);
+        (asks, event)
+    }
+
+    /// Takes an answer, or why there is none.
+    pub fn hear(
+        &mut self,
+        now: Duration,
+        ask: &Ask,
+        reply: Result<Reply, String>,
+        verifier: &dyn Verifier,
+    ) -> Option<Event> {
+        if let Ok(Reply::Update(answer)) = &reply {
+            self.thrift.answered(now, borsh::object_length(answer).unwrap_or(0));
+        }
+        if ask.read.is_some_and(|read| read != self.reads || self.read.take().is_none()) {
+            return None;
+        }
+        let taken =
+            |reply| self.take(now, ask, reply, verifier).or(Err("it sent entries that do not verify".into()));
+        match reply.and_then(taken) {
+            Ok(event) => event,
+            Err(why) => (ask.to == self.nodes[0]).then(|| self.leave(now, &why)),
+        }
+    }
+
+    /// Helpers are asked for the proof alone, which is half the size.
+    fn draw(&mut self, now: Duration, helpers: usize, nonce: Nonce) -> Vec<Ask> {
+        let nodes = self.nodes.make_contiguous();
+        let asks = Vec::from_iter(nodes.iter().take(1 + helpers).map(|&to| {
+            let base = self.course.base().filter(|_| to == nodes[0]);
+            let limit = PAGE_ENTRIES_FIRST + 4 * base.map_or(0, |it| it.sensors().count() as u32);
+            let query = UpdateQuery { nonce: Some(nonce), ..self.course.query(base, limit) };
+            Ask { to, want: Want::Update(query), at: now, base: base.cloned(), read: None }
+        }));
+        nodes[1..].rotate_left(asks.len() - 1);
+        asks
+    }
+
+    /// Nothing is read before the first proof, since a log may have no mark until then.
+    fn next_read(&self) -> Option<(Duration, Read)> {
+        self.proofs.proved_at().filter(|_| self.read != Some(Read::Step))?;
+        if !self.course.has_reached(self.owed) {
+            return Some((self.read_at, Read::Step));
+        }
+        self.read.is_none().then(|| (self.read_at.max(self.thrift.spare_at()), Read::Wait))
+    }
+
+    fn take(
+        &mut self,
+        now: Duration,
+        ask: &Ask,
+        reply: Reply,
+        verifier: &dyn Verifier,
+    ) -> Result<Option<Event>, Unproven> {
+        let (before, mut epoch) = (self.course.base().map(Cursor::next), None);
+        let event = match (&ask.want, reply) {
+            (&Want::Page(from, limit), Reply::Page(page)) => {
+                self.course.take_page((from, limit), page, verifier)?
+            }
+            (Want::Update(query), Reply::Update(answer)) => {
+                epoch = answer.epoch();
+                self.take_update(now, ask, query, &answer, verifier)?
+            }
+            _ => return Err(Unproven),
+        };
+        if ask.read.is_some() && self.turn.is_some() {
+            self.paging.resize(now - ask.at, self.period, !self.course.has_reached(self.owed));
+        }
+        if self.course.base().map(Cursor::next) != before {
+            self.read = None;
+        }
+        let is_level = self.course.has_reached(self.owed);
+        if is_level || event.is_some() && self.course.is_settled() {
+            self.end_turn(now, is_level);
+        }
+        if let Some((epoch, params)) = epoch.zip(verifier.params()) {
+            self.await_roster(now, epoch > params.epoch);
+        }
+        Ok(event)
+    }
+
+    fn take_update(
+        &mut self,
+        now: Duration,
+        ask: &Ask,
+        query: &UpdateQuery,
+        answer: &Updated,
+        verifier: &dyn Verifier,
+    ) -> Result<Option<Event>, Unproven> {
+        let (holder, event) = match (answer, query.nonce, &ask.base) {
+            (Updated::Nothing, ..) if query.wait => return Ok(None),
+            (Updated::Proof(proof), Some(Nonce(nonce)), _) if verifier.is_fresh(proof, &nonce) => {
+                ((proof.mark.index, proof.mark.entry.number()), None)
+            }
+            (Updated::Update(update), ..) if verifier.seal(&update.seal).is_none() => return Err(Unproven),
+            (Updated::Update(update), None, None) => {
+                return self.course.open(update, self.owed).map(|()| None);
+            }
+            (Updated::Update(update), None, Some(base)) => return self.course.take(base, update, true),
+            (Updated::Update(update), Some(Nonce(nonce)), Some(base)) => {
+                (update.holder_of(&nonce).ok_or(Unproven)?, self.course.take(base, update, false)?)
+            }
+            _ => return Err(Unproven),
+        };
+        self.take_proof(now, ask, holder);
+        Ok(event)
+    }
+
+    fn take_proof(&mut self, now: Duration, ask: &Ask, (index, round): (u64, Round)) {
+        self.owed = self.owed.max(index + 1);
+        let is_news = self.proofs.add(ask.at, index, round);
+        if is_news {
+            self.thrift.proved(now, ask.at);
+        }
+        if ask.to == self.nodes[0] {
+            self.served_at = now;
+            self.helper = None;
+            if self.thrift.took(now - ask.at) && self.turn.is_none() {
+                self.change_node();
+            }
+        } else if is_news && self.served_at <= ask.at && self.turn.is_none() {
+            // After a slow round all answers come together.
+            self.helper = Some(ask.to);
+            self.read_at = now + self.period / 5;
+        }
+    }
+
+    /// A node that proves its steps is not at fault, but the next takes over all the same: a liar could make them just too slowly
+    /// to ever arrive.
+    fn end_turn(&mut self, now: Duration, is_level: bool) {
+        self.failures = 0;
+        let Some(took) = self.turn.take().map(|since| now - since) else { return };
+        self.patience = (3 * took).max(self.period * 3 / 2);
+        if !is_level && took >= self.period / 10 {
+            self.change_node();
+        }
+    }
+
+    /// A node can keep a change of the roster back, and with it a revocation. The wait doubles, since a change can be large.
+    fn await_roster(&mut self, now: Duration, is_lacking: bool) {
+        let (since, due) = self.roster_due.unwrap_or((now, now + 2 * self.period));
+        self.roster_due = is_lacking.then_some((since, if now < due { due } else { now + (now - since) }));
+        if is_lacking && now >= due {
+            self.change_node();
+        }
+    }
+
+    fn leave(&mut self, now: Duration, why: &str) -> Event {
+        let node = self.nodes[0];
+        self.change_node();
+        self.failures = self.failures.saturating_add(1);
+        self.read_at = now + pause_after(self.failures);
+        self.thrift.hurry();
+        Event::Left { node, why: why.into() }
+    }
+
+    fn change_node(&mut self) {
+        self.nodes.rotate_left(1);
+        self.course.change_node();
+        self.read = None;
+        self.turn = None;
+        self.helper = None;
+    }
+}
+
+impl Ask {
+    /// Whether it is a read, and so takes the place of the last one.
+    pub fn is_read(&self) -> bool {
+        self.read.is_some()
+    }
+}

@@ -1,0 +1,291 @@
+//! Reading the whole log from one node after another.
+//!
+//! A node streams pages of any size, and as fast as it likes, which can choke a thin link. So a follower that is
+//! behind, or that has lately seen a node lag, asks for one page at a time, of a size that arrives in a moment.
+
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryFutureExt};
+use tidewatch_proof::{Head, NodeId, Round};
+use tokio::sync::watch;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
+
+use super::paging::{Paging, pause_after};
+use super::prover::{self, Report};
+use super::view::Standing;
+use super::{Event, FollowOptions};
+use crate::api::Page;
+use crate::freshness::PERIODS;
+use crate::{HttpError, Reader};
+
+/// A node's time to deliver doubles when this many in a row have lagged, in case our own link is slow.
+const LAGS_PER_DOUBLING: u32 = 8;
+
+/// For how long after a lag the follower goes on asking page by page, and how often it asks while it is level.
+const PAGING_SPELL: Duration = Duration::from_secs(600);
+const POLL_EVERY: Duration = Duration::from_millis(200);
+
+/// A stream may repeat an empty page under no newer seal this often: at once, and then in each second.
+const IDLE_PAGES_MAX: u64 = 32;
+
+pub(super) struct Whole {
+    reader: Reader,
+    stale_after: Duration,
+    next: Option<u64>,
+    source: Source,
+    /// Nodes in a row that failed, and that lagged.
+    failures: u32,
+    lags: u32,
+    paging: Paging,
+    reports: watch::Receiver<Report>,
+    /// The newest head in any proof, and when the newest nonce that has a proof was drawn.
+    newest: Option<Head>,
+    proved_at: Option<Instant>,
+    /// The largest size under any seal seen.
+    sealed_size: u64,
+    /// A sealed head that covers all entries so far, and whether the log has contradicted it.
+    pub(super) held: Option<Head>,
+    is_forked: bool,
+    lagged_at: Option<Instant>,
+    ticks: Interval,
+    started: Instant,
+}
+
+/// The node being read.
+struct Source {
+    turn: usize,
+    since: Instant,
+    request: Request,
+    asked_at: Instant,
+    pages: BoxStream<'static, Result<Page, HttpError>>,
+    /// The newest round that it has shown.
+    round: Round,
+    /// The pages that it has streamed with no entry and no newer seal.
+    idle_pages: u64,
+    /// What it must have shown by when.
+    owes: Option<(Head, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Request {
+    /// None yet, since no proof has shown where the log ends.
+    None,
+    Stream,
+    Page(u32),
+}
+
+impl Whole {
+    pub(super) fn new(reader: Reader, options: FollowOptions, started: Instant) -> Self {
+        let reports = prover::spawn(reader.clone(), started, options.stale_after);
+        let mut ticks = interval(options.stale_after / PERIODS / 10);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            source: Source::new(0),
+            reader,
+            stale_after: options.stale_after,
+            next: options.from,
+            failures: 0,
+            lags: 0,
+            paging: Paging::default(),
+            reports,
+            newest: None,
+            proved_at: None,
+            sealed_size: 0,
+            held: None,
+            is_forked: false,
+            lagged_at: None,
+            ticks,
+            started,
+        }
+    }
+
+    pub(super) fn look<T>(&self, look: impl FnOnce(&Standing) -> T) -> T {
+        let (report, &Self { next, sealed_size, held, is_forked, .. }) = (self.reports.borrow(), self);
+        let (proofs, failures, is_slow) = (&report.freshness.proofs, &report.failures, self.paging.is_slow());
+        // A proof may have come since the last step.
+        let sealed_size = report.newest.map_or(0, |head| head.size).max(sealed_size);
+        look(&Standing { next, sealed_size, held, is_forked, is_slow, proofs, failures })
+    }
+
+    /// Waits for anything to happen. Nothing is lost if the wait is cancelled.
+    pub(super) async fn step(&mut self) -> Option<Event> {
+        tokio::select! {
+            page = self.source.pages.next() => match page {
+                Some(Ok(page)) => self.take_page(page),
+                Some(Err(error)) => Some(self.leave(error.to_string())),
+                None => Some(self.leave("it ended the stream".into())),
+            },
+            Ok(()) = self.reports.changed() => {
+                self.take_report();
+                None
+            }
+            _ = self.ticks.tick() => self.judge_source(),
+        }
+    }
+
+    pub(super) fn node(&self) -> NodeId {
+        let order = self.reader.order();
+        order[self.source.turn % order.len()]
+    }
+
+    fn take_page(&mut self, page: Page) -> Option<Event> {
+        let in_place = self.next == Some(page.from);
+        let Some(seal) = in_place.then(|| page.verify(&*self.reader.seals)).flatten() else {
+            return Some(self.leave("it sent entries that do not verify".into()));
+        };
+        if !self.hold(&page) {
+            self.is_forked = true;
+            self.source.pages = stream::pending().boxed();
+            return None;
+        }
+        let is_idle = page.entries.is_empty() && seal.head.round <= self.source.round;
+        self.source.idle_pages += u64::from(is_idle && self.source.request == Request::Stream);
+        if self.source.idle_pages > IDLE_PAGES_MAX * (1 + self.source.since.elapsed().as_secs()) {
+            return Some(self.leave("it fills the link with empty pages".into()));
+        }
+        self.next = Some(page.from + page.entries.len() as u64);
+        self.source.round = self.source.round.max(seal.head.round);
+        self.sealed_size = self.sealed_size.max(seal.head.size);
+        self.paging.time(self.source.asked_at.elapsed());
+        if let Request::Page(limit) = self.source.request {
+            self.ask_for_more(page.entries.len() >= limit as usize);
+        }
+        if page.entries.is_empty() {
+            return None;
+        }
+        self.failures = 0;
+        Some(Event::Entries { from: page.from, entries: page.entries, seal })
+    }
+
+    /// Returns whether a verified page agrees with the head that is held. Once the log has passed that, the page's is held.
+    fn hold(&mut self, page: &Page) -> bool {
+        let end = page.from + page.entries.len() as u64;
+        if page.entries.is_empty() || self.held.is_some_and(|held| end < held.size) {
+            return true;
+        }
+        let agrees =
+            self.held.is_none_or(|held| page.root_at(held.size).is_none_or(|root| root == held.root));
+        if agrees {
+            self.held = Some(page.seal.head);
+        }
+        agrees
+    }
+
+    /// Sizes the next page by the time that the last one took, and asks for it.
+    fn ask_for_more(&mut self, was_whole: bool) {
+        let period = self.period();
+        self.paging.resize(self.source.asked_at.elapsed(), period, was_whole);
+        if was_whole || self.source.owes.is_none_or(|(owed, _)| self.has_shown(owed)) {
+            (self.source.owes, self.failures, self.lags) = (None, 0, 0);
+        }
+        // A node that sends whole pages is not at fault, but the next takes over all the same: a liar could send them
+        // just too slowly to ever arrive. It does so between two pages, so that none is thrown away half read.
+        if was_whole && self.source.since.elapsed() >= period {
+            self.read_next_node(Duration::ZERO);
+        } else {
+            self.ask(if was_whole { Duration::ZERO } else { POLL_EVERY.min(period / 5) });
+        }
+    }
+
+    fn take_report(&mut self) {
+        let report = self.reports.borrow_and_update();
+        let (Some(newest), Some(proved_at)) = (report.newest, report.freshness.proved_at()) else { return };
+        drop(report);
+        self.newest = Some(newest);
+        self.sealed_size = self.sealed_size.max(newest.size);
+        let earlier = self.proved_at.replace(self.started + proved_at);
+        // What nodes did while nothing could be proved says nothing of our own link.
+        if self.proved_at > earlier && !self.is_recent(earlier) {
+            (self.failures, self.lags) = (0, 0);
+            self.source.owes =
+                self.source.owes.map(|(owed, by)| (owed, by.min(Instant::now() + self.grace())));
+        }
+        // Left to choose where the log ends, a liar would pass old readings off as new.
+        self.next = self.next.or(Some(newest.size));
+        if self.source.request == Request::None {
+            self.ask(Duration::ZERO);
+        }
+    }
+
+    /// A node owes what a proof showed a while ago.
+    fn judge_source(&mut self) -> Option<Event> {
+        let (owed, _) = self.source.owes.filter(|(_, by)| Instant::now() >= *by)?;
+        if self.has_shown(owed) {
+            (self.failures, self.lags) = (0, 0);
+            self.source.owes = Some((self.newest?, Instant::now() + self.grace()));
+            return None;
+        }
+        let node = self.node();
+        (self.lags, self.lagged_at) = (self.lags.saturating_add(1), Some(Instant::now()));
+        self.paging.shrink();
+        self.read_next_node(Duration::ZERO);
+        Some(Event::Left { node, why: "it lags behind what other nodes have sealed".into() })
+    }
+
+    fn has_shown(&self, head: Head) -> bool {
+        self.source.round >= head.round && self.next >= Some(head.size)
+    }
+
+    fn period(&self) -> Duration {
+        self.stale_after / PERIODS
+    }
+
+    /// A node's time to deliver. It is longer on a long link.
+    fn grace(&self) -> Duration {
+        let round_trip = self.paging.round_trip.unwrap_or_default().min(self.stale_after);
+        self.period() * (1 << (self.lags / LAGS_PER_DOUBLING).min(4)) + round_trip
+    }
+
+    fn leave(&mut self, why: String) -> Event {
+        let node = self.node();
+        self.failures = self.failures.saturating_add(1);
+        self.read_next_node(pause_after(self.failures));
+        Event::Left { node, why }
+    }
+
+    fn read_next_node(&mut self, pause: Duration) {
+        self.source = Source::new((self.source.turn + 1) % self.reader.order().len());
+        self.ask(pause);
+    }
+
+    /// Asks the source for a stream if we are nearly level and the link has lately kept up, and otherwise for a page.
+    fn ask(&mut self, pause: Duration) {
+        let (Some(from), Some(newest)) = (self.next, self.newest) else { return };
+        let (http, node, asked_at) = (self.reader.http.clone(), self.node(), Instant::now() + pause);
+        let is_level = self.sealed_size.saturating_sub(from) <= self.paging.limit.into();
+        let can_stream = is_level && self.lagged_at.is_none_or(|at| at.elapsed() > PAGING_SPELL);
+        let request = if can_stream { Request::Stream } else { Request::Page(self.paging.limit) };
+        let pages = async move {
+            sleep_until(asked_at).await;
+            let Request::Page(limit) = request else { return Ok(http.follow(node, Some(from))) };
+            Ok(stream::iter([http.page(node, from, limit).await]).boxed())
+        };
+        let owes = self.source.owes.or(Some((newest, asked_at + self.grace())));
+        self.source =
+            Source { request, asked_at, pages: pages.try_flatten_stream().boxed(), owes, ..self.source };
+        if can_stream {
+            self.paging.slow = 0;
+        }
+    }
+
+    fn is_recent(&self, at: Option<Instant>) -> bool {
+        at.is_some_and(|at| at.elapsed() < self.stale_after)
+    }
+}
+
+impl Source {
+    fn new(turn: usize) -> Self {
+        let (now, pages) = (Instant::now(), stream::pending().boxed());
+        Self {
+            turn,
+            since: now,
+            request: Request::None,
+            asked_at: now,
+            pages,
+            round: 0,
+            idle_pages: 0,
+            owes: None,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Followers that read only their rules' gauges, on a running valley.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use tidewatch_proof::SensorId;
+
+use crate::changes::{enact, pilot};
+use crate::flapping::flood;
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
+use crate::harness::{Site, eventually};
+use crate::retention::Guided;
+
+pub(crate) const FOLLOW: &str = "follow --rules named.toml --state state --bookmark kept --alerts light";
+
+/// Writes rules that name their gauges. Those are gauge 0, and the two that must agree.
+pub(crate) fn name_gauges(site: &Site, [one, other]: [u32; 2]) {
+    let rules = format!(
+        "sender = 'floods@valley.example'
+        [[rule]]
+        name = 'ford'
+        gauges = {{ gauge-0 = 0 }}
+        kind = 'level'
+        above = 2.5
+        [[rule]]
+        name = 'both'
+        gauges = {{ gauge-{one} = {one}, gauge-{other} = {other} }}
+        agree = 2
+        kind = 'level'
+        above = 3"
+    );
+    site.write("named.toml", &rules);
+}
+
+fn documents(site: &Site, folder: &str) -> BTreeSet<String> {
+    let files = fs::read_dir(site.path(folder)).into_iter().flatten().flatten();
+    files
+        .filter_map(|file| file.file_name().into_string().ok())
+        .filter(|name| name.ends_with(".xml"))
+        .collect()
+}
+
+#[test]
+fn its_documents_are_a_full_followers_through_a_restart_and_edited_rules() {
+    let site = Site::start();
+    name_gauges(&site, [1, 2]);
+    let _full = site.spawn("follow --rules named.toml --whole-log --alerts full");
+    let mut light = site.spawn(FOLLOW);
+    for (gauge, level) in [(0, 2.6), (1, 3.5), (2, 3.5), (3, 3.5), (4, 3.5)] {
+        site.submit(gauge, &format!("level={level}"));
+    }
+    wait_for_answer(&site, "both --state state", ALERT, "gauge-2");
+    light.stop();
+
+    for gauge in 0..3 {
+        site.submit(gauge, "level=1");
+    }
+    light = site.spawn(FOLLOW);
+    wait_for_answer(&site, "both --state state", CLEAR, "");
+    let both = || ["light", "full"].map(|folder| documents(&site, folder));
+    let [own, theirs] = eventually(
+        || format!("{:?}", both()),
+        || Some(both()).filter(|it| it.iter().all(|it| it.len() == 4)),
+    );
+    assert_eq!(own, theirs);
+    let files = Vec::from_iter(own.iter().map(|name| format!("light/{name}")));
+    site.run(&format!("verify --rules named.toml {}", files.join(" ")), "");
+    light.stop();
+
+    name_gauges(&site, [3, 4]);
+    light = site.spawn(FOLLOW);
+    light.wait_for("the rules have read the log again");
+    wait_for_answer(&site, "both --state state", ALERT, "gauge-4");
+}
+
+#[test]
+fn it_catches_up_over_kept_states_and_notices_a_revocation() {
+    let site = pilot();
+    name_gauges(&site, [1, 2]);
+    flood(&site, 1, std::iter::repeat_n(0, 17_000));
+    let _light = site.spawn(&format!("{FOLLOW} --roster nodes.toml"));
+    site.submit(0, "level=1");
+    wait_for_answer(&site, "ford --state state", CLEAR, "");
+    enact(&site, "revoke gauge-0");
+    wait_for_answer(&site, "ford --state state", UNKNOWN, "is revoked");
+}
+
+#[test]
+fn floods_that_only_the_archives_hold_are_found_from_any_start() {
+    let (mut guided, log, floods) = Guided::with_history(|log| {
+        let now = log.seconds + 10 * 86_400;
+        let floods = [2_000, 7_000].map(|size| {
+            log.grow_to(size, 0..8);
+            log.log(&[(SensorId(0), 1_000 * log.seconds + 1, 2_600)]);
+            log.size() - 2
+        });
+        log.grow_to(10_000, 0..8);
+        log.seconds = now - 86_400;
+        log.grow_to(11_000, 0..8);
+        floods
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..4, log.size() - 2_500);
+    name_gauges(&guided.site, [1, 2]);
+    let mut followers =
+        [0, 5_000].map(|from| guided.site.spawn(&format!("follow --rules named.toml --from {from}")));
+    let [first, second] = floods.map(|index| format!("-{index}-ford"));
+    followers.iter_mut().for_each(|follower| _ = [&second, "fresh:"].map(|text| follower.wait_for(text)));
+    assert_eq!(followers.map(|follower| follower.has_said(&first)), [true, false]);
+}
+
+#[test]
+fn light_is_refused_with_a_rule_over_all_gauges() {
+    let refusal = Site::laid_out().fail("follow --light --rules rules.toml", "");
+    assert!(refusal.contains("each rule to name its gauges"), "{refusal}");
+}

@@ -1,0 +1,256 @@
+//! A light follower and a full one, on the same random logs, in a store with no node around it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tidewatch_client::api::{Page, Updated};
+use tidewatch_client::{Event, FollowOptions, Light, Reply, Verifier, Want};
+use tidewatch_node::light_answers;
+use tidewatch_proof::{
+    Entry, FreshProof, Gap, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, NodeId, Pack, Payload,
+    Reading, Rows, Seal, SensorId, Signers, Update, Valley, VoteSignature, merkle,
+};
+use tidewatch_protocol::Log;
+use tidewatch_rules::dating::{Dater, Stretch};
+use tidewatch_rules::{Alert, Answer, Rules, Watch};
+use tidewatch_store::{MemoryDisk, Owner, Store};
+
+const SENSORS: usize = 6;
+const RULES: &str = r#"
+sender = "floods@valley.example"
+rule = [
+    { name = "level", gauges = { gauge-0 = 0 }, kind = "level", above = 2.5, clear = 2.3 },
+    { name = "rise", gauges = { gauge-1 = 1 }, kind = "level", take = "rise", window = "2m", above = 1.5 },
+    { name = "two", gauges = { gauge-0 = 0, gauge-1 = 1, gauge-4 = 4 }, agree = 2, kind = "level", above = 2.5 },
+    { name = "silent", gauges = { gauge-4 = 4 }, kind = "level", take = "silence", above = 2, silent_after = "1m" },
+    { name = "mute", gauges = { gauge-0 = 0, gauge-1 = 1, gauge-4 = 4 }, agree = 2, kind = "level", take = "silence", above = 2, silent_after = "30s" },
+]"#;
+
+/// The store checks no signatures, and no lie here touches a seal.
+struct AnySeal;
+
+impl Verifier for AnySeal {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        Some(seal.clone())
+    }
+
+    fn entry(&self, _: &Entry) -> bool {
+        true
+    }
+}
+
+/// Gauges that flood, fall silent, lose readings and have wrong clocks, under a log time that stops, leaps and is set back.
+struct World<'a> {
+    valley: &'a Valley,
+    random: StdRng,
+    store: Store,
+    log: Vec<Entry>,
+    state: LogState,
+    mark: Mark,
+    second: u64,
+    /// Each gauge's last number, its level, and whether it reports.
+    gauges: [(u64, i32, bool); SENSORS],
+}
+
+impl<'a> World<'a> {
+    fn new(valley: &'a Valley, seed: u64) -> Self {
+        let owner = Owner { network: valley.roster.params().network, key: [3; 32], first_place: None };
+        let store = Store::create(MemoryDisk::new(), owner).expect("a store in memory");
+        let (random, (log, state, mark)) = (StdRng::seed_from_u64(seed), Default::default());
+        let mut world = Self {
+            valley,
+            random,
+            store,
+            log,
+            state,
+            mark,
+            second: 1_800_000_000,
+            gauges: [(0, 1, true); SENSORS],
+        };
+        // An upgraded log begins without marks.
+        let unmarked = Vec::from_iter((0..seed % 3 / 2 * 20).flat_map(|_| world.reports()));
+        world.state.extend(0, &unmarked);
+        world.append(unmarked);
+        world
+    }
+
+    fn reports(&mut self) -> Vec<Entry> {
+        let (random, mut entries) = (&mut self.random, Vec::new());
+        for (sensor, (last, level, is_on)) in (0..).map(SensorId).zip(&mut self.gauges) {
+            *is_on ^= random.random_bool(0.04);
+            if !*is_on || random.random_bool(0.4) {
+                continue;
+            }
+            *level = if random.random_bool(0.1) { random.random_range(1..5) } else { *level };
+            let error_s = if random.random_bool(0.02) { random.random_range(-900..900) } else { 0 };
+            let time_ms = 1_000 * self.second.saturating_add_signed(error_s);
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: *level }];
+            let row = |step| Reading {
+                sensor,
+                number: *last + step,
+                time_ms: time_ms + step,
+                measurements: measurements.clone(),
+            };
+            let entry = match random.random_range(0..40) {
+                0 => Entry::new(&Payload::Gap(Gap { sensor, from: *last + 1, to: *last + 3 }), [1; 64]),
+                1 => self.valley.sensors[0]
+                    .sign(&[0; 32], &Pack::of_first(&[row(1), row(2)]).expect("two rows")),
+                _ => Entry::new(&Payload::Reading(row(1)), [1; 64]),
+            };
+            entries.push(entry.expect("a sound payload"));
+            *last = entries[entries.len() - 1].number();
+        }
+        entries
+    }
+
+    fn round(&mut self, nonces: Hash) {
+        let mut era = self.mark.time.era();
+        match self.random.random_range(0..400) {
+            0 => (era, self.second) = (era + 1, self.second - 600),
+            1..8 => self.second += [55, 60, 65, 600].choose(&mut self.random).expect("a leap"),
+            step => self.second += 5 * (step % 3),
+        }
+        let time = LogTime::new(era, self.second).filter(|_| self.mark.round > 3).unwrap_or_default();
+        let dated = if time == self.mark.time { self.mark.dated } else { self.mark.round };
+        self.mark = Mark { round: self.mark.round + 1, time, dated, nonces, ..Mark::default() };
+        let mut entries = self.reports();
+        self.state.end_round(self.log.len() as u64, &mut entries, self.mark.clone(), &[0; 32]);
+        self.append(entries);
+        let head =
+            Head { round: self.mark.round, size: self.log.len() as u64, root: self.store.frontier().root() };
+        self.store
+            .publish(Seal { head, signers: Signers::new(4), signature: VoteSignature([0; 48]) })
+            .expect("memory");
+    }
+
+    fn append(&mut self, entries: Vec<Entry>) {
+        self.store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).expect("memory");
+        self.log.extend(entries);
+    }
+
+    fn answer(&mut self, want: &Want) -> Reply {
+        let log = self.store.reader();
+        let query = match *want {
+            Want::Update(ref query) => query,
+            Want::Page(from, limit) => {
+                let found = log.range(from..from + u64::from(limit)).expect("sealed entries");
+                return Reply::Page(Page {
+                    from,
+                    entries: found.entries,
+                    proof: found.proof,
+                    seal: found.seal,
+                });
+            }
+        };
+        let proof = query.nonce.map(|nonce| {
+            self.round(nonce.0);
+            FreshProof { steps: Vec::new(), mark: log.receipt(log.size() - 1).expect("a mark") }
+        });
+        let level = light_answers::level(&log, query, proof.as_ref()).transpose();
+        Reply::Update(level.unwrap_or_else(|| light_answers::step(&log, query, None)).expect("an answer"))
+    }
+
+    /// Changes one row, or leaves out a mark with a true proof of the others, or puts off the proof of a false update.
+    fn twist(&mut self, from: u64, update: &mut Update) {
+        let random = &mut self.random;
+        if update.marks.len() > 1 && random.random_bool(0.5) {
+            update.marks.remove(random.random_range(..update.marks.len() - 1));
+            let indices = Vec::from_iter(update.marks.iter().map(|(index, _)| *index));
+            let leaves = Vec::from_iter(self.log.iter().map(Entry::leaf));
+            let subtree =
+                |it: std::ops::Range<u64>| Some(merkle::root(&leaves[it.start as usize..it.end as usize]));
+            update.proof =
+                merkle::extension_proof(from, &indices, update.seal.head.size, subtree).expect("a proof");
+            return;
+        }
+        let Some(rows) = update.rows.iter_mut().find(|rows| **rows != Rows::default()) else { return };
+        let mut entries = rows.decode().expect("true rows");
+        let at = random.random_range(..entries.len());
+        match random.random_range(0..5) {
+            0 => _ = entries.remove(at),
+            1 => entries.insert(at, entries[at].clone()),
+            2 => entries[at].index += 1,
+            3 => entries[at].time = LogTime::from_bits(entries[at].time.to_bits() + 5),
+            _ => entries[at].entry = entries[0].entry.clone(),
+        }
+        *rows = Rows::new(&entries);
+        update.states.take_if(|_| random.random_bool(0.3));
+    }
+}
+
+/// Rules at work, with all their documents.
+struct Gate(Vec<(Watch, Vec<Alert>)>);
+
+impl Gate {
+    fn take(&mut self, stretches: &[Stretch]) {
+        for (watch, alerts) in &mut self.0 {
+            alerts.extend(stretches.iter().flat_map(|stretch| stretch.run(watch, 0)));
+        }
+    }
+}
+
+/// Returns each rule's number of documents, and how often the liar was left.
+fn compare(valley: &Valley, rules: &Rules, seed: u64) -> (Vec<usize>, usize) {
+    let (mut world, mut random) = (World::new(valley, seed), StdRng::seed_from_u64(!seed));
+    (0..random.random_range(1..300)).for_each(|_| world.round([0; 32]));
+    let from = seed % 2 * random.random_range(..world.log.len() as u64);
+    let gate = || Gate(rules.rules.iter().map(|rule| (Watch::new(rule.clone(), from), Vec::new())).collect());
+    let (mut full, mut dater, mut light, mut left) = (gate(), Dater::new(from), gate(), 0);
+    let gauges: BTreeSet<_> = rules.named_gauges().expect("all are named");
+    let start = |from| {
+        Light::new(&gauges, vec![NodeId(0), NodeId(1)], FollowOptions { from, ..FollowOptions::default() })
+    };
+    let (mut follower, mut now) = (start(Some(from)), Duration::ZERO);
+    for _ in 0..12 {
+        (0..*[1, 3, 20, 200].choose(&mut random).expect("a pause")).for_each(|_| world.round([0; 32]));
+        if random.random_bool(0.4) {
+            follower = start(follower.position());
+        }
+        while follower.position() < Some(world.log.len() as u64) {
+            now = now.max(follower.deadline());
+            assert!(now < Duration::from_secs(600), "seed {seed} is stuck");
+            for ask in follower.poll(now, &mut random).0 {
+                let mut reply = world.answer(&ask.want);
+                if let (NodeId(0), Want::Update(query), Reply::Update(Updated::Update(update))) =
+                    (ask.to, &ask.want, &mut reply)
+                {
+                    world.twist(query.from.unwrap_or(0), update);
+                }
+                now += Duration::from_millis(10);
+                match follower.hear(now, &ask, Ok(reply), &AnySeal) {
+                    Some(Event::Entries { from, entries, .. }) => {
+                        light.take(&Dater::new(from).push(entries, true))
+                    }
+                    Some(Event::Extract(extract)) => light.take(&Stretch::all_in(extract)),
+                    Some(Event::Left { node: NodeId(0), .. }) => left += 1,
+                    other => assert_eq!(other, None, "seed {seed}"),
+                }
+            }
+        }
+        full.take(&dater.push(world.log[dater.end() as usize..].to_vec(), true));
+        for ((light, its_alerts), (full, alerts)) in light.0.iter().zip(&full.0) {
+            assert_eq!(its_alerts, alerts, "seed {seed}, rule {}", full.rule().name);
+            let [its_answer, answer]: [Answer; 2] = [light, full].map(|it| it.state(world.mark.time).answer);
+            assert!(
+                its_answer == answer || (its_answer, answer) == (Answer::Unknown, Answer::Clear),
+                "seed {seed}"
+            );
+        }
+    }
+    (full.0.iter().map(|(_, alerts)| alerts.len()).collect(), left)
+}
+
+#[test]
+fn a_light_follower_gives_a_full_ones_documents_through_pauses_restarts_and_lies() {
+    let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
+    let rules = Rules::from_toml(RULES, &valley.roster).unwrap();
+    let seeds = std::env::var("TIDEWATCH_SEEDS").map_or(60, |count| count.parse().unwrap());
+    let runs = Vec::from_iter((0..seeds).map(|seed| compare(&valley, &rules, seed)));
+    let documents = Vec::from_iter((0..5).map(|rule| runs.iter().map(|run| run.0[rule]).sum::<usize>()));
+    let lies: usize = runs.iter().map(|run| run.1).sum();
+    println!("documents by rule: {documents:?}; lies found out: {lies}");
+    assert!(documents.iter().all(|&count| count > 100) && lies > 100);
+}
