@@ -1,5 +1,5 @@
 use std::fs;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidewatch_node::{Condition, NodeStatus};
@@ -105,13 +105,30 @@ fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
     site.node(2).wait_for("risks a fork");
 }
 
-/// It listens where nobody sends, so its peers hear it ask, and it never hears them answer.
+/// An address whose datagrams are passed on from a socket that is never read.
+fn one_way_to(address: SocketAddr) -> SocketAddr {
+    let [inlet, outlet] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").expect("a free port"));
+    let entrance = inlet.local_addr().expect("it is bound");
+    std::thread::spawn(move || {
+        let mut datagram = [0; 1500];
+        while let Ok(length) = inlet.recv(&mut datagram) {
+            _ = outlet.send_to(&datagram[..length], address);
+        }
+    });
+    entrance
+}
+
+/// It listens where nobody sends, and has no way back, so its peers hear it ask, and it never hears them answer.
 #[test]
 fn a_node_that_is_heard_and_cannot_vote_is_not_in_the_margin() {
     let mut site = Site::laid_out();
-    let elsewhere = tidewatch_node::free_addresses(1).unwrap()[0];
-    let (right, wrong) = (format!("udp = \"{}\"", site.address(3)), format!("udp = \"{elsewhere}\""));
-    site.write("mistaken.toml", &site.read("roster.toml").replace(&right, &wrong));
+    let mistaken = site.valley.roster.clone().with_addresses(|node| {
+        let address = site.address(node.index());
+        let udp =
+            if node.0 == 3 { tidewatch_node::free_addresses(1).unwrap()[0] } else { one_way_to(address) };
+        (udp, format!("http://{address}"))
+    });
+    site.write("mistaken.toml", &mistaken.to_toml());
     site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "mistaken.toml"));
     (0..4).for_each(|node| site.start_node(node));
 
