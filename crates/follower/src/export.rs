@@ -150,9 +150,7 @@ impl<'a> Logged<'a> {
     /// Its rows, each followed by `more`. A gap is one row of kind `gap`, whose value is the first number that it covers.
     pub fn write_csv(&self, rows: &mut csv::Writer<Vec<u8>>, more: &[Option<String>]) -> io::Result<()> {
         let (index, sensor, number) = (self.index, self.entry.sensor(), self.number());
-        // A spreadsheet would run such a name as a formula.
-        let guard = if self.gauge().trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-        let gauge = &format!("{guard}{}", self.gauge());
+        let gauge = &as_cell(self.gauge());
         match &self.payload {
             Payload::Gap(gap) => {
                 rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, "", more))?
@@ -259,6 +257,12 @@ impl Serialize for Place {
 
 pub(crate) fn gauge_name(roster: &Roster, sensor: SensorId) -> &str {
     roster.sensor(sensor).map_or("unknown", |record| &record.name)
+}
+
+/// A name for a cell of CSV, with a quote before it if a spreadsheet would run it as a formula.
+pub fn as_cell(name: &str) -> String {
+    let guard = if name.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    format!("{guard}{name}")
 }
 
 /// RFC 3339, in UTC, to the millisecond. A time that has no such form is given as its milliseconds since 1970.

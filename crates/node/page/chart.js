@@ -1,63 +1,120 @@
-// One gauge's newest readings over time.
+// One gauge's hydrograph, with its warning level and its crest. The line breaks where readings are missing.
 
-import { colour, dot, easel, grid, label, line, scale, ticks } from "./canvas.js";
-import { $, ago, count, write } from "./words.js";
+import { colour, dot, easel, grid, label, line, pointAt, scale, ticks } from "./canvas.js";
+import { $, arrange, duration, freeboard, joined, metres, reporting, write } from "./words.js";
 
-const [LEFT, RIGHT, TOP, BOTTOM] = [52, 8, 12, 20];
+const [LEFT, RIGHT, TOP, BOTTOM] = [56, 12, 12, 20];
 const LEVEL = 1;
-/** The kinds of docs/formats.md, by their codes. */
-const KINDS = [, ["level", "m"], ["rain", "mm"], ["flow", "m³/s"], ["battery", "V"], ["temperature", "°C"], ["velocity", "m/s"]];
+/** The kinds of docs/formats.md, from code 1 on. */
+const KINDS = [["level", "m"], ["rain", "mm"], ["flow", "m³/s"], ["battery", "V"], ["temperature", "°C"], ["velocity", "m/s"]];
 /** The least range that the chart shows, so that a ripple does not look like a flood. */
 const RANGE_MIN = 0.5;
+const TREND_MS = 900_000;
+const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880];
+/** A reading that is dated further ahead is from a wrong clock. */
+const AHEAD_MS = 60_000;
 
-const kind = (code) => KINDS[code] ?? [`kind${code}`, ""];
-const amount = ({ value, exponent }) => Number(`${value}e${exponent}`);
+const kindOf = (code) => KINDS[code - 1] ?? [`kind${code}`, ""];
+const format = (options) => new Intl.DateTimeFormat("en-GB", options).format;
+const HOURS = { hour: "2-digit", minute: "2-digit" };
+const [hourOf, dayOf] = [format(HOURS), format({ weekday: "short", day: "numeric" })];
+const momentOf = format({ weekday: "short", ...HOURS, second: "2-digit", timeZoneName: "short" });
 
-export function chart(view) {
-  let [points, unit] = [[], ""];
+export function chart(view, choose) {
+  const [canvas, kinds, spans] = [$("#chart"), $("#kind"), $("#spans").querySelectorAll("button")];
+  let [points, unit, warning, x] = [[], "", null, null];
 
-  const repaint = easel($("#chart"), (pen, width, height) => {
+  const repaint = easel(canvas, (pen, width, height) => {
     if (!points.length) return;
-    const [times, values] = [0, 1].map((axis) => points.map((point) => point[axis]));
-    const [least, most] = [Math.min(...values), Math.max(...values)];
+    const least = points.reduce((least, point) => Math.min(least, point.least), warning ?? Infinity);
+    const most = Math.max(crest().most, warning ?? -Infinity);
     const spare = Math.max((most - least) * 0.1, (RANGE_MIN - most + least) / 2);
-    const [start, bed] = [Math.min(...times, view.now - 30_000), height - BOTTOM];
-    const end = Math.max(...times, view.now);
-    const [x, y] = [scale(start, end, LEFT, width - RIGHT), scale(least - spare, most + spare, bed, TOP)];
+    const [start, bed] = [Math.min(points[0].time, view.now - 60_000), height - BOTTOM];
+    const y = scale(least - spare, most + spare, bed, TOP);
+    x = scale(start, Math.max(view.now, points.at(-1).time), LEFT, width - RIGHT);
     grid(pen, ticks(least - spare, most + spare, height / 35), y, LEFT, width - RIGHT, unit);
-
-    const path = points.map(([time, value]) => [x(time), y(value)]);
-    line(pen, path, colour.water, 2);
-    pen.lineTo(path.at(-1)[0], bed);
-    pen.lineTo(path[0][0], bed);
-    pen.fillStyle = pen.createLinearGradient(0, TOP, 0, bed);
-    pen.fillStyle.addColorStop(0, `${colour.water}55`);
-    pen.fillStyle.addColorStop(1, `${colour.water}05`);
-    pen.fill();
-    dot(pen, ...path.at(-1), 3.5, colour.crest);
-    label(pen, ago(view.now - start), LEFT, height - 7, "left");
-    label(pen, end - view.now > 1000 ? ago(view.now - end) : "now", width - RIGHT, height - 7, "right");
+    markTimes(pen, start, width, height);
+    drawWater(pen, y, bed, colour.water);
+    if (warning !== null) {
+      pen.save();
+      pen.clip(new Path2D(`M0 0H${width}V${y(warning)}H0z`));
+      drawWater(pen, y, bed, colour.bad);
+      pen.restore();
+      pen.setLineDash([6, 4]);
+      line(pen, [[LEFT, y(warning)], [width - RIGHT, y(warning)]], colour.bad);
+      pen.setLineDash([]);
+      label(pen, `warning level ${metres(warning)}`, LEFT + 6, y(warning) - 8, "left", colour.text);
+    }
+    dot(pen, x(crest().time), y(crest().most), 4, colour.text);
   });
 
-  return () => {
-    const { chosen, readings } = view;
-    if (!chosen) return;
-    // The last reading may be a backfilled one.
-    const last = readings.at(-1);
-    const newest = (last?.time_ms < chosen.time && readings.findLast((one) => one.time_ms === chosen.time)) || last;
-    write("#gauge-name", `${chosen.name} · km ${chosen.km.toFixed(1)}`);
-    const figures = newest?.measurements.map((one) => `${kind(one.kind)[0]} ${amount(one)} ${kind(one.kind)[1]}`);
-    const words = newest && [...figures, `number ${count(newest.number)}`, ago(view.now - newest.time_ms)].join(" · ");
-    write("#gauge-now", words ?? "No reading");
+  const crest = () => points.reduce((a, b) => (b.most > a.most ? b : a));
 
-    // The level if the gauge measures one, or else whatever it gives first.
-    const shown = newest?.measurements.find((one) => one.kind === LEVEL)?.kind ?? newest?.measurements[0].kind;
-    points = readings.flatMap(({ time_ms, measurements }) => {
-      const one = measurements.find((one) => one.kind === shown);
-      return one ? [[time_ms, amount(one)]] : [];
+  function drawWater(pen, y, bed, shade) {
+    const [stretches, gapMs] = [[], Math.max(2500 * view.chosen.periodS, 2 * view.curve.spanS, 15_000)];
+    points.forEach(({ time, least, most }, at) => {
+      if (at === 0 || time - points[at - 1].time > gapMs) stretches.push([]);
+      stretches.at(-1).push([x(time), y(least)], [x(time), y(most)]);
     });
-    points.sort(([a], [b]) => a - b);
-    unit = kind(shown)[1];
+    for (const path of stretches) {
+      line(pen, path, shade, 2);
+      pen.lineTo(path.at(-1)[0], bed);
+      pen.lineTo(path[0][0], bed);
+      Object.assign(pen, { fillStyle: `${shade}30` }).fill();
+      dot(pen, ...path.at(-1), 2, shade);
+    }
+  }
+
+  /** Round times of the viewer's own zone. */
+  function markTimes(pen, start, width, height) {
+    const fits = (minutes) => (view.now - start) / (60_000 * minutes) <= (width - LEFT) / 70;
+    const step = 60_000 * (TICK_MINUTES.find(fits) ?? TICK_MINUTES.at(-1));
+    const offset = (time) => 60_000 * new Date(time).getTimezoneOffset();
+    for (let local = Math.ceil((start - offset(start)) / step) * step; local + offset(local) < view.now; local += step) {
+      const time = local + offset(local);
+      line(pen, [[x(time), TOP], [x(time), height - BOTTOM]], `${colour.line}66`);
+      label(pen, local % 86_400_000 ? hourOf(time) : dayOf(time), Math.min(x(time), width - 20), height - 7);
+    }
+  }
+
+  function trend() {
+    const last = points.at(-1);
+    const before = points.findLast((point) => point.time <= last.time - TREND_MS) ?? points[0];
+    if (before === last || view.chosen.state !== "on_time") return "";
+    const change = Number((last.most - before.most).toFixed(2));
+    return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
+  }
+
+  function summarise() {
+    const { isWhole, hasFailed } = view.curve;
+    const state = hasFailed ? "The node has not given the whole chart" : !isWhole && "Reading the log…";
+    if (!points.length) return state || "No readings in this span";
+    return joined([state, isWhole && trend(), `Highest ${crest().most} ${unit} at about ${momentOf(crest().time)}, by the gauge's clock`]);
+  }
+
+  function show() {
+    const { chosen, curve } = view;
+    if (!chosen) return;
+    write("#gauge-name", chosen.name);
+    const now = view.river ? [chosen.level !== null && metres(chosen.level), freeboard(chosen), reporting(chosen)] : [];
+    write("#gauge-now", joined(now));
+    $("#gauge-now").dataset.tone = chosen.isOver ? "bad" : chosen.isOverdue ? "warn" : "";
+    for (const button of spans) button.ariaPressed = Number(button.value) === curve.spanS;
+
+    const codes = [...new Set(curve.points.map(([code]) => code))].sort((a, b) => a - b);
+    arrange(kinds, codes, (code) => new Option(kindOf(code)[0], code));
+    kinds.hidden = codes.length < 2;
+    const shown = Number(kinds.value);
+    const own = curve.points.filter(([code, time]) => code === shown && time < view.now + AHEAD_MS);
+    points = own.map(([, time, least, most]) => ({ time, least, most })).sort((a, b) => a.time - b.time);
+    [unit, warning] = [kindOf(shown)[1], shown === LEVEL ? chosen.warning : null];
+    write("#crest", summarise());
     repaint();
-  };
+  }
+
+  const pointNear = (at) => x && points.reduce((a, b) => (Math.abs(x(b.time) - at) < Math.abs(x(a.time) - at) ? b : a), points[0]);
+  pointAt(canvas, pointNear, (point) => `${point.most} ${unit}\n${momentOf(point.time)}`);
+  for (const button of spans) button.addEventListener("click", () => view.chosen && choose(view.chosen, Number(button.value)));
+  kinds.addEventListener("change", show);
+  return show;
 }

@@ -11,6 +11,9 @@ const LANES_LEGIBLE = 4;
 const ROUNDS_KEPT = 100;
 const [RIGHT, BOTTOM] = [16, 32];
 
+/** A round's upper bits are its epoch. */
+const inEpoch = (round) => count(round % 2 ** 40);
+
 export function dag(view) {
   const canvas = $("#dag");
   const rounds = new Map();
@@ -53,7 +56,7 @@ export function dag(view) {
       else if (round <= sealed_round) dot(pen, x, y, radius, colour.water);
       else if (state === "open") dot(pen, x, y, largest / 2, colour.panel, colour.dim);
       else dot(pen, x, y, radius, colour.crest);
-      if (lane === 0 && round % 5 === 0) label(pen, count(round), x, height - 7);
+      if (lane === 0 && round % 5 === 0) label(pen, inEpoch(round), x, height - 7);
     }
     return newest < to;
   });
@@ -61,7 +64,7 @@ export function dag(view) {
   const slotAt = (x, y) => drawn.find((slot) => Math.hypot(slot.x - x, slot.y - y) < ROUND_PX / 2);
   pointAt(canvas, slotAt, ({ round, lane, state, author, entries }) => {
     const vertex = author === null ? "No vertex is held" : `By node ${author}; entries: ${count(entries)}`;
-    return `Round ${count(round)}, lane ${lane}: ${state}\n${vertex}`;
+    return `Round ${inEpoch(round)}, lane ${lane}: ${state}\n${vertex}`;
   });
 
   return () => {
@@ -72,7 +75,7 @@ export function dag(view) {
       from = Math.min(Math.max(edge(), round - dag.length), round);
       [to, movedAt] = [round, performance.now()];
     }
-    write("#round", `Round ${count(round)}, sealed up to ${count(sealed_round)} · round trip ${duration(round_trip_ms)}`);
+    write("#round", `Round ${inEpoch(round)}, sealed up to ${inEpoch(sealed_round)} · round trip ${duration(round_trip_ms)}`);
     repaint();
   };
 }

@@ -2,11 +2,14 @@
 //
 // The page believes its node, and checks no signature. It is for watching: what acts should follow the log.
 
+import { showAlerts, showVerdict } from "./alerts.js";
 import { showConcerns } from "./attention.js";
 import { chart } from "./chart.js";
 import { dag } from "./dag.js";
+import { list } from "./list.js";
+import { map } from "./map.js";
 import { nodes } from "./nodes.js";
-import { river } from "./river.js";
+import { profile } from "./profile.js";
 import { showBanner, summary } from "./summary.js";
 import { $ } from "./words.js";
 
@@ -16,9 +19,11 @@ const READINGS_EVERY_MS = 2000;
 const UNREACHABLE_MS = 4000;
 const REQUEST_MS_MAX = 15_000;
 const HISTORY_MAX = 300;
-const CHART_READINGS_MAX = 512;
+/** With no news of the river for this long, the page no longer says how it stands. */
+const RIVER_OLD_MS = 10_000;
+const SPANS_S = [3600, 86_400, 604_800];
 
-const view = { status: null, heardAt: performance.now(), history: [], chosen: null, readings: [] };
+const view = { status: null, heardAt: performance.now(), history: [], river: null, chosen: null, curve: null };
 let parts = [];
 /** Since when the node has owed an answer. A browser that puts the page to sleep is not the node's silence. */
 let owedSince = null;
@@ -56,46 +61,92 @@ async function askStatus() {
   if (roster) begin(roster);
 }
 
-/** A hidden page asks only for the status, which its tab's title shows. */
-async function askReadings() {
-  if (document.hidden) return;
-  const { sensors, intervals } = await get("page/levels.json");
+/** A hidden page asks too, since its tab's title must show a flood. */
+async function askRiver() {
+  view.riverAskedAt = performance.now();
+  const river = await get("page/river.json").catch(() => null);
+  Object.assign(view, { hasRiverFailed: !river, riverAskedAt: Infinity });
+  if (!river) return;
+  Object.assign(view, { river, riverAt: performance.now() });
   for (const gauge of view.gauges) {
-    [gauge.time, gauge.level] = sensors[gauge.id] ?? [null, null];
-    gauge.interval = intervals[gauge.id];
+    [gauge.state, gauge.ageS, gauge.periodS, gauge.level, gauge.warning] = river.gauges[gauge.id];
+    // However old its reading: a gauge may report seldom, or have drowned.
+    const isJudged = gauge.level !== null && gauge.warning !== null && gauge.state !== "revoked";
+    gauge.excess = isJudged ? gauge.level - gauge.warning : -Number.MAX_VALUE;
+    gauge.isOver = gauge.excess > 0;
+    gauge.isOverdue = gauge.state === "silent" || gauge.state === "late";
   }
-  show();
-  if (view.chosen) await askChart(view.chosen);
-  else if (view.highest) choose(view.highest);
+  // Until the viewer chooses, the chart is of a gauge that is over its level, if any is.
+  const measured = view.gauges.filter((gauge) => gauge.level !== null);
+  const worst = measured.reduce((a, b) => ((b.excess - a.excess || b.level - a.level) > 0 ? b : a), measured[0]);
+  if (worst && (!view.chosen || (!view.hasChosen && worst.isOver && !view.chosen.isOver))) plot(worst, SPANS_S[0]);
 }
 
-/** The whole chart may cost the node reads from its disk, so after the first time only its end is asked for. */
-async function askChart(gauge) {
-  const recent = async (limit) => (await get(`v1/sensors/${gauge.id}/readings?limit=${limit}`)).readings.map((one) => one.reading);
-  const last = view.readings.at(-1)?.number;
-  let news = await recent(last ? 8 : CHART_READINGS_MAX);
-  if (news[0]?.number > last + 1) news = await recent(CHART_READINGS_MAX);
-  if (gauge !== view.chosen) return;
-  view.readings = [...view.readings.filter((old) => old.number < news[0]?.number), ...news].slice(-CHART_READINGS_MAX);
+/** A chart comes in parts, oldest first. Once it is whole, only its new readings are asked for. */
+async function askCurve() {
+  const { curve } = view;
+  if (!curve || curve.isAsking || document.hidden) return;
+  curve.isAsking = true;
+  do {
+    const from = curve.next === null ? "" : `&from=${curve.next}`;
+    const part = await get(`page/hydrograph.json?sensor=${curve.id}&span_s=${curve.spanS}${from}`).catch(() => null);
+    curve.hasFailed = !part;
+    if (!part) break;
+    const points = curve.points.concat(part.points).filter(([, time]) => time >= view.now - 1000 * curve.spanS);
+    Object.assign(curve, { points, next: part.next, isWhole: part.is_whole });
+    if (!curve.isWhole) queueMicrotask(show);
+  } while (!curve.isWhole && curve === view.curve);
+  curve.isAsking = false;
 }
 
-function choose(gauge) {
-  Object.assign(view, { chosen: gauge, readings: [] });
-  askChart(gauge).then(show, show);
+function plot(gauge, spanS) {
+  Object.assign(view, { chosen: gauge, curve: { id: gauge.id, spanS, next: null, points: [] } });
+  queueMicrotask(show);
+  askCurve().then(show);
+}
+
+/** The choice is kept in the address, so that it can be sent to a colleague. */
+function choose(gauge, spanS = view.curve?.spanS ?? SPANS_S[0]) {
+  view.hasChosen = true;
+  history.replaceState(null, "", `?gauge=${gauge.id}&span=${spanS}${location.hash}`);
+  plot(gauge, spanS);
+}
+
+/** On a phone the chart is far from the lists. */
+function reveal(gauge) {
+  choose(gauge);
+  $("#gauge").scrollIntoView({ block: "nearest" });
 }
 
 function begin(roster) {
-  view.nodes = roster.nodes.map(([url, km], id) => ({ id, url, km }));
-  view.gauges = roster.sensors.map(([name, km], id) => ({ id, name, km, time: null, level: null }));
-  $("#find").addEventListener("input", ({ target: { value } }) => {
-    const matches = view.gauges.filter((gauge) => gauge.name.toLowerCase().includes(value.toLowerCase()));
-    $("#names").replaceChildren(...matches.slice(0, 20).map((gauge) => new Option(gauge.name)));
-    const found = matches.length === 1 ? matches[0] : matches.find((gauge) => gauge.name === value);
-    if (found) choose(found);
-  });
-  parts = [summary(view), river(view, choose), nodes(view), chart(view), dag(view), () => showConcerns(view)];
-  poll(READINGS_EVERY_MS, askReadings);
-  document.addEventListener("visibilitychange", () => askReadings().then(show, show));
+  const unknown = { state: "unheard", level: null, warning: null, excess: -Number.MAX_VALUE };
+  view.nodes = roster.nodes.map(([url, km, isFounder], id) => ({ id, url, km, isFounder }));
+  view.gauges = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
+  parts = [
+    () => showAlerts(view, reveal),
+    list(view, reveal),
+    map(view, choose),
+    profile(view, choose),
+    chart(view, choose),
+    summary(view),
+    nodes(view),
+    dag(view),
+    () => showConcerns(view),
+  ];
+  const asked = new URLSearchParams(location.search);
+  const linked = view.gauges[Number.parseInt(asked.get("gauge"), 10)];
+  if (linked) choose(linked, SPANS_S.find((span) => span === Number(asked.get("span"))));
+  poll(READINGS_EVERY_MS, askRiver);
+  poll(READINGS_EVERY_MS, askCurve);
+}
+
+function turnToView() {
+  const wanted = location.hash === "#equipment" ? "equipment" : "river";
+  $("#condition").hidden = wanted === "river";
+  for (const name of ["river", "equipment"]) {
+    $(`#${name}-view`).hidden = name !== wanted;
+    $(`#to-${name}`).ariaCurrent = name === wanted ? "page" : null;
+  }
 }
 
 /** Ages run on the node's clock and the time since it spoke, so the viewer's own clock may be wrong. */
@@ -103,14 +154,14 @@ function show() {
   view.unheardMs = performance.now() - view.heardAt;
   view.condition = owedSince && performance.now() - owedSince > UNREACHABLE_MS ? "unreachable" : view.status?.condition;
   view.isStale = view.condition !== "healthy";
+  view.isRiverOld = view.isStale || view.hasRiverFailed || performance.now() - view.riverAskedAt > RIVER_OLD_MS;
   if (view.condition) showBanner(view);
   if (!view.status) return;
 
   view.now = view.status.time_ms + view.unheardMs;
-  view.gauges.forEach((gauge) => (gauge.age = view.now - gauge.time));
-  // However old its reading: a gauge may report seldom, or have drowned.
-  const measured = view.gauges.filter((gauge) => gauge.level !== null);
-  view.highest = measured.reduce((a, b) => (b.level > a.level ? b : a), measured[0]);
+  const sinceSurvey = performance.now() - view.riverAt;
+  for (const gauge of view.gauges) gauge.age = 1000 * gauge.ageS + sinceSurvey;
+  showVerdict(view);
 
   // The voters are those that the margin counts.
   const { live, voters, banned, authors } = view.status.protocol;
@@ -123,6 +174,8 @@ function show() {
   parts.forEach((part) => part());
 }
 
+turnToView();
+addEventListener("hashchange", turnToView);
 poll(STATUS_EVERY_MS, askStatus);
 // A request that hangs must not hold back the banner.
 setInterval(() => performance.now() - view.heardAt > 2 * STATUS_EVERY_MS && show(), STATUS_EVERY_MS);

@@ -1,12 +1,12 @@
-// What must be read at a glance: the banner, the header, and the four figures.
+// What must be read at a glance: the banner, the header, and the nodes' three figures.
 
 import { colour, easel, line, scale } from "./canvas.js";
-import { $, ago, count, duration, freshness, metres, write } from "./words.js";
+import { $, ago, count, duration, write } from "./words.js";
 
 /** The promise on the 99th percentile. */
 const WAIT_MS_MAX = 3000;
 const CONDITIONS = {
-  healthy: ["good", "Healthy"],
+  healthy: ["", ""],
   stale: ["bad", "The log is stale"],
   disk_stuck: ["bad", "The disk is stuck"],
   unreachable: ["bad", "No answer from the node"],
@@ -22,13 +22,11 @@ export function showBanner({ condition, status, unheardMs }) {
   const [tone, title] = CONDITIONS[condition] ?? ["bad", condition];
   const unheard = `Nothing for ${duration(unheardMs)}. What you see is old. Try another node's page.`;
   $("#banner").hidden = condition === "healthy";
-  $("#banner").dataset.tone = $("#condition").dataset.tone = tone;
+  $("#banner").dataset.tone = tone;
   write("#banner-title", title);
-  write("#condition", title);
   write("#banner-text", condition === "unreachable" ? unheard : status.summary.replace(`${title}: n`, "N").replace(`${title}: `, ""));
   const { log_size, sealed_size } = status?.protocol ?? {};
   Object.assign($("#catch-up"), { hidden: condition !== "catching_up", max: sealed_size || 1, value: log_size ?? 0 });
-  document.title = `${condition === "healthy" ? "" : `⚠ ${title} · `}${status?.valley ?? "Tidewatch"}`;
 }
 
 export function summary(view) {
@@ -45,7 +43,6 @@ export function summary(view) {
     showLog(view);
     showMargin(view);
     showWaits(view);
-    showGauges(view);
     repaintWaits();
   };
 }
@@ -79,14 +76,4 @@ function showWaits({ status: { waits, protocol }, isStale }) {
   if (isStale) tile("waits", "?", `No new seal · ${waiting}`, "bad");
   else if (!waits) tile("waits", "–", "No entry came to this node in the last minute");
   else tile("waits", duration(waits.p99_ms), `median ${duration(waits.p50_ms)} · ${waiting}`, waits.p99_ms > WAIT_MS_MAX ? "warn" : "");
-}
-
-function showGauges({ gauges, highest }) {
-  const [fresh, late, silent, none] = ["fresh", "late", "silent", "none"].map(
-    (age) => gauges.filter((gauge) => freshness(gauge) === age).length,
-  );
-  const note = `${count(late)} late · ${count(silent)} silent · ${count(none)} with no reading`;
-  tile("gauges", count(fresh), note, (late + silent) * 10 > gauges.length ? "warn" : "");
-  const age = highest && freshness(highest) !== "fresh" ? `, ${ago(highest.age)}` : "";
-  write("#highest", highest ? `Highest: ${metres(highest.level)} at ${highest.name}${age}` : "");
 }

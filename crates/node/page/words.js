@@ -1,11 +1,5 @@
 // Figures as people read them. Text from the roster or a node only ever reaches the page as text.
 
-/** What a reading may be overdue by: once past its own time, and once past that of the next. */
-const LATE_MS = 10_000;
-const SILENT_MS = 60_000;
-/** A gauge is taken to report this often until the node has seen how often it does. */
-const USUAL_INTERVAL_S = 900;
-
 export const $ = (selector) => document.querySelector(selector);
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
@@ -21,12 +15,22 @@ export function duration(ms) {
 
 export const ago = (ms) => (ms < -1000 ? `dated ${duration(-ms)} ahead` : `${duration(Math.max(ms, 0))} ago`);
 
-/** A reading dated far ahead counts as old: a wrong clock must not make a dead gauge look alive. */
-export function freshness(gauge) {
-  if (gauge.time === null) return "none";
-  const [off, interval] = [Math.abs(gauge.age), gauge.age < 0 ? 0 : 1000 * (gauge.interval ?? USUAL_INTERVAL_S)];
-  return off < 1.2 * interval + LATE_MS ? "fresh" : off < 2 * interval + SILENT_MS ? "late" : "silent";
+/** How a gauge is reporting. */
+export function reporting({ state, age }) {
+  if (state === "revoked") return "key revoked";
+  if (state === "unheard") return "no reading";
+  const when = Math.abs(age) < 10_000 ? "just now" : ago(age);
+  return state === "on_time" ? when : `${state}, ${when}`;
 }
+
+/** How far a gauge is from its warning level, if it has one. */
+export function freeboard({ level, warning, isOver }) {
+  return level === null || warning === null ? "" : `${metres(Math.abs(level - warning))} ${isOver ? "over" : "under"}`;
+}
+
+export const describe = (gauge) =>
+  `${gauge.name}, km ${gauge.km.toFixed(1)}\n${joined([metres(gauge.level), freeboard(gauge), reporting(gauge)])}`;
+export const joined = (parts) => parts.filter(Boolean).join(" · ");
 
 /** The first few, and how many more. */
 export function some(names, shown = 6) {
@@ -35,6 +39,25 @@ export function some(names, shown = 6) {
 }
 
 /** Leaves the same text alone, so that a selection survives and a screen reader does not repeat itself. */
-export function write(selector, text) {
-  if ($(selector).textContent !== text) $(selector).textContent = text;
+export function write(place, text) {
+  const element = typeof place === "string" ? $(place) : place;
+  if (element.textContent !== text) element.textContent = text;
+}
+
+export function make(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Gives `parent` a child for each key, and returns them. A key keeps its child, so the focus and a click survive. */
+export function arrange(parent, keys, create) {
+  const [old, focused] = [new Map([...parent.children].map((child) => [child.key, child])), document.activeElement];
+  const children = keys.map((key) => old.get(key) ?? Object.assign(create(key), { key }));
+  children.forEach((child, at) => {
+    if (parent.children[at] !== child) parent.insertBefore(child, parent.children[at]);
+  });
+  while (parent.children.length > children.length) parent.lastChild.remove();
+  if (focused !== document.activeElement) (focused.isConnected ? focused : parent.querySelector("button"))?.focus({ preventScroll: true });
+  return children;
 }

@@ -45,6 +45,9 @@ pub struct Config {
     /// A listener that takes the page, the status, the metrics and the probes away from the API's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub operators: Option<Operators>,
+    /// The gates' rules file, for the page's alerts and warning levels, and for the river's metrics.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rules: Option<PathBuf>,
     /// What clients may take.
     pub limits: Limits,
 }
@@ -111,6 +114,7 @@ impl Config {
 
     fn paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.roster, &mut self.secret, &mut self.data];
+        paths.extend(&mut self.rules);
         let operators = self.operators.as_mut().map(|it| (&mut it.tokens, &mut it.tls));
         for (tokens, tls) in operators.into_iter().chain([(&mut self.tokens, &mut self.tls)]) {
             paths.extend(tokens);
@@ -158,6 +162,7 @@ impl Default for Config {
             tokens: None,
             tls: None,
             operators: None,
+            rules: None,
             limits: Limits::default(),
         }
     }

@@ -6,6 +6,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 from .client import Client, NumberTaken
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
 from .errors import Invalid
+from .gauges import Gauge
 from .proofs import Page, Receipt, Seal, TimeProof
 from .roster import Roster, Sensor
 
@@ -13,6 +14,7 @@ __all__ = [
     "Client",
     "Entry",
     "Gap",
+    "Gauge",
     "Invalid",
     "Kind",
     "LogTime",

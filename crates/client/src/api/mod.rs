@@ -9,6 +9,7 @@
 
 pub mod archive;
 mod frame;
+mod gauges;
 mod history;
 mod read;
 mod roster;
@@ -16,6 +17,7 @@ mod submit;
 mod update;
 
 pub use frame::*;
+pub use gauges::*;
 pub use history::*;
 pub use read::*;
 pub use roster::*;
@@ -51,6 +53,8 @@ pub mod path {
     pub const NEWEST_MARK: &str = "/v1/marks/newest";
     /// `GET` a [`StateProof`](tidewatch_proof::StateProof) under the newest seal; 404 if the roster has no such sensor.
     pub const STATE: &str = "/v1/sensors/{sensor}/state";
+    /// `GET` with a [`GaugesQuery`](super::GaugesQuery), for [`Gauges`](super::Gauges).
+    pub const GAUGES: &str = "/v1/gauges";
     /// `GET` every sensor's newest entry, as [`Readings`](super::Readings).
     pub const LATEST: &str = "/v1/sensors";
     /// `GET` with a [`SensorQuery`](super::SensorQuery), for a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.

@@ -1,4 +1,4 @@
-//! Each gauge's newest level, for the page. Entries with no level may have followed it, such as its battery's voltage.
+//! Each gauge's newest plausible level. Entries with no level may have followed it, such as its battery's voltage.
 //!
 //! Looking back through the log may read the disk, and finds nothing for a rain gauge. So what has been searched is
 //! remembered, and each request goes on with the search for only a moment.
@@ -25,7 +25,7 @@ const SEARCH_TIME: Duration = Duration::from_millis(50);
 pub(super) type Level = (u64, Option<f64>);
 
 /// What is known of all gauges.
-#[derive(Clone)]
+#[derive(Default)]
 pub(super) struct Search {
     /// In the roster's order.
     gauges: Vec<Gauge>,
@@ -51,29 +51,21 @@ struct Gauge {
 }
 
 impl Search {
-    pub(super) fn new(sensors: usize) -> Self {
-        Self { gauges: vec![Gauge::default(); sensors], size: 0, unswept: Vec::new() }
-    }
-
-    /// Takes in the gauges that have been enrolled since.
-    pub(super) fn grow(&mut self, sensors: usize) {
+    /// Goes on for a moment, and gives what has been found for each of so many gauges.
+    pub(super) fn update(&mut self, log: &Reader, sensors: usize) -> Vec<Option<Level>> {
         self.gauges.resize(sensors.max(self.gauges.len()), Gauge::default());
-    }
-
-    /// Goes on for a moment, and gives what has been found for each gauge, and each one's interval.
-    pub(super) fn update(&mut self, log: &Reader) -> (Vec<Option<Level>>, Vec<Option<u32>>) {
         // The size is taken first, so that the gauges' last entries cover it.
         let size = log.size();
         step_back(&mut self.gauges, log);
         self.sweep(log, size);
         log.recall_backfills();
         let shown = |(sensor, gauge): (_, &Gauge)| {
-            let (overtaken, interval_s) = log.newest_and_interval(SensorId(sensor));
+            let (overtaken, _) = log.newest_and_interval(SensorId(sensor));
             let overtaken = overtaken.as_ref().and_then(time_and_level);
             let is_better = has_level(&overtaken) || !has_level(&gauge.newest);
-            (overtaken.filter(|_| is_better).or(gauge.newest), interval_s)
+            overtaken.filter(|_| is_better).or(gauge.newest)
         };
-        (0..).zip(&self.gauges).map(shown).unzip()
+        (0..).zip(&self.gauges).map(shown).collect()
     }
 
     fn sweep(&mut self, log: &Reader, size: u64) {
@@ -91,7 +83,10 @@ impl Search {
                 for (index, entry) in
                     (start..).zip(&excerpt.entries).filter(|(_, entry)| entry.has_readings())
                 {
-                    self.gauges[entry.sensor().index()].take_level(index, entry);
+                    // The log may have a gauge that was enrolled a moment ago.
+                    if let Some(gauge) = self.gauges.get_mut(entry.sensor().index()) {
+                        gauge.take_level(index, entry);
+                    }
                 }
                 stretch.end = start;
             }
@@ -164,7 +159,7 @@ fn has_level(reading: &Option<Level>) -> bool {
 
 fn time_and_level(entry: &Entry) -> Option<Level> {
     let level_of = |reading: Reading| {
-        let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
+        let level = reading.measurements.iter().find(|it| it.kind == Kind::LEVEL && it.is_plausible());
         (reading.time_ms, level.map(|level| level.to_f64()))
     };
     // Of equals, this takes the last.

@@ -20,7 +20,7 @@ use super::recency::Recency;
 use super::{Api, NodeStatus};
 use crate::Condition;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(super) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "operate", responses(

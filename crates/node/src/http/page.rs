@@ -1,9 +1,9 @@
 //! The operators' page. Its files are in `crates/node/page`, and are built into the program.
 //!
-//! The page asks for everything by relative paths, and only reads. Its two documents here are its own, and
-//! no part of the API. Neither involves the protocol's thread.
+//! The page asks for everything by relative paths, and only reads. Its documents are its own, and
+//! no part of the API. None involves the protocol's thread.
 
-use std::sync::{Arc, PoisonError};
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -12,23 +12,23 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
 
-use super::Api;
-use super::failure::Answer;
-use super::levels::Level;
-use super::recency::Recency;
+use super::{Api, river};
 
 /// The page itself, for the path `/`.
 pub const INDEX: &str = include_str!("../../page/index.html");
 
-const FILES: [(&str, &str); 11] = [
+const FILES: [(&str, &str); 14] = [
+    ("/page/alerts.js", include_str!("../../page/alerts.js")),
     ("/page/attention.js", include_str!("../../page/attention.js")),
     ("/page/canvas.js", include_str!("../../page/canvas.js")),
     ("/page/chart.js", include_str!("../../page/chart.js")),
     ("/page/dag.js", include_str!("../../page/dag.js")),
     ("/page/icon.svg", include_str!("../../page/icon.svg")),
+    ("/page/list.js", include_str!("../../page/list.js")),
     ("/page/main.js", include_str!("../../page/main.js")),
+    ("/page/map.js", include_str!("../../page/map.js")),
     ("/page/nodes.js", include_str!("../../page/nodes.js")),
-    ("/page/river.js", include_str!("../../page/river.js")),
+    ("/page/profile.js", include_str!("../../page/profile.js")),
     ("/page/style.css", include_str!("../../page/style.css")),
     ("/page/summary.js", include_str!("../../page/summary.js")),
     ("/page/words.js", include_str!("../../page/words.js")),
@@ -37,19 +37,10 @@ const FILES: [(&str, &str); 11] = [
 /// The roster, without its keys.
 #[derive(Serialize)]
 struct Valley<'a> {
-    /// Each node's URL and kilometre.
-    nodes: Vec<(&'a str, f64)>,
-    /// Each sensor's name and kilometre.
-    sensors: Vec<(&'a str, f64)>,
-}
-
-/// What the picture needs of the log, in a fraction of the bytes that the API's readings take.
-#[derive(Serialize)]
-struct Levels {
-    /// For each sensor: its newest level and that reading's time, or else the time of its newest reading.
-    sensors: Vec<Option<Level>>,
-    /// For each sensor: the usual seconds between its readings, once that is known.
-    intervals: Vec<Option<u32>>,
+    /// Each node's URL and kilometre, and whether the first roster had it.
+    nodes: Vec<(&'a str, f64, bool)>,
+    /// Each sensor's name, kilometre, latitude and longitude.
+    sensors: Vec<(&'a str, f64, Option<f64>, Option<f64>)>,
 }
 
 /// Routes for the page's scripts, styles and icon.
@@ -80,25 +71,20 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     files()
         .route("/", get(async || file("index.html", INDEX)))
         .route("/page/valley.json", get(valley))
-        .route("/page/levels.json", get(levels))
+        .route("/page/river.json", get(river::overview))
+        .route("/page/hydrograph.json", get(river::hydrograph))
 }
 
 async fn valley(State(api): State<Arc<Api>>) -> Response {
     let roster = api.roster();
-    let nodes = roster.nodes().iter().map(|node| (node.http.as_str(), node.km)).collect();
-    let sensors = roster.sensors().iter().map(|sensor| (sensor.name.as_str(), sensor.km)).collect();
+    let founders = roster.directory().seated().iter().map(|&number| roster.directory().is_founder(number));
+    let nodes = roster
+        .nodes()
+        .iter()
+        .zip(founders)
+        .map(|(it, is_founder)| (it.http.as_str(), it.km, is_founder))
+        .collect();
+    let sensors =
+        roster.sensors().iter().map(|it| (it.name.as_str(), it.km, it.latitude, it.longitude)).collect();
     Json(Valley { nodes, sensors }).into_response()
-}
-
-async fn levels(State(api): State<Arc<Api>>, recency: Recency) -> Answer<Levels> {
-    api.end(recency).await?;
-    api.on_disk(|api| {
-        // The work is done on a copy, so that a read that hangs holds up no other request.
-        let mut search = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        search.grow(api.roster().sensors().len());
-        let (sensors, intervals) = search.update(&api.log);
-        *api.levels.lock().unwrap_or_else(PoisonError::into_inner) = search;
-        Ok(Json(Levels { sensors, intervals }))
-    })
-    .await
 }

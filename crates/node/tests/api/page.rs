@@ -21,11 +21,11 @@ fn every_file_of_the_page_is_built_in() {
 fn levels_come_from_the_sealed_log_and_only_while_serving() {
     let rig = Rig::serving();
     rig.submit(&[rig.reading(1, 1, 1250)], 30_000);
-    let expected = json!({ "sensors": [null, [1, 1.25], null], "intervals": [null, null, null] });
-    assert_eq!(decode::<Value>(rig.get("/page/levels.json")), (200, expected));
+    let (code, river) = decode::<Value>(rig.get("/page/river.json"));
+    assert_eq!((code, json!([0, 1, 2].map(|id| &river["gauges"][id][3]))), (200, json!([null, 1.25, null])));
 
     rig.script().status.phase = Phase::CatchingUp;
-    until(|| rig.get("/page/levels.json").status() == 503);
+    until(|| rig.get("/page/river.json").status() == 503);
 }
 
 /// Seals `entries`, and then so many readings of sensor 1's battery, each dated by its number.
@@ -41,7 +41,8 @@ fn seal_batteries(rig: &Rig, entries: &[Entry], numbers: std::ops::Range<u64>) {
 }
 
 fn level_of_sensor_1(rig: &Rig) -> Value {
-    decode::<Value>(rig.get("/page/levels.json")).1["sensors"][1].clone()
+    let gauge = &decode::<Value>(rig.get("/v1/gauges")).1["gauges"][1];
+    json!([gauge["time_ms"], gauge["values"]["level"]])
 }
 
 #[test]

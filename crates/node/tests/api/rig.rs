@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
 use tidewatch_proof::{
-    Entry, FreshProof, Hash, Head, Kind, LogState, Mark, Measurement, NodeId, NonceTree, Payload, Reading,
-    Receipt, SensorId, Valley,
+    Entry, FreshProof, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, NodeId, NonceTree, Payload,
+    Reading, Receipt, SensorId, Valley,
 };
 use tidewatch_protocol::{Engine, Input, Log, Phase, Proved, Refusal, Rejected, Status, Time, View, Wire};
 use tidewatch_store::{MemoryDisk, Owner, Store};
@@ -49,6 +49,7 @@ pub(crate) struct Script {
     proved: Option<Arc<Proved>>,
     /// If the log has marks. Without them it holds just what a test puts there, and the proofs of nonces are made up.
     marks: Option<LogState>,
+    pub(crate) log_time: LogTime,
     /// How often the engine has been handed a nonce.
     pub(crate) reminders: usize,
     pub(crate) refusal: Option<Refusal>,
@@ -70,18 +71,28 @@ impl Rig {
     }
 
     pub(crate) fn with_marks() -> Self {
-        let rig = Self::serving();
+        Self::with_marks_and(Config::default())
+    }
+
+    pub(crate) fn with_marks_and(config: Config) -> Self {
+        let rig = Self::start(config, Self::new_store);
         rig.script().marks = Some(LogState::default());
         rig
     }
 
     pub(crate) fn with(limits: Limits) -> Self {
-        Self::with_store(limits, |valley, disk| {
-            Store::create(disk, Owner::of(&valley.roster, NodeId(0))).unwrap()
-        })
+        Self::with_store(limits, Self::new_store)
+    }
+
+    fn new_store(valley: &Valley, disk: MemoryDisk) -> Store {
+        Store::create(disk, Owner::of(&valley.roster, NodeId(0))).unwrap()
     }
 
     pub(crate) fn with_store(limits: Limits, open: impl FnOnce(&Valley, MemoryDisk) -> Store) -> Self {
+        Self::start(Config { limits, ..Config::default() }, open)
+    }
+
+    fn start(config: Config, open: impl FnOnce(&Valley, MemoryDisk) -> Store) -> Self {
         let addresses = free_addresses(5).unwrap();
         let valley = Valley::with([7; 32], 4, 3, |file| {
             for (node, address) in file.nodes.iter_mut().zip(&addresses) {
@@ -90,7 +101,7 @@ impl Rig {
         });
         let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
         let coap = addresses[4];
-        let config = Config { limits, coap: Some(coap), data: std::env::temp_dir(), ..Config::new(address) };
+        let config = Config { http: address, coap: Some(coap), data: std::env::temp_dir(), ..config };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
         let store = open(&valley, disk.clone());
 
@@ -106,6 +117,7 @@ impl Rig {
             nonces_seen: 0,
             proved: None,
             marks: None,
+            log_time: LogTime::NONE,
             reminders: 0,
             refusal: None,
             waiting: vec![],
@@ -302,7 +314,8 @@ impl Engine for Scripted {
         let due = script.nonces.extract_if(.., |(_, came)| takes.is_some_and(|takes| *came + takes <= now));
         let tree = NonceTree::new(due.map(|(nonce, _)| nonce).collect());
         let nonces = tree.as_ref().map(NonceTree::root).unwrap_or_default();
-        let mark = Mark { round: script.status.sealed_round + 1, nonces, ..Mark::default() };
+        let mark =
+            Mark { round: script.status.sealed_round + 1, time: script.log_time, nonces, ..Mark::default() };
         if script.sealing {
             self.seal(&mut script, mark.clone())?;
         }

@@ -4,18 +4,21 @@ The other 999 are not started, so where a test needs them it rewrites the node's
 """
 
 import math
+import re
 import shutil
 import socket
 import statistics
 import subprocess
 import time
+from typing import Any
 
 import pytest
 from conftest import eventually, running
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 NODES, GAUGES = 1000, 4000
 SILENT_GAUGE, FLOODED_GAUGE = 1234, 3456
+MARKUP = "<img src=x onerror=fail()>"
 
 # Notes for each frame how long its scripts ran, and how many shapes they drew.
 METER = """
@@ -34,13 +37,15 @@ window.requestAnimationFrame = (paint) => request((at) => {
 (function everyFrame() { requestAnimationFrame(everyFrame); })();
 """
 
-RED_PIXELS_ALONG_THE_RIVER = """canvas => {
+AMBER_PIXELS = """canvas => {
   const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-  const red = [];
+  const found = [];
   for (let at = 0; at < data.length; at += 4) {
-    if (data[at] > 240 && data[at + 1] < 120) red.push((at / 4) % canvas.width);
+    if (data[at] > 240 && data[at + 1] > 170 && data[at + 2] < 100) {
+      found.push([(at / 4) % canvas.width, Math.floor(at / 4 / canvas.width)]);
+    }
   }
-  return red;
+  return found;
 }"""
 
 
@@ -93,21 +98,37 @@ def in_flood(status, protocol):
     status.update(waits={"count": 120, "p50_ms": 600, "p99_ms": 900})
 
 
-def serve_levels(route):
+def calm_river() -> dict[str, Any]:
     now = time.time()
-    sensors = [[int(now * 1000), round(2 + math.sin(id / 300 - now / 3), 3)] for id in range(GAUGES)]
-    sensors[SILENT_GAUGE][0] -= 3_600_000
-    sensors[FLOODED_GAUGE][1] = 2e30
-    route.fulfill(json={"sensors": sensors, "intervals": [2] * GAUGES})
+    gauges = [["on_time", 1, 2, round(1.9 + math.sin(id / 300 - now / 3), 3), 3] for id in range(GAUGES)]
+    rule = {"name": "banks", "condition": "level over 3 m", "severity": "Severe", "answer": "clear", "high": []}
+    return {"gauges": gauges, "rules": [rule], "status": "Actual", "fault": None, "is_reading_back": False}
+
+
+def serve_flood(route: Route) -> None:
+    river = calm_river()
+    river["gauges"][SILENT_GAUGE][:2] = "silent", 3600
+    river["gauges"][FLOODED_GAUGE][3] = 5000
+    river["rules"][0].update(answer="alert", high=[FLOODED_GAUGE], headline=MARKUP, instruction=MARKUP)
+    route.fulfill(json=river)
+
+
+def serve_places(route: Route) -> None:
+    valley = route.fetch().json()
+    for id, sensor in enumerate(valley["sensors"]):
+        sensor[2:] = 55 + math.sin(id / 300) / 20 + id % 7 / 200, id / 3000 - 2
+    valley["sensors"][FLOODED_GAUGE][0] = MARKUP
+    route.fulfill(json=valley)
 
 
 @pytest.fixture
 def flood(page, node):
     page.add_init_script(METER)
     rewrite_status(page, in_flood)
-    page.route("**/page/levels.json", serve_levels)
+    page.route("**/page/river.json", serve_flood)
+    page.route("**/page/valley.json", serve_places)
     open_page(page, node)
-    expect(page.locator("#gauges b")).to_have_text("3,999")
+    expect(page.locator("#verdict-title")).to_have_text("1 alert standing")
     return page
 
 
@@ -116,7 +137,7 @@ def test_a_node_alone_says_that_it_has_no_quorum(page, node):
     expect(page.locator("#banner")).to_contain_text("Waiting for a quorum")
     expect(page.locator("#margin b")).to_have_text("−666")
     expect(page.locator("#concerns")).to_contain_text("999 nodes silent")
-    expect(page.locator("#gauges .note")).to_contain_text("4,000 with no reading")
+    expect(page.locator("#verdict-title")).to_have_text("The river is unknown")
 
 
 def test_catching_up_shows_how_far_it_has_come(page, node):
@@ -137,61 +158,89 @@ def test_a_node_that_hangs_raises_the_banner(flood):
     flood.route("**/v1/status", lambda route: held.append(route))
     expect(flood.locator("#banner")).to_contain_text("No answer from the node")
     expect(flood.locator("#margin b")).to_have_text("?")
+    expect(flood.locator("#verdict")).to_contain_text("This view is not current")
     for route in held:
         route.abort()
 
 
-def test_a_name_is_shown_and_never_run(page, node):
-    name = "<img src=//elsewhere.example>"
-    page.route("**/valley.json", lambda route: route.fulfill(body=route.fetch().text().replace("gauge-7", name)))
-    open_page(page, node)
-    expect(page.locator("#margin b")).to_have_text("−666")
-    page.fill("#find", name)
-    expect(page.locator("#gauge-name")).to_contain_text(name)
+def test_names_and_wording_are_shown_and_never_run(flood: Page) -> None:
+    for place in ["#verdict-text", "#rules h3", "#rules p", "#rules button", "#rows b", "#gauge-name"]:
+        expect(flood.locator(place).first).to_contain_text(MARKUP)
+    expect(flood.locator("main img")).to_have_count(0)
 
 
-def test_one_gauge_in_4000_can_be_seen_and_chosen(flood):
-    expect(flood.locator("#concerns")).to_contain_text(f"1 gauge silentgauge-{SILENT_GAUGE}")
-    expect(flood.locator("#node-counts .silent b")).to_have_text("249")
-    expect(flood.locator("#highest")).to_contain_text(f"gauge-{FLOODED_GAUGE}")
-    river = flood.locator("#river")
-    red = eventually(lambda: river.evaluate(RED_PIXELS_ALONG_THE_RIVER))
-    assert max(red) - min(red) < 6
-    river.click(position={"x": statistics.mean(red), "y": river.bounding_box()["height"] - 26})
-    expect(flood.locator("#gauge-name")).to_contain_text(f"gauge-{SILENT_GAUGE} ")
-    river.press("ArrowRight")
-    expect(flood.locator("#gauge-name")).to_contain_text(f"gauge-{SILENT_GAUGE + 1} ")
+@pytest.mark.parametrize("picture", ["#map", "#profile"])
+def test_one_gauge_in_4000_can_be_seen_and_chosen(flood: Page, picture: str) -> None:
+    expect(flood.locator("#filters b")).to_have_text(["1", "1", "0", "4,000"])
+    expect(flood.locator("#crest")).to_contain_text("The node has not given")
+    flood.evaluate("new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)))")
+    canvas = flood.locator(picture)
+    xs, ys = zip(*eventually(lambda: canvas.evaluate(AMBER_PIXELS)), strict=True)
+    assert max(xs) - min(xs) < 12
+    canvas.click(position={"x": statistics.mean(xs), "y": statistics.mean(ys)})
+    expect(flood.locator("#gauge-name")).to_have_text(f"gauge-{SILENT_GAUGE}")
+    expect(flood.locator("#gauge-now")).to_contain_text("silent, 60 min ago")
+    flood.press("#profile", "ArrowRight")
+    expect(flood.locator("#gauge-name")).to_have_text(f"gauge-{SILENT_GAUGE + 1}")
 
 
-def test_the_figures_agree_with_the_picture(flood):
-    sensors = [[int(time.time() * 1000), 0.8]] * GAUGES
-    sensors[FLOODED_GAUGE] = [int(time.time() * 1000) - 600_000, 4.2]
-    levels = {"sensors": sensors, "intervals": [2] * GAUGES}
-    flood.route("**/page/levels.json", lambda route: route.fulfill(json=levels))
-    expect(flood.locator("#highest")).to_have_text(f"Highest: 4.20 m at gauge-{FLOODED_GAUGE}, 10 min ago")
+def test_the_nodes_figures_agree_and_the_flood_stays_in_sight(flood: Page) -> None:
+    flood.click("#to-equipment")
+    expect(flood.locator("#condition:visible")).to_have_text("1 alert standing")
+    expect(flood).to_have_title(re.compile("⚠ 1 alert standing"))
     expect(flood.locator("#margin .note")).to_contain_text("746 of 1,000 vote")
-    expect(flood.locator("#node-counts .signing b")).to_have_text("746")
-    expect(flood.locator("#node-counts .heard b")).to_have_text("0")
+    expect(flood.locator("#node-counts b")).to_have_text(["746", "0", "249", "5"])
 
 
-def test_a_gauge_is_judged_by_its_own_interval(flood: Page) -> None:
-    minutes_and_intervals = [(14, 900), (14, None), (20, 900), (32, 900), (5, 2)]
-    sensors = [[int(time.time() * 1000) - 60_000 * minutes, 1] for minutes, _ in minutes_and_intervals]
-    levels = {"sensors": sensors, "intervals": [interval for _, interval in minutes_and_intervals]}
-    flood.route("**/page/levels.json", lambda route: route.fulfill(json=levels))
-    expect(flood.locator("#gauges b")).to_have_text("2")
-    expect(flood.locator("#gauges .note")).to_contain_text("1 late · 2 silent")
+def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
+    calm = calm_river()
+    others, [rule] = calm["gauges"][1:], calm["rules"]
+    for change, title, tone in [
+        ({"gauges": [["silent", 9000, 2, 4.2, 3], *others]}, "High water", "bad"),
+        ({"gauges": [["silent", 9000, 2, 1.2, 3], *others]}, "Not all clear", "warn"),
+        ({"rules": []}, "No warning levels", ""),
+        ({"rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
+        ({"fault": "The rules cannot be run"}, "The river is unknown", "warn"),
+        ({}, "All clear", "good"),
+    ]:
+        flood.route("**/page/river.json", lambda route, _, river=calm | change: route.fulfill(json=river))
+        expect(flood.locator("#verdict-title")).to_have_text(title)
+        expect(flood.locator("#verdict")).to_have_attribute("data-tone", tone)
+    flood.route("**/page/river.json", lambda route: route.fulfill(status=503))
+    expect(flood.locator("#verdict-title")).to_have_text("The river is unknown")
 
 
-def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood):
+def test_a_week_of_a_gauge_is_reached_by_keyboard_on_a_phone_and_has_a_link(flood: Page) -> None:
+    def serve_week(route: Route) -> None:
+        is_first, is_week = "from=" not in route.request.url, "span_s=604800" in route.request.url
+        points = [[1, int(1000 * (time.time() - 200_000)), 1, 4.25]] if is_week and not is_first else []
+        route.fulfill(json={"points": points, "next": 9, "is_whole": not is_first})
+
+    flood.route("**/page/hydrograph.json*", serve_week)
+    flood.set_viewport_size({"width": 360, "height": 700})
+    flood.focus("#filters [name=all]")
+    for key in ["Tab", "ArrowDown", "Enter"]:
+        flood.keyboard.press(key)
+    expect(flood.locator("#chart")).to_be_in_viewport()
+    expect(flood.locator("#crest")).to_have_text("No readings in this span")
+    flood.get_by_role("button", name="Week").press("Enter")
+    flood.reload()
+    expect(flood.locator("#gauge-name")).to_have_text(f"gauge-{SILENT_GAUGE}")
+    expect(flood.locator("#crest")).to_contain_text("Highest 4.25 m")
+    assert flood.evaluate("document.documentElement.scrollWidth") == 360
+
+
+@pytest.mark.parametrize(("view", "least_shapes"), [("river", 500), ("equipment", NODES)])
+def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood, view, least_shapes):
     """The work is judged. The times are only printed, since the machine may be small and busy."""
+    flood.click(f"#to-{view}")
     flood.evaluate("frames_seen.clear()")
-    eventually(lambda: flood.wait_for_timeout(500) or flood.evaluate("frames_seen.size") >= 600)
+    eventually(lambda: flood.wait_for_timeout(500) or flood.evaluate("frames_seen.size") >= 300)
     frames = flood.evaluate("[...frames_seen.values()]")
     apart = [later["at"] - frame["at"] for frame, later in zip(frames, frames[1:])]
     painting = [frame["ms"] for frame in frames if frame["shapes"]]
     for name, times in [("from frame to frame", apart), ("painting", painting)]:
         cuts = statistics.quantiles(times, n=100, method="inclusive")
         print(f"{name}: p50 {cuts[49]:.1f} ms, p99 {cuts[98]:.1f} ms, worst {max(times):.1f} ms of {len(times)}")
-    assert NODES < max(frame["shapes"] for frame in frames) < GAUGES
-    assert flood.locator("*").count() < 300
+    assert least_shapes < max(frame["shapes"] for frame in frames) < GAUGES
+    assert flood.locator("*").count() < 500

@@ -4,17 +4,17 @@
 // the cost of a frame follows the window's width, and one flooded or dead gauge among 4,000 still shows.
 
 import { colour, dot, easel, grid, label, line, pointAt, progress, scale, ticks } from "./canvas.js";
-import { $, ago, freshness, metres } from "./words.js";
+import { $, describe, metres } from "./words.js";
 
 const [LEFT, RIGHT, TOP, BOTTOM] = [44, 8, 12, 38];
 const COLUMN_PX = 4;
 const COLUMN_PX_MAX = 22;
 const RISE_MS = 600;
-const AGES = { none: colour.line, fresh: colour.good, late: colour.warn, silent: colour.bad };
+const AGES = { unheard: colour.line, revoked: colour.line, on_time: colour.deep, late: `${colour.warn}88`, silent: colour.warn };
 const BEST_FIRST = Object.keys(AGES);
 
-export function river(view, choose) {
-  const canvas = $("#river");
+export function profile(view, choose) {
+  const canvas = $("#profile");
   const downstream = view.gauges.toSorted((a, b) => a.km - b.km);
   // A roster that gives no places is laid out in its own order.
   const hasPlaces = downstream.at(0)?.km !== downstream.at(-1)?.km;
@@ -37,8 +37,9 @@ export function river(view, choose) {
   function takeReadings() {
     const liars = new Set(view.status.protocol.equivocating_sensors);
     for (const column of columns) {
-      column.highest = column.gauges.reduce((a, b) => ((b.level ?? -Infinity) > (a.level ?? -Infinity) ? b : a));
-      const rank = (gauge) => BEST_FIRST.indexOf(freshness(gauge));
+      const over = column.gauges.filter((gauge) => gauge.isOver);
+      column.highest = (over.length ? over : column.gauges).reduce((a, b) => ((b.level ?? -Infinity) > (a.level ?? -Infinity) ? b : a));
+      const rank = (gauge) => BEST_FIRST.indexOf(gauge.state);
       column.worst = column.gauges.reduce((a, b) => (rank(b) > rank(a) ? b : a));
       column.hasLiar = column.gauges.some((gauge) => liars.has(gauge.id));
       column.from = shownLevel(column) ?? column.highest.level;
@@ -70,16 +71,18 @@ export function river(view, choose) {
     const y = scale(low, high, bed, TOP);
     grid(pen, ticks(low, high, height / 50), y, LEFT, width - RIGHT, "m");
     const water = pen.createLinearGradient(0, bed, 0, TOP);
-    [colour.deep, colour.water, colour.crest].forEach((shade, at) => water.addColorStop(at / 2.2, shade));
+    for (const [at, shade] of [colour.deep, colour.water, colour.crest].entries()) water.addColorStop(at / 2.2, shade);
     for (const column of columns) {
       const left = column.x - thickness / 2;
-      pen.fillStyle = AGES[freshness(column.worst)];
-      pen.fillRect(left, bed + 6, thickness, freshness(column.worst) === "fresh" ? 4 : 10);
+      pen.fillStyle = AGES[column.worst.state];
+      pen.fillRect(left, bed + 6, thickness, column.worst.isOverdue ? 10 : 4);
       if (column.level === null) continue;
       // Water that may have moved since is drawn grey.
-      const [top, isFresh] = [y(shownLevel(column, part)), !view.isStale && freshness(column.highest) === "fresh"];
+      const [top, isFresh] = [y(shownLevel(column, part)), !view.isStale && column.highest.state === "on_time"];
       pen.fillStyle = isFresh ? water : `${colour.dim}55`;
       pen.fillRect(left, top, thickness, bed - top);
+      pen.fillStyle = colour.bad;
+      if (column.highest.isOver) pen.fillRect(left, top, thickness, Math.max(Math.min(y(column.highest.warning), bed) - top, 5));
       pen.fillStyle = isFresh ? colour.crest : colour.dim;
       pen.fillRect(left, top, thickness, 1.5);
       if (column.hasLiar) dot(pen, column.x, top - 8, 4, colour.lie);
@@ -110,8 +113,6 @@ export function river(view, choose) {
     const column = columns.reduce((a, b) => (distance(b) < distance(a) ? b : a), columns[0]);
     return pointerY > canvas.clientHeight - BOTTOM ? column?.worst : column?.highest;
   }
-  const describe = (gauge) =>
-    `${gauge.name}, km ${gauge.km}\n${gauge.time === null ? "no reading" : `${metres(gauge.level)}, ${ago(gauge.age)}`}`;
   pointAt(canvas, gaugeAt, describe, choose);
   canvas.addEventListener("keydown", ({ key }) => {
     const next = downstream[downstream.indexOf(view.chosen) + { ArrowLeft: -1, ArrowRight: 1 }[key]];

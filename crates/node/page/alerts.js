@@ -1,0 +1,63 @@
+// How the river stands, in a line, and each rule that is not clear. The node runs the rules, and this only words them.
+
+import { $, ago, arrange, count, joined, make, metres, plural, write } from "./words.js";
+
+const GRAVEST_FIRST = ["Extreme", "Severe", "Moderate", "Minor", "Unknown"];
+const NAMED_MAX = 3;
+
+const isRaised = (rule) => rule.answer === "alert" && !rule.is_silence;
+const rank = (rule) => 10 * (2 - isRaised(rule) - (rule.answer === "alert")) + GRAVEST_FIRST.indexOf(rule.severity);
+const standing = (rules) => rules.filter((rule) => rule.answer !== "clear").sort((a, b) => rank(a) - rank(b));
+
+export function showVerdict(view) {
+  const [tone, title, ...sentences] = verdict(view);
+  $("#verdict").dataset.tone = tone;
+  $("#condition").dataset.tone = tone;
+  write("#verdict-title", title);
+  write("#condition", title);
+  write("#verdict-text", sentences.filter(Boolean).join(" "));
+  const trouble = view.isStale && $("#banner-title").textContent;
+  document.title = (tone === "bad" || tone === "warn" ? "⚠ " : "") + joined([title, trouble, view.status.valley]);
+}
+
+/** Green takes current news, a rule, every rule clear, and no gauge over its level or silent. */
+function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
+  const unknown = ["warn", "The river is unknown"];
+  if (!river) return isRiverOld ? [...unknown, "This node cannot say. Try another node's page."] : ["", "Reading the river"];
+  const old = isRiverOld && `This view is ${isStale ? "not current" : `from ${ago(performance.now() - riverAt)}`}, and the river may be higher.`;
+  const [over, silent] = [gauges.filter((it) => it.isOver), gauges.filter((it) => it.state === "silent")];
+  const silence = silent.length > 0 && `${plural(silent.length, "gauge")} silent.`;
+  const [raised, doubted] = [standing(river.rules).filter(isRaised), river.rules.filter((it) => it.answer === "unknown")];
+  if (raised.length || over.length) {
+    const worst = over.reduce((a, b) => (b.excess > a.excess ? b : a), over[0]);
+    const levels = worst && `${plural(over.length, "gauge")} over the warning level. The worst is ${worst.name}, ${metres(worst.excess)} over.`;
+    return ["bad", raised.length ? `${plural(raised.length, "alert")} standing` : "High water", old, levels, silence, river.fault];
+  }
+  if (old || river.fault) return [...unknown, old, river.fault];
+  if (!river.rules.length) return ["", "No warning levels", "Set `rules` in this node's config, or it cannot tell a flood.", silence];
+  if (river.is_reading_back) return ["", "No alerts so far", "The rules are still reading older entries.", silence];
+  if (silence || standing(river.rules).length) {
+    return ["warn", "Not all clear", "No gauge is known to be high.", doubted.length > 0 && `${plural(doubted.length, "rule")} cannot tell.`, silence];
+  }
+  return ["good", "All clear", "Every rule is clear, and no gauge is over its warning level or silent."];
+}
+
+export function showAlerts({ river, gauges, isRiverOld }, choose) {
+  if (!river) return;
+  const rules = standing(river.rules);
+  const clear = `${count(river.rules.length - rules.length)} of ${plural(river.rules.length, "rule")} ${isRiverOld ? "last seen " : ""}clear`;
+  const status = river.status !== "Actual" && `status: ${river.status}`;
+  write("#rules-note", river.rules.length ? joined([clear, status, river.is_reading_back && "reading back"]) : "This node has no rules");
+  const note = () => make("p", { className: "note" });
+  const cards = arrange($("#rules"), rules.map((rule) => rule.name), () => make("li", {}, make("h3"), make("p"), note(), make("div")));
+  rules.forEach((rule, at) => {
+    const [[title, advice, detail, named], isAlert] = [cards[at].children, rule.answer === "alert"];
+    cards[at].dataset.tone = isRaised(rule) ? "bad" : "warn";
+    write(title, isAlert ? (rule.headline ?? rule.name) : `Unknown: ${rule.name}`);
+    write(advice, (isAlert ? rule.instruction : rule.why) ?? "");
+    const severity = isAlert && rule.severity !== "Unknown" && rule.severity;
+    write(detail, joined([severity, rule.area, rule.condition, rule.high.length > 0 && `${plural(rule.high.length, "gauge")} now`]));
+    const high = rule.high.flatMap((id) => gauges[id] ?? []).sort((a, b) => b.excess - a.excess);
+    arrange(named, high.slice(0, NAMED_MAX), (gauge) => make("button", { onclick: () => choose(gauge) }, gauge.name));
+  });
+}

@@ -1,0 +1,58 @@
+//! Which gauges are on time, each by its own period.
+
+use std::collections::BTreeMap;
+
+use tidewatch_client::api::{Gauge, Gauges, Reporting};
+use tidewatch_proof::{Kind, Roster, SensorId, SensorRecord};
+use tidewatch_store::Reader;
+
+use crate::http::levels::Search;
+
+/// What a reading may be overdue by: once past its own time, and once past that of the next.
+const LATE_S: u64 = 10;
+const SILENT_S: u64 = 30;
+/// A date that is further ahead counts as silence: a wrong clock must not make a dead gauge look alive.
+const AHEAD_S_MAX: i64 = 60;
+/// The period of a gauge that has none in the roster, until the node has seen how often it reports.
+const USUAL_PERIOD_S: u32 = 900;
+
+pub(super) fn survey(search: &mut Search, log: &Reader, roster: &Roster, now_ms: u64) -> Gauges {
+    let levels = search.update(log, roster.sensors().len());
+    let describe = |(sensor, record): (SensorId, &SensorRecord)| {
+        let (overtaken, seen_s) = log.newest_and_interval(sensor);
+        let newest =
+            overtaken.or_else(|| log.latest_in_memory(sensor)).and_then(|entry| entry.readings().last());
+        let others = newest.iter().flat_map(|reading| &reading.measurements);
+        let others = others.filter(|it| it.kind != Kind::LEVEL && it.is_plausible());
+        let mut values = BTreeMap::from_iter(others.map(|it| (it.kind.to_string(), it.to_f64())));
+        let (time_ms, level) = levels[sensor.index()].unzip();
+        values.extend(level.flatten().map(|level| (Kind::LEVEL.to_string(), level)));
+
+        let period_s = record.period_s.map(u32::from).or(seen_s).unwrap_or(USUAL_PERIOD_S);
+        let age_s = time_ms.map(|then| ((i128::from(now_ms) - i128::from(then)) / 1_000) as i64);
+        let state = if record.is_active() { judge(age_s, period_s.into()) } else { Reporting::Revoked };
+        Gauge { sensor, name: record.name.clone(), state, period_s, time_ms, age_s, values }
+    };
+    Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }
+}
+
+fn judge(age_s: Option<i64>, period_s: u64) -> Reporting {
+    let Some(age_s) = age_s else { return Reporting::Unheard };
+    let waited_s = u64::try_from(age_s).unwrap_or(0);
+    if age_s < -AHEAD_S_MAX || waited_s > 2 * period_s + SILENT_S {
+        Reporting::Silent
+    } else if waited_s > period_s + period_s / 5 + LATE_S {
+        Reporting::Late
+    } else {
+        Reporting::OnTime
+    }
+}
+
+#[test]
+fn a_gauge_is_late_after_one_missed_reading_and_silent_after_two_or_with_a_clock_far_ahead() {
+    use Reporting::{Late, OnTime, Silent};
+    let states = |period_s, ages: [i64; 6]| ages.map(|age_s| judge(Some(age_s), period_s));
+    let expected = [Silent, OnTime, OnTime, Late, Late, Silent];
+    assert_eq!(states(900, [-61, -60, 1_090, 1_091, 1_830, 1_831]), expected);
+    assert_eq!(states(2, [-61, -60, 12, 13, 34, 35]), expected);
+}

@@ -1,0 +1,84 @@
+//! The river, for duty officers: how each gauge is reporting, and what the rules say.
+//!
+//! Nothing runs, and nothing is kept, until somebody asks. The `surveyor` then works on a thread of its own.
+
+mod gauges;
+mod hydrograph;
+mod metrics;
+mod overview;
+mod rules;
+mod surveyor;
+
+use std::sync::Arc;
+
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use tidewatch_client::api::{Gauges, GaugesQuery, Problem, path};
+use tidewatch_proof::LogTime;
+use tidewatch_store::{ReadError, Reader};
+use tokio::time::timeout;
+
+pub(super) use self::hydrograph::hydrograph;
+use self::surveyor::Form;
+pub(super) use self::surveyor::Surveyor;
+use super::Api;
+use super::failure::{Failure, NoQuery};
+use super::metrics::OPEN_METRICS;
+use super::recency::Recency;
+
+/// How each gauge is reporting
+///
+/// Each is judged by its own period. The answer has no proof.
+#[utoipa::path(get, path = path::GAUGES, tag = "read", params(GaugesQuery), responses(
+    (status = 200, description = "The gauges", body = Gauges),
+    (status = 400, description = "A parameter is wrong", body = Problem),
+    (status = 503, description = "The node's log may be old, or it is too busy", body = Problem),
+))]
+pub(super) async fn list_gauges(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<GaugesQuery>, QueryRejection>,
+    recency: Recency,
+) -> Result<Response, Failure> {
+    let Query(GaugesQuery { overdue }) = query?;
+    api.end(recency).await?;
+    api.survey(Form::List { overdue }).await
+}
+
+/// Metrics of each gauge and each rule
+///
+/// Every node has the same, so scrape two or three. While a node's log may be old, none of its rules is `clear`.
+#[utoipa::path(get, path = "/metrics/river", tag = "operate", responses(
+    (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
+    (status = 400, description = "It takes no parameters", body = Problem),
+    (status = 503, description = "The node is not serving, or is too busy", body = Problem),
+))]
+pub(super) async fn river_metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Response, Failure> {
+    api.seal()?;
+    let is_current = api.end(Recency::Current).await.is_ok();
+    api.survey(Form::Metrics { is_current }).await
+}
+
+pub(super) async fn overview(State(api): State<Arc<Api>>, recency: Recency) -> Result<Response, Failure> {
+    api.end(recency).await?;
+    api.survey(Form::Overview).await
+}
+
+impl Api {
+    async fn survey(&self, form: Form) -> Result<Response, Failure> {
+        let asking = timeout(self.disk_wait(), self.surveyor.ask(self.roster(), form));
+        let body = asking.await.map_err(|_| Failure::slow_disk())?.ok_or_else(Failure::busy)?;
+        let media_type = if matches!(form, Form::Metrics { .. }) { OPEN_METRICS } else { "application/json" };
+        // The answer is copied, so that its memory is charged to the client.
+        Ok(([(CONTENT_TYPE, media_type)], body.to_string()).into_response())
+    }
+}
+
+/// Where the log stood so many seconds before its newest mark, if it has a time.
+fn index_before(log: &Reader, seconds: u64) -> Result<Option<u64>, ReadError> {
+    let newest = log.newest_mark().map_or(LogTime::NONE, |(_, mark)| mark.time);
+    let then =
+        newest.seconds().and_then(|now| LogTime::new(newest.era(), now.saturating_sub(seconds).max(1)));
+    then.map(|then| log.index_at(then)).transpose()
+}

@@ -1,0 +1,112 @@
+//! The rules, the metrics and the charts that a node makes of its own log.
+
+use std::time::UNIX_EPOCH;
+
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+use tidewatch_node::Config;
+use tidewatch_proof::{Entry, LogTime, Pack, Payload, Reading, SensorId};
+
+use crate::rig::{Rig, decode, until};
+
+const RULES: &str = "sender = 'a@b'
+[[rule]]\nname = 'weir'\ngauges = { gauge-1 = 1 }\nkind = 'level'\nabove = 2.5\nclear = 2\n
+[[rule]]\nname = 'ford'\ngauges = { gauge-2 = 2 }\nkind = 'level'\nabove = 3";
+
+pub(crate) fn with_rules() -> (Rig, NamedTempFile) {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, RULES).unwrap();
+    (Rig::with_marks_and(Config { rules: Some(file.path().into()), ..Config::default() }), file)
+}
+
+fn now_s() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+fn reading(sensor: u32, number: u64, time_s: u64, value: &str) -> Reading {
+    let measurements = vec![value.parse().unwrap()];
+    Reading { sensor: SensorId(sensor), number, time_ms: 1_000 * time_s, measurements }
+}
+
+fn seal(rig: &Rig, time_s: u64, entries: Vec<Entry>) {
+    let mut script = rig.script();
+    (script.log_time, script.waiting) = (LogTime::new(0, time_s).unwrap(), entries);
+    drop(script);
+    until(|| rig.script().waiting.is_empty());
+}
+
+fn report(rig: &Rig, sensor: u32, number: u64, time_s: u64, value: &str) {
+    seal(rig, time_s, vec![rig.sign(sensor, &Payload::Reading(reading(sensor, number, time_s, value)))]);
+}
+
+/// What the metrics give for each rule.
+fn states(rig: &Rig) -> Vec<String> {
+    let metrics = rig.get("/metrics/river").into_body().read_to_string().unwrap();
+    let set =
+        metrics.lines().filter(|line| line.starts_with("tidewatch_rule_state") && line.ends_with(" 1.0"));
+    set.map(|line| line.split('"').nth(3).unwrap().into()).collect()
+}
+
+#[test]
+fn the_first_look_finds_alerts_that_were_raised_long_before_it() {
+    let ((rig, _rules), now) = (with_rules(), now_s());
+    report(&rig, 2, 1, now - 86_400, "level=4.2");
+    report(&rig, 1, 1, now - 600, "level=2.6");
+    seal(&rig, now - 300, (1..17_000).map(|number| rig.reading(0, number, 0)).collect());
+    report(&rig, 1, 2, now, "level=2.2");
+    until(|| {
+        let states = states(&rig);
+        assert!(!states.contains(&"clear".into()));
+        states == ["alert", "alert"]
+    });
+}
+
+#[test]
+fn a_failed_sensor_hides_no_flood() {
+    let ((rig, _rules), now) = (with_rules(), now_s());
+    report(&rig, 1, 1, now - 2, "level=3.9");
+    report(&rig, 1, 2, now, "level=-7999");
+    let (_, river) = decode::<Value>(rig.get("/page/river.json"));
+    let found = [&river["gauges"][1][3], &river["gauges"][1][4], &river["rules"][0]["high"]];
+    assert_eq!(json!(found), json!([3.9, 2.5, [1]]));
+}
+
+#[test]
+fn rules_follow_their_file_and_are_not_clear_while_it_is_broken_or_the_node_is_cut_off() {
+    let ((rig, rules), now) = (with_rules(), now_s());
+    report(&rig, 1, 1, now, "level=1");
+    report(&rig, 2, 1, now, "level=1");
+    until(|| states(&rig) == ["clear", "clear"]);
+    std::fs::write(&rules, RULES.replace("above = 3", "abov = 3")).unwrap();
+    assert_eq!(states(&rig), ["unknown", "unknown"]);
+    assert!(decode::<Value>(rig.get("/page/river.json")).1["fault"].as_str().unwrap().contains("abov"));
+    std::fs::write(&rules, RULES.replace("above = 3", "above = 0.5")).unwrap();
+    until(|| states(&rig) == ["clear", "alert"]);
+    crate::read::cut_off(&rig);
+    assert_eq!(states(&rig), ["unknown", "alert"]);
+}
+
+#[test]
+fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    report(&rig, 1, 1, now - 100_000, "level=9");
+    let rows = ["level=1.5", "level=4.5", "level=0.5", "level=1.5"];
+    let rows = Vec::from_iter((2..).zip(rows).map(|(number, value)| reading(1, number, now, value)));
+    let network = rig.valley.roster.params().network;
+    seal(&rig, now, vec![rig.valley.sensors[1].sign(&network, &Pack::of_first(&rows).unwrap()).unwrap()]);
+    let (mut from, path) = (String::new(), "/page/hydrograph.json?sensor=1&span_s=86400");
+    let mut news = || {
+        let mut points = Vec::new();
+        until(|| {
+            let (_, part) = decode::<Value>(rig.get(&format!("{path}{from}")));
+            from = format!("&from={}", part["next"]);
+            points.extend(part["points"].as_array().unwrap().clone());
+            part["is_whole"] == true
+        });
+        points
+    };
+    assert_eq!(news(), [json!([1, 1_000 * now, 0.5, 4.5])]);
+    report(&rig, 1, 6, now + 1, "level=-7999");
+    report(&rig, 1, 7, now + 2, "level=2.5");
+    assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, 2.5])]);
+}
