@@ -6,18 +6,22 @@ const CONTROLS = [
   ["lie", "Add a liar"],
   ["snipe", "Set the sniper loose"],
   ["tamper", "Tamper with a gauge"],
+  ["revoke", "Revoke a key"],
+  ["replace", "Bring in a new node"],
   ["heal", "Heal everything"],
 ];
 
 const watched = Number(location.pathname.split("/")[2]);
 const make = (tag, properties) => Object.assign(document.createElement(tag), properties);
-const said = make("output", { textContent: "Do your worst: it may cost time, but never a saved reading." });
+// A new roster reloads the page, and the last words should outlast that.
+const said = make("output", { textContent: sessionStorage.said ?? "Do your worst: it may cost time, but never a saved reading." });
 
 async function order(what) {
   try {
     const body = JSON.stringify({ do: what, watched });
     const answer = await fetch("/orders", { method: "POST", headers: { "content-type": "application/json" }, body });
     said.textContent = (await answer.json()).said;
+    sessionStorage.said = said.textContent;
   } catch {
     said.textContent = "The demo does not answer. Is it still running?";
   }

@@ -22,6 +22,14 @@ pub(super) fn measure(km: f64, seconds: f64) -> Vec<Measurement> {
     ]
 }
 
+/// The latitude and longitude of a kilometre of the river, which meanders to the east.
+pub(super) fn place(km: f64) -> (f64, f64) {
+    let north_km = 5.0 * (km / 9.0).sin() + 1.6 * (km / 2.9).cos() - 0.08 * km;
+    let east_km = 0.75 * km + 1.5 * (km / 3.7).sin();
+    let rounded = |degrees: f64| (degrees * 1e5).round() / 1e5;
+    (rounded(55.0 + north_km / 111.0), rounded(-2.7 + east_km / 64.0))
+}
+
 /// The river deepens downstream, through pools and shallows.
 fn usual_level_m(km: f64) -> f64 {
     0.6 + 0.007 * km + 0.08 * (km / 4.0).sin() + 0.04 * (km / 1.3).sin()

@@ -53,15 +53,15 @@ impl Gauges {
     }
 
     /// Has some gauge sign its first number anew, with another level, and show it to every node.
-    /// Returns the gauge's name.
-    pub(super) fn tamper(&self) -> &str {
+    /// Returns the gauge and its name.
+    pub(super) fn tamper(&self) -> (SensorId, &str) {
         let sensor = SensorId(rand::random_range(SPARE_GAUGES..self.valley.sensors.len()) as u32);
         let lie = self.sign(sensor, 1, 0.0);
         for to in (0..).map(NodeId).take(self.scenario.nodes) {
             let request = Request::new(to, vec![lie.clone()], Duration::ZERO);
             tokio::spawn(self.http.submit(request).count());
         }
-        &self.valley.roster.sensors()[sensor.index()].name
+        (sensor, &self.valley.roster.sensors()[sensor.index()].name)
     }
 
     async fn report(self: Arc<Self>, sensor: SensorId, start: Instant) {

@@ -7,8 +7,9 @@ use anyhow::Result;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_client::Http;
-use tidewatch_proof::{NodeId, Params};
+use tidewatch_proof::{NodeId, Params, SensorId};
 
+use super::authority::Authority;
 use super::gauges::Gauges;
 use super::sniper::{FREEZE, Sniper};
 use super::terminal;
@@ -38,6 +39,12 @@ pub(super) enum Order {
         watched: NodeId,
     },
     Tamper,
+    /// Revoke the key of the gauge that was last tampered with, or else of any.
+    Revoke,
+    /// Give the seat of another node than the watched one to a new node.
+    Replace {
+        watched: NodeId,
+    },
     Heal,
 }
 
@@ -50,6 +57,8 @@ pub(super) struct Outcome {
 pub(super) struct Mischief {
     fleet: Fleet,
     gauges: Arc<Gauges>,
+    authority: Authority,
+    tampered: Option<SensorId>,
     faults: Faults,
     nodes: usize,
     /// The nodes beyond a quorum.
@@ -73,12 +82,29 @@ pub(super) fn acts(scenario: &Scenario) -> Vec<Option<Act>> {
 
 impl Mischief {
     /// Starts the nodes.
-    pub(super) fn start(scenario: &Scenario, mut fleet: Fleet, gauges: Arc<Gauges>) -> Result<Self> {
+    pub(super) fn start(
+        scenario: &Scenario,
+        mut fleet: Fleet,
+        gauges: Arc<Gauges>,
+        authority: Authority,
+    ) -> Result<Self> {
         let faults = Faults::default();
         fleet.align(&faults)?;
         let (nodes, spare) = (scenario.nodes, scenario.nodes - gauges.quorum());
         let liars = liars(scenario).collect();
-        Ok(Self { fleet, gauges, faults, nodes, spare, liars, lying: 0, sniper: None, frozen: Vec::new() })
+        Ok(Self {
+            fleet,
+            gauges,
+            authority,
+            tampered: None,
+            faults,
+            nodes,
+            spare,
+            liars,
+            lying: 0,
+            sniper: None,
+            frozen: Vec::new(),
+        })
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Result<Outcome> {
@@ -87,10 +113,16 @@ impl Mischief {
             Order::Cut => self.cut(),
             Order::Lie => self.add_liar(),
             Order::Snipe { watched } => self.set_sniper_loose(watched),
-            Order::Tamper => format!(
-                "{} signed a second payload for a number. The log keeps the first.",
-                self.gauges.tamper()
-            ),
+            Order::Tamper => {
+                let (sensor, name) = self.gauges.tamper();
+                self.tampered = Some(sensor);
+                format!("{name} signed a second payload for a number. The log keeps the first.")
+            }
+            Order::Revoke => self.authority.revoke(self.tampered)?,
+            Order::Replace { watched } => {
+                let node = self.ids().filter(|it| *it != watched && !self.liars.contains(it)).last();
+                self.authority.replace(node.unwrap_or(watched), &mut self.fleet, &self.faults)?
+            }
             Order::Heal => self.heal(),
         };
         self.fleet.align(&self.faults)?;
@@ -101,6 +133,7 @@ impl Mischief {
 
     /// A node that ends unasked, as by the user's own `kill`, stays down until the valley is healed.
     pub(super) fn watch_over_nodes(&mut self) -> Result<()> {
+        self.authority.tend(&mut self.fleet)?;
         for death in self.fleet.deaths()? {
             terminal::say(&format!(">> Node {} has ended, with {}", death.node, death.last_words));
             self.begin(Effect::Kill, vec![death.node]);

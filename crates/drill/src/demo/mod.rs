@@ -3,6 +3,7 @@
 //! The nodes are a drill's, behind its shim. The `gauges` report a `flood`, the `server` shows any node's
 //! page with controls added, and the main thread carries out their orders as `mischief`.
 
+mod authority;
 mod flood;
 mod gauges;
 mod mischief;
@@ -10,17 +11,19 @@ mod server;
 mod sniper;
 mod terminal;
 
-use std::path::PathBuf;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use tidewatch_client::{Http, Reader, SealCache};
-use tidewatch_node::Layout;
+use tidewatch_node::{Config, Layout};
 use tidewatch_proof::{NodeId, RosterFile, SensorId};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use self::authority::Authority;
 use self::gauges::Gauges;
 use self::mischief::Mischief;
 use crate::run::{Fleet, Interrupt, Machines, Scratch};
@@ -67,21 +70,25 @@ pub fn run(options: &Options) -> Result<()> {
         Layout::new(&folder).write_sensor(SensorId(id), secret)?;
     }
     std::fs::write(folder.join("rules.toml"), include_str!("rules.toml"))?;
+    std::fs::write(folder.join("river.toml"), include_str!("river.toml"))?;
+    (0..options.nodes).try_for_each(|node| give_rules(&folder, NodeId(node)))?;
 
     let roster = Arc::new(valley.roster.clone());
-    let (http, seals) = (Http::new(roster.clone()), Arc::new(SealCache::new(roster.clone())));
+    let seals = Arc::new(SealCache::new(roster.clone()));
+    let http = Http::new(roster.clone()).following(&seals);
+    let authority = Authority::new(&scenario, valley.clone(), machines, seals.clone());
     let gauges = Arc::new(Gauges::new(&scenario, valley, http.clone(), seals.clone()));
-    let mut mischief = Mischief::start(&scenario, fleet, gauges.clone())?;
+    let mut mischief = Mischief::start(&scenario, fleet, gauges.clone(), authority)?;
     let (orders, mut given) = mpsc::channel(1);
     // The page asks for old readings in an outage, and its headers are not passed on.
     let page = runtime.block_on(server::spawn(options.port, http.clone().taking_old_answers(), orders))?;
     terminal::welcome(options, &scenario, page, &folder)?;
     runtime.spawn(gauges.run());
-    let narrator = runtime.spawn(terminal::narrate(Reader::new(http.clone(), seals, NodeId(0))));
+    let narrator = runtime.spawn(terminal::narrate(Reader::new(http.clone(), seals.clone(), NodeId(0))));
 
     while interrupt.check().is_ok() {
         mischief.watch_over_nodes()?;
-        mischief.snipe(&http, roster.params())?;
+        mischief.snipe(&http, seals.roster().params())?;
         if let Ok(Some((order, reply))) = runtime.block_on(timeout(TICK, given.recv())) {
             reply.send(mischief.obey(order)?).ok();
         }
@@ -104,8 +111,18 @@ fn scenario(options: &Options) -> Result<Scenario> {
     Ok(Scenario::parse(&text, &Overrides::default())?)
 }
 
+/// Has a node's page show the rules for the river.
+fn give_rules(folder: &Path, node: NodeId) -> Result<()> {
+    let path = std::path::absolute(Layout::new(folder).config(node))?;
+    Ok(Config { rules: Some("../river.toml".into()), ..Config::load(&path)? }.save(&path)?)
+}
+
 fn name_places(roster: &mut RosterFile) {
     roster.name = "Demo valley".into();
+    for sensor in &mut roster.sensors {
+        (sensor.latitude, sensor.longitude) = Some(flood::place(sensor.km)).unzip();
+    }
+    roster.sensors[SPARE_GAUGES..].iter_mut().for_each(|sensor| sensor.period_s = NonZeroU32::new(2));
     for (id, sensor) in roster.sensors[..SPARE_GAUGES].iter_mut().enumerate() {
         sensor.name = format!("spare-{id}");
     }

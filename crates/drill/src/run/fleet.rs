@@ -130,7 +130,7 @@ impl Fleet {
     }
 
     /// Lays out a node that is to join. The next [`Fleet::align`] starts it.
-    pub(super) fn add_newcomer(
+    pub(crate) fn add_newcomer(
         &mut self,
         first: &Roster,
         newcomer: &Newcomer,
@@ -142,7 +142,7 @@ impl Fleet {
     }
 
     /// Kills the nodes that have left. A blank node may then know no live peer, so all are given the new roster.
-    pub(super) fn release_leavers(&mut self, roster: &Roster, vacated: &[NodeId]) -> io::Result<()> {
+    pub(crate) fn release_leavers(&mut self, roster: &Roster, vacated: &[NodeId]) -> io::Result<()> {
         if roster.params().seated_in == roster.params().epoch {
             let draft = self.layout.roster().with_extension("new");
             fs::write(&draft, roster.to_toml())?;

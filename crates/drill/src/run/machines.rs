@@ -88,7 +88,7 @@ impl Machines {
     }
 
     /// The two addresses that a site's nodes take in turn.
-    pub(super) fn addresses(&self, site: NodeId) -> [SocketAddr; 2] {
+    pub(crate) fn addresses(&self, site: NodeId) -> [SocketAddr; 2] {
         [self.addresses[site.index()], self.coap[site.index()]]
     }
 
@@ -105,7 +105,7 @@ impl Machines {
     }
 
     /// On every interface only if another machine must reach it: a machine's own name often means loopback to it.
-    pub(super) fn listen_at(&self, port: u16) -> SocketAddr {
+    pub(crate) fn listen_at(&self, port: u16) -> SocketAddr {
         let is_local = self.hosts.iter().all(|host| host.ip().is_loopback());
         (if is_local { self.addresses[self.here().start].ip() } else { Ipv4Addr::UNSPECIFIED.into() }, port)
             .into()

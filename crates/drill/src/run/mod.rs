@@ -35,6 +35,7 @@ use tidewatch_proof::{NodeId, Payload, Valley};
 use tokio::runtime::Runtime;
 
 use self::bulletin::Bulletin;
+pub(crate) use self::conductor::changes::enact;
 use self::conductor::{Authority, Conductor};
 pub use self::fleet::{Death, Fleet};
 pub use self::folder::Scratch;

@@ -7,8 +7,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE_S, eventually, running
-from playwright.sync_api import expect
+from conftest import PATIENCE_S, Demo, eventually, running
+from playwright.sync_api import Page, expect
 
 
 def press(page, control):
@@ -31,13 +31,16 @@ def process_state(pid):
 def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     page.goto(demo.url)
     margin, concerns, banner = page.locator("#margin b"), page.locator("#concerns"), page.locator("#banner")
-    expect(page.locator("#gauges b")).to_have_text("20")
+    expect(page.locator("#rows li", has_text=re.compile(r"\d m"))).to_have_count(20)
     expect(margin).to_have_text("2")
     expect(banner).to_be_hidden()
     assert "tidewatch_margin_nodes" in page.request.get(page.url + "metrics").text()
     page.fill("#find", "gauge-17")
+    page.press("#find", "Enter")
     expect(page.locator("#gauge-name")).to_contain_text("gauge-17")
-    expect(page.locator("#gauge-now")).to_contain_text(re.compile(r"level \d\.\d+ m · battery"))
+    expect(page.locator("#gauge-now")).to_contain_text(re.compile(r"\d\.\d+ m · "))
+    expect(page.locator("#kind option")).to_have_text(["level", "battery"])
+    page.click("#to-equipment")
 
     tampered = press(page, "Tamper with a gauge").split()[0]
     expect(concerns).to_contain_text(f"1 gauge signed two payloads{tampered}")
@@ -52,7 +55,7 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     expect(margin).to_contain_text("−")
     eventually(lambda: "STALE" in demo.printed())
     stuck_at = entries(page)
-    assert page.request.get(page.url + "page/levels.json", headers={"Cache-Control": "max-stale"}).ok
+    assert page.request.get(page.url + "page/river.json", headers={"Cache-Control": "max-stale"}).ok
 
     press(page, "Heal everything")
     expect(banner).to_be_hidden()
@@ -73,6 +76,21 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
 
     demo.process.terminate()
     expect(banner).to_contain_text("No answer from the node")
+
+
+def test_the_page_shows_a_flood_a_revoked_key_and_a_new_node(demo: Demo, page: Page) -> None:
+    page.goto(demo.url)
+    expect(page.locator("#verdict")).to_contain_text("over the warning level")
+    expect(page.locator("#rules h3").first).to_contain_text("The river is")
+    expect(page.locator("#crest")).to_contain_text("Highest")
+
+    revoked = press(page, "Revoke a key").split()[0]
+    expect(page.locator("#concerns")).to_contain_text(f"1 gauge with a revoked key{revoked}")
+    expect(page.locator("#rows li", has_text="key revoked")).to_contain_text(revoked)
+    eventually(lambda: "Roster 2 is in force" in demo.printed())
+    press(page, "Bring in a new node")
+    expect(page.locator("#concerns")).to_contain_text("1 node new since the first rosternode 6")
+    expect(page.locator("#margin b")).to_have_text("2")
 
 
 def test_the_log_carries_on_while_the_sniper_freezes_nodes(demo, page):
@@ -102,8 +120,8 @@ def test_only_the_demos_own_page_can_give_orders(demo, page):
     eventually(lambda: "readings saved" in demo.printed())
     node = page.request.get(f"{demo.url}nodes/0/page/valley.json").json()["nodes"][0][0]
     page.goto(node)
-    expect(page.locator("#gauges b")).to_have_text("20")
-    expect(page.get_by_role("button")).to_have_count(0)
+    expect(page.locator("#rows li", has_text=re.compile(r"\d m"))).to_have_count(20)
+    expect(page.locator("#controls")).to_have_count(0)
     assert page.request.post(f"{node}/orders", data={"do": "cut"}).status == 404
     assert page.request.get(f"{node}/controls.js").status == 404
 

@@ -158,7 +158,11 @@ impl Conductor {
 }
 
 /// `say` is told of each step of `apply` as it begins.
-async fn enact(roster: &Roster, change: &SignedChange, say: impl Fn(Step)) -> Result<Arc<Roster>, String> {
+pub(crate) async fn enact(
+    roster: &Roster,
+    change: &SignedChange,
+    say: impl Fn(Step),
+) -> Result<Arc<Roster>, String> {
     let mut last = None;
     let mut tell = |it: &Progress| {
         if last.replace(it.step) != Some(it.step) {

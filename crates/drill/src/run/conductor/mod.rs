@@ -1,6 +1,6 @@
 //! The course of a drill on one machine: inject the faults, and then bring it to its [`ending`].
 
-mod changes;
+pub(super) mod changes;
 mod ending;
 
 use std::collections::BTreeMap;
