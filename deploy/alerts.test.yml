@@ -182,3 +182,43 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: tidewatch, instance: a }
             exp_annotations: { summary: "a has a wrong time of day, or none." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_rule_state{rule="ford", state="alert", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: RuleAlerting, eval_time: 10m, exp_alerts: [] }
+      - alertname: RuleAlerting
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, rule: ford }
+            exp_annotations: { summary: "The rule ford has raised an alert." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_rule_state{rule="ford", state="unknown", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: RuleUnknown, eval_time: 10m, exp_alerts: [] }
+      - alertname: RuleUnknown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, rule: ford }
+            exp_annotations: { summary: "The rule ford lacks the readings to tell a flood." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_gauge_silent{gauge="ford", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: GaugeSilent, eval_time: 10m, exp_alerts: [] }
+      - alertname: GaugeSilent
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, gauge: ford }
+            exp_annotations: { summary: "ford has missed two readings." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_rules_failing{instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: RiverUnseen, eval_time: 10m, exp_alerts: [] }
+      - alertname: RiverUnseen
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No node reports on the river, or none can run its rules." }

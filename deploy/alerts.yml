@@ -1,6 +1,28 @@
 # docs/operating.md says what each alarm means, and what to do. `page` should wake someone; `ticket` can wait.
 # Figures about the whole valley are medians over its nodes, which a third of them cannot bend by lying.
 groups:
+  - name: tidewatch-river
+    rules:
+      - alert: RuleAlerting
+        expr: max by (rule) (tidewatch_rule_state{state="alert"}) == 1
+        labels: { severity: page }
+        annotations: { summary: "The rule {{ $labels.rule }} has raised an alert." }
+      - alert: RuleUnknown
+        expr: min by (rule) (tidewatch_rule_state{state="unknown"}) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The rule {{ $labels.rule }} lacks the readings to tell a flood." }
+      - alert: GaugeSilent
+        expr: min by (gauge) (tidewatch_gauge_silent) == 1 unless on () ALERTS{alertname="ValleyStalled"}
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.gauge }} has missed two readings." }
+      - alert: RiverUnseen
+        expr: absent(tidewatch_rules_failing == 0)
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "No node reports on the river, or none can run its rules." }
+
   - name: tidewatch-valley
     rules:
       - alert: ValleyStalled
