@@ -26,7 +26,7 @@ static UPDATES: LazyLock<[Update; 2]> = LazyLock::new(|| {
     store.append(&log, &Vec::from_iter(log.iter().map(Entry::leaf))).expect("memory");
     store.publish(TRUTH.valley.seal(head(3, &log))).expect("memory");
     let (reader, interest) =
-        (store.reader(), Interest { sensors: SENSORS.into(), from: 1, since: 1, limit: 500 });
+        (store.reader(), Interest { sensors: SENSORS.into(), from: 1, start: 1, limit: 500 });
     let update = reader.newest_anchor().and_then(|anchor| reader.update(&interest, &anchor, None));
     [reader.opening(&SENSORS, None), update].map(|it| it.expect("the log has marks"))
 });

@@ -17,10 +17,10 @@ pub struct UpdateQuery {
     #[serde(deserialize_with = "by_commas")]
     #[cfg_attr(feature = "openapi", param(value_type = String, pattern = "^[0-9]+(,[0-9]+)*$"))]
     pub sensors: Vec<SensorId>,
-    /// The index after the cursor's mark. Without it, the answer is an opening at a mark before `since`.
+    /// The index after the cursor's mark. Without it, the answer is an opening at a mark before `start`.
     pub from: Option<u64>,
     /// The first index that is of use. It is `from` if left out, or else the log's end.
-    pub since: Option<u64>,
+    pub start: Option<u64>,
     /// About the most entries wanted: 2,048 at most.
     pub limit: Option<u32>,
     /// 32 random bytes, which the node gets sealed before it answers.
@@ -58,12 +58,18 @@ impl UpdateQuery {
     /// The longest that a node waits for an entry.
     pub const WAIT_MAX: Duration = Duration::from_secs(4);
 
+    /// Whether it names from one to so many sensors, by rising ids that a roster can have.
+    pub fn has_sensors_up_to(&self, most: usize) -> bool {
+        (1..=most).contains(&self.sensors.len())
+            && self.sensors.iter().chain([&SensorId::AUTHORITY]).is_sorted_by(|a, b| a < b)
+    }
+
     /// What follows the question mark of its URL.
     pub fn to_url_query(&self) -> String {
         let fields = [
             ("sensors", Some(Vec::from_iter(self.sensors.iter().map(ToString::to_string)).join(","))),
             ("from", self.from.map(|it| it.to_string())),
-            ("since", self.since.map(|it| it.to_string())),
+            ("start", self.start.map(|it| it.to_string())),
             ("limit", self.limit.map(|it| it.to_string())),
             ("nonce", self.nonce.map(|it| hex::encode(it.0))),
             ("wait", self.wait.then(|| "true".into())),

@@ -59,15 +59,15 @@ impl Cursor {
         self.sensors.iter().map(|(sensor, _)| *sensor)
     }
 
-    /// The cursor after an update, and what that has brought. Log time may leap before the index `since`.
+    /// The cursor after an update, and what that has brought. Log time may leap before the index `start`.
     ///
     /// **The entries are proved only if the update has [`Update::states`],** and those of earlier updates with them.
-    pub fn after(&self, update: &Update, since: u64) -> Result<(Self, Extract)> {
+    pub fn after(&self, update: &Update, start: u64) -> Result<(Self, Extract)> {
         let (tree, marks) = sealed_marks(&self.tree, update)?;
         let mut cursor = Self { tree, ..self.clone() };
         let (mut previous, mut entries) = (self.next().checked_sub(1), Vec::new());
         for ((index, mark), (_, entry)) in marks.iter().zip(&update.marks) {
-            if *index >= since && mark.previous != previous && !Update::is_step(cursor.time, mark.time) {
+            if *index >= start && mark.previous != previous && !Update::is_step(cursor.time, mark.time) {
                 return Err(Error::WrongMark);
             }
             previous = Some(*index);

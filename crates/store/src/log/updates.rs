@@ -28,7 +28,7 @@ pub struct Interest {
     /// The index after its cursor's mark.
     pub from: u64,
     /// It needs no steps of log time before this index.
-    pub since: u64,
+    pub start: u64,
     /// The update ends with the round in which it reaches about so many rows.
     pub limit: usize,
 }
@@ -59,7 +59,7 @@ impl Reader {
         (anchor, tree): &Anchor,
         fresh: Option<&FreshProof>,
     ) -> Result<Update, ReadError> {
-        let (&Interest { ref sensors, from, since, limit }, lookup) = (interest, &mut self.lookup());
+        let (&Interest { ref sensors, from, start, limit }, lookup) = (interest, &mut self.lookup());
         if from > *anchor || self.shared.view.lock().first_mark.is_none_or(|first| from <= first) {
             return Err(NotSealed);
         }
@@ -67,7 +67,7 @@ impl Reader {
         let active = Vec::from_iter(sensors.iter().copied().filter(|&sensor| tree.get(sensor).index >= from));
         let (mut entries, mut end) = self.merged(&active, from..(anchor + 1).min(from + span), limit)?;
         let (last, _) = lookup.first_mark(end - 1..anchor + 1).ok_or_else(|| lookup.failure())?;
-        let steps = steps_of_time(lookup, from.max(since), last, limit.div_ceil(ROWS_PER_MARK));
+        let steps = steps_of_time(lookup, from.max(start), last, limit.div_ceil(ROWS_PER_MARK));
         let (mut marks, last) = steps.ok_or_else(|| lookup.failure())?;
         while end < last {
             let rest = self.merged(&active, end..last, usize::MAX)?;

@@ -4,9 +4,10 @@ use std::fs;
 use std::net::SocketAddr;
 use std::process::Command;
 
+use tidewatch_client::api::{Nonce, UpdateQuery, Updated};
 use tidewatch_node::{Config, free_addresses};
 use tidewatch_proof::{
-    Entry, Kind, Measurement, Payload, Reading, Receipt, SensorId, SensorState, StateProof, merkle,
+    Cursor, Entry, Kind, Measurement, Payload, Reading, Receipt, SensorId, SensorState, StateProof, merkle,
 };
 
 use crate::harness::{Program, Site, eventually};
@@ -47,8 +48,11 @@ fn receipt(site: &Site, entry: Entry, proof: &[u8]) -> Receipt {
 
 /// What libcoap's client gets for these entries.
 fn post(site: &Site, address: SocketAddr, flags: &[&str], path: &str, entries: &[Entry]) -> Vec<u8> {
-    fs::write(site.path("request"), Vec::from_iter(entries.iter().flat_map(Entry::bytes).copied()))
-        .expect("room");
+    post_bytes(site, address, flags, path, &Vec::from_iter(entries.iter().flat_map(Entry::bytes).copied()))
+}
+
+fn post_bytes(site: &Site, address: SocketAddr, flags: &[&str], path: &str, body: &[u8]) -> Vec<u8> {
+    fs::write(site.path("request"), body).expect("room");
     fs::write(site.path("answer"), "").expect("room on the disk");
     let mut client = Command::new("coap-client-notls");
     client.args(["-m", "post", "-f", "request", "-o", "answer"]).args(flags).current_dir(site.path(""));
@@ -136,4 +140,34 @@ fn libcoaps_client_gets_a_mark_and_a_sensors_state() {
         StateProof { sensor: SensorId(5), state, path: path.as_chunks().0.to_vec(), mark: mark(rest) };
     proof.verify(&site.valley.roster).expect("it verifies");
     assert_eq!((last, index), (2, site.index(2)));
+}
+
+#[test]
+fn libcoaps_client_follows_two_gauges_in_blocks() {
+    let (site, addresses) = site();
+    crate::flapping::flood(&site, 5, 0..100);
+    site.submit(2, "level=1");
+    site.submit(3, "level=1");
+    let ask = |flags: &[&str], query: &UpdateQuery| {
+        let body = borsh::to_vec(query).unwrap();
+        let ask = || match borsh::from_slice(&post_bytes(&site, addresses[1], flags, "u", &body)) {
+            Ok(Updated::Update(update)) => Some(update),
+            _ => None,
+        };
+        eventually(|| format!("an answer to {query:?}"), ask)
+    };
+    let opening =
+        UpdateQuery { sensors: vec![SensorId(2), SensorId(5)], start: Some(0), ..UpdateQuery::default() };
+    let cursor = Cursor::open(&opening.sensors, &ask(&[], &opening)).unwrap();
+    for (byte, flags) in [(1, &[][..]), (2, &["-b", "256"])] {
+        let update = ask(
+            flags,
+            &UpdateQuery { from: Some(cursor.next()), nonce: Some(Nonce([byte; 32])), ..opening.clone() },
+        );
+        assert!(borsh::object_length(&update).unwrap() > 1_152, "it fits one datagram");
+        update.seal.verify(&site.valley.roster).unwrap();
+        assert!(update.states.is_some() && update.holder_of(&[byte; 32]).is_some());
+        let (_, extract) = cursor.after(&update, 0).unwrap();
+        assert_eq!(extract.entries.iter().filter(|it| it.entry.is_of_sensor()).count(), 101);
+    }
 }

@@ -77,8 +77,8 @@ impl Course {
 
     pub(super) fn query(&self, base: Option<&Cursor>, limit: u32) -> UpdateQuery {
         let (sensors, from) = (self.sensors.clone(), base.map(Cursor::next));
-        let since = self.next.filter(|_| self.next != from);
-        UpdateQuery { sensors, from, since, limit: from.and(Some(limit)), ..UpdateQuery::default() }
+        let start = self.next.filter(|_| self.next != from);
+        UpdateQuery { sensors, from, start, limit: from.and(Some(limit)), ..UpdateQuery::default() }
     }
 
     /// Drops what rests on one node's word. That includes an opening, since a liar would choose one from years ago.

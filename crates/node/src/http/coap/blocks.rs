@@ -20,6 +20,8 @@ const SHARED: usize = 4096;
 /// Beyond that, an address may have a few while all have fewer than so many. Past that the answer is 5.03.
 const OWN: usize = 4;
 const OPEN_MAX: usize = 2 * SHARED;
+/// The most bytes of all kept answers.
+const KEPT_BYTES_MAX: usize = 8 << 20;
 /// The option of RFC 9175 that tells one body's blocks from another's.
 const REQUEST_TAG: CoapOption = CoapOption::Unknown(292);
 
@@ -38,6 +40,8 @@ pub(super) struct Blocks {
 pub(super) struct Transfers {
     open: BTreeMap<(IpAddr, Option<SocketAddr>, [u8; 32]), Transfer>,
     swept_at: Duration,
+    /// Those of the answers that were kept then, and that have been since.
+    kept_bytes: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +52,8 @@ struct Transfer {
 }
 
 impl Block {
+    const FIRST_LARGEST: Self = Self(6);
+
     fn of(packet: &Packet, option: CoapOption) -> Option<Self> {
         let value = packet.get_first_option(option)?;
         Some(Self(value.iter().fold(0, |sum: u32, &byte| sum.saturating_mul(256) | u32::from(byte))))
@@ -79,15 +85,24 @@ impl Blocks {
     /// `None` for a request that has neither option.
     pub(super) fn of(packet: &Packet) -> Option<Self> {
         let [request, answer] = [CoapOption::Block1, CoapOption::Block2].map(|it| Block::of(packet, it));
-        request.or(answer)?;
-        let name = format!("{:?}", [CoapOption::UriPath, REQUEST_TAG].map(|it| packet.get_option(it)));
-        Some(Self { request, answer, name: blake3::hash(name.as_bytes()).into() })
+        request.or(answer).map(|_| Self { request, answer, name: name(packet) })
+    }
+
+    /// For a request whose answer is cut into blocks even if it has not asked for that.
+    pub(super) fn for_long_answer(packet: &Packet) -> Self {
+        let [request, answer] = [CoapOption::Block1, CoapOption::Block2].map(|it| Block::of(packet, it));
+        Self { request, answer: answer.or(Some(Block::FIRST_LARGEST)), name: name(packet) }
     }
 
     /// Whether the request needs no other to be understood.
     pub(super) fn is_whole(&self) -> bool {
         self.request.is_none_or(|block| block.0 < 7) && self.answer.is_none_or(|block| block.0 & !8 < 7)
     }
+}
+
+fn name(packet: &Packet) -> [u8; 32] {
+    let options = [CoapOption::UriPath, REQUEST_TAG].map(|it| packet.get_option(it));
+    blake3::hash(format!("{options:?}").as_bytes()).into()
 }
 
 impl Transfers {
@@ -144,7 +159,9 @@ impl Transfers {
         let is_cut = |block: &Block| sender.is_proved && packet.payload.len() > block.size();
         let Some(block) = blocks.answer.filter(is_cut) else { return };
         // With no room to keep it, the whole answer is of more use than none.
-        let Some(transfer) = self.find(now, sender.peer, blocks) else { return };
+        self.kept_bytes += if block.start() == 0 { packet.payload.len() } else { 0 };
+        let has_room = block.start() > 0 || self.kept_bytes <= KEPT_BYTES_MAX;
+        let Some(transfer) = self.find(now, sender.peer, blocks).filter(|_| has_room) else { return };
         let (_, whole) = transfer.answer.insert((code, std::mem::take(&mut packet.payload)));
         packet.payload.extend(whole.iter().skip(block.start()).take(block.size()));
         packet.add_option(CoapOption::Block2, block.value(block.start() + block.size() < whole.len()));
@@ -156,6 +173,8 @@ impl Transfers {
         if now >= self.swept_at + Duration::from_secs(1) {
             self.swept_at = now;
             self.open.retain(|_, transfer| now < transfer.used_at + LIFETIME);
+            self.kept_bytes =
+                self.open.values().flat_map(|it| &it.answer).map(|(_, bytes)| bytes.len()).sum();
         }
         let address = address_of(peer.ip());
         let key = (address, Some(peer), blocks.name);

@@ -6,10 +6,11 @@ use coap_lite::{
     CoapOption, ContentFormat, Header, MessageClass, MessageType, Packet, RequestType, ResponseType,
 };
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{Entry, FreshProof, Hash, NonceStep, Receipt, SensorId};
+use tidewatch_proof::{Entry, FreshProof, NonceStep, Receipt, SensorId};
 
 use super::admission::{Echo, Offer};
 use super::blocks::Blocks;
+use super::nonces::Question;
 use super::query::{Query, Subject};
 use super::short;
 use crate::http::failure::RETRY_AFTER_S;
@@ -121,17 +122,24 @@ impl Request {
         Some((Self::of(&packet, datagram.len()), refusal.map_or(Ok(packet), Err)))
     }
 
-    /// A well-formed request to `/n`, with its nonce and the index of a receipt whose path the sender has kept.
-    pub(super) fn parse_nonce(datagram: &[u8]) -> Option<(Self, Hash, Option<u64>)> {
+    /// A well-formed request to `/n` or `/u`, and what it asks for. Later blocks of an answer are not among them.
+    pub(super) fn parse_question(datagram: &[u8]) -> Option<(Self, Question)> {
         let packet = Packet::from_bytes(datagram).ok()?;
-        let (nonce, known_index) = (packet.payload[..].try_into().ok()?, known_index(&packet));
+        let question = match path(&packet)[..] {
+            [b"n"] => Question::Nonce(packet.payload[..].try_into().ok()?, known_index(&packet)),
+            [b"u"] => Question::Update(borsh::from_slice(&packet.payload).ok()?),
+            _ => return None,
+        };
         let is_request = packet.header.get_version() == 1
             && packet.header.code == MessageClass::Request(RequestType::Post)
             && matches!(packet.header.get_type(), MessageType::Confirmable | MessageType::NonConfirmable)
-            && path(&packet) == [b"n"]
             && refusal(&packet, datagram.len()).is_none()
             && Blocks::of(&packet).is_none_or(|blocks| blocks.is_whole());
-        is_request.then(|| (Self::of(&packet, datagram.len()), nonce, known_index))
+        let mut request = Self::of(&packet, datagram.len());
+        if let Question::Update(_) = question {
+            request.blocks = Some(Blocks::for_long_answer(&packet));
+        }
+        is_request.then_some((request, question))
     }
 
     fn of(packet: &Packet, bytes: usize) -> Self {
@@ -295,6 +303,7 @@ pub(super) fn purpose(
         [b"s"] => Resource::State,
         [b"l"] => Resource::Latest,
         [b"n"] => return error(ResponseType::BadRequest, "post a nonce of 32 bytes"),
+        [b"u"] => return error(ResponseType::BadRequest, "post the query for an update, in one block"),
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
     };
     if packet.header.code != MessageClass::Request(RequestType::Post) {
@@ -380,7 +389,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use tidewatch_firmware::{self as firmware, Verifier};
-    use tidewatch_proof::{Gap, Head, Payload, Valley, merkle};
+    use tidewatch_proof::{Gap, Hash, Head, Payload, Valley, merkle};
 
     use super::*;
 

@@ -42,7 +42,7 @@ pub fn step(log: &Reader, query: &UpdateQuery, archived: Option<Anchor>) -> Resu
     let update = match interest(query) {
         Some(it) => log.update(&it, &archived.map_or_else(|| log.anchor_from(it.from), Ok)?, None),
         None => {
-            let anchor = log.anchor_before(query.since.unwrap_or(u64::MAX)).or(archived);
+            let anchor = log.anchor_before(query.start.unwrap_or(u64::MAX)).or(archived);
             log.opening(&query.sensors, anchor.as_ref())
         }
     };
@@ -51,5 +51,5 @@ pub fn step(log: &Reader, query: &UpdateQuery, archived: Option<Anchor>) -> Resu
 
 fn interest(query: &UpdateQuery) -> Option<Interest> {
     let (from, limit) = (query.from?, query.limit.unwrap_or(u32::MAX).clamp(1, PAGE_ENTRIES_MAX) as usize);
-    Some(Interest { sensors: query.sensors.clone(), from, since: query.since.unwrap_or(from), limit })
+    Some(Interest { sensors: query.sensors.clone(), from, start: query.start.unwrap_or(from), limit })
 }

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use tidewatch_client::api::{Nonce, Side, UpdateQuery, Updated, path};
-use tidewatch_proof::{Point, SensorId, Update};
+use tidewatch_proof::{Point, Update};
 use tidewatch_store::{Anchor, Reader};
 use tokio::time::timeout;
 
@@ -35,8 +35,7 @@ pub(super) async fn updates(
 
 impl Api {
     pub(super) async fn update(self: &Arc<Self>, query: UpdateQuery) -> Result<Updated, Failure> {
-        let rises = query.sensors.iter().chain([&SensorId::AUTHORITY]).is_sorted_by(|a, b| a < b);
-        if !rises || !(1..=Update::SENSORS_MAX).contains(&query.sensors.len()) {
+        if !query.has_sensors_up_to(Update::SENSORS_MAX) {
             return Err(Failure::lasting(
                 StatusCode::BAD_REQUEST,
                 "`sensors` takes 1 to 256 rising ids below 2^20",
@@ -64,12 +63,12 @@ impl Api {
 
     /// The states that an archive has for this follower, if the folder has none as near.
     async fn archived_anchor(self: &Arc<Self>, query: &UpdateQuery) -> Result<Option<Anchor>, Failure> {
-        let (index, side) = match (query.from, query.since, self.log.floor()) {
+        let (index, side) = match (query.from, query.start, self.log.floor()) {
             (Some(from @ 1..), _, floor) if from < floor => (from, Side::After),
-            (None, Some(since @ 1..), 1..)
-                if self.paced(move |api| api.log.anchor_before(since).is_none()).await? =>
+            (None, Some(start @ 1..), 1..)
+                if self.paced(move |api| api.log.anchor_before(start).is_none()).await? =>
             {
-                (since, Side::Before)
+                (start, Side::Before)
             }
             _ => return Ok(None),
         };
