@@ -7,6 +7,7 @@
 
 pub mod address;
 mod bls;
+mod differ;
 mod entry;
 mod epoch;
 mod error;
@@ -36,6 +37,7 @@ mod update;
 mod valley;
 
 pub use bls::VoteSignature;
+pub use differ::Differ;
 pub use entry::{Entry, Gap, Payload, Reading, Signable};
 pub use epoch::{
     Authority, Change, ChangeText, Closing, Directory, Edition, Holder, HolderSecret, Order, Peer, Purpose,

@@ -187,8 +187,10 @@ impl Http {
         limit: u32,
     ) -> Result<(HeaderMap, api::Page), HttpError> {
         let path = format!("{}?from={from}&limit={limit}", path::LOG);
-        let (headers, body) = self.read(node, &path, PAGE_BYTES_MAX).await?;
-        Ok((headers, decode(&body)?))
+        let (headers, body) = self.read(node, &path, Form::binary(PAGE_BYTES_MAX)).await?;
+        let length_bytes = if is_binary(&headers) { size_of::<u32>() } else { 0 };
+        let page = page_decoder()(body.get(length_bytes..).unwrap_or_default(), is_binary(&headers))?;
+        Ok((headers, page))
     }
 
     /// The receipt of the entry at `index`.
@@ -241,10 +243,10 @@ impl Http {
 
     /// Has the node get a nonce sealed.
     pub async fn prove(&self, node: NodeId, nonce: &Hash) -> Result<FreshProof, HttpError> {
-        match self.get_proof(node, &path::NONCE.replace("{nonce}", &hex::encode(nonce))).await {
-            Err(HttpError::Status { status: 404, .. }) => Err(HttpError::OlderVersion),
-            answer => answer,
-        }
+        let path = path::NONCE.replace("{nonce}", &hex::encode(nonce));
+        let (headers, body) =
+            self.read(node, &path, Form::binary(PROOF_BYTES_MAX)).await.map_err(or_older)?;
+        if is_binary(&headers) { decode_binary(&body) } else { decode(&body) }
     }
 
     /// The next update for a light follower.
@@ -255,10 +257,8 @@ impl Http {
             _ => PAGE_BYTES_MAX,
         };
         let (place, path) = (self.place(node)?, format!("{}?{}", path::UPDATES, query.to_url_query()));
-        let answer: api::Updated = match self.get_at_most(node, &path, bytes_max).await {
-            Err(HttpError::Status { status: 404, .. }) => return Err(HttpError::OlderVersion),
-            bytes => decode_binary(&bytes?)?,
-        };
+        let answer: api::Updated =
+            decode_binary(&self.read(node, &path, Form::binary(bytes_max)).await.map_err(or_older)?.1)?;
         self.catch_up(&place, answer.epoch()).await;
         Ok(answer)
     }
@@ -276,7 +276,14 @@ impl Http {
     ) -> impl Future<Output = Result<(HeaderMap, Values<api::Page>), HttpError>> + use<> {
         let query = from.map(|from| format!("?from={from}")).unwrap_or_default();
         let path = format!("{}{query}", path::FOLLOW);
-        self.clone().values(Method::GET, node, path, Bytes::new(), Form::lines(PAGE_BYTES_MAX), decode)
+        self.clone().values(
+            Method::GET,
+            node,
+            path,
+            Bytes::new(),
+            Form::binary(PAGE_BYTES_MAX),
+            page_decoder(),
+        )
     }
 
     /// The JSON at any path of a node.
@@ -302,22 +309,21 @@ impl Http {
 
     /// The same, unless it is longer than this.
     pub async fn get_at_most(&self, node: NodeId, path: &str, bytes_max: usize) -> Result<Bytes, HttpError> {
-        Ok(self.read(node, path, bytes_max).await?.1)
+        Ok(self.read(node, path, Form::json(bytes_max)).await?.1)
     }
 
     async fn get_proof<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
-        decode(&self.read(node, path, PROOF_BYTES_MAX).await?.1)
+        decode(&self.read(node, path, Form::json(PROOF_BYTES_MAX)).await?.1)
     }
 
     async fn read(
         &self,
         node: NodeId,
         path: &str,
-        bytes_max: usize,
+        Form { media, bytes_max }: Form,
     ) -> Result<(HeaderMap, Bytes), HttpError> {
         let read = async {
-            let (headers, body) =
-                self.call(Method::GET, node, path, "application/json", Bytes::new()).await?;
+            let (headers, body) = self.call(Method::GET, node, path, media, Bytes::new()).await?;
             Ok((headers, collect(body, bytes_max).await?))
         };
         timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
@@ -338,14 +344,14 @@ impl Http {
             && entries.iter().all(|it| it.sensor() == entries[0].sensor());
         let answer = if is_run {
             let body = serde_json::to_vec(&api::Submission { entries }).unwrap_or_default();
-            http.values(Method::POST, to, path, body.into(), Form::lines(bytes_max), decode).boxed()
+            http.values(Method::POST, to, path, body.into(), Form::lines(bytes_max), |line, _| decode(line))
+                .boxed()
         } else {
             let body = Vec::from_iter(entries.iter().map(Entry::bytes)).concat();
             let mut frames = api::Frames::new(entries);
             let decode =
-                move |frame: &[u8]| frames.decode(frame).ok_or(HttpError::Malformed("a bad frame".into()));
-            http.values(Method::POST, to, path, body.into(), Form { media: api::BINARY, bytes_max }, decode)
-                .boxed()
+                move |frame: &[u8], _| frames.decode(frame).ok_or(HttpError::Malformed("a bad frame".into()));
+            http.values(Method::POST, to, path, body.into(), Form::binary(bytes_max), decode).boxed()
         };
         let lines = answer.map_ok(|(_, lines)| lines).try_flatten_stream();
         lines.scan((), |(), line| future::ready(line.ok())).boxed()
@@ -358,16 +364,19 @@ impl Http {
         path: String,
         body: Bytes,
         form: Form,
-        decode: impl FnMut(&[u8]) -> Result<T, HttpError> + Send + 'static,
+        decode: impl FnMut(&[u8], bool) -> Result<T, HttpError> + Send + 'static,
     ) -> Result<(HeaderMap, Values<T>), HttpError> {
         let place = self.place(node)?;
         let call = self.call(method, node, &path, form.media, body);
         let (headers, body) = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
-        let values =
-            stream::try_unfold((Pieces::new(body, form), decode), |(mut pieces, mut decode)| async move {
+        let is_binary = is_binary(&headers);
+        let values = stream::try_unfold(
+            (Pieces::new(body, is_binary, form.bytes_max), decode),
+            move |(mut pieces, mut decode)| async move {
                 let Some(piece) = pieces.next().await? else { return Ok(None) };
-                Ok(Some((decode(&piece)?, (pieces, decode))))
-            });
+                Ok(Some((decode(&piece, is_binary)?, (pieces, decode))))
+            },
+        );
         let source = Arc::new((self, place));
         let values = futures_util::TryStreamExt::and_then(values, move |value: T| {
             let source = source.clone();
@@ -538,6 +547,24 @@ async fn collect(body: Incoming, bytes_max: usize) -> Result<Bytes, HttpError> {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, HttpError> {
     serde_json::from_slice(bytes).map_err(|error| HttpError::Malformed(printable(&error.to_string())))
+}
+
+fn is_binary(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|media| media == api::BINARY)
+}
+
+/// Reads the frames of one answer, or else its JSON.
+fn page_decoder() -> impl FnMut(&[u8], bool) -> Result<api::Page, HttpError> {
+    let mut frames = api::PageFrames::default();
+    move |piece, is_binary| match is_binary {
+        true => frames.decode(piece).ok_or(HttpError::Malformed("a bad frame".into())),
+        false => decode(piece),
+    }
+}
+
+/// For a path that earlier releases lack.
+fn or_older(error: HttpError) -> HttpError {
+    if let HttpError::Status { status: 404, .. } = error { HttpError::OlderVersion } else { error }
 }
 
 fn decode_binary<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, HttpError> {

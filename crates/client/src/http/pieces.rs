@@ -17,18 +17,27 @@ pub(super) struct Form {
 pub(super) struct Pieces {
     body: Incoming,
     buffer: BytesMut,
-    form: Form,
+    is_binary: bool,
+    bytes_max: usize,
 }
 
 impl Form {
+    pub(super) fn json(bytes_max: usize) -> Self {
+        Self { media: "application/json", bytes_max }
+    }
+
+    pub(super) fn binary(bytes_max: usize) -> Self {
+        Self { media: api::BINARY, bytes_max }
+    }
+
     pub(super) fn lines(bytes_max: usize) -> Self {
         Self { media: api::LINES, bytes_max }
     }
 }
 
 impl Pieces {
-    pub(super) fn new(body: Incoming, form: Form) -> Self {
-        Self { body, buffer: BytesMut::new(), form }
+    pub(super) fn new(body: Incoming, is_binary: bool, bytes_max: usize) -> Self {
+        Self { body, buffer: BytesMut::new(), is_binary, bytes_max }
     }
 
     pub(super) async fn next(&mut self) -> Result<Option<BytesMut>, HttpError> {
@@ -38,7 +47,7 @@ impl Pieces {
                 return Ok(Some(piece));
             }
             searched = self.buffer.len();
-            if searched > self.form.bytes_max {
+            if searched > self.bytes_max {
                 return Err(HttpError::Malformed("a line is too long".into()));
             }
             let Some(frame) = self.body.frame().await else { return Ok(None) };
@@ -50,7 +59,7 @@ impl Pieces {
 
     /// The first piece, if all of it has come. No line ends within the first `searched` bytes.
     fn cut(&mut self, searched: usize) -> Option<BytesMut> {
-        if self.form.media == api::BINARY {
+        if self.is_binary {
             let (length, rest) = self.buffer.split_first_chunk()?;
             let length = rest.get(..u32::from_le_bytes(*length) as usize)?.len();
             return Some(self.buffer.split_to(size_of::<u32>() + length).split_off(size_of::<u32>()));

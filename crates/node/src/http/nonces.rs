@@ -9,13 +9,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{Nonce, Problem, path};
 use tidewatch_proof::{FreshProof, Hash, NonceStep, NonceTree};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::Api;
-use super::failure::{Answer, Failure, NoQuery};
+use super::failure::{Failure, NoQuery};
+use super::{Api, binary, wants_binary};
 use crate::bridge::{Bridge, ProofReceiver};
 use crate::condition::STALE_MS;
 
@@ -77,7 +79,8 @@ impl Api {
 
 /// Have a nonce sealed, to learn how far the log has come
 ///
-/// All that was saved before the nonce was drawn has a lower index than the mark in the answer.
+/// All that was saved before the nonce was drawn has a lower index than the mark in the answer. With
+/// `Accept: application/octet-stream` the answer is in Borsh.
 #[utoipa::path(get, path = path::NONCE, tag = "read",
     params(("nonce" = String, Path, description = "32 random bytes", pattern = "^[0-9a-fA-F]{64}$")),
     responses(
@@ -91,7 +94,9 @@ pub(super) async fn nonce(
     State(api): State<Arc<Api>>,
     nonce: Result<Path<Nonce>, PathRejection>,
     _: NoQuery,
-) -> Answer<FreshProof> {
-    let Path(Nonce(nonce)) = nonce?;
-    api.prove(nonce).await.map(Json)
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    let (Path(Nonce(nonce)), is_binary) = (nonce?, wants_binary(headers));
+    let proof = api.prove(nonce).await?;
+    Ok(if is_binary { binary(&proof) } else { Json(proof).into_response() })
 }
