@@ -81,3 +81,12 @@ We suspect the budget, since a flood is short of processor time for requests. It
 A budget that tells a slow valley from a lying home is what is needed.
 
 `survivors` did not stall again, but two runs cannot show that the fixes are why. The one that names the oldest missing slot, in `95a429e6`, is the likelier, and it has not landed because it fails `deep-queue`. It is slower than in 0.1.0 in any case, and `valley` still takes 11% more processor time.
+
+## After the first speed work
+
+The questions for 1,000 real nodes, none of which 100 nodes show:
+
+- Do the vector pairings bring `valley` below 0.1.0, and is a quicker pace worth its processor time?
+- Do the new budget of copies and the new parity keep a flood within 3 s?
+- What do 4,000 light followers cost?
+- Is the stall of `survivors` made by dismissing living authors?
