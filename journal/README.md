@@ -108,6 +108,7 @@ In the order of their writing: the later ones revise the earlier.
 | [encrypted-datagrams](encrypted-datagrams.md) | Can datagrams be encrypted for under 3% of a node's processor time? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
 | [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
+| [the-river-on-the-page](the-river-on-the-page.md) | Who runs the rules for the page, and what does a node pay for it? |
 | [margin-and-rosters](margin-and-rosters.md) | How many nodes can really be spared, and how does a wrong roster show itself? |
 
 ## Testing
