@@ -103,6 +103,8 @@ impl Mempool {
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
         let run = self.runs.get(entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
+        // Entries behind a hole wait for this one, and must not keep it out.
+        let held = run.filter(|_| entry.follows(reach)).map_or(held, |run| run.place_after(reach));
         let room = if self.len < MEMPOOL_ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
         let early = EARLY_ENTRIES_MAX * entry.reading_count().max(1) as u64;
         if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
@@ -226,6 +228,20 @@ mod tests {
             Vec::from_iter(picked.iter().map(|entry| entry.sensor().0))
         };
         assert_eq!([pick(), pick(), pick()], [[1, 2], [0, 1], [0, 2]]);
+    }
+
+    /// A hole once took a request for each of its entries, and the log of an overloaded valley fell to a tenth.
+    #[test]
+    fn entries_behind_a_hole_do_not_keep_it_from_being_filled() {
+        let mut mempool = Mempool::default();
+        for (sensor, number) in (0..90).flat_map(|sensor| (6..400).map(move |number| (sensor, number))) {
+            mempool.insert(reading_of(sensor, number), 0, true, Time::ZERO);
+        }
+        for number in 1..6 {
+            assert_eq!(mempool.admits(&reading(number), 0), Ok(()));
+            mempool.insert(reading(number), 0, true, Time::ZERO);
+        }
+        assert_eq!(mempool.admits(&reading(400), 0), Err(Refusal::Overloaded));
     }
 
     #[test]

@@ -167,7 +167,8 @@ impl Run {
         if is_right { guess } else { self.entries.partition_point(|held| held.key < key) }
     }
 
-    fn place_after(&self, number: u64) -> usize {
+    /// How many entries there are up to a number.
+    pub(crate) fn place_after(&self, number: u64) -> usize {
         number.checked_add(1).map_or(self.len(), |next| self.place((next, false)))
     }
 
