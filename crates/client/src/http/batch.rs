@@ -13,7 +13,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use tidewatch_net::silence::PATIENCE_MIN;
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Http, lock};
 use crate::api::{BATCH_ENTRIES_MAX, Outcome, Submitted};
@@ -22,12 +22,20 @@ use crate::{Answers, Request};
 /// The requests to one node that may be unanswered. More would only wait at the node, and fewer for the round trip.
 const UNANSWERED_MAX: usize = 4;
 
+/// After a request for so many sensors that still had room, the next waits this long for more. That takes a thousand readings a
+/// second for one node, which would otherwise spend more time on the requests than on their readings.
+const CROWD_SENSORS_MIN: usize = 8;
+const GATHERING: Duration = Duration::from_millis(8);
+
 /// What submissions must have in common to share a request: the node, the wait, and whether they are copies.
 type Kind = (NodeId, Duration, bool);
 
 /// The submissions that have not left yet.
 #[derive(Default)]
-pub(super) struct Batches(Mutex<HashMap<Kind, Queue>>);
+pub(super) struct Batches {
+    queues: Mutex<HashMap<Kind, Queue>>,
+    gathering_until: Mutex<HashMap<NodeId, Instant>>,
+}
 
 #[derive(Default)]
 struct Queue {
@@ -71,7 +79,7 @@ impl Http {
 
     /// Changes a queue, and then starts a request if there is work and room for one.
     fn with_queue<T>(&self, kind: Kind, change: impl FnOnce(&mut Queue) -> T) -> T {
-        let mut queues = lock(&self.batches.0);
+        let mut queues = lock(&self.batches.queues);
         let queue = queues.entry(kind).or_default();
         let result = change(queue);
         let is_ready = |(request, _): &(Request, _)| !queue.unanswered.contains(&request.entries[0].sensor());
@@ -90,7 +98,14 @@ impl Http {
 
     async fn send_batch(self, mut sender: Sender) {
         let kind @ (to, wait, _) = sender.kind;
+        let gathering = lock(&self.batches.gathering_until).remove(&to);
+        if let Some(until) = gathering.filter(|&until| until > Instant::now()) {
+            sleep_until(until).await;
+        }
         let mut batch = self.with_queue(kind, Queue::take_batch);
+        if batch.starts.len() >= CROWD_SENSORS_MIN && batch.entries.len() < BATCH_ENTRIES_MAX / 2 {
+            lock(&self.batches.gathering_until).insert(to, Instant::now() + GATHERING);
+        }
         sender.sensors = Some(batch.starts.clone());
         if batch.entries.is_empty() {
             return;
@@ -126,7 +141,7 @@ impl Drop for Sender {
     fn drop(&mut self) {
         let Some(sensors) = &self.sensors else {
             // Its runtime has ended before it could send anything.
-            return lock(&self.http.batches.0)
+            return lock(&self.http.batches.queues)
                 .entry(self.kind)
                 .and_modify(Queue::abandon)
                 .or_default()
