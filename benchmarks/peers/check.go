@@ -18,13 +18,13 @@ const readLogsMax = 60 * time.Second
 
 // checkProofs verifies every answer's proof. It runs after the load, so that it takes no CPU from the nodes.
 func checkProofs(verify func([]answer) error, answers []answer) (verified int, err error) {
-	saved := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.wait == never })
+	saved := slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.savedAt == never })
 	if verify == nil || len(saved) == 0 {
 		return 0, nil
 	}
-	other := slices.Clone(saved[0].reading)
+	other := slices.Clone(saved[0].readings)
 	other[len(other)-signatureBytes-1] ^= 1
-	if verify([]answer{{reading: other, body: saved[0].body}}) == nil {
+	if verify([]answer{{readings: other, body: saved[0].body}}) == nil {
 		return 0, errors.New("one reading's proof passed for another")
 	}
 	var checks errgroup.Group
@@ -61,13 +61,15 @@ func compareLogs(logs [][]string, answers []answer) (complete int, err error) {
 	}
 	needed := 0
 	for _, a := range answers {
-		size, found := sizeWith[hex.EncodeToString(a.reading)]
-		if !found && a.wait != never {
-			return 0, fmt.Errorf("no log holds a saved reading: %x", a.reading)
-		} else if !found {
-			size = len(longest) + 1
+		for reading := range slices.Chunk(a.readings, readingBytes) {
+			size, found := sizeWith[hex.EncodeToString(reading)]
+			if !found && a.savedAt != never {
+				return 0, fmt.Errorf("no log holds a saved reading: %x", reading)
+			} else if !found {
+				size = len(longest) + 1
+			}
+			needed = max(needed, size)
 		}
-		needed = max(needed, size)
 	}
 	for node, log := range logs {
 		if !slices.Equal(log, longest[:len(log)]) {
@@ -89,8 +91,9 @@ func readLog(ctx context.Context, node int) (log []string, err error) {
 			return nil, fmt.Errorf("node %d did not give its log", node)
 		case code != http.StatusOK || json.Unmarshal(body, &page) != nil:
 			time.Sleep(retryAfter)
-		case len(page.Entries) == 0:
-			return log, nil
+		case len(page.Entries) < 2048:
+			// To ask at the very end would have Tidewatch log another mark, and so on for ever.
+			return append(log, page.Entries...), nil
 		}
 		log = append(log, page.Entries...)
 	}

@@ -3,7 +3,7 @@ package main
 import "testing"
 
 func TestCompareLogs(t *testing.T) {
-	saved, unsaved := answer{reading: []byte{2}}, answer{reading: []byte{3}, wait: never}
+	saved, unsaved := answer{readings: []byte{2}}, answer{readings: []byte{3}, savedAt: never}
 	for name, c := range map[string]struct {
 		logs     [][]string
 		answers  []answer

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,8 +18,7 @@ import (
 )
 
 const (
-	// Load goes on until every measured reading is saved, but no longer than this.
-	drainMax   = 10 * time.Second
+	submitPath = "/v1/entries?wait_ms=30000"
 	retryAfter = 100 * time.Millisecond
 	never      = time.Duration(math.MaxInt64)
 )
@@ -38,53 +41,87 @@ type status struct {
 	LogSize int  `json:"log_size"`
 }
 
-// answer is what became of one reading. Its wait runs from the moment it was due until its node calls it saved.
+// answer is what became of one request. A reading's wait runs from the moment it was due until its node has called
+// the whole request saved.
 type answer struct {
-	reading, body []byte
-	wait          time.Duration
+	node int
+	// One after another.
+	readings []byte
+	// These count from the start of the load.
+	due             []time.Duration
+	sentAt, savedAt time.Duration
+	body            []byte
 }
 
-// offer sends each reading when it is due, whatever became of the earlier ones, and gives the answers
-// for readings[:end].
-func offer(ctx context.Context, start time.Time, readings [][]byte, end, nodes int) []answer {
+// plan puts readings into requests, in the order in which those leave. A node's readings gather for the trial's time,
+// and the nodes' turns are spread evenly over that.
+func plan(t trial, readings [][]byte, batchMax int) (requests []answer) {
+	gather, open := time.Duration(t.GatherMs)*time.Millisecond, map[int]int{}
+	for i, reading := range readings {
+		node, due := i%sensors%t.Nodes, time.Duration(i)*time.Second/time.Duration(t.Rate)
+		sentAt := due
+		if gather > 0 {
+			sentAt += gather - (due+gather*time.Duration(node)/time.Duration(t.Nodes))%gather
+		}
+		if at, found := open[node]; !found || requests[at].sentAt != sentAt || len(requests[at].due) == batchMax {
+			open[node], requests = len(requests), append(requests, answer{node: node, sentAt: sentAt, savedAt: never})
+		}
+		request := &requests[open[node]]
+		request.readings, request.due = append(request.readings, reading...), append(request.due, due)
+	}
+	slices.SortStableFunc(requests, func(a, b answer) int { return cmp.Compare(a.sentAt, b.sentAt) })
+	return requests
+}
+
+// offer sends each request in its time, whatever became of the earlier ones, and gives the answers to those before `end`.
+func offer(ctx context.Context, start time.Time, to system, requests []answer, end time.Duration) []answer {
 	ctx, cancel := context.WithCancel(ctx)
-	answers := make([]answer, len(readings))
+	count := slices.IndexFunc(requests, func(a answer) bool { return a.sentAt >= end })
 	var all, measured sync.WaitGroup
-	for i := 0; i < len(readings) && ctx.Err() == nil; i++ {
-		if i == end {
+	for i := 0; i < len(requests) && ctx.Err() == nil; i++ {
+		if i == count {
 			go func() { measured.Wait(); cancel() }()
 		}
-		due := start.Add(time.Duration(i) * readingEvery)
-		time.Sleep(time.Until(due))
-		if i < end {
+		request := &requests[i]
+		time.Sleep(time.Until(start.Add(request.sentAt)))
+		if i < count {
 			measured.Add(1)
 		}
 		all.Go(func() {
-			answers[i] = waitUntilSaved(ctx, i%sensors%nodes, readings[i], due)
-			if i < end {
+			for ; ctx.Err() == nil; time.Sleep(retryAfter) {
+				if body, saved := to.submit(ctx, request.node, request.readings); saved {
+					request.body, request.savedAt = body, time.Since(start)
+					break
+				}
+			}
+			if i < count {
 				measured.Done()
 			}
 		})
 	}
 	cancel()
 	all.Wait()
-	return answers[:end]
+	return requests[:count]
 }
 
-func waitUntilSaved(ctx context.Context, node int, reading []byte, due time.Time) answer {
-	for ctx.Err() == nil {
-		if code, body := submit(ctx, node, reading); code == http.StatusOK {
-			return answer{reading, body, time.Since(due)}
-		}
-		time.Sleep(retryAfter)
+// submit gives the answer once all of it is read, and whether it calls every reading saved.
+func (s system) submit(ctx context.Context, node int, readings []byte) ([]byte, bool) {
+	if !s.takesBytes {
+		code, body := submitJSON(ctx, node, readings)
+		return body, code == http.StatusOK
 	}
-	return answer{reading, nil, never}
+	code, body := askAs(ctx, "application/octet-stream", http.MethodPost, node, submitPath, bytes.NewReader(readings))
+	return body, code == http.StatusOK && (s.countSaved == nil || s.countSaved(body) == len(readings)/readingBytes)
 }
 
-// submit gives the answer's status and body once all of it is read, or 0.
-func submit(ctx context.Context, node int, reading []byte) (int, []byte) {
-	body := strings.NewReader(fmt.Sprintf(`{"entries":["%x"]}`, reading))
-	return ask(ctx, http.MethodPost, node, "/v1/entries?wait_ms=30000", body)
+// submitJSON gives the answer's status and body once all of it is read, or 0.
+func submitJSON(ctx context.Context, node int, readings []byte) (int, []byte) {
+	var entries []string
+	for reading := range slices.Chunk(readings, readingBytes) {
+		entries = append(entries, hex.EncodeToString(reading))
+	}
+	body := strings.NewReader(`{"entries":["` + strings.Join(entries, `","`) + `"]}`)
+	return ask(ctx, http.MethodPost, node, submitPath, body)
 }
 
 // statusOf gives the zero status for a node that does not answer.
@@ -96,12 +133,17 @@ func statusOf(ctx context.Context, node int) (answer status) {
 }
 
 func ask(ctx context.Context, method string, node int, path string, body io.Reader) (int, []byte) {
+	return askAs(ctx, "application/json", method, node, path, body)
+}
+
+func askAs(ctx context.Context, media, method string, node int, path string, body io.Reader) (int, []byte) {
 	url := fmt.Sprintf("http://127.0.0.1:%d%s", firstHTTPPort+node, path)
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return 0, nil
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", media)
+	request.Header.Set("Accept", media)
 	response, err := client.Do(request)
 	if err != nil {
 		return 0, nil

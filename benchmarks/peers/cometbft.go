@@ -104,7 +104,7 @@ func prepareCometBFT(folder string, made valley, t trial) (system, error) {
 	}
 
 	genesis := types.GenesisDoc{ChainID: "valley", GenesisTime: time.Now(), ConsensusParams: types.DefaultConsensusParams()}
-	genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = 4<<20, 16<<10
+	genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = 16<<20, 16<<10
 	var homes []*config.Config
 	var addresses []string
 	for index := range t.Nodes {
@@ -136,7 +136,7 @@ func prepareCometBFT(folder string, made valley, t trial) (system, error) {
 		}
 		commands = append(commands, []string{program, "validator", home.RootDir})
 	}
-	return system{commands: commands}, shared.Tuning.apply()
+	return system{commands: commands, takesBytes: t.GatherMs > 0}, shared.Tuning.apply()
 }
 
 // randomRings gives each node's neighbours in a union of random rings: connected, and of small diameter.

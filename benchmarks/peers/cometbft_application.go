@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/hex"
+	"slices"
 	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -10,7 +11,7 @@ import (
 
 // application is the least that CometBFT needs to do the job: each validator checks each reading's
 // signature once, and tells a waiting client when its reading is committed. CometBFT's block store is
-// the log. It keeps no sensor's order and makes no receipt.
+// the log. It keeps no sensor's order and makes no receipt. All the readings of a request are one transaction.
 type application struct {
 	abci.BaseApplication
 	checker checker
@@ -69,7 +70,9 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 		case <-committed:
 		default:
 			close(committed)
-			fresh = append(fresh, string(reading))
+			for one := range slices.Chunk(reading, readingBytes) {
+				fresh = append(fresh, string(one))
+			}
 		}
 	}
 	a.lock.Lock()

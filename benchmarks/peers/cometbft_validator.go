@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -81,11 +82,7 @@ func runValidator(ctx context.Context, home string) error {
 // take hands a reading straight to the mempool and waits for its commit. That is far cheaper than
 // CometBFT's own RPC, which subscribes to an event for each transaction.
 func take(request *http.Request, app *application, pool mempool.Mempool) int {
-	var submission struct{ Entries [1]string }
-	if json.NewDecoder(request.Body).Decode(&submission) != nil {
-		return http.StatusBadRequest
-	}
-	reading, err := hex.DecodeString(submission.Entries[0])
+	reading, err := readSubmission(request)
 	committed := app.admit(reading)
 	if err != nil || committed == nil {
 		return http.StatusUnprocessableEntity
@@ -99,4 +96,15 @@ func take(request *http.Request, app *application, pool mempool.Mempool) int {
 	case <-request.Context().Done():
 		return http.StatusAccepted
 	}
+}
+
+func readSubmission(request *http.Request) ([]byte, error) {
+	if request.Header.Get("Content-Type") != "application/json" {
+		return io.ReadAll(request.Body)
+	}
+	var submission struct{ Entries [1]string }
+	if err := json.NewDecoder(request.Body).Decode(&submission); err != nil {
+		return nil, err
+	}
+	return hex.DecodeString(submission.Entries[0])
 }

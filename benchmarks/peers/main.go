@@ -17,12 +17,13 @@ import (
 )
 
 type options struct {
-	systems, networks  []string
-	nodes              []int
-	runs               int
-	warmUp, measured   time.Duration
-	tidewatch, simplex string
-	out, table         string
+	systems, networks         []string
+	nodes, rates              []int
+	runs, gatherMs, coresEach int
+	drain                     time.Duration
+	warmUp, measured          time.Duration
+	tidewatch, simplex        string
+	out, table                string
 }
 
 func main() {
@@ -44,11 +45,15 @@ func main() {
 }
 
 func parseOptions() options {
-	o := options{nodes: []int{16, 64, 128}}
+	o := options{nodes: []int{16, 64, 128}, rates: []int{usualRate}}
 	systems := flag.String("systems", "simplex tidewatch cometbft",
 		`the systems to run, in turn. A peer's name may be followed by changes to its tuning: cometbft{"degree":6}`)
 	chosen := flag.String("networks", "clean delay loss both", "what packets meet: 25 ms of delay, 15% loss, or both")
 	flag.Func("nodes", "the sizes of valley (default 16,64,128)", numbersInto(&o.nodes))
+	flag.Func("rates", "rising readings a second (default 2000). A system stops at its first p99 over 1 s", numbersInto(&o.rates))
+	flag.IntVar(&o.gatherMs, "gather-ms", 0, "send each node's readings of this time as one request")
+	flag.IntVar(&o.coresEach, "cores-each", 0, "give each node so many cores of its own, from core 0 on")
+	flag.DurationVar(&o.drain, "drain", 10*time.Second, "the longest that load goes on while measured readings are unsaved")
 	flag.IntVar(&o.runs, "runs", 3, "how often to run each case")
 	flag.DurationVar(&o.warmUp, "warm-up", 3*time.Second, "load before the measurement")
 	flag.DurationVar(&o.measured, "measure", 10*time.Second, "load that is measured")
@@ -115,15 +120,26 @@ func compareAtSize(ctx context.Context, o options, nodes int, out *json.Encoder)
 		for range o.runs {
 			for _, system := range o.systems {
 				bare, _, _ := strings.Cut(system, "{")
-				outcome, err := runTrial(ctx, o, trial{bare, system[len(bare):], nodes, networks[name]}, made)
-				if err != nil {
+				t := trial{System: bare, Changes: system[len(bare):], Nodes: nodes, network: networks[name], GatherMs: o.gatherMs}
+				if err := climb(ctx, o, t, made, out); err != nil {
 					return fmt.Errorf("%s, %d nodes, %s: %w", system, nodes, name, err)
 				}
-				log.Println(row([]result{outcome}))
-				if err := out.Encode(outcome); err != nil {
-					return err
-				}
 			}
+		}
+	}
+	return nil
+}
+
+// climb runs a trial at each rate, until its p99 is over a second.
+func climb(ctx context.Context, o options, t trial, made valley, out *json.Encoder) error {
+	for _, t.Rate = range o.rates {
+		outcome, err := runTrial(ctx, o, t, made)
+		if err != nil {
+			return err
+		}
+		log.Println(row([]result{outcome}))
+		if err := out.Encode(outcome); err != nil || outcome.P99Ms == nil || *outcome.P99Ms > 1000 {
+			return err
 		}
 	}
 	return nil

@@ -2,8 +2,9 @@ package main
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -11,7 +12,7 @@ import (
 // The load, and the layout of a reading from docs/formats.md.
 const (
 	sensors        = 4000
-	readingEvery   = 2 * time.Second / sensors
+	usualRate      = sensors / 2
 	entryTag       = "\x11tidewatch/1/entry"
 	readingBytes   = 98
 	signatureBytes = ed25519.SignatureSize
@@ -19,17 +20,28 @@ const (
 
 // sign makes the sensors' first readings, in the order in which they are due. Each has two measurements.
 func (v valley) sign(count int) [][]byte {
-	readings := make([][]byte, count)
-	for i := range readings {
-		sensor, number := i%sensors, i/sensors+1
-		payload := binary.LittleEndian.AppendUint32([]byte{1}, uint32(sensor))
-		payload = binary.LittleEndian.AppendUint64(payload, uint64(number))
-		payload = binary.LittleEndian.AppendUint64(payload, uint64((time.Duration(i) * readingEvery).Milliseconds()))
-		payload = binary.LittleEndian.AppendUint32(append(payload, 2, 1, 0), uint32(i%997))
-		payload = binary.LittleEndian.AppendUint32(append(payload, 2, 0), uint32(i%89))
-		readings[i] = append(payload, ed25519.Sign(v.sensorKeys[sensor], signedBytes(v.network, payload))...)
+	known := len(*v.signed)
+	*v.signed = append(*v.signed, make([][]byte, max(0, count-known))...)
+	var signers sync.WaitGroup
+	for signer := range runtime.NumCPU() {
+		signers.Go(func() {
+			for i := known + signer; i < count; i += runtime.NumCPU() {
+				(*v.signed)[i] = v.reading(i)
+			}
+		})
 	}
-	return readings
+	signers.Wait()
+	return (*v.signed)[:count]
+}
+
+func (v valley) reading(i int) []byte {
+	sensor, number := i%sensors, i/sensors+1
+	payload := binary.LittleEndian.AppendUint32([]byte{1}, uint32(sensor))
+	payload = binary.LittleEndian.AppendUint64(payload, uint64(number))
+	payload = binary.LittleEndian.AppendUint64(payload, uint64(i*1000/usualRate))
+	payload = binary.LittleEndian.AppendUint32(append(payload, 2, 1, 0), uint32(i%997))
+	payload = binary.LittleEndian.AppendUint32(append(payload, 2, 0), uint32(i%89))
+	return append(payload, ed25519.Sign(v.sensorKeys[sensor], signedBytes(v.network, payload))...)
 }
 
 func signedBytes(network, payload []byte) []byte {
@@ -56,12 +68,19 @@ func newChecker(network []byte, keys []ed25519.PublicKey) (checker, error) {
 	return c, nil
 }
 
-func (c checker) authentic(reading []byte) bool {
-	if len(reading) != readingBytes {
-		return false
+// authentic checks several readings as one batch.
+func (c checker) authentic(readings []byte) bool {
+	batch := ed25519.NewBatchVerifierWithCapacity(len(readings) / readingBytes)
+	for reading := range slices.Chunk(readings, readingBytes) {
+		if len(reading) != readingBytes || int(binary.LittleEndian.Uint32(reading[1:])) >= len(c.keys) {
+			return false
+		}
+		key := c.keys[binary.LittleEndian.Uint32(reading[1:])]
+		message, signature := signedBytes(c.network, reading[:readingBytes-signatureBytes]), reading[readingBytes-signatureBytes:]
+		if len(readings) == readingBytes {
+			return ed25519.VerifyExpandedWithOptions(key, message, signature, zip215)
+		}
+		batch.AddExpandedWithOptions(key, message, signature, zip215)
 	}
-	sensor := int(binary.LittleEndian.Uint32(reading[1:]))
-	payload, signature := reading[:readingBytes-signatureBytes], reading[readingBytes-signatureBytes:]
-	return sensor < len(c.keys) &&
-		ed25519.VerifyExpandedWithOptions(c.keys[sensor], signedBytes(c.network, payload), signature, zip215)
+	return batch.VerifyBatchOnly(nil)
 }

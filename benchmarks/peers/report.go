@@ -37,7 +37,12 @@ type result struct {
 func summarise(t trial, answers []answer, delays []time.Duration, before, after usage) result {
 	var waits []time.Duration
 	for _, a := range answers {
-		waits = append(waits, a.wait)
+		for _, due := range a.due {
+			if a.savedAt == never {
+				due = 0
+			}
+			waits = append(waits, a.savedAt-due)
+		}
 	}
 	slices.Sort(waits)
 	saved, _ := slices.BinarySearch(waits, never)
@@ -79,7 +84,7 @@ func printTable(path string) error {
 	var cases []trial
 	runs := map[trial][]result{}
 	for lines := json.NewDecoder(file); lines.More(); {
-		var run result
+		run := result{trial: trial{Rate: usualRate}}
 		if err := lines.Decode(&run); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -88,8 +93,8 @@ func printTable(path string) error {
 		}
 		runs[run.trial] = append(runs[run.trial], run)
 	}
-	fmt.Println("| Nodes | Delay | Loss | System | p50 ms | p99 ms | p99, best to worst run | CPU ms/s | Sent kB/s | RSS MB | Machine busy |")
-	fmt.Println("|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|")
+	fmt.Println("| Nodes | Readings/s | Delay | Loss | System | p50 ms | p99 ms | p99, best to worst run | CPU ms/s | Sent kB/s | RSS MB | Machine busy |")
+	fmt.Println("|--:|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|")
 	for _, t := range cases {
 		fmt.Println(row(runs[t]))
 	}
@@ -112,8 +117,8 @@ func row(runs []result) string {
 	}
 	median := func(figure func(result) *float64) string { return ranked(len(runs)/2, figure) }
 	p99 := func(r result) *float64 { return r.P99Ms }
-	return fmt.Sprintf("| %d | %d ms | %d%% | %s | %s | %s | %s to %s | %s | %s | %s | %s%% |",
-		runs[0].Nodes, runs[0].DelayMs, runs[0].LossPercent, runs[0].System+runs[0].Changes,
+	return fmt.Sprintf("| %d | %d | %d ms | %d%% | %s | %s | %s | %s to %s | %s | %s | %s | %s%% |",
+		runs[0].Nodes, runs[0].Rate, runs[0].DelayMs, runs[0].LossPercent, runs[0].System+runs[0].Changes,
 		median(func(r result) *float64 { return r.P50Ms }),
 		median(p99), ranked(0, p99), ranked(len(runs)-1, p99),
 		median(func(r result) *float64 { return &r.CPUMsPerS }),

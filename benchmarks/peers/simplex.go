@@ -70,10 +70,10 @@ func prepareSimplex(program, folder string, made valley, t trial) (system, error
 		"network": hex.EncodeToString(made.network), "sensor_keys": keys, "tuning": tuning,
 	})
 	setup := filepath.Join(folder, "setup.json")
-	prepared := system{verify: func(answers []answer) error {
+	prepared := system{takesBytes: t.GatherMs > 0, verify: func(answers []answer) error {
 		var lines strings.Builder
 		for _, a := range answers {
-			fmt.Fprintf(&lines, "[\"%x\",%s]\n", a.reading, a.body)
+			fmt.Fprintf(&lines, "[\"%x\",%s]\n", a.readings, a.body)
 		}
 		_, err := command(lines.String(), program, setup)
 		return err

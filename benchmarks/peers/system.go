@@ -14,13 +14,17 @@ type system struct {
 	commands [][]string
 	// verify checks the proofs in some answers. It is nil for a system that gives none.
 	verify func([]answer) error
+	// Whether it is sent the readings' bytes, and not JSON.
+	takesBytes bool
+	// countSaved reads the answer to such a request. It is nil if the status says all.
+	countSaved func(body []byte) int
 }
 
 // prepare gives the trial's system fresh disks in `folder`.
 func prepare(o options, t trial, made valley, folder string) (system, error) {
 	switch t.System {
 	case "tidewatch":
-		return prepareTidewatch(o.tidewatch, folder, made)
+		return prepareTidewatch(o.tidewatch, folder, made, t)
 	case "cometbft":
 		return prepareCometBFT(folder, made, t)
 	case "simplex":

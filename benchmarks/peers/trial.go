@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -25,6 +26,9 @@ type trial struct {
 	Changes string `json:"changes,omitempty"`
 	Nodes   int    `json:"nodes"`
 	network
+	// Readings a second, and for how long those of one node gather into a request.
+	Rate     int `json:"rate"`
+	GatherMs int `json:"gather_ms"`
 }
 
 // runTrial starts a fresh valley on a clean network, turns on the delay and the loss, measures it under load,
@@ -40,25 +44,26 @@ func runTrial(ctx context.Context, o options, t trial, made valley) (result, err
 		return result{}, err
 	}
 
+	readings := made.sign(int((o.warmUp + o.measured + o.drain).Seconds() * float64(t.Rate)))
+	requests := plan(t, readings, map[bool]int{false: 64, true: 512}[contestant.takesBytes])
 	syscall.Sync() // The disk must not still be busy with the last trial, or with a build.
-	pids, stop, err := startAll(contestant.commands)
+	pids, stop, err := startAll(contestant.commands, o.coresEach)
 	defer stop()
 	if err != nil {
 		return result{}, err
 	}
-	readings := made.sign(int((o.warmUp + o.measured + drainMax) / readingEvery))
 	if !awaitAll(ctx, t.Nodes, startMax, func(s status) bool { return s.Serving }) {
 		return result{}, errors.New("the valley did not start")
 	}
 	forged := bytes.Clone(readings[0])
 	forged[len(forged)-signatureBytes-1] ^= 1
-	if code, _ := submit(ctx, 0, forged); code != http.StatusUnprocessableEntity {
+	if code, _ := submitJSON(ctx, 0, forged); code != http.StatusUnprocessableEntity {
 		return result{}, fmt.Errorf("a forged reading got status %d", code)
 	}
 	if err := setNetwork(t.network); err != nil {
 		return result{}, err
 	}
-	outcome, answers, err := measure(ctx, o, t, readings, pids)
+	outcome, answers, err := measure(ctx, o, t, contestant, requests, pids)
 	if err != nil {
 		return result{}, err
 	}
@@ -71,11 +76,10 @@ func runTrial(ctx context.Context, o options, t trial, made valley) (result, err
 }
 
 // measure also gives the answers for the warm-up and the measured load.
-func measure(ctx context.Context, o options, t trial, readings [][]byte, pids []int) (result, []answer, error) {
-	first, end := int(o.warmUp/readingEvery), int((o.warmUp+o.measured)/readingEvery)
+func measure(ctx context.Context, o options, t trial, to system, requests []answer, pids []int) (result, []answer, error) {
 	start := time.Now()
 	offered := make(chan []answer)
-	go func() { offered <- offer(ctx, start, readings, end, t.Nodes) }()
+	go func() { offered <- offer(ctx, start, to, requests, o.warmUp+o.measured) }()
 
 	before, failedBefore := usageAt(ctx, start.Add(o.warmUp), pids)
 	delays, unprobed := probeDelay(start.Add(o.warmUp + o.measured))
@@ -84,6 +88,7 @@ func measure(ctx context.Context, o options, t trial, readings [][]byte, pids []
 	if err := errors.Join(failedBefore, unprobed, failedAfter, ctx.Err()); err != nil {
 		return result{}, nil, err
 	}
+	first := slices.IndexFunc(answers, func(a answer) bool { return a.sentAt >= o.warmUp })
 	return summarise(t, answers[first:], delays, before, after), answers, nil
 }
 
@@ -95,7 +100,7 @@ func settle(ctx context.Context, nodes int) {
 }
 
 // startAll gives the processes' ids, and a function that ends them, to be called even after an error.
-func startAll(commands [][]string) (pids []int, stop func(), err error) {
+func startAll(commands [][]string, coresEach int) (pids []int, stop func(), err error) {
 	var started []*exec.Cmd
 	stop = func() {
 		for _, cmd := range started {
@@ -106,7 +111,11 @@ func startAll(commands [][]string) (pids []int, stop func(), err error) {
 		}
 		client.CloseIdleConnections()
 	}
-	for _, words := range commands {
+	for node, words := range commands {
+		if coresEach > 0 {
+			cores := fmt.Sprint(node*coresEach, "-", (node+1)*coresEach-1)
+			words = append([]string{"taskset", "-c", cores}, words...)
+		}
 		cmd := exec.Command("nice", append([]string{"-n", nodeNiceness}, words...)...)
 		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "TIDEWATCH_LOG=warn")
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -18,11 +18,13 @@ type valley struct {
 	nodes      int
 	network    []byte
 	sensorKeys []ed25519.PrivateKey
+	// The readings so far, which every trial uses again.
+	signed *[][]byte
 }
 
 // makeValley leaves every setting of Tidewatch at its default.
 func makeValley(tidewatch, folder string, nodes int) (valley, error) {
-	made := valley{folder: folder, nodes: nodes}
+	made := valley{folder: folder, nodes: nodes, signed: new([][]byte)}
 	printed, err := command("", tidewatch, "init", folder, "--json",
 		fmt.Sprint("--nodes=", nodes), fmt.Sprint("--sensors=", sensors), fmt.Sprint("--port=", firstHTTPPort))
 	if err != nil {

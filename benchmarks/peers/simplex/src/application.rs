@@ -19,9 +19,10 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::Recipients;
 use commonware_utils::channel::oneshot;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
 
-use crate::block::{Block, Reading, Sensors, slot_of};
+use crate::block::{Block, Reading, Sensors, Slot, slot_of};
 use crate::chain::{Branch, Chain};
 use crate::receipt::Receipt;
 use crate::setup::Tuning;
@@ -38,33 +39,40 @@ pub struct Validator {
     pub send_reading: Outlet,
     pub to_disk: mpsc::Sender<Arc<Block>>,
     pub chain: watch::Sender<Chain>,
-    pub clients: Mutex<HashMap<Reading, Client>>,
+    pub clients: Mutex<HashMap<Slot, Client>>,
 }
 
 /// Someone who waits at this validator for a reading's receipt.
 pub struct Client {
-    answer: oneshot::Sender<Receipt>,
+    /// Its request, which is named by the first reading there, and its place in that.
+    request: Slot,
+    place: u32,
+    reading: Reading,
+    answers: UnboundedSender<Receipt>,
     /// The last view of the leaders that were sent the reading.
     forwarded_until: u64,
 }
 
 impl Validator {
-    /// Takes a client's authentic reading. The answer is dropped if the log has that number already.
-    pub fn submit(&self, reading: Reading) -> oneshot::Receiver<Receipt> {
-        let (answer, answered) = oneshot::channel();
+    /// Takes a client's authentic readings. It gets one receipt from each block that has some, and none for a number
+    /// that the log has already.
+    pub fn submit(&self, readings: &[Reading]) -> UnboundedReceiver<Receipt> {
+        let (answers, answered) = unbounded_channel();
         let mut clients = self.clients();
-        if !self.chain.borrow().holds(slot_of(&reading)) {
-            clients.insert(reading, Client { answer, forwarded_until: self.forward(&reading) });
+        let forwarded_until = self.forward(readings);
+        let chain = self.chain.borrow();
+        for (place, &reading) in (0..).zip(readings).filter(|(_, reading)| !chain.holds(slot_of(reading))) {
+            let (request, answers) = (slot_of(&readings[0]), answers.clone());
+            clients.insert(slot_of(&reading), Client { request, place, reading, answers, forwarded_until });
         }
         answered
     }
 
-    pub fn on_forwarded(&self, message: &[u8]) {
-        if let Ok(reading) = message.try_into()
-            && self.sensors.signed(&[reading])
-        {
-            self.add_to_mempool(&reading);
-        }
+    /// Batches are checked side by side, since all the valley's readings pass the leader.
+    pub fn on_forwarded(self: &Arc<Self>, message: &[u8]) {
+        let (validator, bytes) = (self.clone(), message.to_vec());
+        let take = move || validator.add_to_mempool(validator.sensors.authentic(&bytes).unwrap_or_default());
+        if message.len() > size_of::<Reading>() { drop(tokio::task::spawn_blocking(take)) } else { take() }
     }
 
     /// Starts the check and the sync at once, so that both overlap the votes to notarize.
@@ -87,14 +95,18 @@ impl Validator {
         let mut clients = self.clients();
         self.chain.send_modify(|chain| chain.finalize(&branch));
         for (depth, block) in branch.iter().enumerate() {
+            let mut requests = HashMap::new();
             for (position, reading) in (0..).zip(&block.readings) {
-                if let Some(client) = clients.remove(reading) {
-                    let _ = client.answer.send(Receipt::new(position, &branch[depth..], finalization));
+                if let Some(Client { request, place, answers, .. }) = clients.remove(&slot_of(reading)) {
+                    requests.entry(request).or_insert((answers, Vec::new())).1.push((place, position));
                 }
             }
+            for (answers, places) in requests.into_values() {
+                let _ = answers.send(Receipt::new(places, &branch[depth..], finalization));
+            }
         }
-        for (reading, client) in clients.iter_mut().filter(|(_, client)| client.forwarded_until <= view) {
-            client.forwarded_until = self.forward(reading);
+        for client in clients.values_mut().filter(|client| client.forwarded_until <= view) {
+            client.forwarded_until = self.forward(&[client.reading]);
         }
     }
 
@@ -111,23 +123,25 @@ impl Validator {
         Ok(())
     }
 
-    /// Sends a reading to the leaders of the next views, and gives the last view that they lead.
-    fn forward(&self, reading: &Reading) -> u64 {
+    /// Sends readings to the leaders of the next views, and gives the last view that they lead.
+    fn forward(&self, readings: &[Reading]) -> u64 {
         let newest = self.chain.borrow().newest_view;
         let last = newest + self.tuning.forward_views;
         let mut leaders: Vec<_> = (newest + 1..=last).map(&self.leader_of).collect();
         leaders.dedup();
         if leaders.contains(&self.own_key) {
-            self.add_to_mempool(reading);
+            self.add_to_mempool(readings);
         }
-        (self.send_reading)(Recipients::Some(leaders), reading.to_vec());
+        (self.send_reading)(Recipients::Some(leaders), readings.as_flattened().to_vec());
         last.next_multiple_of(self.tuning.term_views.get().into())
     }
 
-    fn add_to_mempool(&self, reading: &Reading) {
+    fn add_to_mempool(&self, readings: &[Reading]) {
         self.chain.send_if_modified(|chain| {
-            if !chain.holds(slot_of(reading)) {
-                chain.mempool.insert(slot_of(reading), *reading);
+            for reading in readings {
+                if !chain.holds(slot_of(reading)) {
+                    chain.mempool.insert(slot_of(reading), *reading);
+                }
             }
             false // Nothing waits for the mempool.
         });
@@ -160,7 +174,7 @@ impl Validator {
         }
     }
 
-    fn clients(&self) -> MutexGuard<'_, HashMap<Reading, Client>> {
+    fn clients(&self) -> MutexGuard<'_, HashMap<Slot, Client>> {
         self.clients.lock().expect("a panic ends the process")
     }
 }

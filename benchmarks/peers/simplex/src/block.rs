@@ -32,6 +32,12 @@ pub struct Sensors {
 }
 
 impl Sensors {
+    /// The readings that these bytes consist of, if all are signed.
+    pub fn authentic<'a>(&self, bytes: &'a [u8]) -> Option<&'a [Reading]> {
+        let (readings, rest) = bytes.as_chunks();
+        (rest.is_empty() && self.signed(readings)).then_some(readings)
+    }
+
     /// Whether every reading has its sensor's signature. Several are checked as one batch.
     pub fn signed(&self, readings: &[Reading]) -> bool {
         let parts = readings.iter().map(|reading| {

@@ -9,7 +9,7 @@ use commonware_cryptography::sha256::Digest;
 use crate::block::{Block, Reading, Slot, slot_of};
 
 pub const GENESIS: Digest = Digest([0; 32]);
-pub const BLOCK_READINGS_MAX: usize = 10_000;
+pub const BLOCK_READINGS_MAX: usize = 20_000;
 
 /// The blocks after the last finalized one, oldest first.
 pub type Branch = Vec<Arc<Block>>;

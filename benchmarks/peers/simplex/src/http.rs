@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::application::Validator;
-use crate::block::Reading;
 use crate::receipt::{Hex, Receipt};
 
 const PAGE_READINGS_MAX: usize = 2048;
@@ -30,11 +31,20 @@ struct Submission {
 
 async fn submit(
     State(validator): State<Arc<Validator>>,
-    Json(Submission { entries: [entry] }): Json<Submission>,
-) -> Result<Json<Receipt>, StatusCode> {
-    let reading = Reading::try_from(entry.0).ok().filter(|reading| validator.sensors.signed(&[*reading]));
-    let receipt = validator.submit(reading.ok_or(StatusCode::UNPROCESSABLE_ENTITY)?).await;
-    receipt.map(Json).map_err(|_| StatusCode::CONFLICT)
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Json<Vec<Receipt>>, StatusCode> {
+    let bytes = match headers.get(CONTENT_TYPE).is_some_and(|media| media == "application/json") {
+        true => serde_json::from_slice(&body).ok().map(|Submission { entries: [entry] }| entry.0.into()),
+        false => Some(body),
+    };
+    let readings = bytes.as_deref().and_then(|bytes| validator.sensors.authentic(bytes));
+    let mut answers = validator.submit(readings.ok_or(StatusCode::UNPROCESSABLE_ENTITY)?);
+    let mut receipts = Vec::new();
+    while let Some(receipt) = answers.recv().await {
+        receipts.push(receipt);
+    }
+    if receipts.is_empty() { Err(StatusCode::CONFLICT) } else { Ok(Json(receipts)) }
 }
 
 async fn status(State(validator): State<Arc<Validator>>) -> Json<Value> {

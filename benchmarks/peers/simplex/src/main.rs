@@ -1,7 +1,7 @@
 //! A log of signed readings on Commonware's Simplex, for the benchmark in the folder above.
 //!
 //! `simplex-validator SETUP INDEX HOME` is one validator. `simplex-validator SETUP` is the client's check:
-//! it reads lines of JSON, each a reading and its receipt, and fails at the first that does not verify.
+//! it reads lines of JSON, each some readings and their receipts, and fails at the first that does not verify.
 
 mod application;
 mod block;
@@ -14,7 +14,7 @@ mod setup;
 use std::collections::HashSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use commonware_consensus::simplex::scheme::Scheme;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
@@ -56,8 +56,12 @@ where
 fn verify_receipts(scheme: &impl Scheme<Digest>) -> Result<()> {
     let mut verified = HashSet::new();
     for line in std::io::stdin().lines() {
-        let (reading, receipt): (Hex, Receipt) = serde_json::from_str(&line?)?;
-        receipt.verify(&reading.0, scheme, &mut verified)?;
+        let (bytes, receipts): (Hex, Vec<Receipt>) = serde_json::from_str(&line?)?;
+        let (readings, mut proved) = (bytes.0.as_chunks().0, HashSet::new());
+        for receipt in receipts {
+            proved.extend(receipt.verify(readings, scheme, &mut verified)?);
+        }
+        ensure!(proved.len() == readings.len(), "a reading has no receipt");
     }
     Ok(())
 }

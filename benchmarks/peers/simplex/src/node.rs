@@ -61,9 +61,7 @@ where
 
     let validator = start_validator::<S>(&setup, index, home, outlet(blocks.0), outlet(readings.0))?;
     tokio::spawn(deliver(blocks.1, validator.clone(), Validator::on_block));
-    tokio::spawn(deliver(readings.1, validator.clone(), |validator, message| {
-        validator.on_forwarded(message)
-    }));
+    tokio::spawn(deliver(readings.1, validator.clone(), Validator::on_forwarded));
     let (reporter, finalizations) = mpsc::unbounded_channel();
     tokio::spawn(finalize(finalizations, validator.clone()));
 

@@ -13,7 +13,7 @@ use commonware_parallel::Sequential;
 use commonware_storage::bmt::Proof;
 use serde::{Deserialize, Serialize};
 
-use crate::block::{Block, Header};
+use crate::block::{Block, Header, Reading};
 
 /// Bytes, which JSON holds as hex.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +21,8 @@ pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {
-    position: u32,
+    /// Each reading's place in the request, and in the block.
+    places: Vec<(u32, u32)>,
     path: Hex,
     /// From the reading's block to the one that the certificate names, which is usually the same.
     headers: Vec<Hex>,
@@ -29,24 +30,24 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// For the reading at `position` in the first of `blocks`, given the finalization of the last.
-    pub fn new(position: u32, blocks: &[Arc<Block>], finalization: &[u8]) -> Self {
-        let path = blocks[0].tree.proof(position).expect("the block has this position");
+    /// For some readings in the first of `blocks`, given the finalization of the last.
+    pub fn new(places: Vec<(u32, u32)>, blocks: &[Arc<Block>], finalization: &[u8]) -> Self {
+        let path = blocks[0].tree.multi_proof(places.iter().map(|it| it.1)).expect("the block has them");
         Self {
-            position,
+            places,
             path: Hex(path.encode().to_vec()),
             headers: blocks.iter().map(|block| Hex(block.header.to_bytes())).collect(),
             finalization: Hex(finalization.to_vec()),
         }
     }
 
-    /// `verified` remembers certificates, since many receipts share one.
+    /// Returns the places that it proves. `verified` remembers certificates, since many receipts share one.
     pub fn verify(
         self,
-        reading: &[u8],
+        readings: &[Reading],
         scheme: &impl Scheme<Digest>,
         verified: &mut HashSet<Vec<u8>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<u32>> {
         fn decode<S: Scheme<Digest>>(bytes: &[u8], scheme: &S) -> Result<Finalization<S, Digest>> {
             Ok(Finalization::decode_cfg(Copying(bytes), &scheme.certificate_codec_config())?)
         }
@@ -62,8 +63,13 @@ impl Receipt {
             ensure!(header.digest() == expected, "a header is not under the certificate");
             (expected, root) = (header.parent, Some(header.root));
         }
-        let path = Proof::<Digest>::decode_cfg(Copying(&self.path.0[..]), &1)?;
+        let path = Proof::<Digest>::decode_cfg(Copying(&self.path.0[..]), &readings.len())?;
         let root = root.context("there is no header")?;
-        Ok(path.verify_element_inclusion::<Sha256>(&Sha256::hash(&[reading]), self.position, &root)?)
+        let leaf = |&(place, position): &(u32, u32)| {
+            Some((Sha256::hash(&[readings.get(place as usize)?]), position))
+        };
+        let leaves = self.places.iter().map(leaf).collect::<Option<Vec<_>>>().context("no such reading")?;
+        path.verify_multi_inclusion::<Sha256>(&leaves, &root)?;
+        Ok(self.places.iter().map(|it| it.0).collect())
     }
 }
