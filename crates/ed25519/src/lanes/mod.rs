@@ -21,5 +21,8 @@ use super::Backend;
 pub(super) fn available() -> impl Iterator<Item = Backend> {
     let ifma = Backend { name: "AVX-512 IFMA", has_small_order: ifma::has_small_order };
     let fma = Backend { name: "AVX2 and FMA", has_small_order: fma::has_small_order };
-    [ifma::is_available().then_some(ifma), fma::is_available().then_some(fma)].into_iter().flatten()
+    [ifma::is_available().then_some(ifma), fma::is_available().then_some(fma)]
+        .into_iter()
+        .flatten()
+        .filter(|_| !cfg!(portable))
 }
