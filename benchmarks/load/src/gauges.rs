@@ -12,11 +12,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use tidewatch_client::{Client, Http, SealCache, Submitter};
 use tidewatch_proof::{NodeId, Roster};
-use tokio::task::{LocalSet, consume_budget, spawn_local};
+use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
 use crate::plan::{Plan, Planned, WARM_UP_S};
 use crate::{Options, gateway};
+
+/// After so many readings, the agenda waits behind every task that is ready. A plain yield lets only 61 of them run, so a thread
+/// that is behind would go on handing in, and never get to the receipts.
+const TURN_READINGS: usize = 1024;
 
 pub(crate) struct Gauges {
     shared: Arc<Shared>,
@@ -152,6 +156,7 @@ impl Record {
 async fn hand_in(shared: Arc<Shared>, agenda: Vec<Place>) -> Result<Vec<Saved>> {
     let (http, mut clients) = (Http::new(shared.roster.clone()), HashMap::new());
     let (results, mut agenda) = (Rc::new(RefCell::new(Vec::new())), agenda.into_iter().peekable());
+    let mut handed = 0;
     while shared.is_running() {
         let now = shared.now();
         while let Some((gauge, at)) = agenda.next_if(|&(gauge, at)| shared.plan.gauges[gauge][at].due <= now)
@@ -167,7 +172,10 @@ async fn hand_in(shared: Arc<Shared>, agenda: Vec<Place>) -> Result<Vec<Saved>> 
                 let result = pending.await.map(|_| shared.note_saved((gauge, at)));
                 results.borrow_mut().push(result);
             });
-            consume_budget().await;
+            handed += 1;
+            if handed % TURN_READINGS == 0 {
+                spawn_local(async {}).await?;
+            }
         }
         sleep(Duration::from_millis(1)).await;
     }
