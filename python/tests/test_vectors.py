@@ -5,6 +5,7 @@ from contextlib import nullcontext
 from copy import deepcopy
 from dataclasses import replace
 from json import loads
+from pathlib import Path
 
 import pytest
 
@@ -45,6 +46,21 @@ def test_signing_gives_the_same_bytes(roster, vectors):
         made = roster.message(entry.payload).hex(), bytes(entry).hex(), leaf_hash(entry).hex()
         assert made == (case["message"], case["entry"], case["leaf"])
         assert Entry.from_hex(case["entry"]) == entry
+
+
+def test_packs_are_as_published(roster):
+    packs = loads((Path(__file__).parents[2] / "docs/vectors/packs.json").read_text())
+    for case in packs["signed"]:
+        rows = [(it["time_ms"], tuple(Measurement(**m) for m in it["measurements"])) for it in case["readings"]]
+        [pack] = Sensor(roster, bytes.fromhex(case["seed"])).backlog(case["readings"][0]["number"], rows)
+        assert bytes(pack).hex() == case["entry"]
+        places, entries = zip(*Entry.from_hex(case["entry"]).unpack(7), strict=True)
+        assert [(it.payload.time_ms, it.payload.measurements) for it in entries] == rows
+        assert places[:3] == (7.01, 7.02, 7.03) and bytes(entries[1]) == bytes(pack)
+        roster.verify_entry(entries[1])
+    for case in packs["malformed"]:
+        with pytest.raises(Invalid):
+            leaf_from_hex(case["entry"])
 
 
 def test_decimals_keep_their_digits():

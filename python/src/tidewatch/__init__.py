@@ -4,7 +4,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 """
 
 from .client import Client, NumberTaken
-from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
+from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
 from .errors import Invalid
 from .gauges import Gauge
 from .proofs import Page, Receipt, Seal, TimeProof
@@ -20,6 +20,7 @@ __all__ = [
     "LogTime",
     "Measurement",
     "NumberTaken",
+    "Pack",
     "Page",
     "Reading",
     "Receipt",

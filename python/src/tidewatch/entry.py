@@ -1,18 +1,22 @@
 """What a sensor signs, and its bytes."""
 
 import struct
+from bisect import bisect
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from decimal import Decimal
 from enum import IntEnum
 from typing import NamedTuple, Self
 
+from . import rows
 from .errors import decoding, require
 
-_READING, _GAP = 1, 2
+_READING, _GAP, _PACK = 1, 2, 5
 _START = struct.Struct("<BIQQ")
 _MEASUREMENT = struct.Struct("<Bbi")
 _SIGNATURE_BYTES = 64
+_GROUPS_BYTES_MAX = 95
 
 
 class Kind(IntEnum):
@@ -105,13 +109,82 @@ class Gap:
 
 
 @dataclass(frozen=True)
+class Pack:
+    """Readings that follow each other, under one signature."""
+
+    READINGS_MAX = 46
+
+    readings: tuple[Reading, ...]
+    _groups: bytes = field(init=False, repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "_groups", _groups(self.readings))
+        require(len(self.readings) >= 2, "a pack holds at least two readings")
+        require(len(self._groups) <= _GROUPS_BYTES_MAX, "a pack has at most 182 bytes")
+        numbered = enumerate(self.readings, self.first)
+        is_run = all((it.sensor, it.number) == (self.sensor, number) for number, it in numbered)
+        require(is_run, "a pack's readings follow each other")
+
+    @staticmethod
+    def room_for(readings: Sequence[Reading]) -> int:
+        """How many of the first readings fit."""
+        counts = range(1, len(readings) + 1)
+        return bisect(counts, _GROUPS_BYTES_MAX, key=lambda count: len(_groups(readings[:count])))
+
+    @property
+    def sensor(self) -> int:
+        return self.readings[0].sensor
+
+    @property
+    def first(self) -> int:
+        return self.readings[0].number
+
+    @property
+    def last(self) -> int:
+        return self.readings[-1].number
+
+    def __bytes__(self) -> bytes:
+        with decoding("pack"):
+            start = _START.pack(_PACK, self.sensor, self.first, self.readings[0].time_ms)
+        return start + bytes([1 + len(self._groups) + _SIGNATURE_BYTES, len(self.readings)]) + self._groups
+
+
+Payload = Reading | Gap | Pack
+
+
+def key_number(payload: Payload) -> int:
+    """Once the log has this number, it holds the payload or never will."""
+    return payload.last if isinstance(payload, Gap) else payload.first
+
+
+def _groups(readings: Sequence[Reading]) -> bytes:
+    with decoding("pack"):
+        return rows.encode([(it.time_ms, it.measurements) for it in readings])
+
+
+def _payload(body: bytes) -> Payload:
+    tag, sensor, first, second = _START.unpack_from(body)
+    if tag == _GAP:
+        return Gap(sensor, first, second)
+    if tag == _PACK:
+        require(len(body) <= _START.size + 2 + _GROUPS_BYTES_MAX, "a pack has at most 182 bytes")
+        numbered = enumerate(rows.decode(second, body[_START.size + 2 :]), first)
+        return Pack(tuple(_reading(sensor, number, *row) for number, row in numbered))
+    return _reading(sensor, first, second, _MEASUREMENT.iter_unpack(body[_START.size + 1 :]))
+
+
+def _reading(sensor: int, number: int, time_ms: int, values: Iterable[tuple[int, ...]]) -> Reading:
+    return Reading(sensor, number, time_ms, tuple(map(Measurement._make, values)))
+
+
+@dataclass(frozen=True)
 class Entry:
     """A well-formed payload and a signature, which may yet be false.
 
     `Client.follow` sets `logged` to its log time, if it has one.
     """
 
-    payload: Reading | Gap
+    payload: Payload
     signature: bytes
     logged: LogTime | None = field(default=None, compare=False)
 
@@ -120,12 +193,35 @@ class Entry:
         with decoding("entry"):
             data = bytes.fromhex(text)
             body, signature = data[:-_SIGNATURE_BYTES], data[-_SIGNATURE_BYTES:]
-            tag, sensor, first, second = _START.unpack_from(body)
-            values = tuple(map(Measurement._make, _MEASUREMENT.iter_unpack(body[_START.size + 1 :])))
-        payload = Gap(sensor, first, second) if tag == _GAP else Reading(sensor, first, second, values)
+            payload = _payload(body)
         # A payload has one encoding, so this checks the tag, the count and the length at once.
         require(bytes(payload) == body, "malformed entry: its tag or length is wrong")
         return cls(payload, signature)
 
     def __bytes__(self) -> bytes:
-        return bytes(self.payload) + self.signature
+        return bytes(self.signed) + self.signature
+
+    @property
+    def signed(self) -> Payload:
+        """What the signature covers."""
+        return self.payload
+
+    def unpack(self, index: int) -> "list[tuple[float, Entry]]":
+        """Itself at its index, or each reading of a pack, with its row as two decimals of that index."""
+        if not isinstance(self.payload, Pack):
+            return [(index, self)]
+        return [
+            ((100 * index + row) / 100, _Packed(reading, self.signature, self.logged, pack=self.payload))
+            for row, reading in enumerate(self.payload.readings, 1)
+        ]
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Packed(Entry):
+    """One reading of a pack, whose bytes are those of the whole."""
+
+    pack: Pack = field(repr=False)
+
+    @property
+    def signed(self) -> Payload:
+        return self.pack

@@ -4,6 +4,7 @@ import struct
 import time
 import tomllib
 from bisect import bisect_left
+from collections.abc import Iterable
 from pathlib import Path
 from threading import Lock
 from typing import Any, Self
@@ -11,7 +12,7 @@ from typing import Any, Self
 from nacl.signing import SigningKey
 
 from .editions import Edition, epoch_of, text_summary
-from .entry import Entry, Gap, Measurement, Reading
+from .entry import Entry, Gap, Measurement, Pack, Payload, Reading
 from .errors import decoding, require, without_seeds
 from .marks import Order
 from .proofs import MarkReceipt, Seal
@@ -75,7 +76,7 @@ class Roster:
         self.revoked = edition.revoked
         self.epoch = edition.epoch
 
-    def message(self, payload: Reading | Gap) -> bytes:
+    def message(self, payload: Payload) -> bytes:
         """What a sensor signs."""
         return tag("tidewatch/1/entry") + self.network + bytes(payload)
 
@@ -85,7 +86,7 @@ class Roster:
         edition, sensor = self._editions[ended], entry.payload.sensor
         require(sensor < len(edition.sensor_keys), "the roster has no such sensor")
         require(sensor not in edition.revoked, "the sensor is revoked")
-        is_signed = ed25519_holds(edition.sensor_keys[sensor], self.message(entry.payload), entry.signature)
+        is_signed = ed25519_holds(edition.sensor_keys[sensor], self.message(entry.signed), entry.signature)
         require(is_signed, "the entry is not its sensor's")
 
     def sealers(self, seal: Seal) -> Edition:
@@ -127,11 +128,25 @@ class Sensor:
         time_ms = time.time_ns() // 1_000_000 if time_ms is None else time_ms
         return self._sign(Reading(self.id, number, time_ms, measurements))
 
+    def backlog(self, first: int, rows: Iterable[tuple[int, Iterable[Measurement]]]) -> list[Entry]:
+        """Signs rows in packs, under the numbers from `first` on. Each is a time in ms and its measurements.
+
+        Keep the entries until they are saved. None of these numbers may have been signed before.
+        """
+        readings = [Reading(self.id, number, at, tuple(it)) for number, (at, it) in enumerate(rows, first)]
+        entries, start = [], 0
+        while start < len(readings):
+            count = max(1, Pack.room_for(readings[start : start + Pack.READINGS_MAX]))
+            run = tuple(readings[start : start + count])
+            entries.append(self._sign(Pack(run) if count > 1 else run[0]))
+            start += count
+        return entries
+
     def gap(self, first: int, last: int) -> Entry:
         """Signs away numbers whose readings are lost."""
         return self._sign(Gap(self.id, first, last))
 
-    def _sign(self, payload: Reading | Gap) -> Entry:
+    def _sign(self, payload: Payload) -> Entry:
         return Entry(payload, self._secret.sign(self._roster.message(payload)).signature)
 
 
