@@ -39,7 +39,7 @@ func (j *judge) decodeProof(e *event) *record.Answer {
 	number := func() int64 { return int64(binary.LittleEndian.Uint64(take(8))) }
 	a := &record.Answer{Inclusion: proof.Inclusion{Entry: e.Sent[len(e.Sent)-1]}, Seal: new(proof.Seal)}
 	if reply.Word() == coap.OtherProof {
-		a.Entry = take(kit.If(proof.Entry(rest).IsGap(), 85, 86+6*int(rest[21])))
+		a.Entry = take(kit.If(proof.Entry(rest).IsGap(), 85, kit.If(proof.Entry(rest).IsPack(), 22+int(rest[21]), 86+6*int(rest[21]))))
 	}
 	head := &a.Seal.Head
 	a.Index, head.Round, head.Size = number(), number(), number()
@@ -123,7 +123,7 @@ func (j *judge) mayHaveLogged(e *event, number uint64) bool {
 func (j *judge) checkWord(e *event, request coap.Message, word int) {
 	for i, entry := range e.Sent {
 		if !j.mayBeTrue(e, entry) { // A forgery that is passed over as logged already is promised a 4.03 too.
-			isPassedOver := (request.IsShort() || j.mayHaveLogged(e, entry.Last())) && (i < len(e.Sent)-1 || word != coap.Waiting && word != coap.Proof)
+			isPassedOver := (request.IsShort() || j.mayHaveLogged(e, entry.Key())) && (i < len(e.Sent)-1 || word != coap.Waiting && word != coap.Proof)
 			j.expect(kit.If(isPassedOver, Coap403, NoForgery), false, e, "2.04 for a forgery, entry %d of %d", i+1, len(e.Sent))
 		}
 	}
@@ -140,10 +140,10 @@ func (j *judge) checkWord(e *event, request coap.Message, word int) {
 		j.expect(CoapStale, said >= last, e, "the last entry is said to be number %d, where its log had %d", said, last)
 		j.expect(NotOld, said >= saved, e, "the last entry is said to be number %d, where %d had been saved before the request", said, saved)
 	case word == coap.Waiting:
-		j.expect(NotStale, mine.Last() > last, e, "number %d is waiting, where its log had %d", mine.Last(), last)
+		j.expect(NotStale, mine.Key() > last, e, "number %d is waiting, where its log had %d", mine.Last(), last)
 		j.expect(NotEarly, request.Path() == "e" || e.At-e.From >= coapWaitMs-5, e, "waiting after %.0f ms", e.At-e.From)
 	case word == coap.Logged:
-		j.expect(CoapWord, j.mayHaveLogged(e, mine.Last()), e, "number %d is said to be in the log, where the last was %d", mine.Last(), last)
+		j.expect(CoapWord, j.mayHaveLogged(e, mine.Key()), e, "number %d is said to be in the log, where the last was %d", mine.Last(), last)
 	case word == coap.NoWord:
 		j.expect(CoapWord, j.mayHaveLogged(e, mine.First()-1), e, "nothing before number %d is said to be missing, where the last was %d", mine.First(), last)
 	case e.Answer != nil && e.Answer.Entry.Payload() != mine.Payload():

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"tidewatch/audit/kit"
-	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
@@ -18,8 +17,8 @@ const gateClear, gateAlert, stateLifeMs = 0, 10, 5000
 func (j *judge) checkFollower() {
 	var next, savedEnd int64
 	for _, e := range j.all(record.Follower) {
-		if a := e.Answer; j.expect(FollowsAll, a != nil && a.Index <= j.nextSigned(next) && j.holds(a.Index, a.Entry), e, "a line is false, or came before index %d", next) || a != nil {
-			next = max(next, a.Index+1)
+		if a := e.Answer; j.expect(FollowsAll, a != nil && placeOf(a.Inclusion) <= j.nextLine(next) && j.holds(a.Index, a.Entry), e, "a line is false, or came before index %d", next/rowsPerIndex) || a != nil {
+			next = max(next, placeAfter(a.Inclusion))
 		}
 	}
 	for _, r := range j.readings {
@@ -28,7 +27,7 @@ func (j *judge) checkFollower() {
 		}
 	}
 	if j.all(record.Notice) != nil {
-		j.expect(FollowsAll, next >= savedEnd, nil, "the follower stopped at %d of %d entries", next, savedEnd)
+		j.expect(FollowsAll, next/rowsPerIndex >= savedEnd, nil, "the follower stopped at %d of %d entries", next/rowsPerIndex, savedEnd)
 	}
 }
 
@@ -72,12 +71,12 @@ func (j *judge) checkGates() {
 
 // hasSettled says whether a gauge had been on one side for 5 s, in saved readings, with no other signed since.
 func (j *judge) hasSettled(sensor int, isHigh bool, e *event) bool {
-	saved := len(j.entriesOf(sensor, j.savedBy(e.From-stateLifeMs)))
+	saved := len(j.rowsOf(sensor, j.savedBy(e.From-stateLifeMs)))
 	if saved == 0 {
 		return false
 	}
-	for _, index := range j.bySensor[sensor][saved-1:] {
-		if entry := j.log[index]; j.signedAt[entry.Payload()] >= e.At {
+	for _, entry := range j.rows[sensor][saved-1:] {
+		if j.signedAt[entry.Payload()] >= e.At {
 			return true
 		} else if entry.Value() > record.FloodLevel != isHigh {
 			break
@@ -88,19 +87,17 @@ func (j *judge) hasSettled(sensor int, isHigh bool, e *event) bool {
 
 // truth is a logger's sample where the log first has it, and whether its rule then holds beyond doubt.
 type truth struct {
-	proof.Entry
-	index int64
+	row
 	holds bool
 }
 
 // truths takes each sample once, and in its order. Its window and hold are a second short, so that no reading at an edge decides.
 func (j *judge) truths(logger record.Logger) (past []truth) {
-	for _, index := range j.bySensor[j.Sensor(logger.Name)] {
-		entry := j.log[index]
+	for _, entry := range j.rows[j.Sensor(logger.Name)] {
 		if past != nil && entry.TimeMs() <= past[len(past)-1].TimeMs() {
 			continue
 		}
-		past = append(past, truth{Entry: entry, index: index})
+		past = append(past, truth{row: entry})
 		var figure int32
 		for _, earlier := range slices.Backward(past) {
 			if entry.TimeMs()-earlier.TimeMs() > kit.If[int64](logger.Take == "latest", 3000, 9000) {

@@ -20,9 +20,9 @@ func (j *judge) given(gauge record.Kind) (value int64) {
 // values counts how often the log has each value of a sensor.
 func (j *judge) values(sensor int) map[int64]int {
 	counts := map[int64]int{}
-	for _, index := range j.bySensor[sensor] {
-		if j.log[index].IsReading() {
-			counts[int64(j.log[index].Value())]++
+	for _, r := range j.rows[sensor] {
+		if r.IsReading() {
+			counts[int64(r.Value())]++
 		}
 	}
 	return counts
@@ -39,15 +39,17 @@ func (j *judge) checkGauge() {
 			isPrinted[e.Answer.Index] = true
 		}
 	}
-	for _, index := range j.bySensor[record.SpooledSensor] {
-		entry := j.log[index]
+	logged := map[uint64]int64{}
+	for _, entry := range j.rows[record.SpooledSensor] {
+		index := entry.index
+		logged[entry.Last()] = int64(entry.Value())
 		j.expect(GaugeKeeps, entry.IsReading() && int64(entry.Value()) > before && isPrinted[index], nil, "index %d is a gap or a repeat, or was never printed", index)
 		before = kit.If(entry.IsReading(), int64(entry.Value()), before)
 	}
 	j.expect(GaugeKeeps, before == given, nil, "it was last given %d, and the log ends with %d", given, before)
 	for _, e := range j.all(record.Spooled) {
-		index := j.holder(record.SpooledSensor, uint64(e.Count))
-		j.expect(GaugeKeeps, index >= 0 && int64(j.log[index].Value()) == e.Value, e, "number %d is not logged as it was signed", e.Count)
+		value, isLogged := logged[uint64(e.Count)]
+		j.expect(GaugeKeeps, isLogged && value == e.Value, e, "number %d is not logged as it was signed", e.Count)
 	}
 }
 

@@ -149,11 +149,13 @@ func (j *judge) checkOnePayload() {
 			continue
 		}
 		for _, inclusion := range e.Answer.Inclusions() {
-			key := number{inclusion.Entry.Sensor(), inclusion.Entry.Last()}
-			if other, isSeen := seen[key]; isSeen && inclusion.Entry.IsOfSensor() {
-				j.expect(OnePayload, other.Index == inclusion.Index && other.Entry.Equal(inclusion.Entry), e, "two entries hold %+v", key)
+			for _, part := range inclusion.Entry.Rows() {
+				key := number{part.Sensor(), part.Last()}
+				if other, isSeen := seen[key]; isSeen && inclusion.Entry.IsOfSensor() {
+					j.expect(OnePayload, other.Index == inclusion.Index && other.Entry.Equal(inclusion.Entry), e, "two entries hold %+v", key)
+				}
+				seen[key] = inclusion
 			}
-			seen[key] = inclusion
 		}
 	}
 }

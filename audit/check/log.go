@@ -17,10 +17,17 @@ type finalLog struct {
 	tree     proof.Tree
 	roots    sync.Map
 	bySensor map[int][]int64 // the indices of each sensor's entries
+	rows     map[int][]row   // each sensor's readings and gaps
+}
+
+// row is a reading or a gap, and the index of the entry that holds it.
+type row struct {
+	proof.Entry
+	index int64
 }
 
 func (j *judge) readFinalLogs() {
-	j.copies, j.bySensor = map[int][]proof.Entry{}, map[int][]int64{}
+	j.copies, j.bySensor, j.rows = map[int][]proof.Entry{}, map[int][]int64{}, map[int][]row{}
 	for _, e := range j.all(record.Final) {
 		if e.Answer != nil && e.Answer.From == int64(len(j.copies[e.Process])) {
 			j.copies[e.Process] = append(j.copies[e.Process], e.Answer.Entries...)
@@ -32,6 +39,9 @@ func (j *judge) readFinalLogs() {
 	j.tree = proof.NewTree(j.log)
 	for index, entry := range j.log {
 		j.bySensor[entry.Sensor()] = append(j.bySensor[entry.Sensor()], int64(index))
+		for _, part := range entry.Rows() {
+			j.rows[entry.Sensor()] = append(j.rows[entry.Sensor()], row{part, int64(index)})
+		}
 	}
 	j.figure("%d nodes, %d twins, %d events, a log of %d entries", j.Size, len(j.twinnedAt), len(j.events), len(j.log))
 }
@@ -55,6 +65,12 @@ func (l *finalLog) holds(index int64, entry proof.Entry) bool {
 func (l *finalLog) entriesOf(sensor int, size int64) []int64 {
 	count, _ := slices.BinarySearch(l.bySensor[sensor], size)
 	return l.bySensor[sensor][:count]
+}
+
+// rowsOf gives the readings and gaps in those entries.
+func (l *finalLog) rowsOf(sensor int, size int64) []row {
+	own := l.rows[sensor]
+	return own[:sort.Search(len(own), func(i int) bool { return own[i].index >= size })]
 }
 
 // newest is the last of those entries. If there is none it is nil, whose number is 0.
@@ -101,7 +117,7 @@ func (j *judge) checkEntries() {
 		last := map[int]uint64{}
 		for index, entry := range log {
 			if next := last[entry.Sensor()] + 1; entry.IsOfSensor() {
-				j.expect(SensorOrder, entry.First() <= next && next <= entry.Last(), nil, "node %d has a hole or a repeat at index %d", node, index)
+				j.expect(SensorOrder, entry.First() <= next && next <= entry.Key(), nil, "node %d has a hole or a repeat at index %d", node, index)
 				last[entry.Sensor()] = entry.Last()
 			}
 		}

@@ -44,7 +44,7 @@ func (j *judge) checkOutcomes(e *event, isCrowded func(int) bool) {
 			j.expect(Certified, outcome.Entry.Payload() == entry.Payload(), e, "a receipt for another payload")
 		case "waiting":
 			worst = max(worst, 1)
-			j.expect(NotStale, entry.Last() > last, e, "number %d is waiting in line %d, where its log had %d", entry.Last(), e.Line, last)
+			j.expect(NotStale, entry.Key() > last, e, "number %d is waiting in line %d, where its log had %d", entry.Last(), e.Line, last)
 		case "refused":
 			worst, anyIsLogged = max(worst, kit.If(outcome.Retry, 2, 3)), anyIsLogged || outcome.Logged != nil
 			j.checkRefusal(e, entry, outcome, follows, isCrowded(entry.Sensor()))
@@ -87,7 +87,7 @@ func (j *judge) checkRefusal(e *event, entry proof.Entry, outcome record.Outcome
 		isTrue, isForNow = j.mayBeUnready(e), true
 	case "overloaded":
 		// A line waits only a second for an old receipt, and any wait may have been halved.
-		isOutOfTime := e.Line > 0 && entry.Last() <= last && took >= 999 || took >= e.WaitMs/2-1
+		isOutOfTime := e.Line > 0 && entry.Key() <= last && took >= 999 || took >= e.WaitMs/2-1
 		isTrue, isForNow = isCrowded || isOutOfTime && !strings.Contains(outcome.Message, "too many"), true
 		j.outOfTime[e] = j.outOfTime[e] || !isCrowded
 	}
@@ -98,7 +98,7 @@ func (j *judge) checkRefusal(e *event, entry proof.Entry, outcome record.Outcome
 
 // isTakenBy says whether the index has the other entry that holds this one's number, or the first or last of a gap's.
 func (j *judge) isTakenBy(entry proof.Entry, index int64) bool {
-	holder := j.holder(entry.Sensor(), entry.Last())
+	holder := j.holder(entry.Sensor(), entry.Key())
 	return holder >= 0 && j.log[holder].Payload() != entry.Payload() && (index == holder || index == j.holder(entry.Sensor(), entry.First()))
 }
 

@@ -56,13 +56,13 @@ func (j *judge) checkBelief(e *event) {
 		least, most := j.lastNumber(int(e.Value), saved), j.lastNumber(int(e.Value), j.savedBy(e.At+1000))
 		j.expect(ToolLast, least <= a.Last && a.Last <= most, e, "last number %d, where it was from %d to %d", a.Last, least, most)
 	default:
-		next := e.Value
+		next := e.Value * rowsPerIndex
 		for i, line := range a.Outcomes {
-			isInTurn := next <= line.Index && line.Index <= j.nextSigned(next) || i == 0 && e.Kind == record.Tailed
+			isInTurn := j.isInTurn(line.Inclusion, next) || i == 0 && e.Kind == record.Tailed
 			j.expect(ToolReads, isInTurn && j.holds(line.Index, line.Entry), e, "index %d is false, or out of turn", line.Index)
-			next = line.Index + 1
+			next = placeAfter(line.Inclusion)
 		}
-		j.expect(ToolLast, e.Kind != record.Tailed || j.nextSigned(next) >= saved, e, "the log is said to end at %d, where %d had been seen", next, saved)
+		j.expect(ToolLast, e.Kind != record.Tailed || j.nextSigned(next/rowsPerIndex) >= saved, e, "the log is said to end at %d, where %d had been seen", next/rowsPerIndex, saved)
 	}
 }
 
@@ -71,14 +71,14 @@ func (j *judge) checkSteadyFollower() {
 	var next int64
 	for _, e := range j.all(record.Steady) {
 		a := e.Answer
-		isTrue := a != nil && next <= a.Index && a.Index <= j.nextSigned(next) && j.holds(a.Index, a.Entry)
-		if j.expect(FollowsAll, isTrue, e, "a line is false, or came in place of index %d", next); a == nil {
+		isTrue := a != nil && j.isInTurn(a.Inclusion, next) && j.holds(a.Index, a.Entry)
+		if j.expect(FollowsAll, isTrue, e, "a line is false, or came in place of index %d", next/rowsPerIndex); a == nil {
 			continue
 		}
 		if seen := j.seenAt(a.Index); j.isEasy(span{seen, min(e.At, seen+10000)}) {
 			j.expect(FollowsSoon, e.At-seen < float64(1000+2000*j.Faults()+slackMs), e, "index %d came %.0f ms after it was saved", a.Index, e.At-seen)
 		}
-		next = a.Index + 1
+		next = placeAfter(a.Inclusion)
 	}
 }
 

@@ -29,7 +29,12 @@ func (c *Clients) cheat(sensor int) {
 	for last := uint64(0); c.IsLoading(); kit.Sleep(c.Seldom(300, dice.IntN(12000))) {
 		next := last + 1
 		rivals := [][]byte{level(sensor, next, dice.Int32()), level(sensor, next, -dice.Int32()), proof.Gap(sensor, next, next+dice.Uint64N(3))}
-		processes, aired := []int{c.anyProcess(dice), c.anyProcess(dice), c.anyProcess(dice)}, dice.IntN(4)
+		rivals = append(rivals, levels(dice, sensor, next), levels(dice, sensor, max(1, next+dice.Uint64N(3)-1)))
+		dice.Shuffle(len(rivals), func(a, b int) { rivals[a], rivals[b] = rivals[b], rivals[a] })
+		processes, aired := make([]int, len(rivals)), dice.IntN(len(rivals)+1)
+		for i := range processes {
+			processes[i] = c.anyProcess(dice)
+		}
 		outcomes := make([][]record.Outcome, len(rivals))
 		kit.Each(kit.Below(len(rivals)), func(i int) {
 			if entry := c.sign(sensor, rivals[i]); i == aired {
@@ -40,6 +45,15 @@ func (c *Clients) cheat(sensor int) {
 		})
 		last = lastOf(sensor, last, slices.Concat(outcomes...))
 	}
+}
+
+// levels is the payload of a pack of a few.
+func levels(dice *rand.Rand, sensor int, first uint64) []byte {
+	var rows []proof.Entry
+	for place := range 2 + dice.Uint64N(5) {
+		rows = append(rows, proof.Pack(level(sensor, first+place, dice.Int32()), make([]byte, 64)))
+	}
+	return proof.Packed(rows)
 }
 
 // beOdd makes the requests that no sound gauge would, with any wait, over HTTP or CoAP.

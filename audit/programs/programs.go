@@ -97,7 +97,7 @@ func (p *Programs) launch(kind record.Kind, command *exec.Cmd) *job {
 	reading.Go(func() {
 		for line := range kit.Lines(lines) {
 			event := record.Event{Kind: kind}
-			if json.Unmarshal(line, &event.Answer) != nil {
+			if json.Unmarshal(withRows(line), &event.Answer) != nil {
 				event.Answer, event.Text = nil, strings.TrimSpace(string(line))
 			}
 			if p.Record.Add(event); kind == record.Follower && event.Answer != nil {

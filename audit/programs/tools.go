@@ -59,7 +59,7 @@ func (p *Programs) runTail() {
 		event, printed := p.call(record.Tailed, "tail", "--once", "--json", "--node", p.aLiar(dice))
 		for line := range bytes.Lines(printed) {
 			var entry record.Outcome
-			json.Unmarshal(line, &entry.Inclusion)
+			json.Unmarshal(withRows(line), &entry.Inclusion)
 			event.Answer.Outcomes = append(event.Answer.Outcomes, entry)
 		}
 		p.Record.Add(event)
@@ -77,7 +77,7 @@ func (p *Programs) runPython() {
 			record.Event{Kind: record.PythonSubmit, Value: value}, record.Event{Kind: record.PythonFollow, Value: dice.Int64N(newest + 1)})
 		event.From = record.Now()
 		fmt.Fprintln(requests, strings.TrimPrefix(string(event.Kind), "python "), p.aLiar(dice), event.Value)
-		if line, _ := answers.ReadBytes('\n'); json.Unmarshal(line, &event.Answer) != nil {
+		if line, _ := answers.ReadBytes('\n'); json.Unmarshal(withRows(line), &event.Answer) != nil {
 			p.Record.Add(record.Event{Kind: record.Ended, Text: "python", Code: 1, Failure: "an error that is not documented"})
 			return
 		}

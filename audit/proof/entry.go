@@ -8,7 +8,7 @@ import (
 )
 
 // An entry's first byte.
-const readingKind, gapKind, orderKind, markKind, firstSkippedKind = 1, 2, 3, 4, 128
+const readingKind, gapKind, orderKind, markKind, packKind, firstSkippedKind = 1, 2, 3, 4, 5, 128
 
 // The writers that are no sensors.
 const authority, Ledger = 1 << 20, 1<<20 + 1
@@ -53,7 +53,8 @@ func (e Entry) at(offset int) []byte {
 
 func (e Entry) IsReading() bool        { return e.at(0)[0] == readingKind }
 func (e Entry) IsGap() bool            { return e.at(0)[0] == gapKind }
-func (e Entry) IsOfSensor() bool       { return e.IsReading() || e.IsGap() }
+func (e Entry) IsPack() bool           { return e.at(0)[0] == packKind }
+func (e Entry) IsOfSensor() bool       { return e.IsReading() || e.IsGap() || e.IsPack() }
 func (e Entry) Equal(other Entry) bool { return bytes.Equal(e, other) }
 func (e Entry) Sensor() int            { return int(little.Uint32(e.at(1))) }
 
@@ -64,6 +65,17 @@ func (e Entry) First() uint64 { return little.Uint64(e.at(5)) }
 func (e Entry) Last() uint64 {
 	if e.IsGap() {
 		return little.Uint64(e.at(13))
+	}
+	if e.IsPack() {
+		return e.First() + uint64(e[22]) - 1
+	}
+	return e.First()
+}
+
+// Key is the number whose holder settles the entry: a gap's last, or else its first.
+func (e Entry) Key() uint64 {
+	if e.IsGap() {
+		return e.Last()
 	}
 	return e.First()
 }
@@ -89,6 +101,8 @@ func (e Entry) WellFormed() bool {
 		return 1 <= count && count <= 16 && len(e) == gapBytes+1+6*count
 	case gapKind:
 		return len(e) == gapBytes && e.First() <= e.Last() && e.Last()-e.First() < 1<<20
+	case packKind:
+		return e.First() < e.Last() && hasBody(65) && len(e.Rows()) == int(e[22]) && string(Packed(e.Rows())) == e.Payload()
 	case orderKind:
 		return e.Sensor() == authority && e.TimeMs() == 0 && hasBody(63)
 	case markKind:

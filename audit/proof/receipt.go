@@ -4,6 +4,7 @@ import "golang.org/x/mod/sumdb/tlog"
 
 // Inclusion is a receipt, less its seal.
 type Inclusion struct {
+	Row   int64 `json:",omitzero"` // in a line of an export: which reading of a pack, from 1
 	Entry Entry `json:"entry,omitzero"`
 	Index int64 `json:"index"`
 	Path  []Hex `json:"path,omitzero"`

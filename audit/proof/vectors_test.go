@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -16,11 +17,31 @@ func TestEntriesAreAsPublished(t *testing.T) {
 			t.Error("an entry differs")
 		}
 	}
-	for _, file := range []string{"vectors.json", "marks.json"} {
+	for _, file := range []string{"vectors.json", "marks.json", "packs.json"} {
 		for _, v := range vectors[struct{ Entry Entry }](t, file, "malformed") {
 			if v.Entry.WellFormed() {
 				t.Errorf("%x passes", v.Entry)
 			}
+		}
+	}
+}
+
+func TestPacksAreAsPublished(t *testing.T) {
+	type reading struct {
+		Number       uint64
+		TimeMs       uint64 `json:"time_ms"`
+		Measurements []struct{ Value int32 }
+	}
+	isSame := func(row Entry, r reading) bool {
+		return row.WellFormed() && row.Last() == r.Number && uint64(row.TimeMs()) == r.TimeMs && row.Value() == r.Measurements[0].Value
+	}
+	type signed struct {
+		Entry    Entry
+		Readings []reading
+	}
+	for _, v := range vectors[signed](t, "packs.json", "signed") {
+		if !publishedRoster(t).Authentic(v.Entry) || !slices.EqualFunc(v.Entry.Rows(), v.Readings, isSame) {
+			t.Errorf("%x is not read as it was signed", v.Entry)
 		}
 	}
 }
