@@ -2,7 +2,7 @@
 //!
 //! - To get entries saved, give a [`Submitter`] to a [`Client`]. The submitter is the whole policy, as a
 //!   pure state machine, so a simulator can run it too.
-//!   A [`Sensor`] numbers and signs readings on top of that.
+//!   A [`Sensor`] numbers and signs readings on top of that, and has a [`Packer`] pack those that have waited.
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
 //!   A follower's policy for proving its view new is [`Freshness`], which is pure too, as is a [`Light`] follower's.
 //! - [`Http`] talks to one node at a time, and checks nothing.
@@ -15,6 +15,7 @@ mod follower;
 mod freshness;
 mod history;
 mod http;
+mod packing;
 mod policy;
 mod reader;
 pub mod roster;
@@ -26,8 +27,9 @@ pub use follower::{Ask, Event, FollowOptions, Follower, Light, Reply, Stale, Wan
 pub use freshness::{Draw, Freshness};
 pub use history::{Answered, Keep, plan_stretches};
 pub use http::{Http, HttpError};
+pub use packing::{Pacer, Packer, Signing};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
 pub use reader::{ReadError, Reader};
-pub use sensor::Sensor;
+pub use sensor::{Sensor, Sign};
 pub use tidewatch_net::{Credentials, Dialer, TlsFault};
 pub use verify::{SealCache, Verifier};

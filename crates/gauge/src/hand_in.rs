@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
-use tidewatch_client::Refused;
-use tidewatch_proof::{Gap, Payload, Reading, Receipt};
+use tidewatch_client::{Reader, Refused};
+use tidewatch_proof::{Entry, Gap, Hash, Payload, Reading, Receipt, SensorSecret};
 use tokio::time::Instant;
 
 use crate::decode::Sample;
@@ -23,7 +23,7 @@ impl Gauge {
     /// Tops up what is in flight from the spool.
     pub(crate) async fn hand_in(&mut self) -> Result<(), Error> {
         loop {
-            let limit = (IN_FLIGHT_MAX - self.in_flight.len() - self.outcomes.len()) as u64;
+            let limit = IN_FLIGHT_MAX.saturating_sub(self.in_flight.len() + self.outcomes.len()) as u64;
             let gives_up = self.unreadable_since.is_some_and(|since| since.elapsed() >= READ_PATIENCE);
             let all = match self.with_spool(move |spool| spool.hand_out(limit, gives_up)).await {
                 Err(error) if is_unreadable(&error) && !gives_up => {
@@ -35,7 +35,7 @@ impl Gauge {
             };
             self.unreadable_since = None;
             let is_all =
-                all.is_empty() || all.len() as u64 == limit || self.counts.handed == self.counts.waiting;
+                all.is_empty() || all.len() as u64 >= limit || self.counts.handed == self.counts.waiting;
             all.into_iter().try_for_each(|held| self.submit(held))?;
             if is_all {
                 return Ok(());
@@ -45,10 +45,12 @@ impl Gauge {
 
     fn submit(&mut self, held: Held) -> Result<(), Error> {
         let (sensor, logged) = (self.sensor, self.counts.logged);
-        let payload = match held.clone() {
-            Held::Reading { number, sample: Sample { time_ms, measurements } } => {
-                Payload::Reading(Reading { sensor, number, time_ms, measurements })
-            }
+        self.pacer.lock().signed(self.started.elapsed());
+        let entry = match held.clone() {
+            Held::Reading { number, sample: Sample { time_ms, measurements } } => self
+                .secret
+                .sign(&self.network, &Payload::Reading(Reading { sensor, number, time_ms, measurements }))?,
+            Held::Pack { pack, .. } => self.secret.sign(&self.network, &pack)?,
             Held::Gap { from, to, loss } => {
                 if loss != Loss::Earlier {
                     (self.tell)(if to <= logged {
@@ -58,35 +60,43 @@ impl Gauge {
                     });
                 }
                 if to <= logged {
-                    self.in_flight.push_back(std::future::ready((held, None)).boxed());
+                    self.in_flight.push_back(std::future::ready(vec![(held, None)]).boxed());
                     return Ok(());
                 }
-                Payload::Gap(Gap { sensor, from: from.max(logged + 1), to })
+                self.secret
+                    .sign(&self.network, &Payload::Gap(Gap { sensor, from: from.max(logged + 1), to }))?
             }
         };
-        let entry = self.secret.sign(&self.network, &payload)?;
         let (pending, reader, asking) =
             (self.client.submit(entry.clone()), self.reader.clone(), self.asking.clone());
+        let (secret, network) = (self.secret.clone(), self.network);
         self.in_flight.push_back(Box::pin(async move {
             let result = pending.await;
             let _turn = if result.is_err() { Some(asking.lock().await) } else { None };
-            match reader.confirm(&entry, result).await {
-                // It was logged under the sensor's earlier key.
-                Err(Refused::NumberTaken(receipt)) if receipt.entry.payloads().eq([payload]) => {
-                    (held, Some(Ok(*receipt)))
+            match confirm(&reader, &entry, result).await {
+                Err(Refused::NumberTaken(_)) if entry.is_pack() => {
+                    Box::pin(hand_in_alone(&reader, &secret, &network, &entry)).await
                 }
-                result => (held, Some(result)),
+                result => vec![(held, Some(result))],
             }
         }));
         Ok(())
     }
 
+    /// Takes what came of the oldest entry in flight.
+    pub(crate) fn note_outcomes(&mut self, outcomes: Vec<Outcome>) {
+        self.pacer.lock().settled(self.started.elapsed());
+        self.outcomes.extend(outcomes);
+    }
+
     /// Settles all that has an outcome. A reading that needs a new number holds up the rest while the disk refuses that.
     pub(crate) async fn settle(&mut self) -> Result<(), Error> {
-        self.outcomes.extend(std::iter::from_fn(|| self.in_flight.next().now_or_never().flatten()));
+        while let Some(Some(outcomes)) = self.in_flight.next().now_or_never() {
+            self.note_outcomes(outcomes);
+        }
         while let Some((held, result)) = self.outcomes.pop_front() {
             match (&held, result) {
-                (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt))),
+                (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt), held.numbers())),
                 // What the spool lost had reached the log after all.
                 (_, None) | (Held::Gap { .. }, Some(Err(Refused::NumberTaken(_)))) => {}
                 (&Held::Reading { number, .. }, result @ Some(Err(Refused::NumberTaken(_)))) => {
@@ -100,9 +110,7 @@ impl Gauge {
                     }
                     continue;
                 }
-                (&(Held::Reading { number, .. } | Held::Gap { to: number, .. }), Some(Err(refused))) => {
-                    return Err(Error::Refused(number, refused));
-                }
+                (_, Some(Err(refused))) => return Err(Error::Refused(*held.numbers().end(), refused)),
             }
             self.spool.lock().settle(&held);
         }
@@ -117,4 +125,37 @@ impl Gauge {
         }
         self.with_spool(crate::Spool::renumber).await
     }
+}
+
+/// The log may hold the same readings in another form: in a pack, or under the sensor's earlier key.
+async fn confirm(
+    reader: &Reader,
+    entry: &Entry,
+    result: Result<Receipt, Refused>,
+) -> Result<Receipt, Refused> {
+    match reader.confirm(entry, result).await {
+        Err(Refused::NumberTaken(receipt)) if receipt.entry.includes(entry) => Ok(*receipt),
+        result => result,
+    }
+}
+
+/// Something else has the first number of a pack, so the log will never take it. Each of its other numbers may be free,
+/// or hold the same reading, or another.
+async fn hand_in_alone(reader: &Reader, secret: &SensorSecret, network: &Hash, pack: &Entry) -> Vec<Outcome> {
+    // Its own client, since the gauge's has later numbers in flight.
+    let client = reader.client();
+    let submit = |reading: Reading| {
+        let entry = secret.sign(network, &Payload::Reading(reading.clone())).expect("it was in a pack");
+        let Reading { number, time_ms, measurements, .. } = reading;
+        (
+            Held::Reading { number, sample: Sample { time_ms, measurements } },
+            client.submit(entry.clone()),
+            entry,
+        )
+    };
+    let (submitted, mut outcomes) = (Vec::from_iter(pack.readings().map(submit)), Vec::new());
+    for (held, pending, entry) in submitted {
+        outcomes.push((held, Some(confirm(reader, &entry, pending.await).await)));
+    }
+    outcomes
 }

@@ -30,7 +30,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-use tidewatch_client::{Client, Reader, Refused};
+use tidewatch_client::{Client, Pacer, Reader, Refused};
 use tidewatch_disk::FolderDisk;
 use tidewatch_proof::{Hash, SensorId, SensorSecret};
 use tokio::time::Instant;
@@ -74,14 +74,17 @@ pub enum Error {
 pub struct Gauge {
     network: Hash,
     sensor: SensorId,
-    secret: SensorSecret,
+    secret: Arc<SensorSecret>,
     folder: PathBuf,
     spool: Arc<Mutex<Spool>>,
     /// As the spool last gave them.
     counts: Counts,
     client: Client,
     reader: Reader,
-    in_flight: FuturesOrdered<BoxFuture<'static, Outcome>>,
+    in_flight: FuturesOrdered<BoxFuture<'static, Vec<Outcome>>>,
+    /// The spool asks it how to sign. Its times count from `started`.
+    pacer: Arc<Mutex<Pacer>>,
+    started: Instant,
     /// What has come of it, and is not settled yet.
     outcomes: VecDeque<Outcome>,
     /// Held while other nodes are asked about one entry, so that a backlog does not flood them.
@@ -106,7 +109,10 @@ impl Gauge {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
-        let spool = open_spool(folder, network, sensor)?;
+        let mut spool = open_spool(folder, network, sensor)?;
+        let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
+        let shared = pacer.clone();
+        spool.signing = Box::new(move |rows| shared.lock().signing(started.elapsed(), rows));
         Ok(Self {
             client: reader.client(),
             reader,
@@ -121,7 +127,9 @@ impl Gauge {
             flush: Box::new(flush),
             network,
             sensor,
-            secret,
+            secret: secret.into(),
+            pacer,
+            started,
         })
     }
 

@@ -1,6 +1,7 @@
 //! What a gauge has to say to whoever runs it.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use jiff::Timestamp;
@@ -12,8 +13,8 @@ use super::BadInput;
 /// Something that happened. A healthy gauge gives only [`Notice::Saved`] and [`Notice::Listening`].
 #[derive(Debug)]
 pub enum Notice {
-    /// An entry is saved, as this verified receipt shows. After a restart, one may be reported again.
-    Saved(Box<Receipt>),
+    /// These numbers are saved, as this verified receipt shows. After a restart, some may be reported again.
+    Saved(Box<Receipt>, RangeInclusive<u64>),
     /// The broker has confirmed the subscription to this topic.
     Listening(String),
     /// The broker cannot be reached, for this reason. The gauge keeps trying.
@@ -83,9 +84,12 @@ pub enum Notice {
 impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Saved(receipt) => {
-                let what = if receipt.entry.is_gap() { "a gap up to number" } else { "number" };
-                write!(f, "saved {what} {} at index {}", receipt.entry.number(), receipt.index)
+            Self::Saved(receipt, numbers) if receipt.entry.is_gap() => {
+                write!(f, "saved a gap up to number {} at index {}", numbers.end(), receipt.index)
+            }
+            Self::Saved(receipt, numbers) => {
+                let line = |number| format!("saved number {number} at index {}", receipt.index);
+                f.write_str(&Vec::from_iter(numbers.clone().map(line)).join("\n"))
             }
             Self::Listening(topic) => write!(f, "listening to {topic}"),
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),

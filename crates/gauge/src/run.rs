@@ -105,8 +105,8 @@ impl Gauge {
                     inlet.is_open = count > 0;
                     self.take(inlet).await?;
                 }
-                Some(outcome) = self.in_flight.next() => {
-                    self.outcomes.push_back(outcome);
+                Some(outcomes) = self.in_flight.next() => {
+                    self.note_outcomes(outcomes);
                     self.settle().await?;
                     held_up_at = Instant::now() + HELD_UP.0;
                 }

@@ -256,6 +256,19 @@ impl Entry {
         self.readings().find(|reading| reading.number == number)
     }
 
+    /// Whether it says all that another of its sensor's entries does.
+    pub fn includes(&self, other: &Self) -> bool {
+        let mut own = self.payloads();
+        other.payloads().all(|payload| own.any(|it| it == payload))
+    }
+
+    /// Whether the two have different readings for one number.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let shared = self.first_number().max(other.first_number());
+        let [own, others] = [self, other].map(|entry| entry.readings().skip_while(|it| it.number < shared));
+        self.payload_bytes() != other.payload_bytes() && own.zip(others).any(|(own, other)| own != other)
+    }
+
     /// How many readings it has.
     pub fn reading_count(&self) -> usize {
         match self.bytes()[0] {

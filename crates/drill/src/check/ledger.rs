@@ -18,8 +18,8 @@ pub(super) struct Ledger {
     pub(super) entries: Vec<Entry>,
     last_numbers: HashMap<SensorId, u64>,
     state: LogState,
-    /// The first entry seen for each sensor's number, in any log or receipt.
-    numbered: HashMap<(SensorId, u64), Entry>,
+    /// The first entry seen for each sensor and last number, in any log or receipt.
+    numbered: HashMap<SensorId, BTreeMap<u64, Entry>>,
     /// The root of every size that was sealed.
     roots: BTreeMap<u64, Hash>,
     rounds: BTreeMap<Round, Head>,
@@ -190,8 +190,12 @@ impl Ledger {
         if entry.is_mark() {
             return;
         }
-        let first = self.numbered.entry((entry.sensor(), entry.number())).or_insert_with(|| entry.clone());
-        if first.payload_bytes() != entry.payload_bytes() {
+        let numbered = self.numbered.entry(entry.sensor()).or_default();
+        numbered.entry(entry.number()).or_insert_with(|| entry.clone());
+        // A gap is sure to have taken only its last number, and a pack has taken all of its own.
+        let later = numbered.range(entry.key_number()..).map(|(_, other)| other);
+        let mut sharing = later.take_while(|other| other.key_number() <= entry.number());
+        if sharing.any(|other| other.payload_bytes() != entry.payload_bytes()) {
             self.violations.add(Promise::OnePayload, format!("{} has two payloads", name(entry)));
         }
     }

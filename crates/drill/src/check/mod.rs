@@ -157,7 +157,7 @@ impl Checker {
         self.record.sensors.get(&sensor).is_some_and(|fates| fates.iter().any(|fate| fate.saved == NEVER_MS))
     }
 
-    /// An honest sensor signed `entry`, whose wait runs from `due`.
+    /// An honest sensor made the one reading of `entry`, whose wait runs from `due`.
     pub fn signed(&mut self, due: Duration, entry: &Entry) {
         let fates = self.record.sensors.entry(entry.sensor()).or_default();
         self.unsaved.insert((entry.sensor(), entry.number()), (entry.clone(), fates.len()));
@@ -174,12 +174,13 @@ impl Checker {
             return self.violation(Promise::Certified, format!("{} has a false receipt", name(entry)));
         }
         self.ledger.saved(*index, entry);
-        let key = (entry.sensor(), entry.number());
-        let Some((signed, _)) = self.unsaved.get(&key) else { return };
-        if signed.payload_bytes() != entry.payload_bytes() {
-            return self.violation(Promise::NoForgery, format!("{} is not what it signed", name(entry)));
+        for (number, payload) in (entry.key_number()..).zip(entry.payloads()) {
+            let Some((signed, _)) = self.unsaved.get(&(entry.sensor(), number)) else { continue };
+            if !signed.payloads().eq([payload]) {
+                return self.violation(Promise::NoForgery, format!("{} is not what it signed", name(entry)));
+            }
+            self.mark_saved(at, (entry.sensor(), number), *index);
         }
-        self.mark_saved(at, key, *index);
     }
 
     /// A gauge said that its readings with these numbers are in the log that `seal` ends. Each is looked up at the end.

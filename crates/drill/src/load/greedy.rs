@@ -3,11 +3,12 @@
 //! It does not use the client's policy, which backs off in trouble. It hands in one run after another, and
 //! waits for no receipt.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewatch_client::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 use tidewatch_client::{Request, RequestId};
-use tidewatch_proof::{Entry, Payload, Reading, SensorId};
+use tidewatch_proof::{Entry, Pack, Payload, Reading, SensorId};
 
 use super::Gauge;
 
@@ -19,9 +20,11 @@ pub struct Greedy {
     gauge: Gauge,
     /// All its readings are this one but for their numbers, so it can sign any of them again.
     reading: Reading,
+    /// The readings in each of its entries. The counts below are of entries.
+    rows: u64,
     /// The last run that it sent.
     run: Vec<Entry>,
-    /// The number at which the next run starts, and the highest that was ever taken.
+    /// The entry at which the next run starts, and the highest that was ever taken.
     next: u64,
     taken: u64,
     /// How far it goes back if the node has lost its earlier readings.
@@ -35,10 +38,12 @@ impl Greedy {
     /// How long it waits for an answer before it asks again.
     pub const PATIENCE: Duration = Duration::from_secs(1);
 
-    pub(super) fn new(mut gauge: Gauge, end: Duration) -> Self {
+    pub(super) fn new(mut gauge: Gauge, packs: bool, end: Duration) -> Self {
         let (reading, due) = (gauge.measure(0, Duration::ZERO), Duration::ZERO);
         let step_back = RUN_ENTRIES_MAX as u64;
-        Self { gauge, reading, run: Vec::new(), next: 1, taken: 0, step_back, requests: 0, due, end }
+        let full = Pack::of_first(&copies(&reading, 1..=Pack::READINGS_MAX as u64)).filter(|_| packs);
+        let rows = full.map_or(1, |pack| pack.count() as u64);
+        Self { gauge, reading, rows, run: Vec::new(), next: 1, taken: 0, step_back, requests: 0, due, end }
     }
 
     /// Whose key it holds.
@@ -54,12 +59,16 @@ impl Greedy {
     /// The next request, if one is due. It takes the place of the last.
     pub fn poll(&mut self, now: Duration) -> Option<Request> {
         self.deadline().filter(|&due| due <= now)?;
-        self.run.retain(|entry| entry.number() >= self.next);
-        if self.run.first().is_some_and(|first| first.number() > self.next) {
+        self.run.retain(|entry| entry.number() >= self.next * self.rows);
+        if self.run.first().is_some_and(|first| first.number() > self.next * self.rows) {
             self.run.clear();
         }
-        for number in (self.next..).take(RUN_ENTRIES_MAX).skip(self.run.len()) {
-            self.run.push((self.gauge.sign)(&Payload::Reading(Reading { number, ..self.reading.clone() })));
+        for place in (self.next..).take(RUN_ENTRIES_MAX).skip(self.run.len()) {
+            let mut readings = copies(&self.reading, (place - 1) * self.rows + 1..=place * self.rows);
+            self.run.push(match Pack::of_first(&readings) {
+                Some(pack) => (self.gauge.sign)(&pack),
+                None => (self.gauge.sign)(&Payload::Reading(readings.remove(0))),
+            });
         }
         (self.requests, self.due) = (self.requests + 1, now + Self::PATIENCE);
         let (id, entries) = (RequestId(self.requests), self.run.clone());
@@ -85,6 +94,10 @@ impl Greedy {
             self.next = self.next.saturating_sub(self.step_back).max(1);
             self.step_back = self.step_back.saturating_mul(2);
         }
-        new
+        new * self.rows
     }
+}
+
+fn copies(reading: &Reading, numbers: RangeInclusive<u64>) -> Vec<Reading> {
+    numbers.map(|number| Reading { number, ..reading.clone() }).collect()
 }

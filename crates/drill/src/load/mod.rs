@@ -10,13 +10,13 @@ mod tricks;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IteratorRandom, index};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Entry, Kind, Measurement, NodeId, Payload, Reading, SensorId};
+pub use tidewatch_client::Sign;
+use tidewatch_proof::{Entry, Kind, Measurement, NodeId, Pack, Payload, Reading, SensorId};
 
 pub use self::greedy::Greedy;
 pub use self::timetable::{Next, Timetable};
@@ -28,9 +28,6 @@ use crate::scenario::{Phase, Scenario};
 const KINDS: [Kind; 6] =
     [Kind::LEVEL, Kind::RAIN, Kind::FLOW, Kind::BATTERY, Kind::TEMPERATURE, Kind::VELOCITY];
 
-/// Signs a payload with the key of the sensor that it names.
-pub type Sign = Arc<dyn Fn(&Payload) -> Entry + Send + Sync>;
-
 /// Something that a sensor hands in.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Submission {
@@ -38,7 +35,7 @@ pub enum Submission {
     Honest {
         /// When its wait began.
         due: Duration,
-        /// The signed reading.
+        /// The reading. It has no signature yet, since it may go into a pack.
         entry: Entry,
     },
     /// A tampered sensor's doing, to be sent once.
@@ -59,6 +56,7 @@ pub struct Load {
     ready: VecDeque<(Duration, Submission)>,
     end: Duration,
     sign: Sign,
+    packs: bool,
     epoch_ms: u64,
 }
 
@@ -108,7 +106,7 @@ impl Load {
             let (home, sign) = (NodeId(scenario.home(id) as u16), sign.clone());
             let gauge = Gauge { id: SensorId(id as u32), home, number: 0, values, epoch_ms, rng, sign };
             if stolen.contains(&id) {
-                greedy.push(Greedy::new(gauge, scenario.duration()));
+                greedy.push(Greedy::new(gauge, load.packs && id % 2 == 1, scenario.duration()));
                 continue;
             }
             agenda.push(Reverse((first, sensors.len())));
@@ -121,7 +119,16 @@ impl Load {
                 backlog: None,
             });
         }
-        Self { sensors, greedy, agenda, ready: VecDeque::new(), end: scenario.duration(), sign, epoch_ms }
+        Self {
+            sensors,
+            greedy,
+            agenda,
+            ready: VecDeque::new(),
+            end: scenario.duration(),
+            sign,
+            packs: load.packs,
+            epoch_ms,
+        }
     }
 
     /// Adds a gauge, which signs its first reading `now`.
@@ -150,9 +157,19 @@ impl Load {
             if let Submission::Honest { entry, .. } = submission
                 && entry.sensor() == id
             {
-                *submission = Submission::Lie { to: sensor.gauge.home, entry: entry.clone() };
+                *submission = Submission::Lie { to: sensor.gauge.home, entry: (self.sign)(entry) };
             }
         }
+    }
+
+    /// What signs for the sensors.
+    pub fn sign(&self) -> &Sign {
+        &self.sign
+    }
+
+    /// Whether they pack the readings that have waited.
+    pub fn packs(&self) -> bool {
+        self.packs
     }
 
     /// Hands over the greedy sensors, which follow their nodes' answers and no timetable.
@@ -210,7 +227,7 @@ impl Load {
         let submissions = match tamperer {
             Some(tamperer) => tamperer.lie(gauge, due),
             None if *is_stolen => vec![Submission::Lie { to: gauge.home, entry: gauge.sign_next(due) }],
-            None => vec![Submission::Honest { due, entry: gauge.sign_next(due) }],
+            None => vec![Submission::Honest { due, entry: gauge.measure_next(due) }],
         };
         match backlog {
             Some(backlog) => backlog.extend(submissions),
@@ -224,6 +241,17 @@ impl Gauge {
     fn sign_next(&mut self, at: Duration) -> Entry {
         self.number += 1;
         self.sign_as(self.number, at)
+    }
+
+    fn measure_next(&mut self, at: Duration) -> Entry {
+        self.number += 1;
+        Entry::new(&Payload::Reading(self.measure(self.number, at)), [0; 64]).expect("it is well formed")
+    }
+
+    /// A pack of as many of these numbers as fit.
+    fn sign_pack(&mut self, numbers: Range<u64>, at: Duration) -> Entry {
+        let readings = Vec::from_iter(numbers.map(|number| self.measure(number, at)));
+        (self.sign)(&Pack::of_first(&readings).expect("two rows that differ little fit"))
     }
 
     fn sign_as(&mut self, number: u64, at: Duration) -> Entry {

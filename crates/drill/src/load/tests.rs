@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewatch_client::api::{Outcome, Reason, Submitted};
-use tidewatch_proof::Valley;
+use tidewatch_proof::{Signable, Valley};
 
 use super::*;
 use crate::plan::{Forecast, Plan};
@@ -26,7 +27,7 @@ const TURNS: &str = "
 
 fn load(scenario: &Scenario, here: Range<usize>) -> Load {
     let valley = Valley::new([1; 32], 4, 8).unwrap();
-    let sign = move |payload: &Payload| {
+    let sign = move |payload: &dyn Signable| {
         let sensor = Entry::new(payload, [0; 64]).unwrap().sensor();
         valley.sensors[sensor.index()].sign(&valley.roster.params().network, payload).unwrap()
     };
@@ -128,7 +129,7 @@ fn lying_sensors_equivocate_forge_and_replay() {
 
 #[test]
 fn a_greedy_sensor_hands_in_again_what_its_node_has_lost() {
-    let mut greedy = load(&scenario("greedy_sensors = 1"), 0..4).take_greedy().pop().unwrap();
+    let mut greedy = load(&scenario("greedy_sensors = 1\npacks = false"), 0..4).take_greedy().pop().unwrap();
     let mut held: Vec<Entry> = Vec::new();
     let mut taken = 0;
     for count in 0..40 {

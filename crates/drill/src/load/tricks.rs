@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tidewatch_proof::{Entry, Gap, NodeId, Payload, Reading, SensorId};
 
 use super::{Gauge, Submission};
@@ -29,12 +29,23 @@ enum Trick {
     Jump,
     /// A long run of good readings at once.
     Flood,
+    /// Packs whose runs overlap each other, a reading and a gap, which race in the lanes.
+    Overlap,
 }
 
-const TRICKS: [Trick; 6] =
-    [Trick::Equivocate, Trick::RaceGap, Trick::Replay, Trick::Forge, Trick::Jump, Trick::Flood];
+/// The last is only for sensors that pack.
+const TRICKS: [Trick; 7] = [
+    Trick::Equivocate,
+    Trick::RaceGap,
+    Trick::Replay,
+    Trick::Forge,
+    Trick::Jump,
+    Trick::Flood,
+    Trick::Overlap,
+];
 
 pub(super) struct Tamperer {
+    tricks: &'static [Trick],
     nodes: u16,
     sensors: u32,
     period_ms: u64,
@@ -44,12 +55,13 @@ pub(super) struct Tamperer {
 impl Tamperer {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let (nodes, sensors) = (scenario.nodes as u16, scenario.load.sensors as u32);
-        Self { nodes, sensors, period_ms: scenario.load.period_ms, kept: Vec::new() }
+        let tricks = &TRICKS[..TRICKS.len() - usize::from(!scenario.load.packs)];
+        Self { tricks, nodes, sensors, period_ms: scenario.load.period_ms, kept: Vec::new() }
     }
 
     /// Plays one trick. The first entry goes to the sensor's own node; in a race the rest go elsewhere.
     pub(super) fn lie(&mut self, gauge: &mut Gauge, at: Duration) -> Vec<Submission> {
-        let trick = TRICKS[gauge.rng.random_range(0..TRICKS.len())];
+        let trick = self.tricks[gauge.rng.random_range(0..self.tricks.len())];
         let entries = self.entries(trick, gauge, at);
         self.kept.extend(entries.last().cloned());
         if self.kept.len() > KEPT_MAX {
@@ -93,6 +105,18 @@ impl Tamperer {
                 vec![gauge.sign_as(gauge.number + 2, at), gauge.sign_as(gauge.number + far, at)]
             }
             Trick::Flood => (0..gauge.rng.random_range(2..=FLOOD_MAX)).map(|_| gauge.sign_next(at)).collect(),
+            Trick::Overlap => {
+                let mut entries = vec![gauge.sign_next(at)];
+                let (sensor, next) = (gauge.id, gauge.number);
+                for from in [next, next.max(2) - 1, next, next + 1, next + 2, next + 3] {
+                    let count = gauge.rng.random_range(2..5);
+                    entries.push(gauge.sign_pack(from..from + count, at));
+                }
+                gauge.number += 6;
+                entries.push((gauge.sign)(&Payload::Gap(Gap { sensor, from: next, to: gauge.number })));
+                entries.shuffle(&mut gauge.rng);
+                entries
+            }
         }
     }
 }

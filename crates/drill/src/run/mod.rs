@@ -31,7 +31,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{NodeId, Payload, Valley};
+use tidewatch_proof::{Entry, NodeId, Valley};
 use tokio::runtime::Runtime;
 
 use self::bulletin::Bulletin;
@@ -244,10 +244,7 @@ impl Stage {
 fn signer(valley: Valley, seed: [u8; 32]) -> Sign {
     let network = valley.roster.params().network;
     Arc::new(move |payload| {
-        let sensor = match payload {
-            Payload::Reading(reading) => reading.sensor,
-            Payload::Gap(gap) => gap.sensor,
-        };
+        let sensor = Entry::new(payload, [0; 64]).expect("the load makes well-formed payloads").sensor();
         let secret = valley
             .sensors
             .get(sensor.index())

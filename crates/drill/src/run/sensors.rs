@@ -1,6 +1,7 @@
 //! This machine's sensors: the ordinary client, over HTTP, behind the same weather as the nodes.
 
 use std::collections::HashMap;
+use std::iter::{from_fn, once};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -9,8 +10,10 @@ use futures_util::{FutureExt, StreamExt, stream};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::{Outcome, Submitted};
-use tidewatch_client::{Answers, Client, Http, Request, SealCache, Submitter, Transport, Verifier};
-use tidewatch_proof::{Entry, NodeId, SensorId};
+use tidewatch_client::{
+    Answers, Client, Http, Refused, Request, SealCache, Sensor, Sign, Submitter, Transport, Verifier,
+};
+use tidewatch_proof::{Entry, NodeId, Reading, Receipt, SensorId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -32,7 +35,8 @@ pub(super) struct Sensors {
     seals: Arc<SealCache>,
     witness: Witness,
     network: watch::Receiver<Network>,
-    clients: HashMap<SensorId, Client>,
+    /// The way to each honest sensor's task.
+    clients: HashMap<SensorId, mpsc::UnboundedSender<Reading>>,
     /// What takes the place of the clients if there is a radio link.
     radios: Option<RadioTasks>,
 }
@@ -126,12 +130,17 @@ impl Sensors {
                 () = sleep_until(self.witness.instant(due).into()) => {}
                 Some(errand) = inbox.recv() => self.run_errand(errand, timetable.load()),
             }
+            let mut last = None;
             while let Some(submission) = timetable.poll(self.witness.now(), &forecast) {
+                // A sensor gets its backlog all at once.
+                let (Submission::Honest { entry, .. } | Submission::Lie { entry, .. }) = &submission;
+                if last.replace(entry.sensor()) != Some(entry.sensor()) {
+                    tokio::task::consume_budget().await;
+                }
                 match submission {
-                    Submission::Honest { due, entry } => self.submit(due, entry),
+                    Submission::Honest { due, entry } => self.submit(due, entry, timetable.load().sign()),
                     Submission::Lie { to, entry } => self.lie(to, entry),
                 }
-                tokio::task::consume_budget().await;
             }
         }
     }
@@ -144,13 +153,13 @@ impl Sensors {
         match errand {
             Errand::Enrol(sensor, home) => {
                 load.enrol(self.witness.now(), &self.scenario, sensor, home);
-                self.clients.insert(sensor, self.client(sensor, home));
+                self.start(sensor, home, load.sign());
             }
             Errand::Steal(sensor, _done) => load.steal(sensor),
         }
     }
 
-    fn submit(&mut self, due: Duration, entry: Entry) {
+    fn submit(&mut self, due: Duration, entry: Entry, sign: &Sign) {
         let (sensor, signed) = (entry.sensor(), entry.clone());
         self.witness.tell(move |checker, _| checker.signed(due, &signed));
         if let Some(radios) = self.radios.as_mut().filter(|_| sensor.index() < self.scenario.load.sensors) {
@@ -158,22 +167,18 @@ impl Sensors {
         }
         if !self.clients.contains_key(&sensor) {
             let home = NodeId(self.scenario.home(sensor.index()) as u16);
-            self.clients.insert(sensor, self.client(sensor, home));
+            self.start(sensor, home, sign);
         }
-        let (pending, witness) = (self.clients[&sensor].submit(entry.clone()), self.witness.clone());
-        tokio::spawn(async move {
-            match pending.await {
-                Ok(receipt) => witness.tell(move |checker, now| checker.receipt(now, &receipt)),
-                Err(why) => witness.tell(move |checker, _| checker.refused(&entry, &why.to_string())),
-            }
-        });
+        entry.readings().for_each(|reading| _ = self.clients[&sensor].send(reading));
     }
 
-    fn client(&self, sensor: SensorId, home: NodeId) -> Client {
+    fn start(&mut self, id: SensorId, home: NodeId, sign: &Sign) {
         let (http, seals, network) = (self.http.clone(), self.seals.clone(), self.network.clone());
-        let (client, task) = weathered_client(&self.scenario, (sensor, home), http, seals, network);
+        let (client, task) = weathered_client(&self.scenario, (id, home), http, seals, network);
+        let (sensor, (sender, inbox)) = (Sensor::new(id, 0, sign.clone(), client), mpsc::unbounded_channel());
         tokio::task::spawn_local(task);
-        client
+        tokio::task::spawn_local(hand_in(sensor, self.scenario.load.packs, inbox, self.witness.clone()));
+        self.clients.insert(id, sender);
     }
 
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
@@ -195,6 +200,39 @@ impl Sensors {
                 }
             }
         }));
+    }
+}
+
+/// Runs an honest sensor until all its readings are settled.
+async fn hand_in(
+    mut sensor: Sensor,
+    packs: bool,
+    mut inbox: mpsc::UnboundedReceiver<Reading>,
+    witness: Witness,
+) {
+    const WELL_FORMED: &str = "the load makes well-formed readings";
+    loop {
+        tokio::select! {
+            Some(first) = inbox.recv() => {
+                if packs {
+                    let readings = once(first).chain(from_fn(|| inbox.try_recv().ok()));
+                    sensor.record(readings.map(|it| (it.time_ms, it.measurements))).expect(WELL_FORMED);
+                    continue;
+                }
+                let (entry, pending) = sensor.report(first.time_ms, first.measurements).expect(WELL_FORMED);
+                let witness = witness.clone();
+                tokio::spawn(async move { tell_result(&witness, entry, pending.await) });
+            }
+            Some((entry, result)) = sensor.settled() => tell_result(&witness, entry, result),
+            else => return,
+        }
+    }
+}
+
+fn tell_result(witness: &Witness, entry: Entry, result: Result<Receipt, Refused>) {
+    match result {
+        Ok(receipt) => witness.tell(move |checker, now| checker.receipt(now, &receipt)),
+        Err(why) => witness.tell(move |checker, _| checker.refused(&entry, &why.to_string())),
     }
 }
 

@@ -75,6 +75,9 @@ pub struct Load {
     /// Measurements in a reading.
     #[serde(default = "default::<_, 2>")]
     pub values: usize,
+    /// Whether sensors pack the readings that have waited. Lying and greedy ones then use packs too.
+    #[serde(default = "yes")]
+    pub packs: bool,
     /// A stretch of sensors that report faster.
     pub hot: Option<Hot>,
     /// How many have been tampered with.
@@ -279,6 +282,10 @@ impl Scenario {
         let material = [&self.seed.to_le_bytes(), &index.to_le_bytes(), purpose.as_bytes()].concat();
         blake3::derive_key("tidewatch drill seed", &material)
     }
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn default<T: From<u16>, const VALUE: u16>() -> T {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_client::api::Outcome;
-use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
+use tidewatch_client::{Action, Packer, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
 use tidewatch_proof::{Entry, NodeId, Params, SensorId};
 
 use super::post::{Content, Evidence, Post, Reply};
@@ -32,6 +32,7 @@ pub(super) struct Sensors {
 }
 
 struct Sensor {
+    packer: Packer,
     submitter: Submitter,
     /// What the submitter has no room for yet, as a gauge keeps it on disk. Its wait has begun all the same.
     spool: VecDeque<Entry>,
@@ -144,12 +145,17 @@ impl Sensors {
             }
             return set_alarm(now, id, alarm, radio.deadline().map(|deadline| self.origin + deadline), post);
         }
-        let Some(Sensor { submitter, spool, alarm }) = self.honest.get_mut(&id) else { return };
+        let Some(Sensor { packer, submitter, spool, alarm }) = self.honest.get_mut(&id) else { return };
         submitter.set_params(&self.verifier.params().unwrap_or(self.params));
-        for entry in spool.drain(..spool.len().min(UNSAVED_MAX - submitter.unsaved())) {
-            submitter.push(entry).expect("it has room");
-        }
-        while let Some(action) = submitter.poll(now) {
+        loop {
+            spool.extend(packer.poll(now, &**self.load.sign()));
+            for entry in spool.drain(..spool.len().min(UNSAVED_MAX - submitter.unsaved())) {
+                submitter.push(entry).expect("it has room");
+            }
+            let Some(action) = submitter.poll(now) else { break };
+            if matches!(action, Action::Settled { .. }) {
+                packer.settled(now);
+            }
             match action {
                 Action::Send(request) => {
                     post.send_for_client(now, post.site(request.to), Content::Request(id, request.into()));
@@ -173,6 +179,7 @@ impl Sensors {
         }
         let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
         let new = || Sensor {
+            packer: Packer::default(),
             submitter: Submitter::new(
                 &self.verifier.params().unwrap_or(self.params),
                 post.seating.nearest(post.me),
@@ -181,7 +188,12 @@ impl Sensors {
             spool: VecDeque::new(),
             alarm: None,
         };
-        self.honest.entry(entry.sensor()).or_insert_with(new).spool.push_back(entry);
+        let sensor = self.honest.entry(entry.sensor()).or_insert_with(new);
+        if self.load.packs() {
+            entry.readings().for_each(|reading| sensor.packer.push(reading));
+        } else {
+            sensor.spool.push_back(self.load.sign()(&entry));
+        }
     }
 
     /// A liar's receipts are evidence too: two for one number would break a promise.

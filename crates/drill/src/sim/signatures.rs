@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tidewatch_client::{SealCache, Verifier};
-use tidewatch_proof::{Entry, NodeId, Params, Payload, Roster, Seal, Valley, epoch_of};
+use tidewatch_proof::{Entry, NodeId, Params, Roster, Seal, Signable, Valley, epoch_of};
 use tidewatch_protocol::{Keys, RosterKeys};
 
 use super::stand_in::{StandIn, StandInKeys};
@@ -55,7 +55,7 @@ impl Signatures {
             return Arc::new(|payload| StandIn::sign_entry(payload).expect(WELL_FORMED));
         }
         let this = self.clone();
-        Arc::new(move |payload: &Payload| {
+        Arc::new(move |payload: &dyn Signable| {
             let id = Entry::new(payload, [0; 64]).expect(WELL_FORMED).sensor();
             let secret = this
                 .valley

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tidewatch_proof::{
-    Entry, NodeId, NodeSignature, Params, Payload, Roster, Seal, SensorRecord, Signers, VoteSignature,
+    Entry, NodeId, NodeSignature, Params, Roster, Seal, SensorRecord, Signable, Signers, VoteSignature,
 };
 use tidewatch_protocol::Keys;
 
@@ -40,7 +40,7 @@ impl StandIn {
         Self { params: roster.params(), roster, weights }
     }
 
-    pub(super) fn sign_entry(payload: &Payload) -> tidewatch_proof::Result<Entry> {
+    pub(super) fn sign_entry(payload: &dyn Signable) -> tidewatch_proof::Result<Entry> {
         Entry::new(payload, spread(digest(0, Entry::new(payload, [0; 64])?.payload_bytes())))
     }
 

@@ -1,11 +1,14 @@
 //! Values of any length in pages. Only the pages that differ from the last commit's are written.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::mirror::{Draft, Link, Mirror, PAGE_BYTES};
 use crate::encode;
+
+/// What follows a value that fills its last page, as zeros follow any other.
+pub(super) const PADDING: [u8; 4] = [0; 4];
 
 /// A page that holds the value, or at a depth above 0 the links to the pages of the level below.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +52,6 @@ impl Walk<'_> {
             self.links.push(link);
             bytes.extend(page);
         }
-        T::deserialize(&mut &bytes[..]).map(Some)
+        T::deserialize_reader(&mut bytes.chain(&PADDING[..])).map(Some)
     }
 }

@@ -1,16 +1,31 @@
 //! The way out: a row is handed out only under a number that is durable, and is let go once the log has that number.
 
 use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use tidewatch_client::Signing;
+use tidewatch_proof::Pack;
 
 use super::queue::Run;
-use super::{NUMBERED_MAX, Spool, is_unreadable};
+use super::rows::Stored;
+use super::{NUMBERED_MAX, Spool, is_full, is_unreadable};
 use crate::decode::Sample;
 
 /// What the spool has for some numbers.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum Held {
     Reading { number: u64, sample: Sample },
+    Pack { from: u64, to: u64, pack: Pack },
     Gap { from: u64, to: u64, loss: Loss },
+}
+
+impl Held {
+    pub(crate) fn numbers(&self) -> RangeInclusive<u64> {
+        match *self {
+            Self::Reading { number, .. } => number..=number,
+            Self::Pack { from, to, .. } | Self::Gap { from, to, .. } => from..=to,
+        }
+    }
 }
 
 /// Why numbers have no readings.
@@ -23,67 +38,130 @@ pub(crate) enum Loss {
     Unread,
 }
 
+/// The page that was read last.
+struct Page {
+    rows: Range<u64>,
+    stored: Vec<Stored>,
+    /// Why any of those rows are missing.
+    loss: Loss,
+}
+
 impl Spool {
-    /// Hands out up to `limit` more rows. A page that cannot be read is an error, unless the caller `gives_up` on it.
+    /// Hands out up to `limit` more rows or packs. A page that cannot be read is an error, unless the caller `gives_up` on it.
     pub(crate) fn hand_out(&mut self, limit: u64, gives_up: bool) -> io::Result<Vec<Held>> {
-        let queue = &self.state.hot.queue;
-        if queue.last.is_some() && queue.numbered_count() < (self.handed + limit).min(queue.waiting()) {
-            let mut next = self.state.clone();
-            next.hot.queue.number(NUMBERED_MAX.max(self.handed + limit));
-            self.commit(next, 0)?;
-        } else if *queue != self.committed.hot.queue {
-            self.write_hint().ok();
-        }
-        let wanted =
-            Vec::from_iter(self.state.hot.queue.rows().skip(self.handed as usize).take(limit as usize));
-        let (mut all, mut rest) = (Vec::new(), &wanted[..]);
-        while let [(first, _), ..] = *rest {
-            let in_page =
-                rest.iter().zip(first..self.state.page_end(first)).take_while(|(it, row)| it.0 == *row);
-            let (now, later) = rest.split_at(in_page.count());
-            let (mut rows, loss) = match self.state.rows_from(&self.mirror, first) {
-                Ok(rows) => (rows.into_iter(), Loss::Damaged),
-                Err(_) if !all.is_empty() => break,
-                Err(error) if gives_up && is_unreadable(&error) => {
-                    // A disk that fails as a whole may come back with all its rows.
-                    self.commit(self.state.clone(), 0).map_err(io::Error::other)?;
-                    (Vec::new().into_iter(), Loss::Unread)
-                }
+        self.give_numbers(limit)?;
+        let (mut all, mut page) = (Vec::new(), Page { rows: 0..0, stored: Vec::new(), loss: Loss::Damaged });
+        for run in self.next_entries(limit as usize) {
+            match self.hand_out_entry(run, &mut page, gives_up && all.is_empty(), &mut all) {
+                Ok(()) => self.handed += run.count,
+                Err(error) if !all.is_empty() && (is_unreadable(&error) || is_full(&error)) => break,
                 Err(error) => return Err(error),
-            };
-            for &(_, number) in now {
-                match rows.next().map(|row| row.0.sample) {
-                    Some(sample) if sample.measurements.is_empty() => {
-                        add_gap(&mut all, number, Loss::Earlier)
-                    }
-                    Some(sample) => all.push(Held::Reading { number, sample }),
-                    None => add_gap(&mut all, number, loss),
-                }
             }
-            self.handed += now.len() as u64;
-            rest = later;
         }
         Ok(all)
     }
 
+    fn give_numbers(&mut self, limit: u64) -> io::Result<()> {
+        let queue = &self.state.hot.queue;
+        let (signing, wanted) = (self.signing_of(queue), (self.handed + limit).min(queue.waiting()));
+        if queue.last.is_none() || queue.numbered_count() >= wanted || signing == Signing::Held {
+            if *queue != self.committed.hot.queue {
+                self.write_hint().ok();
+            }
+            return Ok(());
+        }
+        if signing == Signing::Packed {
+            let mut next = self.state.clone();
+            next.pack(&self.mirror);
+            match self.commit(next, 0) {
+                // Numbers alone take no room, so a full disk can still be drained.
+                Err(error) if is_full(&error) => {}
+                committed => return committed,
+            }
+        }
+        let mut next = self.state.clone();
+        next.hot.queue.number(NUMBERED_MAX.max(self.handed + limit));
+        self.commit(next, 0)
+    }
+
+    /// The rows of each of the next entries.
+    fn next_entries(&self, limit: usize) -> Vec<Run> {
+        let mut entries = Vec::new();
+        for mut run in self.state.hot.queue.runs_after(self.handed) {
+            while run.count > 0 && entries.len() < limit {
+                let count = Some(self.state.hot.packs.count_at(run.number)).filter(|&all| all <= run.count);
+                entries.push(Run { count: count.unwrap_or(1), ..run });
+                run = run.after(count.unwrap_or(1));
+            }
+        }
+        entries
+    }
+
+    /// A pack that has lost a row cannot be signed again, so the others go alone.
+    fn hand_out_entry(
+        &mut self,
+        run: Run,
+        page: &mut Page,
+        gives_up: bool,
+        all: &mut Vec<Held>,
+    ) -> io::Result<()> {
+        let rows = (run.row..run.row + run.count).map(|row| self.read_row(row, page, gives_up));
+        let rows = rows.collect::<io::Result<Vec<_>>>()?;
+        if run.count > 1 {
+            let samples = rows.iter().map_while(|row| row.clone().ok()).zip(run.number..);
+            let readings = Vec::from_iter(samples.map(|(sample, number)| self.state.reading(number, sample)));
+            if let Some(pack) = Pack::of_first(&readings).filter(|pack| pack.count() == rows.len()) {
+                all.push(Held::Pack { from: run.number, to: run.number + run.count - 1, pack });
+                return Ok(());
+            }
+            let mut next = self.state.clone();
+            next.hot.packs.undo(run.number);
+            self.commit(next, 0)
+                .map_err(|error| if is_full(&error) { error } else { io::Error::other(error) })?;
+        }
+        for (row, number) in rows.into_iter().zip(run.number..) {
+            match row {
+                Ok(sample) => all.push(Held::Reading { number, sample }),
+                Err(loss) => add_gap(all, number, loss),
+            }
+        }
+        Ok(())
+    }
+
+    fn read_row(&mut self, row: u64, page: &mut Page, gives_up: bool) -> io::Result<Result<Sample, Loss>> {
+        if !page.rows.contains(&row) {
+            let rows = row..self.state.page_end(row);
+            *page = match self.state.rows_from(&self.mirror, row) {
+                Ok(stored) => Page { rows, stored, loss: Loss::Damaged },
+                Err(error) if gives_up && is_unreadable(&error) => {
+                    // A disk that fails as a whole may come back with all its rows.
+                    self.commit(self.state.clone(), 0).map_err(io::Error::other)?;
+                    Page { rows, stored: Vec::new(), loss: Loss::Unread }
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(match page.stored.get((row - page.rows.start) as usize).map(|row| &row.0.sample) {
+            Some(sample) if sample.measurements.is_empty() => Err(Loss::Earlier),
+            Some(sample) => Ok(sample.clone()),
+            None => Err(page.loss),
+        })
+    }
+
     /// The lowest number that waits for its receipt.
     pub(crate) fn lowest_waiting(&self) -> Option<u64> {
-        self.state.hot.queue.rows().map(|(_, number)| number).min()
+        self.state.hot.queue.lowest()
     }
 
     /// Lets go of the first thing that was handed out.
     pub(crate) fn settle(&mut self, held: &Held) {
-        let count = match held {
-            Held::Reading { .. } => 1,
-            Held::Gap { from, to, .. } => to - from + 1,
-        };
-        for _ in 0..count {
+        for _ in held.numbers() {
+            self.handed -= 1;
             let run = self.state.hot.queue.pop();
             if matches!(held, Held::Gap { loss: Loss::Unread, .. }) {
                 self.state.hot.queue.keep_unread(run);
             }
         }
-        self.handed -= count;
     }
 
     /// Gives the first reading that was handed out the next number, since the log has something else for its own.
@@ -109,7 +187,7 @@ impl Spool {
                     Ok(_) => self.state.hot.queue.push(Run { count, ..run }),
                     Err(_) => self.state.hot.queue.keep_unread(Run { count, ..run }),
                 }
-                run = Run { row: run.row + count, number: run.number + count, count: run.count - count };
+                run = run.after(count);
             }
         }
     }

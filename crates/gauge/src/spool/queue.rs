@@ -44,6 +44,20 @@ impl Queue {
         self.numbered.iter().flat_map(|run| (run.row..run.row + run.count).zip(run.number..))
     }
 
+    /// The lowest number that waits for its receipt.
+    pub(super) fn lowest(&self) -> Option<u64> {
+        self.numbered.iter().map(|run| run.number).min()
+    }
+
+    /// The numbered rows, but for the first so many.
+    pub(super) fn runs_after(&self, mut skipped: u64) -> impl Iterator<Item = Run> {
+        self.numbered.iter().filter_map(move |run| {
+            let count = skipped.min(run.count);
+            skipped -= count;
+            Some(run.after(count)).filter(|rest| rest.count > 0)
+        })
+    }
+
     /// Whether any of these rows has yet to reach the log.
     pub(super) fn needs(&self, rows: &Range<u64>) -> bool {
         let overlaps = |start: u64, end: u64| start.max(rows.start) < end.min(rows.end);
@@ -69,11 +83,7 @@ impl Queue {
     pub(super) fn pop(&mut self) -> Run {
         let first = self.numbered.pop_front().expect("only a row that was handed out is settled");
         if first.count > 1 {
-            self.numbered.push_front(Run {
-                row: first.row + 1,
-                number: first.number + 1,
-                count: first.count - 1,
-            });
+            self.numbered.push_front(first.after(1));
         }
         self.logged = self.logged.max(first.number);
         Run { count: 1, ..first }
@@ -94,6 +104,11 @@ impl Queue {
 }
 
 impl Run {
+    /// All but its first `count` rows.
+    pub(super) fn after(self, count: u64) -> Self {
+        Self { row: self.row + count, number: self.number + count, count: self.count - count }
+    }
+
     fn join(&mut self, next: Self) -> bool {
         let follows = (self.row + self.count, self.number + self.count) == (next.row, next.number);
         if follows {

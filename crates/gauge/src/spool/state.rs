@@ -3,13 +3,14 @@
 //! What changes with each reading is in the head, so that a reading which comes alone writes no other page.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::blob::{Blob, Walk};
+use super::blob::{Blob, PADDING, Walk};
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
+use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
 use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
@@ -58,6 +59,8 @@ pub(super) struct Hot {
     /// The other cursors, and the parts of the index.
     cold: Option<Blob>,
     pub(super) rain: Rain,
+    /// A head that ends before this has none, since zeros follow it.
+    pub(super) packs: Packs,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -78,7 +81,7 @@ impl State {
     /// Reads what `root` leads to. `None` if too much of it is damaged. With `mends`, it reads every page.
     pub(super) fn load(mirror: &mut Mirror, root: &[u8], mends: bool) -> io::Result<Option<Self>> {
         let mut walk = Walk { mirror, links: Vec::new() };
-        let hot = match Root::<Hot>::deserialize(&mut &*root)? {
+        let hot = match Root::<Hot>::deserialize_reader(&mut root.chain(&PADDING[..]))? {
             Root::Inline(hot) => Some(hot),
             Root::Paged(blob) => walk.get(blob)?,
         };
@@ -112,6 +115,7 @@ impl State {
         let is_done = |(row, at): &(&Stored, u64)| !row.0.is_dated && !self.hot.queue.needs(&(*at..at + 1));
         let done = self.hot.tail.iter().zip(self.tail_start()..).take_while(is_done).count();
         self.hot.tail.drain(..done);
+        self.forget_packs();
 
         let mut root = encode(&Root::Inline(&self.hot));
         let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;

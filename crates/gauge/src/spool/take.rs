@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use jiff::Timestamp;
+use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
 use super::rows::Stored;
@@ -77,7 +78,9 @@ impl Spool {
             }
         }
         let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
-        next.hot.queue.number(NUMBERED_MAX);
+        if self.signing_of(&next.hot.queue) == Signing::Alone {
+            next.hot.queue.number(NUMBERED_MAX);
+        }
         if next != self.state {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;

@@ -101,8 +101,10 @@ impl Trace {
                 self.readings.insert((entry.sensor(), entry.number()), reading);
             }
             Evidence::Saved(at, Receipt { ref entry, index, .. }) => {
-                if let Some(reading) = self.readings.get_mut(&(entry.sensor(), entry.number())) {
-                    reading.saved.get_or_insert((origin + at, index));
+                for number in entry.key_number()..=entry.number() {
+                    if let Some(reading) = self.readings.get_mut(&(entry.sensor(), number)) {
+                        reading.saved.get_or_insert((origin + at, index));
+                    }
                 }
             }
             Evidence::Sealed(at, ref seal) if !is_liar => {

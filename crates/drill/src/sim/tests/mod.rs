@@ -5,6 +5,7 @@ mod gates;
 mod known_issues;
 mod log_time;
 mod long_paths;
+mod packs;
 mod quiet;
 mod radio;
 mod regressions;
@@ -20,6 +21,13 @@ use crate::scenario::{Choice, Effect, Overrides};
 fn scenario(nodes: usize, seconds: u32, rest: &str) -> Scenario {
     let text = format!("name = 't'\nnodes = {nodes}\nseconds = {seconds}\n{rest}");
     Scenario::parse(&text, &Overrides::default()).unwrap()
+}
+
+/// Its gauges sign each reading alone, as firmware does, which is the harder load. The swarm and `packs` have the others.
+fn run(scenario: &Scenario, options: &Options, watch: &mut dyn FnMut(Scene)) -> Result<Outcome, SetupError> {
+    let mut scenario = scenario.clone();
+    scenario.load.packs = false;
+    super::run(&scenario, options, watch)
 }
 
 fn simulate(scenario: &Scenario, options: &Options) -> Outcome {

@@ -103,6 +103,7 @@ impl Rig {
         all.iter().for_each(|held| self.spool.settle(held));
         let values = |held| match held {
             Held::Reading { sample, .. } => sample.measurements.iter().map(ToString::to_string).collect(),
+            Held::Pack { .. } => unreachable!("this spool signs each row alone"),
             Held::Gap { from, to, .. } => vec!["gap".into(); (from..=to).count()],
         };
         all.into_iter().flat_map(values).collect()

@@ -1,14 +1,18 @@
 //! A gauge's life, drawn from a seed, with each kind of fault at each of its steps.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidewatch_proof::{Entry, Reading};
 
 use super::*;
 
 const INPUT: u64 = 1;
 const STEPS: usize = 30;
+/// The lives from this seed on are those of a gauge that packs.
+const PACKING: u64 = 1 << 32;
 /// The value of what another holder of the key has logged.
 const FOREIGN: i32 = -1;
 
@@ -21,6 +25,10 @@ struct World {
     log: Vec<Option<i32>>,
     /// Whatever was handed out under each number, though it may never have arrived.
     signed: BTreeMap<u64, Sample>,
+    /// The numbers that each was last signed with.
+    company: BTreeMap<u64, RangeInclusive<u64>>,
+    /// Whether the gauge packs and holds rows now and then.
+    packs: bool,
     in_flight: Vec<Held>,
     /// How many records the spool has said are stored.
     stored: i32,
@@ -36,6 +44,19 @@ fn refused(values: Range<i32>) -> String {
     values.filter(|value| value % 50 == 0).map(|value| format!("bad {value}\n")).collect()
 }
 
+fn unpacked(held: &Held) -> Vec<Held> {
+    let Held::Pack { pack, .. } = held else { return vec![held.clone()] };
+    let alone = |Reading { number, time_ms, measurements, .. }| Held::Reading {
+        number,
+        sample: Sample { time_ms, measurements },
+    };
+    Entry::new(pack, [0; 64]).unwrap().readings().map(alone).collect()
+}
+
+fn value_of(held: &Held) -> Option<i32> {
+    if let Held::Reading { sample, .. } = held { Some(sample.measurements[0].value) } else { None }
+}
+
 impl World {
     fn new(seed: u64) -> Self {
         let disk = MemoryDisk::new();
@@ -45,6 +66,8 @@ impl World {
             disk,
             log: Vec::new(),
             signed: BTreeMap::new(),
+            company: BTreeMap::new(),
+            packs: seed >= PACKING,
             in_flight: Vec::new(),
             stored: 0,
             is_loss_named: false,
@@ -63,6 +86,11 @@ impl World {
     }
 
     fn step(&mut self) -> io::Result<()> {
+        if self.packs {
+            let signing = [Signing::Alone, Signing::Held, Signing::Packed, Signing::Packed]
+                [self.random.random_range(0..4)];
+            self.spool.signing = Box::new(move |_| signing);
+        }
         let count = [1, 1, 30, 300, 900][self.random.random_range(0..5)];
         match self.random.random_range(0..12) {
             0..5 => self.read(count),
@@ -101,7 +129,13 @@ impl World {
             return Ok(());
         }
         for held in self.spool.hand_out(count as u64 + 5, true)? {
-            if let Held::Reading { number, sample } = &held {
+            for row in unpacked(&held) {
+                let Held::Reading { number, sample } = &row else { continue };
+                let earlier = self.company.insert(*number, held.numbers());
+                assert!(
+                    row == held || earlier.is_none_or(|it| it == held.numbers()),
+                    "{number} is packed anew"
+                );
                 assert_eq!(*sample, record(sample.measurements[0].value).sample, "a row was changed");
                 assert_eq!(
                     self.signed.entry(*number).or_insert(sample.clone()),
@@ -112,17 +146,23 @@ impl World {
             self.in_flight.push(held);
         }
         for _ in 0..count.min(self.in_flight.len()) {
-            self.arrive(&self.in_flight[0].clone())?;
-            self.in_flight.remove(0);
+            let first = self.in_flight[0].clone();
+            if matches!(first, Held::Pack { from, .. } if from as usize == self.log.len() + 1) {
+                self.log.extend(unpacked(&first).iter().map(value_of));
+                self.spool.settle(&self.in_flight.remove(0));
+                continue;
+            }
+            self.in_flight.splice(..1, unpacked(&first));
+            for held in unpacked(&first) {
+                self.arrive(&held)?;
+                self.in_flight.remove(0);
+            }
         }
         Ok(())
     }
 
     fn arrive(&mut self, held: &Held) -> io::Result<()> {
-        let (from, to, value) = match held {
-            Held::Reading { number, sample } => (*number, *number, Some(sample.measurements[0].value)),
-            Held::Gap { from, to, .. } => (*from, *to, None),
-        };
+        let ((from, to), value) = (held.numbers().into_inner(), value_of(held));
         assert!(from as usize <= self.log.len() + 1, "the number before {from} will never come");
         self.log.resize(self.log.len().max(to as usize), value);
         self.is_loss_named |= value.is_none();
@@ -172,9 +212,14 @@ impl World {
     }
 }
 
+/// These lives, and half as many of a gauge that packs.
+fn and_packing(seeds: Range<u64>) -> impl Iterator<Item = u64> {
+    seeds.clone().chain(PACKING + seeds.start..PACKING + seeds.start.midpoint(seeds.end))
+}
+
 /// Runs `check` for each page that a spool has after each step.
 fn at_each_page(seeds: Range<u64>, check: impl Fn(World, Range<u64>, (u64, usize, u64))) {
-    for (seed, steps) in seeds.flat_map(|seed| (0..STEPS).map(move |steps| (seed, steps))) {
+    for (seed, steps) in and_packing(seeds).flat_map(|seed| (0..STEPS).map(move |steps| (seed, steps))) {
         for page in 0..World::after(seed, steps).pages() {
             check(World::after(seed, steps), page * PAGE..(page + 1) * PAGE, (seed, steps, page));
         }
@@ -183,7 +228,7 @@ fn at_each_page(seeds: Range<u64>, check: impl Fn(World, Range<u64>, (u64, usize
 
 #[test]
 fn a_power_cut_or_a_kill_at_any_write_or_sync_costs_nothing() {
-    for (seed, is_kill) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for (seed, is_kill) in and_packing(0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
         for operations in 0.. {
             let mut world = World::new(seed);
             world.disk.fail_after(Some(operations));
@@ -204,7 +249,7 @@ fn a_power_cut_or_a_kill_at_any_write_or_sync_costs_nothing() {
 
 #[test]
 fn power_cuts_that_also_strike_each_start_cost_nothing() {
-    for seed in 0..300 {
+    for seed in and_packing(0..300) {
         let mut world = World { disk: MemoryDisk::new(), ..World::new(seed) };
         for _ in 0..20 {
             world.disk.fail_after(Some(world.random.random_range(0..40)));
@@ -221,7 +266,7 @@ fn power_cuts_that_also_strike_each_start_cost_nothing() {
 
 #[test]
 fn a_disk_that_fills_up_at_any_step_is_drained_and_costs_nothing() {
-    for (seed, steps) in (0..12).flat_map(|seed| (0..STEPS).map(move |steps| (seed, steps))) {
+    for (seed, steps) in and_packing(0..12).flat_map(|seed| (0..STEPS).map(move |steps| (seed, steps))) {
         for pages_left in [0, 1, 3, 10] {
             let mut world = World::after(seed, steps);
             world.disk.set_capacity(Some(used_bytes(&world.disk) + pages_left * PAGE));
@@ -276,6 +321,7 @@ fn any_page_that_is_lost_in_all_its_copies_changes_no_row_and_any_loss_is_named(
         // With the last commit, the spool may have lost numbers and its cursor. It then goes by the log.
         let is_old = world.spool.counts().is_new && world.is_loss_named;
         world.signed.retain(|_, _| !is_old);
+        world.company.retain(|_, _| !is_old);
         let values = world.finish();
         assert!(is_old || values.is_sorted_by(|a, b| a < b), "{case:?}: rows are doubled");
         assert!(world.is_loss_named || values.into_iter().eq(0..world.position()), "{case:?}: a silent loss");

@@ -89,9 +89,12 @@ impl Voice {
         let output = &self.output;
         output.skipped.fetch_add(matches!(notice, Notice::Skipped { .. }).into(), Ordering::Relaxed);
         output.has_missed.fetch_or(matches!(notice, Notice::Missed(_)), Ordering::Relaxed);
-        let Notice::Saved(receipt) = notice else { return self.warn(notice) };
-        let line =
-            if output.json { serde_json::to_string(receipt).unwrap_or_default() } else { self.named(notice) };
+        let Notice::Saved(receipt, _) = notice else { return self.warn(notice) };
+        let line = if output.json {
+            serde_json::to_string(receipt).unwrap_or_default()
+        } else {
+            Vec::from_iter(notice.to_string().lines().map(|line| self.named(line))).join("\n")
+        };
         output.is_stalled.fetch_and(output.out.queued() > 0, Ordering::Relaxed);
         if output.out.print(line) {
             output.err.print("nobody reads the output, so receipts are left out of it for now".into());

@@ -1,0 +1,36 @@
+//! Valleys whose gauges pack what has waited.
+
+use super::*;
+
+/// The report, and how many entries the log has in the end.
+fn with_packs(scenario: &Scenario) -> (Report, u64) {
+    let mut size = 0;
+    let mut note_size =
+        |scene: Scene| size = scene.statuses().fold(size, |most, (_, it)| it.log_size.max(most));
+    (crate::sim::run(scenario, &Options::default(), &mut note_size).unwrap().report, size)
+}
+
+#[test]
+fn two_minutes_without_a_quorum_drain_in_seconds_on_thin_links() {
+    let rest = "
+        load = { sensors = 200, period_ms = 1000 }
+        network = { loss = 0.1, uplink_mbit = 1 }
+        event = [{ at = 2, do = 'kill', nodes = 2, for = 120 }]
+        expect = { quorum_at = 122, resume_ms = 5000, drain_ms = 12000 }";
+    let (report, size) = with_packs(&scenario(4, 140, rest));
+    assert!(report.passed && report.recovery.unwrap().backlog >= 24_000, "{report}");
+    assert!(size < 8_000, "{size}");
+}
+
+#[test]
+fn overlapping_packs_and_packing_thieves_break_no_promise() {
+    let rest = "
+        load = { sensors = 30, period_ms = 200, lying_sensors = 10, greedy_sensors = 4 }
+        network = { loss = 0.15, uplink_mbit = 10 }
+        liars = [{ nodes = 'f', act = ['forge', 'equivocate'] }]
+        event = [{ at = 3, do = 'power-cut', nodes = 'all', for = 1 }]";
+    (1..=4).into_par_iter().for_each(|seed| {
+        let (report, _) = with_packs(&Scenario { seed, ..scenario(7, 10, rest) });
+        assert!(report.passed && report.faults["greedy-sensor"] > 0, "{report}");
+    });
+}
