@@ -112,7 +112,7 @@ func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...s
 }
 
 var (
-	identifier = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)-(\w+)</identifier>`)
+	identifier = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)</identifier>`)
 	// Two followers may prove the same readings under different seals.
 	resource = regexp.MustCompile(`(?s)<resource>.*</resource>`)
 )

@@ -4,6 +4,7 @@ use crate::Keys;
 
 const READING: u8 = 1;
 const GAP: u8 = 2;
+const PACK: u8 = 5;
 /// The top bit of the first byte marks the short form.
 const SHORT: u8 = 0x80;
 /// The next says that each value has two bytes, and not one.
@@ -42,6 +43,7 @@ impl Entry {
         let payload_bytes = match (*bytes.first()?, usize::from(*bytes.get(21)?)) {
             (READING, count @ 1..=MEASUREMENTS_MAX) => 22 + 6 * count,
             (GAP, _) => 21,
+            (PACK, length @ 65..=160) => 22 + length - SIGNATURE_BYTES,
             _ => return None,
         };
         Some(Self::of(&[bytes.get(..payload_bytes + SIGNATURE_BYTES)?]))
@@ -85,14 +87,18 @@ impl Entry {
         self.bytes[0] == GAP
     }
 
-    /// Whether it is that sensor's reading of that number, or a gap over it.
+    /// Whether it is that sensor's reading of that number, or a pack or a gap over it.
     pub(crate) fn holds(&self, sensor: u32, number: u64) -> bool {
         self.bytes[1..5] == sensor.to_le_bytes() && (self.u64_at(5)..=self.last_number()).contains(&number)
     }
 
-    /// A reading's number, or the last that a gap covers.
+    /// The last number that it covers.
     pub(crate) fn last_number(&self) -> u64 {
-        self.u64_at(if self.is_gap() { 13 } else { 5 })
+        match self.bytes[0] {
+            GAP => self.u64_at(13),
+            PACK => self.u64_at(5).saturating_add(self.bytes[22].saturating_sub(1).into()),
+            _ => self.u64_at(5),
+        }
     }
 
     /// The same reading under another number.
@@ -105,7 +111,9 @@ impl Entry {
     /// whose log ends thereabouts can work out the rest. Near is half of what those bits can span.
     pub(crate) fn shortened(&self, base: &Self) -> Option<Self> {
         let (payload, signature) = self.bytes().split_at(self.length - SIGNATURE_BYTES);
-        let is_alike = !self.is_gap() && self.length == base.length && payload[3..5] == [0, 0];
+        let is_alike = [self.bytes[0], base.bytes[0]] == [READING; 2]
+            && self.length == base.length
+            && payload[3..5] == [0, 0];
         let is_near = |at, span| self.u64_at(at).abs_diff(base.u64_at(at)) < span;
         if !(is_alike && is_near(5, 1 << 4) && is_near(13, 1 << 14)) {
             return None;

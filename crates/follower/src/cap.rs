@@ -3,12 +3,14 @@
 //! All but the receipts' seals is derived from the log and the rules, the identifier and the time too.
 //! So a receiver that hears one alert from several followers can tell that it is the same.
 
+use std::collections::BTreeSet;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tidewatch_proof::{Receipt, Roster, SensorId};
-use tidewatch_rules::{Alert, Certainty, Rule, Rules, Severity, Status, Take, Urgency, VERSION};
+use tidewatch_rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION};
 
 use crate::export::{TIME_MS_MAX, gauge_name, timestamp};
 use crate::xml::{self, Element};
@@ -34,9 +36,6 @@ pub struct Message {
     pub xml: String,
 }
 
-/// A reading's index and date.
-pub type At = (u64, u64);
-
 /// What differs between the documents of one rule, but for their receipts. Bookmarks store it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
@@ -45,9 +44,9 @@ pub struct Draft {
     /// The gauge whose own document it is, or `None` under a rule of agreement.
     pub gauge: Option<SensorId>,
     /// The reading that tipped the rule.
-    pub at: At,
+    pub at: Moment,
     /// For an all-clear: those that raised the alerts which it ends.
-    pub clears: Vec<At>,
+    pub clears: Vec<Moment>,
     /// The indices of the readings behind it.
     pub evidence: Vec<u64>,
     /// What was found, by the thresholds of that time.
@@ -139,13 +138,16 @@ struct Area {
 
 impl Draft {
     /// For an alert of this rule.
-    pub fn new(roster: &Roster, rule: &Rule, alert: Alert) -> Self {
+    pub fn new(roster: &Roster, rule: &Rule, mut alert: Alert) -> Self {
+        // Several of its readings may be in one pack.
+        let mut cited = BTreeSet::new();
+        alert.evidence.retain(|index| cited.insert(*index));
         Self {
             description: describe(roster, rule, &alert),
             rule: rule.name.clone(),
             gauge: alert.gauge,
-            at: (alert.at.index, alert.at.time_ms),
-            clears: alert.clears.iter().map(|at| (at.index, at.time_ms)).collect(),
+            at: alert.at,
+            clears: alert.clears,
             evidence: alert.evidence,
             origin: Some((VERSION, alert.from.unwrap_or(INHERITED))),
         }
@@ -164,7 +166,7 @@ impl Draft {
         let rule = rules.rules.iter().find(|rule| rule.name == self.rule).expect("the caller has its rule");
         let summary = format!("{}. {}", headline(rule, !self.clears.is_empty()), self.description);
         let xml = write(roster, rules, rule, self, receipts);
-        Message { identifier: identifier(roster, rule, self.at.0, self.clears.is_empty()), summary, xml }
+        Message { identifier: identifier(roster, rule, self.at, self.clears.is_empty()), summary, xml }
     }
 }
 
@@ -193,7 +195,11 @@ impl Received {
         let claim = Draft {
             rule: parameter("rule")?.into(),
             gauge: None,
-            at: (parameter("index")?.parse()?, text("sent").and_then(millis).ok_or("its `sent` is no time")?),
+            at: Moment {
+                index: parameter("index")?.parse()?,
+                row: text("identifier").and_then(place_in).map_or(0, |(_, row)| row),
+                time_ms: text("sent").and_then(millis).ok_or("its `sent` is no time")?,
+            },
             clears: clears.collect::<Option<_>>().ok_or("its `references` are malformed")?,
             evidence: receipts.iter().map(|receipt| receipt.index).collect(),
             description: text("description").unwrap_or_default().into(),
@@ -207,9 +213,16 @@ impl Received {
     }
 }
 
-fn referred_to(reference: &str) -> Option<At> {
+fn referred_to(reference: &str) -> Option<Moment> {
     let mut parts = reference.split(',').skip(1);
-    Some((parts.next()?.split('-').nth(2)?.parse().ok()?, millis(parts.next()?)?))
+    let (index, row) = place_in(parts.next()?)?;
+    Some(Moment { index, row, time_ms: millis(parts.next()?)? })
+}
+
+fn place_in(identifier: &str) -> Option<(u64, u8)> {
+    let place = identifier.split('-').nth(2)?;
+    let (index, row) = place.split_once('.').unwrap_or((place, "1"));
+    Some((index.parse().ok()?, row.parse::<u8>().ok()?.checked_sub(1)?))
 }
 
 fn millis(cap_time: &str) -> Option<u64> {
@@ -219,16 +232,18 @@ fn millis(cap_time: &str) -> Option<u64> {
 
 fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &[Receipt]) -> String {
     let (at, network, cleared) = (draft.at, hex::encode(roster.params().network), !draft.clears.is_empty());
-    let reference =
-        |at: &At| format!("{},{},{}", rules.sender, identifier(roster, rule, at.0, true), cap_time(at.1));
+    let reference = |at: &Moment| {
+        format!("{},{},{}", rules.sender, identifier(roster, rule, *at, true), cap_time(at.time_ms))
+    };
     let references = cleared.then(|| Vec::from_iter(draft.clears.iter().map(reference)).join(" "));
     let is_full = draft.origin.is_some_and(|(version, _)| version >= FULL_SINCE);
-    let mut parameters = vec![("network", network), ("index", at.0.to_string()), ("rule", rule.name.clone())];
+    let mut parameters =
+        vec![("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
     parameters.extend(receipts.first().filter(|_| is_full).map(|tipping| ("receipt", json(tipping))));
-    let expires = cap_time(at.1.saturating_add(life_ms(rule, at.0, receipts)));
+    let expires = cap_time(at.time_ms.saturating_add(life_ms(rule, at.index, receipts)));
     let receipts = json(receipts);
     let info = Info {
         category: "Met",
@@ -255,9 +270,9 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
     };
     let document = Document {
         namespace: NAMESPACE,
-        identifier: &identifier(roster, rule, at.0, !cleared),
+        identifier: &identifier(roster, rule, at, !cleared),
         sender: &rules.sender,
-        sent: cap_time(at.1),
+        sent: cap_time(at.time_ms),
         status: rules.status,
         msg_type: if cleared { "Update" } else { "Alert" },
         scope: "Public",
@@ -284,7 +299,7 @@ impl Area {
         let area_desc = rule.area.clone().unwrap_or_else(|| roster.name().into());
         let Some(draft) = draft else { return Self { area_desc, polygon: None, circle: Vec::new() } };
         let gauges = draft.gauge.map_or(rule.gauges.range(..), |own| rule.gauges.range(own..=own));
-        let records = gauges.filter_map(|(id, _)| roster.sensor_at(*id, draft.at.0));
+        let records = gauges.filter_map(|(id, _)| roster.sensor_at(*id, draft.at.index));
         let mut places = Vec::from_iter(records.filter_map(|it| it.latitude.zip(it.longitude)));
         let corners = rule
             .polygon
@@ -320,7 +335,9 @@ fn json(receipts: impl Serialize) -> String {
 }
 
 /// One reading can both end a silence and be the last before the next, so such an alert has a suffix.
-pub(crate) fn identifier(roster: &Roster, rule: &Rule, index: u64, is_alert: bool) -> String {
+pub(crate) fn identifier(roster: &Roster, rule: &Rule, at: Moment, is_alert: bool) -> String {
+    let index =
+        if at.row == 0 { at.index.to_string() } else { format!("{}.{:02}", at.index, u16::from(at.row) + 1) };
     let suffix = if is_alert && rule.take == Take::Silence { ".silent" } else { "" };
     format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
 }

@@ -77,8 +77,8 @@ struct Run {
     /// The date of each gauge's latest credible reading, and the worst of its readings so far.
     gauges: BTreeMap<SensorId, (u64, Order)>,
     worst: Order,
-    /// By the indices that documents name.
-    found: BTreeMap<u64, Option<Found>>,
+    /// By the places that documents name.
+    found: BTreeMap<(u64, u8), Option<Found>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,15 +129,17 @@ impl<'a> Case<'a> {
             .tipping
             .entry
             .readings()
-            .find(|it| rule.gauges.contains_key(&it.sensor))
+            .nth(claim.at.row.into())
+            .filter(|it| rule.gauges.contains_key(&it.sensor))
             .ok_or_else(not_raised)?;
         let measured = reading.measurements.iter().find(|it| it.kind == rule.kind).ok_or_else(not_raised)?;
-        if claim.clears.iter().any(|at| at.0 >= index) || claim.from() > Some(index) {
+        if claim.clears.iter().any(|at| at.place() >= (index, claim.at.row)) || claim.from() > Some(index) {
             return Err(not_raised());
         }
-        let (at, figure) = (Moment { index, time_ms: reading.time_ms }, Millionths::of(measured));
+        let (at, figure) =
+            (Moment { index, row: claim.at.row, time_ms: reading.time_ms }, Millionths::of(measured));
         let gauge = rule.agree.is_none().then_some(reading.sensor);
-        let mut draft = Draft { gauge, at: (index, at.time_ms), ..claim.clone() };
+        let mut draft = Draft { gauge, at, ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
             let (clears, gauges, evidence) = (vec![at], vec![(reading.sensor, figure)], vec![index]);
             let all_clear =
@@ -147,7 +149,7 @@ impl<'a> Case<'a> {
             // This is what a follower raises if it starts at that very reading.
             let record = Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) };
             let alert = Watch::new(rule.clone(), 0).take(record).pop().ok_or_else(not_raised)?;
-            return self.compare(&self.draft(alert)).map(|()| Support::Whole);
+            return self.compare(&self.draft(Alert { at, ..alert })).map(|()| Support::Whole);
         }
         self.compare(&draft).map(|()| Support::Wording)
     }
@@ -220,7 +222,7 @@ impl Replay {
                 worst: Order::Whole,
                 found: BTreeMap::new(),
             });
-            run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.0, None)));
+            run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.place(), None)));
         }
         Self { dater: Dater::new(runs.keys().map(|(_, start)| *start).min().unwrap_or(from)), from, runs }
     }
@@ -248,7 +250,7 @@ impl Replay {
                     *order = Order::of(rule, record, latest).max(*order);
                     *worst = (*worst).max(*order);
                     if let (Payload::Reading(reading), Some(found)) =
-                        (record.payload, found.get_mut(&record.index))
+                        (record.payload, watch.last().and_then(|at| found.get_mut(&at.place())))
                     {
                         // The gauges of an agreement can each be whole, and yet fall silent.
                         let order = if rule.agree.is_some() { (*worst).max(Order::Broken) } else { *order };
@@ -257,7 +259,7 @@ impl Replay {
                     }
                 });
                 for document in documents {
-                    if let Some(Some(found)) = found.get_mut(&document.at.index) {
+                    if let Some(Some(found)) = found.get_mut(&document.at.place()) {
                         found.documents.push(document);
                     }
                 }
@@ -269,7 +271,7 @@ impl Replay {
     pub fn is_through(&self) -> bool {
         let is_open =
             |run: &Run, index: u64| index >= self.dater.dated_until() || run.watch.is_pending(index);
-        self.runs.values().all(|run| !run.found.keys().any(|index| is_open(run, *index)))
+        self.runs.values().all(|run| !run.found.keys().any(|(index, _)| is_open(run, *index)))
     }
 
     /// The index from which it runs a document's rule.
@@ -280,10 +282,10 @@ impl Replay {
     /// Compares one of its documents with what the log gives.
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&(case.rule.name.clone(), self.start(case))]);
-        let (index, is_all_clear) = (claim.at.0, !claim.clears.is_empty());
-        let found = run.found[&index].as_ref().ok_or(Mismatch::NotRaised(index))?;
+        let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
+        let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
-        let waiting = run.watch.ending_at(index).filter(|_| is_all_clear);
+        let waiting = run.watch.ending_at(index).filter(|it| is_all_clear && it.at.row == claim.at.row);
         let draft = own.or(waiting).map(|it| case.draft(it.clone()));
         let Err(mismatch) = draft.as_ref().map_or(Err(Mismatch::NotRaised(index)), |it| case.compare(it))
         else {
@@ -302,15 +304,18 @@ impl Replay {
             }
             (true, false) => {
                 // The dates of two gauges are by two clocks.
-                let is_others = |at: u64| run.found[&at].as_ref().is_some_and(|it| it.sensor != found.sensor);
+                let is_others =
+                    |at: &Moment| run.found[&at.place()].as_ref().is_some_and(|it| it.sensor != found.sensor);
                 found.answer != Answer::Alert
                     || found.is_latest
-                    || claim.clears.last().is_some_and(|at| at.1 <= claim.at.1 || is_others(at.0))
+                    || claim.clears.last().is_some_and(|at| at.time_ms <= claim.at.time_ms || is_others(at))
             }
         };
         let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;
-        let names_own =
-            claim.clears.iter().all(|at| at.0 < self.from || run.found[&at.0].as_ref().is_some_and(is_own));
+        let names_own = claim
+            .clears
+            .iter()
+            .all(|at| at.index < self.from || run.found[&at.place()].as_ref().is_some_and(is_own));
         (case.origin().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
     }
 }

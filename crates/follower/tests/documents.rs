@@ -3,13 +3,14 @@
 #[path = "../../rules/tests/disorder/world.rs"]
 mod world;
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use tidewatch_follower::cap::{Draft, INHERITED, Received};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
 use tidewatch_proof::{
-    Entry, Head, LogTime, Mark, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
+    Entry, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
 };
 use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, VERSION, Watch};
 
@@ -91,7 +92,7 @@ impl Log {
     /// `None` if it is false.
     fn verdict(&self, xml: &str) -> Option<Support> {
         let received = Received::parse(xml).ok()?;
-        let tipping = self.receipt(received.claim.at.0);
+        let tipping = self.receipt(received.claim.at.index);
         let case = Case::new(&VALLEY.roster, &self.rules, &received, &tipping).ok()?;
         if case.alone().ok()? == Whole {
             return Some(Whole);
@@ -105,7 +106,7 @@ impl Log {
     /// edit, and if it names the first index 0.
     fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 3] {
         let reading = |number: u64| self.entries[3 * number as usize].readings().next().expect("a reading");
-        let moment = |number| Moment { index: 3 * number, time_ms: reading(number).time_ms };
+        let moment = |number| Moment { index: 3 * number, row: 0, time_ms: reading(number).time_ms };
         [None, Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
             let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
@@ -129,7 +130,7 @@ fn a_document_that_names_no_first_index_is_as_it_was_released() {
         [include_str!("cap/raised.xml"), include_str!("cap/cleared.xml")].into_iter().enumerate()
     {
         let mut draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[index].clone());
-        draft.at.0 = index as u64;
+        draft.at.index = index as u64;
         draft.origin = None;
         assert_eq!(
             draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts).xml,
@@ -297,4 +298,51 @@ fn an_alert_of_a_long_silence_has_not_expired_when_it_is_raised() {
 fn known_issue_an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised() {
     let log = Log::new(LEVEL).read(1, &[(7 * 24 * 60, 1.0)]).read(0, &[(0, 4.0)]);
     assert!(expiry(&log.xml(&log.documents[0])) > "2027-01-22T08", "it has expired");
+}
+
+/// A log with one round of a gauge's readings, a minute apart.
+fn backlog(keys: &str, values: &[u8], packs: bool) -> Log {
+    let (mut log, now) = (Log::new(keys), START_SECONDS + 60 * values.len() as u64);
+    let reading = |(value, number): (&u8, u64)| {
+        let measurements = vec![format!("{}={value}", log.watch.rule().kind).parse().expect("a value")];
+        Reading { sensor: SensorId(0), number, time_ms: 1_000 * (START_SECONDS + 60 * number), measurements }
+    };
+    let mut readings = Vec::from_iter(values.iter().zip(1..).map(reading));
+    while !readings.is_empty() {
+        let entry = match Pack::of_first(&readings).filter(|_| packs) {
+            Some(pack) => Entry::new(&pack, [0; 64]),
+            None => Entry::new(&Payload::Reading(readings[0].clone()), [0; 64]),
+        };
+        let (entry, index) = (entry.expect("an entry"), log.entries.len() as u64);
+        for payload in readings.drain(..entry.reading_count()).map(Payload::Reading) {
+            log.documents.extend(log.watch.take(Record {
+                index,
+                logged: LogTime::from_bits(now),
+                payload: &payload,
+            }));
+        }
+        log.entries.push(entry);
+    }
+    log.append(LogTime::from_bits(now), None);
+    log.append(LogTime::from_bits(now + 5), None);
+    log
+}
+
+#[test]
+fn each_flood_in_a_pack_has_the_documents_that_it_would_have_unpacked() {
+    let values = [[0; 12].as_slice(), &[40, 41]].concat().repeat(5);
+    for keys in [LEVEL, "kind = 'rain'; take = 'sum'; window = '5m'; above = 50"] {
+        let [alone, packed] = [false, true].map(|packs| backlog(keys, &values, packs));
+        let said =
+            |log: &Log| Vec::from_iter(log.documents.iter().map(|it| (it.at.time_ms, it.gauges.clone())));
+        assert!(packed.entries.len() == 4 && packed.documents.len() == 9, "{keys}: {:?}", packed.documents);
+        assert_eq!(said(&packed), said(&alone));
+        let documents = Vec::from_iter(packed.documents.iter().map(|it| packed.xml(it)));
+        let identifiers = BTreeSet::from_iter(documents.iter().map(|xml| xml.split("identifier>").nth(1)));
+        assert_eq!(identifiers.len(), documents.len());
+        for xml in &documents {
+            assert_eq!(packed.verdict(xml), Some(Whole), "{xml}");
+        }
+        assert_eq!(packed.verdict(&documents[0].replace("-0.1", "-0.2")), None);
+    }
 }

@@ -22,14 +22,16 @@ mod file;
 mod flood;
 mod gauge;
 mod history;
+mod moment;
 mod quantity;
 mod silence;
 mod watch;
 mod window;
 
 pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency};
+pub use self::moment::Moment;
 pub use self::quantity::Millionths;
-pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Moment, Record, RuleState, Standing, Vote, Watch};
+pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
 pub const VERSION: u32 = 3;

@@ -9,7 +9,7 @@ use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
 
 use crate::gauge::{Gauge, Shown};
 use crate::silence::Heard;
-use crate::{Millionths, Rule, Take};
+use crate::{Millionths, Moment, Rule, Take};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
@@ -44,15 +44,6 @@ pub struct Alert {
     pub evidence: Vec<u64>,
     /// The index from which the log alone gives it. It is `None` if it rests on [what was taken over](Watch::take_over).
     pub from: Option<u64>,
-}
-
-/// A reading's place in the log, and its date.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Moment {
-    /// The index.
-    pub index: u64,
-    /// Milliseconds since 1970.
-    pub time_ms: u64,
 }
 
 /// The figure with which a gauge went high.
@@ -108,6 +99,8 @@ pub struct Watch {
     /// The gauges that last kept an agreement from its all-clear, which are looked at first the next time.
     holdouts: Vec<SensorId>,
     known: Known,
+    /// The last record. Those of one pack have one index, and no snapshot falls between them.
+    last: Option<Moment>,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -154,6 +147,7 @@ impl Watch {
             rule,
             gauges: BTreeMap::new(),
             holdouts: Vec::new(),
+            last: None,
             known: Known { start, ..Known::default() },
         }
     }
@@ -173,7 +167,7 @@ impl Watch {
         }
         let (name, condition, known, gauges) = <(String, String, _, _)>::deserialize_reader(snapshot)?;
         let rule = rules.iter().find(|it| it.name == name && it.condition() == condition);
-        Ok(rule.map(|rule| Self { rule: rule.clone(), gauges, holdouts: Vec::new(), known }))
+        Ok(rule.map(|rule| Self { rule: rule.clone(), gauges, holdouts: Vec::new(), last: None, known }))
     }
 
     /// Its rule.
@@ -195,7 +189,10 @@ impl Watch {
         }
         let mut alerts = self.pass(record.logged);
         let time_ms = if let Payload::Reading(reading) = record.payload { reading.time_ms } else { 0 };
-        let at = Moment { index: record.index, time_ms };
+        let before = self.last.filter(|last| last.index == record.index);
+        let at =
+            Moment { index: record.index, row: before.map_or(0, |it| it.row.saturating_add(1)), time_ms };
+        self.last = Some(at);
         match if self.rule.take == Take::Silence {
             self.hear(sensor, at, record)
         } else {
@@ -290,6 +287,11 @@ impl Watch {
     /// Whether the reading at this index may yet have a document, once log time has moved on.
     pub fn is_pending(&self, index: u64) -> bool {
         self.ending_at(index).is_some() || self.known.heard.values().any(|it| it.at.index == index)
+    }
+
+    /// The last record that it has taken.
+    pub fn last(&self) -> Option<Moment> {
+        self.last
     }
 
     /// What it has told.

@@ -594,7 +594,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.verdicts[slot(number)] = Some(match logged.payload() == own.payload() {
                 _ if own.is_gap() => Verdict::Lost,
                 true => Verdict::Saved,
-                false if number < logged.last_number() => {
+                false if logged.is_gap() && number < logged.last_number() => {
                     self.wide_gap = Some(logged.clone());
                     Verdict::Overlapped
                 }

@@ -106,7 +106,7 @@ fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> Outbox {
 }
 
 fn moment((index, time_ms): At) -> Moment {
-    Moment { index, time_ms }
+    Moment { index, row: 0, time_ms }
 }
 
 fn fingerprint(rules: &[Rule]) -> Hash {
@@ -140,7 +140,8 @@ mod tests {
             assert_eq!((next, unexported), (Some(8), 8));
 
             let send = || outbox.start(&rules).inspect(|it| outbox.sent(&it.draft)).map(|it| it.draft);
-            let waiting = std::iter::from_fn(send).map(|it| (it.evidence, it.clears.first().map(|at| at.0)));
+            let waiting =
+                std::iter::from_fn(send).map(|it| (it.evidence, it.clears.first().map(|at| at.index)));
             let expected = [(vec![6, 5], None), (vec![0], None), (vec![1], Some(0)), (vec![4], None)];
             assert_eq!(Vec::from_iter(waiting), expected);
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
-use tidewatch_rules::Rule;
+use tidewatch_rules::{Moment, Rule};
 
 use crate::cap::Draft;
 
@@ -29,15 +29,15 @@ pub(super) struct Subject {
     #[borsh(skip)]
     pub(super) is_sending: bool,
     pub(super) spent: usize,
-    /// The indices of its newest documents.
+    /// The places of its newest documents.
     pub(super) sent: VecDeque<u64>,
 }
 
 pub(super) struct Delivery {
     pub(super) draft: Draft,
     pub(super) left_out: u64,
-    /// The index of the document whose file must make room.
-    pub(super) replaces: Option<u64>,
+    /// The document whose file must make room.
+    pub(super) replaces: Option<Moment>,
 }
 
 impl Outbox {
@@ -57,14 +57,14 @@ impl Outbox {
         subject.is_sending = true;
         let (draft, left_out) = subject.waiting[0].clone();
         let replaces = subject.sent.front().copied().filter(|_| subject.sent.len() == ALLOWANCE);
-        Some(Delivery { draft, left_out, replaces })
+        Some(Delivery { draft, left_out, replaces: replaces.map(|place| Moment::from_bits(place, 0)) })
     }
 
     pub(super) fn sent(&mut self, draft: &Draft) {
         let subject = self.subjects.entry((draft.rule.clone(), draft.gauge)).or_default();
         (subject.is_sending, subject.spent) = (false, subject.spent + 1);
         subject.waiting.pop_front();
-        subject.sent.push_back(draft.at.0);
+        subject.sent.push_back(draft.at.place_bits());
         subject.sent.drain(..subject.sent.len().saturating_sub(ALLOWANCE));
     }
 
@@ -83,7 +83,12 @@ mod tests {
     }
 
     fn draft(gauge: u32, index: u64) -> Draft {
-        Draft { rule: "r".into(), gauge: Some(SensorId(gauge)), at: (index, 0), ..Draft::default() }
+        Draft {
+            rule: "r".into(),
+            gauge: Some(SensorId(gauge)),
+            at: Moment::from_bits(index, 0),
+            ..Draft::default()
+        }
     }
 
     #[test]
@@ -93,11 +98,14 @@ mod tests {
             outbox.push(draft(gauge, index));
         }
         let send = |outbox: &mut Outbox| outbox.start(&rules()).inspect(|it| outbox.sent(&it.draft));
-        let sent = std::iter::from_fn(|| send(&mut outbox)).map(|it| it.draft.at.0);
+        let sent = std::iter::from_fn(|| send(&mut outbox)).map(|it| it.draft.at.index);
         assert!(sent.eq([1_000].into_iter().chain(0..256)));
         outbox.refill();
         let last = send(&mut outbox).unwrap();
-        assert_eq!((last.draft.at.0, last.left_out, last.replaces), (999, 743, Some(0)));
+        assert_eq!(
+            (last.draft.at.index, last.left_out, last.replaces.map(|it| it.index)),
+            (999, 743, Some(0))
+        );
     }
 
     #[test]
@@ -110,7 +118,7 @@ mod tests {
         let mut after: Outbox = borsh::from_slice(&borsh::to_vec(&before).unwrap()).unwrap();
         for index in 1..=3 {
             let draft = after.start(&rules()).unwrap().draft;
-            assert_eq!((draft.at.0, after.start(&rules()).is_some()), (index, false));
+            assert_eq!((draft.at.index, after.start(&rules()).is_some()), (index, false));
             after.sent(&draft);
         }
         assert!(after.start(&rules()).is_none());

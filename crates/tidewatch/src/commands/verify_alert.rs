@@ -41,7 +41,7 @@ pub(super) async fn recheck(
     for Alert { name, received, checked } in alerts {
         let tipping = match (received.receipts.first(), reader.clone()) {
             (Some(receipt), _) => Ok(receipt.clone()),
-            (None, Ok(reader)) => reader.receipt(received.claim.at.0).await.map_err(|it| it.to_string()),
+            (None, Ok(reader)) => reader.receipt(received.claim.at.index).await.map_err(|it| it.to_string()),
             (None, Err(why)) => Err(why),
         };
         match tipping {
@@ -99,7 +99,7 @@ impl Alert {
     pub(super) fn verdict(&self) -> String {
         let (name, claim) = (&self.name, &self.received.claim);
         let (rule, index, kind) =
-            (&claim.rule, claim.at.0, if claim.clears.is_empty() { "alert" } else { "all-clear" });
+            (&claim.rule, claim.at.index, if claim.clears.is_empty() { "alert" } else { "all-clear" });
         let link = if self.received.is_stripped { " Nor was the link in place of its receipts." } else { "" };
         let from = claim.from().map(|from| format!(", over the log from index {from}")).unwrap_or_default();
         match &self.checked {

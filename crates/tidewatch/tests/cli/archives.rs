@@ -9,9 +9,11 @@ use tidewatch_node::free_addresses;
 use crate::changes::{enact, pilot};
 use crate::harness::{Program, Site, eventually};
 
-/// Gets so many readings of sensor 0 saved.
+/// Gets so many readings of sensor 0 saved, so few at a time that each is an entry.
 pub(crate) fn load(site: &Site, readings: usize) {
-    site.run("gauge --key sensors/0.key --spool spool-0", &"level=1.5\n".repeat(readings));
+    for rows in vec!["level=1.5\n"; readings].chunks(60) {
+        site.run("gauge --key sensors/0.key --spool spool-0", &rows.concat());
+    }
 }
 
 fn succeed(command: &mut Command) -> String {

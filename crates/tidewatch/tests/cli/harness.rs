@@ -118,10 +118,13 @@ impl Site {
         }
     }
 
-    /// The log's readings and gaps with their indices, once some node serves at least `count` of them.
+    /// The sensors' entries with their indices, once some node serves at least `count` readings and gaps.
     pub(crate) fn readings(&self, count: usize) -> Vec<(u64, Entry)> {
         let logs = || (0..self.nodes.len()).filter_map(|node| self.readings_at(node));
-        eventually(|| format!("{count} readings"), || logs().find(|logged| logged.len() >= count))
+        eventually(
+            || format!("{count} readings"),
+            || logs().find(|logged| logged.iter().flat_map(|(_, entry)| entry.payloads()).count() >= count),
+        )
     }
 
     /// The index of the reading or gap at this place among them, from 0. Marks take up the indices between.

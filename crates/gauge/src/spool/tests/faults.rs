@@ -185,6 +185,9 @@ impl World {
     /// Lives on, hands all in, and gives the values in the log, lowest first.
     fn finish(&mut self) -> Vec<i32> {
         self.live(6).unwrap();
+        if self.packs {
+            self.spool.signing = Box::new(|_| Signing::Packed);
+        }
         self.spool.learn(self.log.len() as u64).unwrap();
         while self.spool.counts().waiting > 0 {
             self.hand_in(900).unwrap();
