@@ -19,6 +19,8 @@ from typing import Any, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from packs import rows_of
+
 PROGRAM, SEED, PORT = os.path.realpath(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
 EARLIER = os.environ.get("EARLIER", PROGRAM)
 Measurement = tuple[int, ...]
@@ -188,8 +190,9 @@ class Valley:
         return answer[1]
 
     def log(self) -> list[bytes]:
-        return list(self.by_index().values())
+        """Each gap and reading. A packed reading is laid out as if it had been signed alone."""
+        return [row for entry in self.by_index().values() for row in rows_of(entry)]
 
     def by_index(self) -> dict[int, bytes]:
         text = self.run("tail", "--from", 0, "--once", "--json", check=True).stdout
-        return {line["index"]: bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())}
+        return {int(line["index"]): bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())}

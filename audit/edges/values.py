@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 
+from packs import rows_of
 from valley import Measurement, Valley, dice, gap, parse, reading
 
 KINDS = {
@@ -152,7 +153,11 @@ with Valley(2) as valley:
         2**64 - 1,
     ]
     valley.save([reading(1, 1 + i, times[i % len(times)], m) for i, m in enumerate(odd)] + [gap(1, 3, 2**20)])
-    log = list(valley.by_index().items())
+    log = [
+        (str(index) if row == entry else f"{index}.{nth:02}", row)
+        for index, entry in valley.by_index().items()
+        for nth, row in enumerate(rows_of(entry), 1)
+    ]
     objects, packs = (
         [json.loads(line, parse_float=Decimal) for line in export(format)] for format in ("json", "senml")
     )
@@ -161,7 +166,7 @@ with Valley(2) as valley:
         _, _, at, measurements = parse(entry)
         if not measurements:
             continue
-        own, pack = [r for r in table if r["index"] == str(index)], packs[place]
+        own, pack = [r for r in table if r["index"] == index], packs[place]
         for format, cells in [
             ("csv", [(r["kind"], Decimal(r["value"])) for r in own]),
             ("json", [(m["kind"], m["value"]) for m in objects[place]["measurements"]]),

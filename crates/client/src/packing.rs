@@ -10,6 +10,8 @@ use tidewatch_proof::{Entry, Pack, Payload, Reading, Signable};
 
 /// A receipt is so late only in an outage. Held readings take one more trip through the log, which a slow spell should not cost.
 const HOLD_AFTER: Duration = Duration::from_secs(8);
+/// The client's widest window. Further entries would only queue behind it.
+const UNSETTLED_MAX: usize = 2048;
 /// So many readings at once are a backlog, though none was held.
 const BACKLOG_READINGS_MIN: u64 = 64;
 
@@ -56,7 +58,8 @@ impl Pacer {
     }
 
     fn is_holding(&self, now: Duration) -> bool {
-        self.signed_at.front().is_some_and(|&oldest| now >= oldest + HOLD_AFTER)
+        self.signed_at.len() >= UNSETTLED_MAX
+            || self.signed_at.front().is_some_and(|&oldest| now >= oldest + HOLD_AFTER)
     }
 }
 

@@ -83,10 +83,9 @@ impl Log {
     }
 
     fn xml(&self, alert: &Alert) -> String {
-        let receipts = Vec::from_iter(alert.evidence.iter().map(|index| self.receipt(*index)));
-        Draft::new(&VALLEY.roster, self.watch.rule(), alert.clone())
-            .message(&VALLEY.roster, &self.rules, &receipts)
-            .xml
+        let draft = Draft::new(&VALLEY.roster, self.watch.rule(), alert.clone());
+        let receipts = Vec::from_iter(draft.evidence.iter().map(|index| self.receipt(*index)));
+        draft.message(&VALLEY.roster, &self.rules, &receipts).xml
     }
 
     /// `None` if it is false.

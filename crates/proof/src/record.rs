@@ -46,7 +46,7 @@ pub struct SensorRecord {
     pub longitude: Option<f64>,
     /// How far apart its readings are expected.
     pub period_s: Option<NonZeroU32>,
-    /// How many entries an hour it is entitled to.
+    /// How many readings an hour it is entitled to.
     pub allowance: Option<NonZeroU32>,
 }
 

@@ -66,6 +66,8 @@ impl State {
         if counts.len() < taken {
             self.hot.packs.0.insert(last + 1, counts);
         }
+        // All of a lost page goes into one gap.
+        taken += readings[taken..].iter().take_while(|it| it.measurements.is_empty()).count();
         self.hot.queue.number(self.hot.queue.numbered_count() + taken as u64);
     }
 

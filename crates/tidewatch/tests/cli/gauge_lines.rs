@@ -16,6 +16,7 @@ use tidewatch_proof::Receipt;
 use crate::bad_disk::{Fault, KILLED, heads, on_bad_disk};
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, waiting};
 use crate::harness::{Program, Site, eventually};
+use crate::packs::unpackable;
 
 fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
     Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().expect("a copy"))
@@ -31,7 +32,7 @@ pub(crate) fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading
     let last = || serde_json::from_value::<Receipt>(site.get(0, "/v1/sensors/0")["receipt"].take()).ok();
     let receipt =
         eventually(|| format!("number {number}"), || last().filter(|it| it.entry.number() >= number));
-    let Some(reading) = receipt.entry.readings().next() else { panic!("a gap was logged") };
+    let Some(reading) = receipt.entry.readings().last() else { panic!("a gap was logged") };
     reading
 }
 
@@ -362,8 +363,8 @@ fn lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times()
 fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
     let site = Site::start();
     let (mut gauge, _unread) = Program::spawn_with_output(&mut site.command(&format!("{GAUGE} --json")));
-    // More than the pipe and the queue for it hold.
-    (0..6_000).for_each(|_| gauge.type_line("1"));
+    // More receipts than the pipe and the queue for it hold.
+    unpackable(6_000).lines().for_each(|row| gauge.type_line(row));
     last_reading(&site, 6_000);
     gauge.wait_for("nobody reads the output");
     gauge.stop();
@@ -373,7 +374,7 @@ fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
 #[test]
 fn a_reader_that_comes_late_gets_every_receipt() {
     let site = Site::start();
-    site.write("rows.csv", &"1\n".repeat(300));
+    site.write("rows.csv", &unpackable(300));
     let mut command = site.command(&format!("{GAUGE} --json"));
     let gauge =
         command.stdin(File::open(site.path("rows.csv")).unwrap()).stdout(std::process::Stdio::piped());

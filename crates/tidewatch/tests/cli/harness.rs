@@ -132,11 +132,13 @@ impl Site {
         self.readings(place + 1)[place].0
     }
 
-    /// The places of the readings and gaps at these indices.
+    /// The places of the readings and gaps at these indices. That of a pack is its last reading's.
     pub(crate) fn places(&self, indices: &[u64]) -> Vec<usize> {
         let places_at = |node| {
             let logged = self.readings_at(node)?;
-            indices.iter().map(|index| logged.binary_search_by_key(index, |(at, _)| *at).ok()).collect()
+            let all =
+                Vec::from_iter(logged.iter().flat_map(|(index, entry)| entry.payloads().map(move |_| index)));
+            indices.iter().map(|index| all.iter().rposition(|at| *at == index)).collect()
         };
         eventually(|| format!("readings at {indices:?}"), || (0..self.nodes.len()).find_map(places_at))
     }

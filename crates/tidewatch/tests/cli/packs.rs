@@ -21,6 +21,14 @@ fn rows(numbers: RangeInclusive<u64>) -> String {
     format!("time,level\n{}", String::from_iter(rows))
 }
 
+/// Rows of which no two fit in a pack, for a test that needs many entries.
+pub(crate) fn unpackable(count: usize) -> String {
+    let cells = |row: usize| {
+        Vec::from_iter((0..8).map(|it| format!("kind{}={}", 200 + row % 2 + it, 1_070_000 * (row + 1))))
+    };
+    String::from_iter((0..count).map(|row| cells(row % 2_000).join(",") + "\n"))
+}
+
 fn objects(lines: &str) -> Vec<Value> {
     lines.lines().map(|line| line.parse().expect("JSON")).collect()
 }
@@ -110,7 +118,7 @@ fn an_old_copy_of_a_spool_neither_loses_nor_doubles_a_packed_row() {
     let mut site = Site::start();
     site.run(GAUGE, &rows(1..=1));
     copy_folder(&site, "spool", "copy");
-    store_during_an_outage(&mut site, &Vec::from_iter(rows(2..=4).lines()));
+    store_during_an_outage(&mut site, &Vec::from_iter(rows(2..=4).lines().skip(1)));
     site.write("rows.csv", &rows(2..=200));
     let copy = "gauge --key sensors/0.key --spool copy --file rows.csv";
     let cut_off = site.spawn(copy);

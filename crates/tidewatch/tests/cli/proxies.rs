@@ -3,6 +3,7 @@
 use std::net::TcpStream;
 use std::process::Command;
 
+use crate::gauges::logged;
 use crate::harness::{Program, Site, eventually};
 
 /// Puts the roster's URLs behind a proxy that listens with these `options`.
@@ -47,7 +48,7 @@ fn clients_work_through(scheme: &str, options: &str) {
     let rows = String::from_iter((0..300).map(|nth| format!("2.{nth:03}\n")));
     site.run("gauge --ca ca.pem --node 0 --key sensors/1.key --spool spool", &rows);
     follower.wait_for(":2.299");
-    assert_eq!(site.readings(301).len(), 301);
+    assert_eq!(logged(&site, 301).len(), 301);
     let table = String::from_utf8_lossy(&site.output("status --ca ca.pem", "").stdout).into_owned();
     assert_eq!(table.matches("502 Bad Gateway, from a proxy").count(), 1, "{table}");
 }

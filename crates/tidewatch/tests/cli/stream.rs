@@ -54,7 +54,10 @@ impl Stream {
         let (roster, mut receipts) =
             (Roster::load(&site.path("roster.toml")).expect("a roster"), receipts(&self.gauge));
         receipts.sort_by_key(|receipt| receipt.index);
-        assert_eq!(Vec::from_iter(receipts.iter().map(|it| it.entry.number())), Vec::from_iter(1..=count));
+        assert_eq!(
+            Vec::from_iter(receipts.iter().flat_map(|it| it.entry.numbers())),
+            Vec::from_iter(1..=count)
+        );
         receipts.iter().for_each(|receipt| receipt.verify(&roster).expect("it holds"));
         let nodes = Vec::from_iter((0..roster.nodes().len()).map(|node| node.to_string()));
         site.run(&format!("audit --node {}", nodes.join(",")), "");

@@ -123,7 +123,7 @@ pub(super) struct GaugeEdit {
     /// How many seconds apart its readings are expected
     #[arg(long)]
     period_s: Option<NonZeroU32>,
-    /// How many entries an hour it is entitled to
+    /// How many readings an hour it is entitled to
     #[arg(long)]
     allowance: Option<NonZeroU32>,
     #[command(flatten)]
