@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `tidewatch gauge` on a logger's file, from its start to its last receipt, and checks every logged value.
+"""Times `tidewatch gauge` on a logger's file, up to its last receipt, and checks every logged value.
 
 Each run has four new nodes on loopback. Several programs take turns.
 """
@@ -41,7 +41,9 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> float:
     subprocess.run([program, "submit", "--key=v/sensors/1.key", "level=1"], check=True, capture_output=True)
 
     began = time.monotonic()
-    said = subprocess.check_output([program, "gauge", "--key=v/sensors/0.key", "--spool=s", "--file=rows.csv"])
+    said = subprocess.check_output(
+        [program, "gauge", "--key=v/sensors/0.key", "--spool=s", "--file=rows.csv"]
+    )
     seconds = time.monotonic() - began
 
     log = subprocess.check_output([program, "tail", "--once", "--from=0", "--format=csv"], text=True)

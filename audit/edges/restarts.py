@@ -74,10 +74,7 @@ def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dic
     while len(found) != count:
         count = len(found)
         time.sleep(3)
-        found = {
-            f.name: re.sub(SEALED, "", f.read_text())
-            for f in (valley.dir / name).glob("[!.]*.xml")
-        }
+        found = {f.name: re.sub(SEALED, "", f.read_text()) for f in (valley.dir / name).glob("[!.]*.xml")}
     return found, {
         rule: (s["high"], s["changes"]) for rule, s in json.loads(state.read_text())["rules"].items()
     }

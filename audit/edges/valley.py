@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import Any, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from packs import rows_of
 
 PROGRAM, SEED, PORT = os.path.realpath(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
@@ -195,4 +194,6 @@ class Valley:
 
     def by_index(self) -> dict[int, bytes]:
         text = self.run("tail", "--from", 0, "--once", "--json", check=True).stdout
-        return {int(line["index"]): bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())}
+        return {
+            int(line["index"]): bytes.fromhex(line["entry"]) for line in map(json.loads, text.splitlines())
+        }

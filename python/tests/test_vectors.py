@@ -51,7 +51,9 @@ def test_signing_gives_the_same_bytes(roster, vectors):
 def test_packs_are_as_published(roster):
     packs = loads((Path(__file__).parents[2] / "docs/vectors/packs.json").read_text())
     for case in packs["signed"]:
-        rows = [(it["time_ms"], tuple(Measurement(**m) for m in it["measurements"])) for it in case["readings"]]
+        rows = [
+            (it["time_ms"], tuple(Measurement(**m) for m in it["measurements"])) for it in case["readings"]
+        ]
         [pack] = Sensor(roster, bytes.fromhex(case["seed"])).backlog(case["readings"][0]["number"], rows)
         assert bytes(pack).hex() == case["entry"]
         places, entries = zip(*Entry.from_hex(case["entry"]).unpack(7), strict=True)
