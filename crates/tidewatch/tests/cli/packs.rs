@@ -141,7 +141,9 @@ fn two_floods_in_one_pack_have_documents_of_their_own_through_a_restart() {
     let follow = "follow --rules rules.toml --alerts alerts --bookmark gate";
     let mut before = site.spawn(follow);
     let files = || {
-        BTreeSet::from_iter(before.lines().iter().filter(|it| it.starts_with("ALERT")).map(|it| file_of(it)))
+        BTreeSet::from_iter(
+            before.lines().iter().filter(|it| it.contains("-ford-high:")).map(|it| file_of(it)),
+        )
     };
     let mut files =
         eventually(|| format!("{:#?}", before.lines()), || Some(files()).filter(|it| it.len() == 3));
