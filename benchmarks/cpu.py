@@ -3,14 +3,12 @@
 
     benchmarks/cpu.py scenarios/one-machine.toml --nodes 700 --seconds 30 OLD NEW
 
-A program may follow settings for its environment, as in "NAME=1 target/release/tidewatch". Each run has its own
-seed. The drill checks every promise, and a run that broke one or missed a limit says so.
+The drill checks every promise, and a run that broke one or missed a limit says so.
 """
 
 import argparse
 import json
 import re
-import shlex
 import subprocess
 import tempfile
 from pathlib import Path
@@ -22,7 +20,7 @@ def drill(program: str, scenario: str, nodes: int, seed: int) -> str:
         file, path = Path(folder, "scenario.toml"), Path(folder, "report.json")
         file.write_text(scenario)
         options = ["--nodes", str(nodes), "--seed", str(seed), "--report", str(path)]
-        command = ["env", *shlex.split(program), "drill", str(file), *options]
+        command = [program, "drill", str(file), *options]
         ended = subprocess.run(command, capture_output=True, text=True, check=False)
         if not path.exists():
             return f"no report: {ended.stderr.strip()[-200:]}"
@@ -49,7 +47,8 @@ def main() -> None:
     for nodes in map(int, given.nodes.split(",")):
         for seed in map(int, given.seeds.split(",")):
             for program in given.programs:
-                print(f"{program}, {nodes} nodes, seed {seed}: {drill(program, scenario, nodes, seed)}", flush=True)
+                outcome = drill(program, scenario, nodes, seed)
+                print(f"{program}, {nodes} nodes, seed {seed}: {outcome}", flush=True)
 
 
 if __name__ == "__main__":

@@ -144,7 +144,7 @@ impl Machine {
 
     /// The size of vertex that this node's link can spread.
     pub(super) fn room(&self) -> usize {
-        author::room(&self.cx, self.pace.period(&self.cx, &self.dag), self.broadcast.shard_yield())
+        author::room(&self.cx, self.pace.spreading_time(&self.cx, &self.dag), self.broadcast.shard_yield())
     }
 
     /// Whether this node is a slot's author, and has neither written nor voted there.

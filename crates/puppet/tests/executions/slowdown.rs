@@ -1,9 +1,10 @@
 //! A node whose host is short of processor time.
 
+use tidewatch_protocol::vertex::body_bytes_max;
 use tidewatch_protocol::{Input, Time};
-use tidewatch_puppet::{Puppet, slot};
+use tidewatch_puppet::{PARAMS, Puppet, reading, slot};
 
-use crate::{NEXT, certify_round, entered, wait_until};
+use crate::{NEXT, certify_round, entered, has_voted_timeout, wait_until};
 
 /// How long the node takes to enter the round after one that has closed.
 fn period_ms(delay_ms: u64, meanwhile: impl Fn(&mut Puppet)) -> u64 {
@@ -32,4 +33,33 @@ fn it_keeps_the_usual_pace_if_one_author_does_and_no_author_can_hurry_it() {
 fn it_puts_off_no_round_that_leads_to_a_new_term() {
     let dismiss = |node: &mut Puppet| node.dismiss(slot(NEXT, 0));
     assert_eq!(period_ms(600, dismiss), period_ms(0, dismiss));
+}
+
+/// On a full machine the elections took the time that the late vertices had lacked, and the valley never caught up.
+#[test]
+fn it_gives_authors_longer() {
+    let patience_ms = |delay_ms| {
+        let mut node = entered();
+        node.handle(Input::PutOffRounds(Time::from_millis(delay_ms)));
+        wait_until(&mut node, |node| has_voted_timeout(node, 0))
+    };
+    assert!(patience_ms(2000) > patience_ms(0) + 1000);
+}
+
+/// Vertices are no larger in a long round, so the log would take fewer entries just when a flood brings more.
+#[test]
+fn it_puts_off_no_round_after_full_vertices() {
+    let period_ms = |delay_ms| {
+        let mut node = entered();
+        for lane in 0..PARAMS.lanes {
+            let count = body_bytes_max(&PARAMS) / reading(0, 1).bytes().len() / 4;
+            let entries = Vec::from_iter(
+                (0..4).flat_map(|sensor| (1..=count as u64).map(move |it| reading(sensor, it))),
+            );
+            node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &entries));
+        }
+        node.handle(Input::PutOffRounds(Time::from_millis(delay_ms)));
+        wait_until(&mut node, |node| node.status().round > NEXT)
+    };
+    assert_eq!(period_ms(600), period_ms(0));
 }
