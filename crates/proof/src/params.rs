@@ -44,7 +44,7 @@ impl Params {
 
     /// The pace of a valley that asks for no other. A round costs less in a small one.
     pub fn default_pace_ms(nodes: usize) -> u32 {
-        (100 * nodes.min(400)).isqrt() as u32
+        (100 * nodes.min(256)).isqrt() as u32
     }
 
     /// How many nodes may lie: f.

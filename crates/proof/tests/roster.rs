@@ -30,7 +30,7 @@ fn any_two_quorums_share_a_correct_node_and_the_correct_make_one() {
         assert!(params.quorum() <= nodes - params.faults());
     }
     assert_eq!(Params { nodes: 1000, ..params }.quorum(), 667);
-    assert_eq!([4, 64, 1000, 4096].map(Params::default_pace_ms), [20, 80, 200, 200]);
+    assert_eq!([4, 64, 1000, 4096].map(Params::default_pace_ms), [20, 80, 160, 160]);
 }
 
 #[test]
