@@ -78,3 +78,15 @@ Dropping the check at staging too would speed large changes, but it is the one d
 
 The proofs are now checked as one weighted sum. `roster check` of 1,000 nodes and 4,000 gauges took 0.60, 0.75 and 0.78 s of processor time, against 1.45, 1.18 and 1.42, in turns on a busy machine.
 A node also decodes the next roster's 1,000 vote keys when it stages the change. It used to do so on the protocol's thread, at the new epoch's first vote.
+
+With both, and with quicker pairings, one more run of `succession` on 1,000 real nodes, at `79f2c95c`, had a p99 of 1,441 ms and a longest stall of **936 ms.** The changes were not run apart.
+
+| Step of a replacement of 250 nodes | Under load, s | After the load, s |
+|---|--:|--:|
+| Staging | 7.0, 6.6 | 3.9, 4.1 |
+| Catching up | 37.2 | 11.9, 16.3 |
+| Ordering | 1.2 | 0.9, 0.7 |
+| Releasing | 6.0 | 2.9, 2.1 |
+
+So the limit of 64 uploads is not where most of the time goes. It goes to waiting until 834 nodes of the next roster are level at once, while 70 to 140 are paused or without power most of the time, and 250 copy the whole log.
+Again only the first replacement ran wholly under load.
