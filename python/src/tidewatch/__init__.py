@@ -7,6 +7,7 @@ from .client import Client, NumberTaken
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
 from .errors import Invalid
 from .gauges import Gauge
+from .history import History
 from .proofs import Page, Receipt, Seal, TimeProof
 from .roster import Roster, Sensor
 
@@ -15,6 +16,7 @@ __all__ = [
     "Entry",
     "Gap",
     "Gauge",
+    "History",
     "Invalid",
     "Kind",
     "LogTime",

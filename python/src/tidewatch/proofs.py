@@ -167,13 +167,15 @@ class StateProof:
                 MarkReceipt.from_json(json["mark"]),
             )
 
-    def verify(self, roster: Roster) -> None:
+    def verify(self, roster: Roster, *, is_past: bool = False) -> None:
         def digest(prefix: bytes, body: bytes) -> bytes:
             return hashlib.sha256(prefix + body).digest() if any(body) else _ZEROS
 
         missing = _STATE_TREE_HEIGHT - len(self.path)
         require(self.sensor < 2**_STATE_TREE_HEIGHT and missing >= 0, "the tree has no such place")
-        require(self.mark.index == self.mark.seal.size - 1, "the mark is not the last under its seal")
+        require(
+            is_past or self.mark.index == self.mark.seal.size - 1, "the mark is not the last under its seal"
+        )
         node = digest(b"\x00", struct.pack("<QQ", self.last, self.index) + self.chain + self.payload_chain)
         for height, sibling in enumerate(self.path + (_ZEROS,) * missing):
             node = digest(b"\x01", sibling + node if self.sensor >> height & 1 else node + sibling)

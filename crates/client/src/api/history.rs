@@ -1,7 +1,7 @@
 //! Reading one sensor's history.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Crest, Dated, Reading, SpanClock};
+use tidewatch_proof::{Crest, Dated, Reading, SpanClock, StateProof};
 
 use super::LoggedGap;
 
@@ -22,6 +22,14 @@ pub struct PastStateQuery {
     pub time: Option<u64>,
     /// A round.
     pub round: Option<u64>,
+}
+
+/// A sensor's state at a past mark.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PastState {
+    /// It is under the newest seal; null if the node has no state before that point.
+    pub proof: Option<StateProof>,
 }
 
 /// A side of a point in the log.

@@ -67,7 +67,7 @@ pub mod path {
     pub const HISTORY: &str = "/v1/sensors/{sensor}/history";
     /// `GET` with an [`EntriesQuery`](super::EntriesQuery), for [`SensorEntries`](super::SensorEntries).
     pub const ENTRIES: &str = "/v1/sensors/{sensor}/entries";
-    /// `GET` with a [`PastStateQuery`](super::PastStateQuery), for a [`StateProof`](tidewatch_proof::StateProof) or null.
+    /// `GET` with a [`PastStateQuery`](super::PastStateQuery), for a [`PastState`](super::PastState).
     pub const PAST_STATE: &str = "/v1/sensors/{sensor}/past-state";
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";

@@ -12,7 +12,7 @@ use tidewatch_proof::{
 
 use self::fill::Filler;
 pub use self::plan::plan_stretches;
-use crate::api::{Side, path};
+use crate::api::{PastState, Side, path};
 use crate::reader::{Needs, PATIENCE, unproven};
 use crate::{ReadError, Reader, Verifier};
 
@@ -140,7 +140,7 @@ impl Reader {
         );
         let query = &format!("{path}?side={side}&{by}={value}");
         let ask = |node| async move {
-            let Some(proof) = self.http.get::<Option<StateProof>>(node, query).await? else {
+            let Some(proof) = self.http.get::<PastState>(node, query).await?.proof else {
                 return if is_after { Err(unproven()) } else { Ok(None) };
             };
             let proof = StateProof { mark: self.seals.receipt(proof.mark).ok_or_else(unproven)?, ..proof };

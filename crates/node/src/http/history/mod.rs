@@ -12,7 +12,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{
-    DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastStateQuery, Problem,
+    DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastState, PastStateQuery, Problem,
     SENSOR_ENTRIES_MAX, SensorEntries, Side, path,
 };
 use tidewatch_client::plan_stretches;
@@ -114,14 +114,14 @@ pub(super) async fn entries(
 ///
 /// A node keeps the states of some marks only, and not the same as other nodes.
 #[utoipa::path(get, path = path::PAST_STATE, tag = "read", params(("sensor" = u32, Path), PastStateQuery), responses(
-    (status = 200, description = "The state, under the newest seal; null if the node has none before that point", body = Option<StateProof>),
+    (status = 200, description = "The state, if there is one", body = PastState),
     (status = 404, description = "The roster has no such sensor, or the log has no mark yet", body = Problem), Otherwise,
 ))]
 pub(super) async fn past_state(
     State(api): State<Arc<Api>>,
     sensor: Result<Path<SensorId>, PathRejection>,
     query: Result<Query<PastStateQuery>, QueryRejection>,
-) -> Answer<Option<StateProof>> {
+) -> Answer<PastState> {
     let (Query(PastStateQuery { side, index, time, round }), sensor) = (query?, known(&api, sensor?.0)?);
     let named = [("index", index), ("time", time), ("round", round)];
     let [point] =
@@ -130,7 +130,7 @@ pub(super) async fn past_state(
         return Err(Failure::lasting(StatusCode::BAD_REQUEST, "give one of `index`, `time` and `round`"));
     };
     api.seal()?;
-    api.past_state(sensor, point, side).await.map(Json)
+    api.past_state(sensor, point, side).await.map(|proof| Json(PastState { proof }))
 }
 
 impl Api {

@@ -1,0 +1,187 @@
+"""One sensor's readings in a span, with proof that none is left out."""
+
+import hashlib
+import struct
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Literal, NamedTuple
+
+from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
+from .errors import decoding, require
+from .proofs import Receipt, Seal, StateProof
+from .roster import Roster
+
+Clock = Literal["gauge", "log"]
+
+# How far a gauge's clock may be ahead, and how long a log time lasts.
+_AHEAD_MS, _PERIOD_MS = 120_000, 5_000
+_SECONDS_MAX = 2**48 - 1
+# What a working instrument can give, and what loggers print when a measurement fails.
+_VALID: dict[int, tuple[int, int]] = {
+    Kind.LEVEL: (-90, 6000),
+    Kind.RAIN: (0, 2000),
+    Kind.FLOW: (-20_000, 500_000),
+    Kind.TEMPERATURE: (-60, 80),
+    Kind.VELOCITY: (-30, 30),
+}
+_FAILURE_CODES = {999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32767, 32768, 65535, 99999, 999999}
+
+
+class Logged(NamedTuple):
+    """A reading, its entry's index, and its log time if the log had one."""
+
+    reading: Reading
+    entry_index: int
+    logged: LogTime | None
+
+
+@dataclass(frozen=True)
+class History:
+    """All that a sensor reported in a span and was saved before the question, in the order of `clock`."""
+
+    clock: Clock
+    readings: list[Logged]
+    gaps: list[Gap]
+
+    def crest(self, kind: int = Kind.LEVEL) -> tuple[Measurement, Reading] | None:
+        """The highest plausible value of a kind, and the first reading that had it."""
+        least, most = _VALID.get(kind, (float("-inf"), float("inf")))
+        found = (
+            (measured, it.reading)
+            for it in self.readings
+            for measured in it.reading.measurements
+            if measured.kind == kind
+            and least <= (value := float(measured.quantity)) <= most
+            and abs(value) not in _FAILURE_CODES
+        )
+        return max(found, key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
+
+
+class Span:
+    """Both its ends count."""
+
+    def __init__(
+        self, clock: Clock, since: datetime, until: datetime | None, logged_by: datetime | None
+    ) -> None:
+        require(clock in ("gauge", "log"), 'the clock is "gauge" or "log"')
+        self.clock, self.since_ms, self.until_ms = clock, _unix_ms(since), _unix_ms(until)
+        self.logged_by_ms = min(_unix_ms(logged_by), _unix_ms(until if clock == "log" else None))
+        require(self.since_ms <= self.until_ms, "`until` is before `since`")
+
+    def select(self, entries: Iterator[tuple[int, Entry]]) -> History:
+        found = History(self.clock, [], [])
+        for index, entry in entries:
+            logged_ms = 1000 * entry.logged.seconds if entry.logged else 0
+            for _, row in entry.unpack(index) if logged_ms <= self.logged_by_ms else ():
+                if isinstance(payload := row.payload, Reading):
+                    time_ms = logged_ms if self.clock == "log" else payload.time_ms
+                    if self.since_ms <= time_ms <= self.until_ms:
+                        found.readings.append(Logged(payload, index, entry.logged))
+                elif isinstance(payload, Gap) and not 0 < logged_ms < self.since_ms:
+                    found.gaps.append(payload)
+        if self.clock == "gauge":
+            found.readings.sort(key=lambda it: it.reading.time_ms)
+        return found
+
+
+@dataclass(frozen=True)
+class Search:
+    """A question to one node. `get` asks it for a path, and `meet` learns the roster of a seal."""
+
+    roster: Roster
+    get: Callable[[str], Any]
+    meet: Callable[[Seal], None]
+    newest: StateProof
+
+    def entries(self, span: Span) -> Iterator[tuple[int, Entry]]:
+        """They are proved only once the last has come without `Invalid`."""
+        sensor, now = self.newest.sensor, self.newest.mark.entry.time or LogTime(0, 0)
+        reached: StateProof | None = None
+        # Each era may have its own share of the span, since the log's seconds fall when one begins.
+        for era in range(now.era + 1):
+            start = self._start(LogTime(era, max(span.since_ms - _AHEAD_MS - _PERIOD_MS, 0) // 1000))
+            start = max(start, reached, key=_index)
+            last = LogTime(era, span.logged_by_ms // 1000)
+            end = self._state("after", f"time={_bits(last)}") if last < now else None
+            end = end if end and _bits(end.mark.entry.time) > _bits(last) else self.newest
+            if _index(start) < _index(end):
+                yield from self._between(sensor, start, end, span)
+                reached = end
+
+    def _start(self, time: LogTime) -> StateProof | None:
+        """A state that was sealed before the period after `time` ended."""
+        if not (dating := self._state("before", f"time={_bits(time)}")):
+            return None
+        mark = dating.mark.entry
+        start = self._state("before", f"round={mark.dated}")
+        is_early = not start or start.mark.entry.round <= mark.dated
+        require(is_early and _bits(mark.time) <= _bits(time), "the history begins too late")
+        return start
+
+    def _state(self, side: str, point: str) -> StateProof | None:
+        answer = self.get(f"/v1/sensors/{self.newest.sensor}/past-state?side={side}&{point}").get("proof")
+        if not answer:
+            return None
+        proof = StateProof.from_json(answer)
+        require(proof.sensor == self.newest.sensor, "the state is another sensor's")
+        self.meet(proof.mark.seal)
+        proof.verify(self.roster, is_past=True)
+        return proof
+
+    def _between(
+        self, sensor: int, start: StateProof | None, end: StateProof, span: Span
+    ) -> Iterator[tuple[int, Entry]]:
+        last, chain = (start.last, start.chain) if start else (0, bytes(32))
+        for is_unmarked, index, entry in self._pages(sensor, _index(start), _index(end)):
+            payload = entry.payload
+            follows = payload.first - 1 <= last < payload.last <= end.last
+            require(follows and payload.sensor == sensor, "an entry is left out, or out of order")
+            last = payload.last
+            if is_unmarked:
+                require(not start and not entry.logged, "an entry is kept out of its chain")
+                self._check_unmarked(index, entry, span)
+            else:
+                with decoding("entry"):
+                    place = struct.pack("<QQ", index, _bits(entry.logged))
+                chain = hashlib.sha256(b"\x03" + chain + place + bytes(payload)).digest()
+            yield index, entry
+        require((last, chain) == (end.last, end.chain), "the entries do not lead to the sealed state")
+
+    def _check_unmarked(self, index: int, entry: Entry, span: Span) -> None:
+        """An entry that is older than the log's first mark is in no chain."""
+        self.roster.verify_entry(entry, index)
+        if span.select(iter([(index, entry)])).readings:
+            receipt = Receipt.from_json(self.get(f"/v1/receipts/{index}"))
+            require((receipt.index, receipt.entry) == (index, entry), "the receipt is for another entry")
+            self.meet(receipt.seal)
+            receipt.verify(self.roster)
+
+    def _pages(self, sensor: int, start: int, end: int) -> Iterator[tuple[bool, int, Entry]]:
+        attempt = int.from_bytes(self.newest.mark.seal.root[:2])  # Another try may meet another archive.
+        while start < end:
+            page = self.get(f"/v1/sensors/{sensor}/entries?from={start}&to={end}&attempt={attempt}")
+            with decoding("page"):
+                for place, it in enumerate(page["entries"]):
+                    signed, time = Entry.from_hex(it["entry"]), int(it["time"])
+                    logged = LogTime(*divmod(time, 2**48)) if time else None
+                    entry = Entry(signed.payload, signed.signature, logged)
+                    yield place < page["unmarked"], int(it["index"]), entry
+                before, start = start, int(page["next"] or end)
+            # A correct node gets past a mark or a piece of the log, even if the sensor has nothing there.
+            require(start >= min(before + (1 if page["entries"] else 512), end), "it dawdles")
+
+
+def _index(state: StateProof | None) -> int:
+    return state.mark.index if state else 0
+
+
+def _bits(time: LogTime | None) -> int:
+    return time.era << 48 | time.seconds if time else 0
+
+
+def _unix_ms(time: datetime | None) -> int:
+    if time is None:
+        return 1000 * _SECONDS_MAX
+    require(time.utcoffset() is not None, "a time needs its zone")
+    return max(round(1000 * time.timestamp()), 0)
