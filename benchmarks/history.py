@@ -32,8 +32,8 @@ GAUGE, HOUR_MS = 7, 3_600_000
 
 def timed(name: str, expected: list[int], ask: Callable[[], Any], read: Callable[[Any], Any] = list) -> None:
     times = []
-    for _ in range(5):
-        time.sleep(random.uniform(3, 5))
+    for _ in range(3):
+        time.sleep(random.uniform(1, 3))
         began, answer = time.monotonic(), ask()
         times.append(f"{time.monotonic() - began:.2f}")
         assert sorted(read(answer)) == expected, name

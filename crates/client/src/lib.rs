@@ -20,6 +20,7 @@ mod policy;
 mod reader;
 pub mod roster;
 mod sensor;
+mod unsealed;
 mod verify;
 
 pub use client::{Answers, Client, Pending, State, Transport};

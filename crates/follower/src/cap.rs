@@ -3,6 +3,8 @@
 //! All but the receipts' seals is derived from the log and the rules, the identifier and the time too.
 //! So a receiver that hears one alert from several followers can tell that it is the same.
 
+pub mod not_saved;
+
 use std::collections::BTreeSet;
 
 use base64::Engine;
@@ -107,7 +109,8 @@ struct Info<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     instruction: Option<&'a str>,
     parameter: Vec<Parameter>,
-    resource: Resource,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resource: Option<Resource>,
     area: Area,
 }
 
@@ -246,44 +249,72 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
     let expires = cap_time(at.time_ms.saturating_add(life_ms(rule, at.index, receipts)));
     let receipts = json(receipts);
     let info = Info {
-        category: "Met",
-        event: rule.event.as_deref().unwrap_or("Flood"),
         response_type: cleared.then_some("AllClear"),
         urgency: if cleared { Urgency::Past } else { rule.urgency },
-        severity: rule.severity,
-        certainty: rule.certainty,
         expires: is_full.then_some(expires),
         headline: headline(rule, cleared),
-        description: &draft.description,
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
         parameter: parameters
             .into_iter()
             .map(|(name, value)| Parameter { value_name: name.into(), value })
             .collect(),
-        resource: Resource {
+        resource: Some(Resource {
             resource_desc: "Tidewatch receipts".into(),
             mime_type: "application/json".into(),
             size: receipts.len(),
             deref_uri: STANDARD.encode(&receipts),
-        },
-        area: Area::of(roster, rule, Some(draft).filter(|_| is_full)),
+        }),
+        ..Info::new(rule, &draft.description, Area::of(roster, rule, Some(draft).filter(|_| is_full)))
     };
-    let document = Document {
-        namespace: NAMESPACE,
-        identifier: &identifier(roster, rule, at, !cleared),
-        sender: &rules.sender,
-        sent: cap_time(at.time_ms),
-        status: rules.status,
-        msg_type: if cleared { "Update" } else { "Alert" },
-        scope: "Public",
-        references,
-        info,
-    };
-    let mut xml = String::from("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
-    let mut writer = quick_xml::se::Serializer::new(&mut xml);
-    writer.indent(' ', 2);
-    document.serialize(writer).expect("every field has a form in XML");
-    xml + "\n"
+    let (identifier, msg_type) =
+        (identifier(roster, rule, at, !cleared), if cleared { "Update" } else { "Alert" });
+    Document { msg_type, references, ..Document::new(rules, &identifier, at.time_ms, info) }.to_xml()
+}
+
+impl<'a> Document<'a> {
+    fn new(rules: &'a Rules, identifier: &'a str, time_ms: u64, info: Info<'a>) -> Self {
+        let (sender, sent, status) = (&*rules.sender, cap_time(time_ms), rules.status);
+        Self {
+            namespace: NAMESPACE,
+            identifier,
+            sender,
+            sent,
+            status,
+            msg_type: "Alert",
+            scope: "Public",
+            references: None,
+            info,
+        }
+    }
+
+    fn to_xml(&self) -> String {
+        let mut xml = String::from("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+        let mut writer = quick_xml::se::Serializer::new(&mut xml);
+        writer.indent(' ', 2);
+        self.serialize(writer).expect("every field has a form in XML");
+        xml + "\n"
+    }
+}
+
+impl<'a> Info<'a> {
+    /// The rule's wording of an alert.
+    fn new(rule: &'a Rule, description: &'a str, area: Area) -> Self {
+        Self {
+            category: "Met",
+            event: rule.event.as_deref().unwrap_or("Flood"),
+            response_type: None,
+            urgency: rule.urgency,
+            severity: rule.severity,
+            certainty: rule.certainty,
+            expires: None,
+            headline: headline(rule, false),
+            description,
+            instruction: rule.instruction.as_deref(),
+            parameter: Vec::new(),
+            resource: None,
+            area,
+        }
+    }
 }
 
 /// An alert of silence bears the date of the last reading before it, and must outlast that silence.

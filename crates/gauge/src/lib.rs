@@ -3,6 +3,7 @@
 //! Rows go from a [`Source`] into the spool, and from the spool to the valley. Nothing takes a short cut between the
 //! two, so a row and its number are on disk before it is signed, and a backlog leaves in the order that it came.
 
+mod ahead;
 mod annex;
 mod config;
 pub mod decode;

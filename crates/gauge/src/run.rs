@@ -10,6 +10,7 @@ use tidewatch_client::ReadError;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::ahead::Ahead;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows};
 use crate::restored::Bridged;
@@ -84,6 +85,7 @@ impl Gauge {
         let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
         let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
         let (mut retry_at, mut bridging, mut bridged_in) = (Instant::now(), None::<BoxFuture<Bridged>>, 1);
+        let mut ahead = Ahead::default();
         loop {
             if asking.is_none() {
                 self.hand_in().await?;
@@ -128,10 +130,7 @@ impl Gauge {
                 }
                 () = sleep_until(retry_at), if !is_idle => {
                     retry_at = Instant::now() + RETRY_PERIOD;
-                    self.settle().await?;
-                    if self.outcomes.is_empty() {
-                        self.take(inlet).await?;
-                    }
+                    self.retry(inlet, &mut ahead).await?;
                     // Only handing in the backlog makes room.
                     if let Some(error) = inlet.no_room.take_if(|_| is_drained && inlet.can_wait) {
                         return Err(error.into());
@@ -148,10 +147,20 @@ impl Gauge {
                 }
             }
             if is_idle {
+                ahead = Ahead::default();
                 held_up_at = Instant::now() + HELD_UP.0;
                 retry_at = Instant::now() + RETRY_PERIOD;
             }
         }
+    }
+
+    async fn retry(&mut self, inlet: &mut Inlet, ahead: &mut Ahead) -> Result<(), Error> {
+        self.settle().await?;
+        if self.outcomes.is_empty() {
+            self.take(inlet).await?;
+        }
+        self.send_ahead(ahead).await;
+        Ok(())
     }
 
     fn tell_held_up(&mut self, full: bool) {

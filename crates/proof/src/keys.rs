@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Hash, Result, Signable, VoteSignature, bls, entry};
+use crate::{Entry, Hash, Payload, Reading, Result, Signable, Unsealed, VoteSignature, bls, entry};
 
 /// A sensor's Ed25519 secret.
 #[derive(Clone)]
@@ -33,6 +33,13 @@ impl SensorSecret {
     /// Signs a payload or a pack for one network. It fails only if that breaks a limit.
     pub fn sign(&self, network: &Hash, payload: &dyn Signable) -> Result<Entry> {
         Entry::new(payload, self.0.sign(&entry::message(network, &payload.encode()?)).to_bytes())
+    }
+
+    /// Signs a reading as a [preview](Unsealed::Preview).
+    pub fn sign_preview(&self, network: &Hash, reading: Reading) -> Result<Unsealed> {
+        let payload = Payload::Reading(reading);
+        let message = Unsealed::Preview(Entry::new(&payload, [0; 64])?).message(network);
+        Entry::new(&payload, self.0.sign(&message).to_bytes()).map(Unsealed::Preview)
     }
 }
 

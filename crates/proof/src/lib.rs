@@ -33,6 +33,7 @@ mod signers;
 mod snapshot;
 mod state;
 mod tagger;
+mod unsealed;
 mod update;
 mod valley;
 
@@ -62,5 +63,6 @@ pub use signers::Signers;
 pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use tagger::Tagger;
+pub use unsealed::Unsealed;
 pub use update::{Cursor, Extract, Rows, States, Update};
 pub use valley::Valley;

@@ -11,7 +11,7 @@ use crate::epoch::Past;
 use crate::{
     Authority, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order,
     Params, Purpose, Result, RosterFile, SensorId, SensorPublic, SensorRecord, Signers, Successor,
-    Transition, VoteSignature, bls, entry,
+    Transition, Unsealed, VoteSignature, bls, entry,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
@@ -316,6 +316,15 @@ impl Roster {
             let ended = self.past.epoch_at(index);
             (entry, ended.map_or(present, |ended| self.past.sensor_key(&ended.params, id, present)))
         }))
+    }
+
+    /// Whether each holds readings, under the present key of an active sensor.
+    pub fn check_unsealed(&self, all: &[Unsealed]) -> bool {
+        let claims = all.iter().map(|it| {
+            let key = self.sensor_key(it.entry().sensor()).filter(|_| it.entry().has_readings())?;
+            Claim::new(key, &it.message(&self.params.network), &it.entry().signature())
+        });
+        claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
 
     fn check_signatures<'a>(

@@ -163,6 +163,13 @@ impl Gauge {
         self.history.sound_until
     }
 
+    /// Whether it remembers taking this reading.
+    pub(crate) fn has_taken(&self, rule: &Rule, reading: &Reading) -> bool {
+        let value =
+            reading.measurements.iter().find(|it| it.kind == rule.kind).map(|it| Millionths::of(it).0);
+        value.is_some_and(|value| self.history.has(Sample { value, index: 0, at: date(reading.time_ms) }))
+    }
+
     pub(crate) fn is_low_at(&self, rule: &Rule, time_ms: u64) -> bool {
         self.calm.is_low_at(rule, date(time_ms)) && self.calm.newest_date() <= Some(self.history.sound_until)
     }

@@ -67,6 +67,11 @@ impl History {
         self.forgotten_until = Some(date - 1);
     }
 
+    /// Whether it remembers a reading of this date and value.
+    pub(crate) fn has(&self, sample: Sample) -> bool {
+        sample.at <= self.latest_date && self.recent.contains(&print(sample))
+    }
+
     /// Takes the next reading, and remembers `room` of them.
     pub(crate) fn judge(&mut self, sample: Sample, logged: Option<i64>, room: usize) -> Judged {
         let (date, print) = (sample.at, print(sample));

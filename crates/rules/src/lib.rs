@@ -25,6 +25,7 @@ mod history;
 mod moment;
 mod quantity;
 mod silence;
+mod unsealed;
 mod watch;
 mod window;
 

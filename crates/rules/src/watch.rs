@@ -85,6 +85,9 @@ pub struct RuleState {
     pub answer: Answer,
     /// The gauges that were high when last heard from.
     pub high: BTreeMap<String, SensorId>,
+    /// Those of them that readings which are not saved show high. The answer rests on them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub not_saved: BTreeMap<String, SensorId>,
     /// Which readings it lacks, if any.
     pub why: Option<String>,
     /// Its alerts and all-clears so far. A step of two or more shows that changes fell between two messages.
@@ -269,7 +272,7 @@ impl Watch {
         let answer = self.answer(high.len(), high.len() + doubts.len());
         let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
         let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
-        RuleState { answer, high, why, changes: self.known.changes }
+        RuleState { answer, high, not_saved: BTreeMap::new(), why, changes: self.known.changes }
     }
 
     /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
@@ -327,6 +330,10 @@ impl Watch {
         }
         self.known.changes = told.changes + news.len() as u64;
         news
+    }
+
+    pub(crate) fn gauge(&self, sensor: SensorId) -> Option<&Gauge> {
+        self.gauges.get(&sensor)
     }
 
     fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {

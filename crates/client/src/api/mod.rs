@@ -15,6 +15,7 @@ mod pages;
 mod read;
 mod roster;
 mod submit;
+mod unsealed;
 mod update;
 
 pub use frame::*;
@@ -24,6 +25,7 @@ pub use pages::*;
 pub use read::*;
 pub use roster::*;
 pub use submit::*;
+pub use unsealed::*;
 pub use update::*;
 
 use serde::{Deserialize, Serialize};
@@ -69,6 +71,9 @@ pub mod path {
     pub const ENTRIES: &str = "/v1/sensors/{sensor}/entries";
     /// `GET` with a [`PastStateQuery`](super::PastStateQuery), for a [`PastState`](super::PastState).
     pub const PAST_STATE: &str = "/v1/sensors/{sensor}/past-state";
+    /// `GET` with an [`UnsealedQuery`](super::UnsealedQuery), for an [`UnsealedPage`](super::UnsealedPage). `POST`
+    /// [`Previews`](super::Previews), for a [`Previewed`](super::Previewed). Both are answered in every condition.
+    pub const UNSEALED: &str = "/v1/unsealed";
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";
     /// `GET` with a [`Nonce`](super::Nonce), for a [`FreshProof`](tidewatch_proof::FreshProof) once a round has sealed it.

@@ -57,6 +57,12 @@ impl Present {
             clocks.boot.as_ref().map(|(_, now)| (index, now.saturating_sub(age.as_millis() as u64)));
     }
 
+    /// For a follower that can prove no time: its own clock, unless the log has been past that.
+    pub(super) fn guess(&self, clocks: &Clocks) -> LogTime {
+        let known = self.newest.0.max(self.bound.as_ref().map(|(time, ..)| *time).unwrap_or_default());
+        LogTime::new(known.era(), clocks.time_ms / 1_000).unwrap_or_default().max(known)
+    }
+
     /// `drawn_before` gives the age of a nonce that a round had sealed. A time that follows the round follows the nonce.
     pub(super) fn now(&mut self, clocks: &Clocks, drawn_before: impl Fn(Round) -> Option<Duration>) -> Now {
         let (Some((boot, moment)), (newest, dated)) = (&clocks.boot, self.newest) else {

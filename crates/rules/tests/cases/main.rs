@@ -8,3 +8,4 @@ mod log_time;
 mod plain;
 mod repeats;
 mod silences;
+mod unsealed;

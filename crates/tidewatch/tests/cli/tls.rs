@@ -59,7 +59,14 @@ fn without_a_token_only_what_gauges_and_probes_need_is_served() {
     }
     open.sort();
     let reads = ["/livez", "/readyz", "/v1/lag", "/v1/roster", "/v1/roster/changes/{epoch}"];
-    assert_eq!(open, [&reads.map(|path| format!("GET {path}"))[..], &["POST /v1/entries".into()]].concat());
+    assert_eq!(
+        open,
+        [
+            &reads.map(|path| format!("GET {path}"))[..],
+            &["POST /v1/entries".into(), "POST /v1/unsealed".into()]
+        ]
+        .concat()
+    );
 
     for version in ["--http1.1", "--http2", "--tls-max 1.2"] {
         for path in ["/", "/page/valley.json", "/v1/roster/changes/../../log?from=0"] {

@@ -1,6 +1,6 @@
 //! Keeping searches of history from slowing the node's other work.
 //!
-//! They take turns at one of the disk's threads, by address. Beyond a first second they get a tenth of its time.
+//! They take turns at one of the disk's threads, by address. Beyond a first second they get a fifth of its time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::http::client::CLIENT;
 use crate::http::failure::Failure;
 
 /// The time that must pass for each unit of work.
-const COST: u32 = 10;
+const COST: u32 = 5;
 const BURST: Duration = Duration::from_secs(1);
 
 /// When the work so far will have been paid for.

@@ -1,0 +1,133 @@
+//! Where a gauge and its followers meet when they are cut off: at the first few nodes in reach, by distance from the gauge.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tidewatch_proof::{NodeId, Roster, SensorId};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::Reader;
+
+/// One that is correct and in reach of both is enough.
+const MEETING_NODES: usize = 4;
+/// How far the search for those goes.
+const CANDIDATES_MAX: usize = 32;
+/// The most nodes that one client keeps asking. Those nearest its own come first.
+const VISITED_MAX: usize = 32;
+const VISIT_EVERY: Duration = Duration::from_millis(500);
+/// How long a node that has failed is left alone, unless it has answered within that time too.
+const REST: Duration = Duration::from_secs(30);
+
+struct Nearby {
+    epoch: u32,
+    home: NodeId,
+    /// Each sensor's, nearest first.
+    candidates: Vec<Vec<NodeId>>,
+    visits: BTreeMap<NodeId, Visits>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Visits {
+    is_under_way: bool,
+    answered: Option<Instant>,
+    /// If the last one has.
+    failed: Option<Instant>,
+}
+
+/// Keeps calling `visit` for the reader's own node, and for those where it meets these sensors. That gives whether it answered.
+pub(super) async fn keep_visiting<F>(reader: &Reader, sensors: &[SensorId], visit: impl Fn(NodeId) -> F)
+where
+    F: Future<Output = bool>,
+{
+    let (mut nearby, mut pending) =
+        (Nearby::new(&reader.roster(), reader.order()[0], sensors), FuturesUnordered::new());
+    let mut ticks = interval(VISIT_EVERY);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some((node, has_answered)) = pending.next() => nearby.note(node, has_answered, Instant::now()),
+            now = ticks.tick() => {
+                if nearby.epoch != reader.roster().params().epoch {
+                    nearby = Nearby::new(&reader.roster(), reader.order()[0], sensors);
+                    pending.clear();
+                }
+                pending.extend(nearby.due(now).into_iter().map(|node| visit(node).map(move |it| (node, it))));
+            }
+        }
+    }
+}
+
+impl Nearby {
+    fn new(roster: &Roster, home: NodeId, sensors: &[SensorId]) -> Self {
+        let (nodes, km) = (roster.nodes(), |sensor| roster.sensor(sensor).map_or(0.0, |record| record.km));
+        let apart = |node: NodeId, sensor| (nodes[node.index()].km - km(sensor)).abs();
+        let nearest = |sensor: SensorId| {
+            let mut all = Vec::from_iter((0..nodes.len() as u16).map(NodeId));
+            // Where the roster has no distances, this spreads the gauges over the nodes.
+            all.rotate_left(sensor.index() % nodes.len());
+            all.sort_by(|a, b| apart(*a, sensor).total_cmp(&apart(*b, sensor)));
+            all[..CANDIDATES_MAX.min(nodes.len())].to_vec()
+        };
+        let mut sensors = sensors.to_vec();
+        sensors.sort_by(|a, b| apart(home, *a).total_cmp(&apart(home, *b)));
+        let candidates = sensors.into_iter().map(nearest).collect();
+        Self { epoch: roster.params().epoch, home, candidates, visits: BTreeMap::new() }
+    }
+
+    fn note(&mut self, node: NodeId, has_answered: bool, now: Instant) {
+        let visits = self.visits.entry(node).or_default();
+        visits.is_under_way = false;
+        visits.answered = has_answered.then_some(now).or(visits.answered);
+        visits.failed = (!has_answered).then_some(now);
+    }
+
+    /// The nodes to visit now.
+    fn due(&mut self, now: Instant) -> Vec<NodeId> {
+        let (mut chosen, is_recent) =
+            (vec![self.home], |at: Option<Instant>| at.is_some_and(|at| now < at + REST));
+        for candidates in &self.candidates {
+            let mut wanted = MEETING_NODES;
+            for node in candidates {
+                if wanted == 0 || chosen.len() == VISITED_MAX {
+                    break;
+                }
+                let Visits { answered, failed, .. } = self.visits.get(node).copied().unwrap_or_default();
+                wanted -= usize::from(failed.is_none());
+                if (is_recent(answered) || !is_recent(failed)) && !chosen.contains(node) {
+                    chosen.push(*node);
+                }
+            }
+        }
+        chosen
+            .retain(|node| !std::mem::replace(&mut self.visits.entry(*node).or_default().is_under_way, true));
+        chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewatch_proof::Valley;
+
+    use super::*;
+
+    #[test]
+    fn a_gauge_and_a_follower_meet_at_four_nodes_whichever_are_in_reach() {
+        let (roster, now) = (Valley::new([1; 32], 100, 400).unwrap().roster, Instant::now());
+        let settled = |home, sensors: &[SensorId]| {
+            let mut nearby = Nearby::new(&roster, NodeId(home), sensors);
+            let mut round = || {
+                let due = nearby.due(now);
+                due.iter().for_each(|node| nearby.note(*node, node.0 % 5 == 0, now));
+                BTreeSet::from_iter(due)
+            };
+            (0..20).for_each(|_| _ = round());
+            round()
+        };
+        let (gauge, follower) = (settled(51, &[SensorId(200)]), settled(3, &[10, 200, 390].map(SensorId)));
+        assert_eq!((gauge.len(), follower.len(), gauge.intersection(&follower).count()), (5, 13, 4));
+    }
+}

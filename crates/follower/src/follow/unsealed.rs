@@ -1,0 +1,188 @@
+//! Alerts on readings that are not saved, for a follower that is cut off with its gauges.
+//!
+//! Once such a reading shows a gauge high, it stays so until a fresh view of the log has reached that reading. From
+//! there the log speaks for itself. So only saved readings end an alert.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_disk::durable;
+use tidewatch_proof::{LogTime, Reading, SensorId, Unsealed};
+use tidewatch_rules::{Answer, Millionths, Rule, RuleState, Watch};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use super::outputs::{Outputs, blocking};
+use crate::cap::not_saved::{self, Showing};
+use crate::dating::Stretch;
+
+/// The readings that are held for windows, in equal shares for the gauges that have any.
+const HELD_MAX: usize = 1 << 15;
+const SHARE_MIN: usize = 16;
+/// The documents that may wait for a broker or a disk. A further one is made when there is room.
+const TASKS_MAX: usize = 64;
+
+/// A reading's date and values. Its number may differ between a preview and the entry.
+type Print = (u64, Vec<(u8, i8, i32)>);
+/// By a rule's name, and the gauge.
+type Highs = BTreeMap<String, BTreeMap<SensorId, High>>;
+
+pub(super) struct Lookout {
+    outputs: Arc<Outputs>,
+    found: mpsc::Receiver<Vec<Unsealed>>,
+    held: BTreeMap<SensorId, BTreeMap<Print, (Reading, Unsealed)>>,
+    /// The gauges whose readings the rules have yet to see.
+    unjudged: BTreeSet<SensorId>,
+    /// Each gauge's last number in the log, as far as this run has read it.
+    saved: BTreeMap<SensorId, u64>,
+    /// It outlasts a restart, if there is a file for it.
+    highs: watch::Sender<Highs>,
+    /// The date of the last document of each rule, or of each gauge under it.
+    told: BTreeMap<(String, Option<SensorId>), u64>,
+    tasks: JoinSet<()>,
+}
+
+/// The newest reading that has shown a gauge high.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct High {
+    signed: Unsealed,
+    reading: Reading,
+    millionths: i64,
+}
+
+impl Lookout {
+    pub(super) fn new(outputs: Arc<Outputs>, file: Option<PathBuf>) -> Self {
+        let kept = file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
+        let (highs, (sender, found), mut tasks) =
+            (watch::Sender::new(kept.unwrap_or_default()), mpsc::channel(1), JoinSet::new());
+        let gauges = BTreeSet::from_iter(outputs.rules().iter().flat_map(|rule| rule.gauges.keys().copied()));
+        let (reader, gauges) = (outputs.reader.clone(), Vec::from_iter(gauges));
+        tasks.spawn(async move { reader.listen_ahead(&gauges, sender).await });
+        if let Some(file) = file {
+            tasks.spawn(keep(outputs.clone(), file, highs.subscribe()));
+        }
+        let (held, unjudged, saved, told) = Default::default();
+        Self { outputs, found, held, unjudged, saved, highs, told, tasks }
+    }
+
+    /// Returns when a new reading has come.
+    pub(super) async fn arrival(lookout: Option<&mut Self>) {
+        let Some(it) = lookout else { return std::future::pending().await };
+        loop {
+            let found = it.found.recv().await.expect("its task never ends");
+            found.iter().for_each(|signed| it.hold(signed));
+            if !it.unjudged.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn take(&mut self, stretch: &Stretch) {
+        let own = stretch.entries.iter().filter(|entry| entry.is_of_sensor());
+        self.saved.extend(own.map(|entry| (entry.sensor(), entry.number())));
+    }
+
+    /// Adds what it knows to the rules' states, and sends the documents that are due.
+    pub(super) fn apply(
+        &mut self,
+        watches: &[Watch],
+        states: &mut BTreeMap<String, RuleState>,
+        now: LogTime,
+        is_fresh: bool,
+    ) {
+        let mut highs = self.highs.borrow().clone();
+        self.judge(watches, now, &mut highs);
+        let roster = self.outputs.reader.roster();
+        for watch in watches {
+            let Some((high, state)) =
+                highs.get_mut(&watch.rule().name).zip(states.get_mut(&watch.rule().name))
+            else {
+                continue;
+            };
+            high.retain(|sensor, High { reading, .. }| {
+                let is_reached =
+                    self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
+                !(is_fresh && is_reached) && roster.sensor(*sensor).is_some_and(|record| record.is_active())
+            });
+            watch.add_unsealed(state, high.keys().copied());
+            if state.answer == Answer::Alert && !high.is_empty() {
+                self.tell(watch, high);
+            }
+        }
+        self.highs.send_if_modified(|old| std::mem::replace(old, highs) != *old);
+    }
+
+    fn hold(&mut self, signed: &Unsealed) {
+        let sensor = signed.entry().sensor();
+        let is_watched = self.outputs.rules().iter().any(|rule| rule.watches(sensor));
+        for reading in
+            signed.entry().readings().filter(|it| is_watched && Some(&it.number) > self.saved.get(&sensor))
+        {
+            let values = reading.measurements.iter().map(|it| (it.kind.0, it.exponent, it.value));
+            let (print, held) = ((reading.time_ms, values.collect()), self.held.entry(sensor).or_default());
+            if held.insert(print, (reading, signed.clone())).is_none() {
+                self.unjudged.insert(sensor);
+            }
+        }
+    }
+
+    fn judge(&mut self, watches: &[Watch], now: LogTime, highs: &mut Highs) {
+        let reach_ms = self.outputs.rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
+        let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
+        for sensor in std::mem::take(&mut self.unjudged) {
+            let (held, saved) = (self.held.entry(sensor).or_default(), self.saved.get(&sensor));
+            held.retain(|_, (it, _)| Some(&it.number) > saved && it.time_ms.abs_diff(now_ms) <= reach_ms);
+            while held.len() > share {
+                held.pop_first();
+            }
+            let (readings, signed): (Vec<_>, Vec<_>) =
+                held.values().map(|(reading, signed)| (reading, signed)).unzip();
+            for watch in watches {
+                if let Some((place, Millionths(millionths))) = watch.high_among(&readings, now) {
+                    let high =
+                        High { signed: signed[place].clone(), reading: readings[place].clone(), millionths };
+                    highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);
+                }
+            }
+        }
+    }
+
+    /// An alert that the log has raised has its document already.
+    fn tell(&mut self, watch: &Watch, high: &BTreeMap<SensorId, High>) {
+        let (rule, all) = (watch.rule(), Vec::from_iter(high.values()));
+        while self.tasks.try_join_next().is_some() {}
+        for subject in all.chunks(if rule.agree.is_some() { all.len() } else { 1 }) {
+            let (sensor, date) =
+                (subject[0].reading.sensor, subject.iter().map(|it| it.reading.time_ms).max());
+            let key = (rule.name.clone(), rule.agree.is_none().then_some(sensor));
+            let is_due = date >= self.told.get(&key).map(|last| last + not_saved::life_ms(rule) / 2);
+            if is_due && self.tasks.len() < TASKS_MAX && watch.answer_for(sensor) != Answer::Alert {
+                let shown = subject.iter().map(|it| Showing {
+                    signed: &it.signed,
+                    reading: &it.reading,
+                    figure: Millionths(it.millionths),
+                });
+                let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
+                let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());
+                self.tasks.spawn(self.outputs.clone().send_not_saved(rule.name.clone(), message));
+                self.told.extend(date.map(|date| (key, date)));
+            }
+        }
+    }
+}
+
+async fn keep(outputs: Arc<Outputs>, file: PathBuf, mut highs: watch::Receiver<Highs>) {
+    let mut is_failing = false;
+    while highs.changed().await.is_ok() {
+        let (path, json) = (file.clone(), serde_json::to_vec(&*highs.borrow_and_update()));
+        let outcome = blocking(move || durable::replace(&path, &json?)).await;
+        if let (false, Err(error)) = (std::mem::replace(&mut is_failing, outcome.is_err()), outcome) {
+            (outputs.notify)(format!(
+                "cannot write {}, so a restart would forget alerts that are not saved: {error}",
+                file.display()
+            ));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Readings that are not in the log.
+
+use tidewatch_proof::Payload;
+
+use crate::log::{LEVEL, Log, RISE, SUM, reading};
+
+/// The place of the last that is high at this minute. Each is dated at a minute.
+fn high(log: &Log, minute: u64, unsealed: &[(u64, &str)]) -> Option<usize> {
+    let readings =
+        Vec::from_iter(unsealed.iter().filter_map(|(at, values)| match reading(0, 60 * at, values) {
+            Payload::Reading(reading) => Some(reading),
+            Payload::Gap(_) => None,
+        }));
+    log.watch.high_among(&Vec::from_iter(&readings), log.time(60 * minute)).map(|(place, _)| place)
+}
+
+#[test]
+fn a_window_spans_saved_and_unsealed_readings() {
+    let (mut rise, mut sum) = (Log::new(RISE), Log::new(SUM));
+    rise.minutes(&[(0, 1.0)]);
+    sum.minutes(&[(0, 20.0)]);
+    assert_eq!(high(&rise, 9, &[(5, "level=1.3"), (8, "level=1.6"), (9, "level=1")]), Some(1));
+    assert_eq!(high(&sum, 9, &[(5, "rain=6"), (8, "rain=6")]), Some(1));
+    assert_eq!(high(&sum, 9, &[(0, "rain=20"), (5, "rain=6")]), None, "saved rain counted twice");
+}
+
+#[test]
+fn no_old_flood_and_no_failure_code_is_high() {
+    let mut log = Log::new(LEVEL);
+    log.minutes(&[(0, 4.0), (2, 1.0)]);
+    assert_eq!(high(&log, 3, &[(0, "level=4")]), None, "the log has seen it end");
+    assert_eq!(high(&log, 60, &[(10, "level=4")]), None, "it is too old");
+    assert_eq!(high(&log, 60, &[(120, "level=4")]), None, "it is dated ahead");
+    assert_eq!(high(&log, 60, &[(60, "level=7999")]), None);
+    assert_eq!(high(&log, 60, &[(50, "level=4"), (60, "level=1")]), Some(0));
+    log.at_minute(5).minutes(&[(60, 5.0), (5, 1.0)]);
+    assert_eq!(high(&log, 60, &[(60, "level=5")]), None, "it was logged while its clock was ahead");
+}

@@ -1,0 +1,25 @@
+//! The part of `verify` for alerts that a follower has raised on readings which were not saved.
+
+use anyhow::ensure;
+use tidewatch_follower::cap::not_saved::readings_in;
+use tidewatch_follower::export::timestamp;
+use tidewatch_proof::{Reading, Roster};
+
+/// What is to be said of a document, if it is such an alert. It fails unless the gauges have signed its readings.
+pub(super) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<Option<String>> {
+    let Some(signed) = readings_in(xml)? else { return Ok(None) };
+    ensure!(
+        !signed.is_empty() && roster.check_unsealed(&signed),
+        "its readings are not signed with their gauges' present keys"
+    );
+    let line = |Reading { sensor, number, time_ms, measurements }| {
+        let (gauge, values) =
+            (&roster.sensors()[sensor.index()].name, measurements.iter().map(ToString::to_string));
+        format!("NOT SAVED {gauge} #{number}  {}  {}\n", timestamp(time_ms), Vec::from_iter(values).join(" "))
+    };
+    let lines = String::from_iter(signed.iter().flat_map(|it| it.entry().readings()).map(line));
+    Ok(Some(format!(
+        "{lines}UNVERIFIED {name}: the gauges have signed these readings, and nothing else in it was checked. \
+         No seal covers them: `tidewatch history` shows whether they have been saved since."
+    )))
+}

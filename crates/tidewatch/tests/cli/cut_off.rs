@@ -1,0 +1,119 @@
+//! A stretch that is cut off with one node, a gauge and a siren.
+
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tidewatch_proof::{Reading, SensorId, Unsealed};
+
+use crate::gates::{ALERT, CLEAR, FORD, UNKNOWN, wait_for_answer};
+use crate::harness::{Site, eventually};
+use crate::mosquitto::Mosquitto;
+
+const FOLLOW: &str =
+    "follow --unsealed --node 0 --rules rules.toml --state state --bookmark place --alerts alerts";
+
+/// Nothing then comes back from the other nodes, to node 0 or to any client.
+fn cut_off(site: &mut Site) {
+    (1..4).for_each(|node| site.node(node).signal(Signal::STOP));
+}
+
+fn preview(site: &Site, sensor: u32, number: u64, age_s: u64, value: &str) -> Unsealed {
+    let time_ms = UNIX_EPOCH.elapsed().expect("a clock").as_millis() as u64 - 1000 * age_s;
+    let reading = Reading {
+        sensor: SensorId(sensor),
+        number,
+        time_ms,
+        measurements: vec![value.parse().expect("a value")],
+    };
+    site.valley.sensors[sensor as usize]
+        .sign_preview(&site.valley.roster.params().network, reading)
+        .expect("a reading")
+}
+
+fn post(site: &Site, path: &str, body: Value) -> Value {
+    let request =
+        ureq::post(format!("http://{}{path}", site.address(0))).config().http_status_as_error(false);
+    let response = request.build().send(body.to_string()).expect("an answer");
+    serde_json::from_reader(response.into_body().into_reader()).expect("JSON")
+}
+
+#[test]
+fn a_siren_hears_the_flood_behind_a_backlog_and_only_the_log_ends_it() {
+    let mut site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let (mut heard, follow) = (broker.subscribe(), format!("{FOLLOW} --mqtt {}", broker.address));
+    let (mut follower, _plain) = (site.spawn(&follow), site.spawn("follow --rules rules.toml --state plain"));
+    let mut gauge = site.spawn("gauge --key sensors/0.key --spool spool");
+    gauge.type_line("level=1.2");
+    wait_for_answer(&site, FORD, CLEAR, "");
+
+    cut_off(&mut site);
+    gauge.type_line(&(String::from_iter((0..5000).map(|row| format!("level=1.2{row:04}1\n"))) + "level=4.4"));
+    wait_for_answer(&site, FORD, ALERT, "alert (not saved): high at gauge-0");
+    wait_for_answer(&site, "ford-high --state plain", UNKNOWN, "");
+    let said = ["\"not_saved\":{\"gauge-0\":0}", "The ford is under water (not saved)"];
+    eventually(|| format!("{said:?}"), || said.iter().all(|text| heard.has_said(text)).then_some(()));
+    let mut files = fs::read_dir(site.path("alerts")).unwrap().map(|file| file.unwrap().path());
+    let file = files.find(|path| path.to_string_lossy().ends_with("notsaved.0.5002-ford-high.xml")).unwrap();
+    let verdict = site.output(&format!("verify --rules rules.toml {}", file.display()), "");
+    let text = String::from_utf8_lossy(&verdict.stdout);
+    assert!(verdict.status.code() == Some(3) && text.contains("NOT SAVED gauge-0 #5002"), "{verdict:?}");
+    site.fail("verify", &fs::read_to_string(file).unwrap().replace("preview", "waiting"));
+
+    // The river falls, and both the node and the follower restart. The alert stands.
+    gauge.type_line(&(String::from_iter((11..30).map(|row| format!("level=1.0{row}\n"))) + "level=1.0"));
+    let is_passed_on =
+        || site.get(0, "/v1/unsealed?sensors=0")["unsealed"][0].to_string().contains("01ff0a000000");
+    eventually(
+        || "the fall".into(),
+        || (is_passed_on() && site.path("place.unsealed").exists()).then_some(()),
+    );
+    follower.stop();
+    site.nodes[0] = None;
+    site.start_node(0);
+    fs::remove_file(site.path("state")).unwrap();
+    let _follower = site.spawn(&follow);
+    wait_for_answer(&site, FORD, ALERT, "alert (not saved)");
+
+    (1..4).for_each(|node| site.node(node).signal(Signal::CONT));
+    heard.wait_for("<headline>The ford is under water</headline>");
+    site.spawn("tail --from 0").wait_for("gauge-0 #5022");
+    // The flood shares its date with other rows, so the rules want a low reading from 10 s after it was logged.
+    let is_clear = || {
+        gauge.type_line("level=0.9");
+        site.output(&format!("gate {FORD}"), "").status.success().then_some(())
+    };
+    eventually(|| "the all-clear".into(), is_clear);
+}
+
+#[test]
+fn old_or_forged_floods_raise_nothing_and_no_preview_is_logged() {
+    let mut site = Site::start();
+    let old_flood = preview(&site, 0, 9, 0, "level=4");
+    site.submit(0, "level=1");
+    let _follower = site.spawn(FOLLOW);
+    wait_for_answer(&site, FORD, CLEAR, "");
+    let refusal =
+        post(&site, "/v1/entries", json!({ "entries": [preview(&site, 0, 2, 0, "level=4").entry()] }));
+    assert_eq!(refusal["outcomes"][0]["reason"], "bad_signature");
+
+    cut_off(&mut site);
+    let pass_on = |signed: &Unsealed| post(&site, "/v1/unsealed", json!({ "unsealed": [signed] }));
+    eventually(|| "the follower to ask".into(), || (pass_on(&old_flood)["wanted"] == true).then_some(()));
+    pass_on(&preview(&site, 3, 1, 7200, "level=4"));
+    assert!(
+        pass_on(&Unsealed::Waiting(preview(&site, 0, 3, 0, "level=4").entry().clone()))["error"].is_string()
+    );
+
+    // One gauge is no agreement. The second sends no previews, as firmware does not.
+    pass_on(&preview(&site, 1, 1, 0, "level=4"));
+    wait_for_answer(&site, "close-the-gate --state state", UNKNOWN, "high at gauge-1");
+    let reading = preview(&site, 2, 1, 0, "level=4").entry().payloads().next().unwrap();
+    let entry = site.valley.sensors[2].sign(&site.valley.roster.params().network, &reading).unwrap();
+    let _submit =
+        site.spawn(&format!("submit --node 0 --timeout 90s --entry {}", hex::encode(entry.bytes())));
+    wait_for_answer(&site, "close-the-gate --state state", ALERT, "(not saved): high at gauge-1, gauge-2;");
+    wait_for_answer(&site, FORD, UNKNOWN, "");
+}
