@@ -132,6 +132,9 @@ In the order of their writing: the later ones revise the earlier.
 | [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
 | [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |
+| [leaner-nodes](leaner-nodes.md) | How can a node at the usual load be quicker, cheaper and smaller? |
+| [pairing-in-lanes](pairing-in-lanes.md) | Should certificates be checked by our own vector code? |
+| [slowing-down](slowing-down.md) | How should a valley that is short of processor time slow down? |
 | [earlier-figures](earlier-figures.md) | What did 0.1.0 and its predecessors measure? |
 | [marks-at-full-size](marks-at-full-size.md) | What do marks, log time, nonces and epochs cost together, on 100 and on 1,000 real nodes? |
 | [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
