@@ -273,6 +273,16 @@ fn a_skipped_number_breaks_the_sensors_order() {
 }
 
 #[test]
+fn a_pack_over_a_logged_number_breaks_the_sensors_order() {
+    let (mut bench, mut log) = Bench::after_one("");
+    let readings = (1..=3).flat_map(|number| bench.entry(number, 30).reading(number));
+    let pack = tidewatch_proof::Pack::of_first(&Vec::from_iter(readings)).unwrap();
+    log.push(bench.valley.sensors[0].sign(&bench.valley.roster.params().network, &pack).unwrap());
+    bench.serve(&NODES, 900, &log);
+    assert_eq!(bench.broken(), "one_payload sensor_order");
+}
+
+#[test]
 fn a_sealed_forgery_is_still_a_forgery() {
     let (mut bench, mut log) = Bench::after_one("");
     log.push(Entry::new(&bench.entry(2, 20).payloads().next().unwrap(), log[0].signature()).unwrap());

@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
 use tidewatch_proof::{
-    Entry, FreshProof, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, NodeId, NonceTree, Payload,
-    Reading, Receipt, SensorId, Valley,
+    Entry, FreshProof, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, NodeId, NonceTree, Pack,
+    Payload, Reading, Receipt, SensorId, Signable, Valley,
 };
 use tidewatch_protocol::{Engine, Input, Log, Phase, Proved, Refusal, Rejected, Status, Time, View, Wire};
 use tidewatch_store::{MemoryDisk, Owner, Store};
@@ -147,8 +147,14 @@ impl Rig {
         )
     }
 
-    pub(crate) fn sign(&self, sensor: u32, payload: &Payload) -> Entry {
+    pub(crate) fn sign(&self, sensor: u32, payload: &dyn Signable) -> Entry {
         self.valley.sensors[sensor as usize % 3].sign(&self.valley.roster.params().network, payload).unwrap()
+    }
+
+    /// A pack of sensor 0's readings, which all have this value.
+    pub(crate) fn pack(&self, numbers: std::ops::RangeInclusive<u64>, value: i32) -> Entry {
+        let readings = numbers.flat_map(|number| self.reading(0, number, value).reading(number));
+        self.sign(0, &Pack::of_first(&Vec::from_iter(readings)).unwrap())
     }
 
     /// Seals sensor 0's readings from 1 to `count`, without HTTP.

@@ -238,6 +238,18 @@ fn a_number_given_up_by_a_gap_is_taken() {
 }
 
 #[test]
+fn a_pack_whose_first_number_is_taken_is_refused_and_only_other_values_accuse_its_sensor() {
+    let rig = Rig::serving();
+    let logged = rig.pack(1..=9, 7);
+    assert_eq!(rig.submit(std::slice::from_ref(&logged), LONG).0, 200);
+    for (entry, accused) in [(rig.pack(5..=20, 7), 0), (rig.reading(0, 4, 7), 0), (rig.pack(9..=20, 8), 1)] {
+        let (code, answer) = rig.submit(&[entry], LONG);
+        assert_eq!((code, &receipts(&rig, &answer)[0].entry), (422, &logged));
+        assert_eq!(rig.status().protocol.equivocating_sensors.len(), accused);
+    }
+}
+
+#[test]
 fn a_forgery_is_refused_and_frames_nobody() {
     let rig = Rig::serving();
     let logged = rig.fill(1).remove(0);

@@ -137,7 +137,7 @@ impl Mempool {
         let run = self.runs.open(entry.sensor());
         let rival = run.rival(&entry);
         self.len += usize::from(rival.is_none());
-        if rival.is_some_and(|rival| rival.payload_bytes() != entry.payload_bytes())
+        if rival.is_some_and(|rival| rival.contradicts(&entry) || rival.gap() != entry.gap())
             && self.equivocators.len() < EQUIVOCATORS_MAX
         {
             self.equivocators.insert(entry.sensor());

@@ -18,6 +18,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     connect: Connect,
     /// The entry's index, as `submit`, `tail` and the exports give it
+    #[arg(value_parser = parse_index)]
     index: u64,
     /// How long to wait for the log's time to pass a new entry
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
@@ -53,4 +54,10 @@ impl Args {
             Ok(say(serde_json::to_string(&proof)?)?)
         })
     }
+}
+
+/// A packed reading's row may follow it, and its receipt is the pack's.
+fn parse_index(text: &str) -> Result<u64, std::num::ParseIntError> {
+    let (index, row) = text.split_once('.').unwrap_or((text, "0"));
+    row.parse::<u8>().and(index.parse())
 }

@@ -10,6 +10,7 @@ use crate::alerts::file_of;
 use crate::bad_disk::copy_folder;
 use crate::gauges::{GAUGE, logged, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Site, eventually};
+use crate::light_followers::name_gauges;
 
 /// Each row's level is its number in thousandths, and has as many decimals as it needs.
 fn level(number: u64) -> String {
@@ -65,7 +66,7 @@ fn every_reader_gets_each_reading_of_a_packed_backlog_once() {
     assert_eq!(site.run("tail --from 0 --once --format csv", "").lines().count(), 701);
 
     let (index, pack) = &entries[1];
-    let proof = site.run(&format!("receipt {index}"), "");
+    let proof = site.run(&format!("receipt {index}.02"), "");
     assert_eq!(numbers(&objects(&site.run("verify --json", &proof))), Vec::from_iter(pack.numbers()));
     site.run("archive copy --once vault", "");
     assert_eq!(site.run("archive export --format json vault", ""), tailed);
@@ -133,17 +134,26 @@ fn an_old_copy_of_a_spool_neither_loses_nor_doubles_a_packed_row() {
 
 #[test]
 fn two_floods_in_one_pack_have_documents_of_their_own_through_a_restart() {
+    follow_two_packed_floods("--whole-log");
+}
+
+#[test]
+fn a_light_follower_gives_each_flood_in_a_pack_its_documents() {
+    follow_two_packed_floods("");
+}
+
+#[cfg(test)]
+fn follow_two_packed_floods(options: &str) {
     let site = Site::start();
+    name_gauges(&site, [1, 2]);
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let row = |at: u64| format!("{},{}\n", now - 70 + at, if [55, 69].contains(&at) { 2.9 } else { 1.1 });
     site.write("rows.csv", &format!("time,level\n{}", String::from_iter((0..70).map(row))));
     site.run(&format!("{GAUGE} --file rows.csv"), "");
-    let follow = "follow --rules rules.toml --alerts alerts --bookmark gate";
+    let follow = &format!("follow --rules named.toml --alerts alerts --bookmark gate {options}");
     let mut before = site.spawn(follow);
     let files = || {
-        BTreeSet::from_iter(
-            before.lines().iter().filter(|it| it.contains("-ford-high:")).map(|it| file_of(it)),
-        )
+        BTreeSet::from_iter(before.lines().iter().filter(|it| it.contains("-ford:")).map(|it| file_of(it)))
     };
     let mut files =
         eventually(|| format!("{:#?}", before.lines()), || Some(files()).filter(|it| it.len() == 3));
@@ -152,5 +162,5 @@ fn two_floods_in_one_pack_have_documents_of_their_own_through_a_restart() {
     site.run(GAUGE, "level=1.1\n");
     files.insert(file_of(&after.wait_for("All clear")));
     assert_eq!(files.len(), 4);
-    site.run(&format!("verify --rules rules.toml {}", Vec::from_iter(files).join(" ")), "");
+    site.run(&format!("verify --rules named.toml {}", Vec::from_iter(files).join(" ")), "");
 }

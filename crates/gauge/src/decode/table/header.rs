@@ -146,9 +146,11 @@ fn units(pass: &mut Pass<'_>, cells: &[Cow<'_, str>]) -> bool {
     }
     let is_toa5 = pass.declaration.format == Some(Format::Toa5);
     let bare = |cell: &'_ str| cell.trim_matches(['(', ')', '[', ']']).to_owned();
-    let has_unit = columns.read.iter().any(|column| Unit::named(&bare(column.cell(cells))).is_some());
+    let has_unit = |columns: &Columns| {
+        columns.read.iter().any(|column| Unit::named(&bare(column.cell(cells))).is_some())
+    };
     match table.stage {
-        Stage::UnderNames if has_unit || is_toa5 => {
+        Stage::UnderNames if has_unit(columns) || is_toa5 => {
             for column in &mut columns.read {
                 column.state_unit(
                     Some(&bare(column.cell(cells))).filter(|unit| *unit != "-").map(String::as_str),
