@@ -41,9 +41,8 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> float:
     subprocess.run([program, "submit", "--key=v/sensors/1.key", "level=1"], check=True, capture_output=True)
 
     began = time.monotonic()
-    said = subprocess.check_output(
-        [program, "gauge", "--key=v/sensors/0.key", "--spool=s", "--file=rows.csv"]
-    )
+    with Path("rows.csv").open() as rows:
+        said = subprocess.check_output([program, "gauge", "--key=v/sensors/0.key", "--spool=s"], stdin=rows)
     seconds = time.monotonic() - began
 
     log = subprocess.check_output([program, "tail", "--once", "--from=0", "--format=csv"], text=True)
