@@ -134,7 +134,7 @@ fn an_old_copy_of_a_spool_neither_loses_nor_doubles_a_packed_row() {
 
 #[test]
 fn two_floods_in_one_pack_have_documents_of_their_own_through_a_restart() {
-    follow_two_packed_floods("--whole-log");
+    follow_two_packed_floods(" --whole-log");
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn follow_two_packed_floods(options: &str) {
     let row = |at: u64| format!("{},{}\n", now - 70 + at, if [55, 69].contains(&at) { 2.9 } else { 1.1 });
     site.write("rows.csv", &format!("time,level\n{}", String::from_iter((0..70).map(row))));
     site.run(&format!("{GAUGE} --file rows.csv"), "");
-    let follow = &format!("follow --rules named.toml --alerts alerts --bookmark gate {options}");
+    let follow = &format!("follow --rules named.toml --alerts alerts --bookmark gate{options}");
     let mut before = site.spawn(follow);
     let files = || {
         BTreeSet::from_iter(before.lines().iter().filter(|it| it.contains("-ford:")).map(|it| file_of(it)))
