@@ -24,6 +24,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [bytes-in-trouble](bytes-in-trouble.md) | Where did the bytes go on full links and in a flood, and which were needless? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
+| [packs](packs.md) | How does ten minutes' backlog drain in seconds, and why is a pack no longer than a reading? |
 | [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
 | [epochs](epochs.md) | How do gauges and nodes change while the log goes on, and how long does it pause? |
 | [archives](archives.md) | How is history kept elsewhere, when may a node delete it, and how is a lost valley rebuilt without a fork? |
@@ -269,7 +270,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T10](bug-t10-radio-modems.md) | A few nodes on radio modems miss now and then when one is away | partly fixed |
 | [T11](bug-t11-slow-quorum.md) | A quorum that needs a slow disk takes five of its syncs | partly fixed |
 | [T12](bug-t12-too-few-cores.md) | On too few cores, a burst or a surge takes more than 3 s | open |
-| [T13](bug-t13-largest-backlogs.md) | Five seeds of the swarm do not drain their backlogs in time | open |
+| [T13](bug-t13-largest-backlogs.md) | Five seeds of the swarm do not drain their backlogs in time | partly fixed |
 | [T14](bug-t14-slow-radio-gauges.md) | Radio gauges missed 3 s on slow links and after an outage | fixed |
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |

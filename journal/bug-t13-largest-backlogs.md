@@ -1,6 +1,6 @@
 # T13. Five seeds of the swarm do not drain their backlogs in time
 
-Status: open.
+Status: partly fixed. All five seeds pass with [packs](packs.md), one of them narrowly. What follows holds for gauges that sign each reading alone, which the expected failure still runs.
 
 ## How it showed
 

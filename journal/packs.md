@@ -63,7 +63,17 @@ What works is simpler: **unpacking is always safe,** since each number stands fo
 
 ## Results
 
-RESULTS
+These are seconds from the restart of the dead half of 16 nodes to the last receipt of 1.2 million readings. The backlog was gathered in half a minute, by `benchmarks/quick-*.toml`.
+
+| | 50 Mbit/s, 15% loss | 10 Mbit/s, 10% loss in bursts |
+|---|--:|--:|
+| Simulated, each reading signed alone | 40.6 | not run |
+| Simulated, with packs | 8.6 | not run |
+| Real processes on an idle machine of 32 cores, three seeds | 9.6, 8.5, 8.5 | 25.2, 24.6, 27.2 |
+
+The first 2 to 3 s of each pass before any receipt. No node held over 93 MB. With 16 nodes and all gauges on four crowded cores, a true ten minutes took 21.6 s.
+
+The first quick runs had a tail of a minute. They kept the 20 hot gauges, whose 3,000 readings in half a minute are ten times their allowance. Without those gauges the tail was gone.
 
 One gauge's 100,000 rows (`benchmarks/backlog.py`, two values without trailing zeros, 6,100 entries) took 2.24, 2.17 and 2.09 s on four cores of a crowded machine. `c020446c`, in turn with it, took 21.0, 19.9 and 19.9 s.
 On an idle machine six runs took 1.78 to 2.01 s. A dry run of that file takes 0.6 to 0.8 s, and signing is under a tenth of the gauge's profile.
