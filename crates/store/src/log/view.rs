@@ -12,6 +12,11 @@ use super::dates::Dates;
 use super::layout::{Node, PIECE_HEIGHT, entries_of};
 use super::piece::Piece;
 
+/// Receipts are asked for within some seals. At 100,000 entries a second the usual pieces hold only three, so up to so many
+/// times as many are kept.
+const RECENT_SEALS: u64 = 16;
+const BUSY_FACTOR: u64 = 4;
+
 #[derive(Debug)]
 pub(super) struct View {
     pub(super) seal: Option<Seal>,
@@ -28,6 +33,8 @@ pub(super) struct View {
     /// The last few full pieces, and all that are not written, oldest first.
     hot: VecDeque<Arc<Piece>>,
     hot_pieces_max: usize,
+    /// About how many entries the last [`RECENT_SEALS`] have added.
+    recent_entries: u64,
     tail: Arc<Piece>,
     nodes: BTreeMap<Node, Hash>,
 }
@@ -49,7 +56,19 @@ impl View {
         let peaks = levels.map(|level| Node { level, position: (stored >> level) - 1 });
         let nodes = peaks.zip(frontier.peaks().iter().copied()).collect();
         let tail = Arc::new(tail);
-        Self { seal, state, first_mark, sensors, stored, written: stored, hot, hot_pieces_max, tail, nodes }
+        Self {
+            seal,
+            state,
+            first_mark,
+            sensors,
+            stored,
+            written: stored,
+            hot,
+            hot_pieces_max,
+            recent_entries: 0,
+            tail,
+            nodes,
+        }
     }
 
     /// Goes on after another tree, under the same seal.
@@ -92,6 +111,9 @@ impl View {
     pub(super) fn publish(&mut self, seal: Seal, state: LogState, numbers: &[u64]) {
         self.sensors.resize(numbers.len(), Latest::default());
         let (start, first_hot) = (self.sealed_size(), self.first_hot());
+        let added_max = entries_of(BUSY_FACTOR * self.hot_pieces_max as u64).start / RECENT_SEALS;
+        self.recent_entries -= self.recent_entries / RECENT_SEALS;
+        self.recent_entries += seal.head.size.saturating_sub(start).min(added_max);
         if start < entries_of(first_hot).start {
             let moved = self.sensors.iter_mut().zip(numbers).filter(|(latest, last)| latest.number != **last);
             moved.for_each(|(latest, &number)| *latest = Latest { number, ..Latest::default() });
@@ -123,7 +145,8 @@ impl View {
         if std::mem::replace(&mut self.written, written) == written {
             return;
         }
-        while self.hot.len() > self.hot_pieces_max && self.first_hot() < written {
+        let kept = self.hot_pieces_max.max((self.recent_entries / PIECE_ENTRIES) as usize);
+        while self.hot.len() > kept && self.first_hot() < written {
             self.hot.pop_front();
         }
         let first_hot = self.first_hot();
