@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 
 use tidewatch_proof::{Entry, Hash, SensorId, merkle};
+use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Reader;
-use super::layout::entries_of;
+use super::layout::{PIECE_HEIGHT, entries_of};
 use super::lookup::Lookup;
 use crate::error::ReadError::{self, NotSealed};
 
@@ -41,6 +42,28 @@ impl Reader {
     pub fn find_recent(&self, wanted: Wanted) -> Option<Found> {
         let index = self.shared.view.lock().find(wanted.sensor, wanted.number)?;
         self.prove(&mut Lookup::in_memory(&self.shared), index, wanted.size).ok()
+    }
+
+    /// The same for many. Those in one piece share the part of their paths above it, which is worked out once.
+    pub fn find_all_recent(&self, wanted: &[Wanted]) -> Vec<Option<Found>> {
+        let (mut lookup, mut upper_paths) = (Lookup::in_memory(&self.shared), BTreeMap::<_, Vec<_>>::new());
+        let find = |&Wanted { sensor, number, size }: &Wanted| {
+            let view = self.shared.view.lock();
+            let index = view.find(sensor, number)?;
+            let (at, place) = (index / PIECE_ENTRIES, index % PIECE_ENTRIES);
+            if let Some((piece, upper)) = view.piece(at).zip(upper_paths.get(&(at, size))) {
+                let mut path = merkle::inclusion_path(place, PIECE_ENTRIES, |range| piece.subtree(&range))?;
+                path.extend(upper);
+                return Some(Found { entry: piece.entries()[place as usize].clone(), index, path });
+            }
+            drop(view);
+            let found = self.prove(&mut lookup, index, size).ok()?;
+            if entries_of(at).end <= size {
+                upper_paths.insert((at, size), found.path[PIECE_HEIGHT as usize..].to_vec());
+            }
+            Some(found)
+        };
+        wanted.iter().map(find).collect()
     }
 
     /// Proves again, in the tree of `size` entries, what was found in that of `found_in`. It never reads the disk. The old
