@@ -66,6 +66,8 @@ In the order of their writing: the later ones revise the earlier.
 | [slow-log-or-bad-node](slow-log-or-bad-node.md) | How does it tell a slow log from a node that sits on its reading? |
 | [slowest-readings](slowest-readings.md) | Why did a few readings wait 10 s in a log that never stalled for 2? |
 | [hedged-requests](hedged-requests.md) | How does a gauge lose little to a node that lies, with fewer rules? |
+| [throughput](throughput.md) | How many readings a second can two cores log, and how does that compare with Simplex and CometBFT? |
+| [writing-once](writing-once.md) | How can the journal do without its second copy, and still notice rot? |
 | [the-door](the-door.md) | How does a valley that is offered too much go on logging all that it can? |
 | [one-proof-for-many-readings](one-proof-for-many-readings.md) | How can firmware settle many readings at once, and never a wrong one? |
 | [firmware-follows-rosters](firmware-follows-rosters.md) | How does a microcontroller follow changes of the roster? |
