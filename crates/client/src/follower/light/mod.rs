@@ -44,6 +44,8 @@ pub struct Light {
     /// Since when its node has owed a proved step, and how long it has for one.
     turn: Option<Duration>,
     patience: Duration,
+    /// What its node's steps have taken since the follower was last level.
+    catching_up: Duration,
     /// Nodes in a row that failed.
     failures: u32,
     /// Since when the log has been in a later epoch than the roster, and when its node is left for that.
@@ -96,7 +98,8 @@ impl Light {
             read: None,
             read_at: Duration::ZERO,
             turn: None,
-            patience: period * 3 / 2,
+            patience: 3 * period,
+            catching_up: Duration::ZERO,
             failures: 0,
             roster_due: None,
         }
@@ -125,11 +128,12 @@ impl Light {
     /// When to poll next.
     pub fn deadline(&self) -> Duration {
         let turn_ends = self.turn.map(|since| since + self.patience);
-        self.next_read()
-            .map(|(at, _)| at)
+        let draw_at = Some(self.thrift.draw_at).filter(|_| self.read != Some(Read::Step));
+        [self.next_read().map(|(at, _)| at), turn_ends, draw_at]
             .into_iter()
-            .chain(turn_ends)
-            .fold(self.thrift.draw_at, Duration::min)
+            .flatten()
+            .min()
+            .unwrap_or_default()
     }
 
     /// The requests that are due, and word of a node that is left. A new read makes the last one needless.
@@ -145,7 +149,9 @@ impl Light {
             event = Some(self.leave(now, "it brings no proof, and other nodes do"));
             self.nodes.make_contiguous().sort_by_key(|&node| node != helper);
         }
-        if let Some(helpers) = self.thrift.draw(now, self.proofs.proved_at()) {
+        if self.read != Some(Read::Step)
+            && let Some(helpers) = self.thrift.draw(now, self.proofs.proved_at())
+        {
             asks = self.draw(now, helpers, Nonce(random.random()));
         }
         if let Some((_, read)) = self.next_read().filter(|(at, _)| now >= *at) {
@@ -184,11 +190,11 @@ impl Light {
         }
     }
 
-    /// Helpers are asked for the proof alone, which is half the size.
+    /// The same news is never asked for twice at once. A proof alone is half the size or less.
     fn draw(&mut self, now: Duration, helpers: usize, nonce: Nonce) -> Vec<Ask> {
         let nodes = self.nodes.make_contiguous();
         let asks = Vec::from_iter(nodes.iter().take(1 + helpers).map(|&to| {
-            let base = self.course.base().filter(|_| to == nodes[0]);
+            let base = self.course.base().filter(|_| helpers == 0 && self.course.has_reached(self.owed));
             let limit = PAGE_ENTRIES_FIRST + 4 * base.map_or(0, |it| it.sensors().count() as u32);
             let query = UpdateQuery { nonce: Some(nonce), ..self.course.query(base, limit) };
             Ask { to, want: Want::Update(query), at: now, base: base.cloned(), read: None }
@@ -203,7 +209,7 @@ impl Light {
         if !self.course.has_reached(self.owed) {
             return Some((self.read_at, Read::Step));
         }
-        self.read.is_none().then(|| (self.read_at.max(self.thrift.spare_at()), Read::Wait))
+        self.thrift.spare_at().filter(|_| self.read.is_none()).map(|at| (at.max(self.read_at), Read::Wait))
     }
 
     fn take(
@@ -276,7 +282,7 @@ impl Light {
         if ask.to == self.nodes[0] {
             self.served_at = now;
             self.helper = None;
-            if self.thrift.took(now - ask.at) && self.turn.is_none() {
+            if self.turn.is_none() && self.thrift.is_too_slow(now, ask.at) {
                 self.change_node();
             }
         } else if is_news && self.served_at <= ask.at && self.turn.is_none() {
@@ -292,7 +298,8 @@ impl Light {
         self.failures = 0;
         let Some(took) = self.turn.take().map(|since| now - since) else { return };
         self.patience = (3 * took).max(self.period * 3 / 2);
-        if !is_level && took >= self.period / 10 {
+        self.catching_up = if is_level { Duration::ZERO } else { self.catching_up + took };
+        if self.catching_up >= 3 * self.period {
             self.change_node();
         }
     }
@@ -320,6 +327,7 @@ impl Light {
         self.course.change_node();
         self.read = None;
         self.turn = None;
+        self.catching_up = Duration::ZERO;
         self.helper = None;
     }
 }

@@ -21,8 +21,9 @@ pub(super) struct Thrift {
     pub(super) draw_at: Duration,
     /// The draws since the last proof.
     unproved: u32,
-    /// What its own node's last proof took.
+    /// What the last proof took.
     usual: Duration,
+    excused_until: Duration,
     /// When all its bytes so far will have been paid for, plus [`BALANCE_MAX`], and the price of the last answer.
     paid_at: Duration,
     price: Duration,
@@ -31,8 +32,8 @@ pub(super) struct Thrift {
 
 impl Thrift {
     pub(super) fn new(period: Duration) -> Self {
-        let (drawn_at, draw_at, unproved, usual, paid_at, price, bytes) = Default::default();
-        Self { period, drawn_at, draw_at, unproved, usual, paid_at, price, bytes }
+        let (drawn_at, draw_at, unproved, usual, excused_until, paid_at, price, bytes) = Default::default();
+        Self { period, drawn_at, draw_at, unproved, usual, excused_until, paid_at, price, bytes }
     }
 
     /// If a draw is due, the number of further nodes that get it.
@@ -41,9 +42,16 @@ impl Thrift {
             return None;
         }
         let is_fresh = proved_at.is_some_and(|at| now < at + PERIODS * self.period);
-        let least = if is_fresh { self.period } else { 2 * self.period };
+        let least = match self.unproved {
+            _ if !is_fresh => 2 * self.period,
+            // On a link that is no faster than the budget, an answer takes its price.
+            0 => (self.price + self.period / 2).clamp(self.period, 2 * self.period),
+            _ => self.period,
+        };
         self.drawn_at = now;
-        self.draw_at = now + (self.usual * 3 / 2).clamp(least, 4 * self.period);
+        // No link explains a long wait for a short answer.
+        let most = if is_fresh { 2 * self.price } else { Duration::MAX };
+        self.draw_at = now + (self.usual * 3 / 2).min(most).clamp(least, 4 * self.period);
         self.unproved = self.unproved.saturating_add(1);
         Some(match self.unproved {
             1 => 0,
@@ -54,15 +62,25 @@ impl Thrift {
 
     /// A nonce that is newer than all before has been proved.
     pub(super) fn proved(&mut self, now: Duration, drawn_at: Duration) {
-        self.unproved = 0;
-        let affordable = self.paid_at.saturating_sub(BALANCE_MAX).min(drawn_at + 2 * self.period);
-        self.draw_at = in_step(now, drawn_at, self.period).max(affordable).max(self.drawn_at + self.period);
+        self.usual = now - drawn_at;
+        self.unproved = u32::from(drawn_at < self.drawn_at);
+        if self.unproved > 0 {
+            // If each of two proofs brought on a draw, two would be under way for ever.
+            self.draw_at = self.draw_at.max(now + self.price.min(self.period));
+            return;
+        }
+        let wished = in_step(now, drawn_at, self.period).max(self.paid_at.saturating_sub(BALANCE_MAX));
+        // A proof that comes late must not make it miss a resting valley's next round.
+        self.draw_at = wished.min(drawn_at + 2 * self.period).max(now + self.period / 4);
     }
 
-    /// Its own node has brought a proof in this time. Returns whether that is too slow to keep a view fresh.
-    pub(super) fn took(&mut self, time: Duration) -> bool {
-        self.usual = time;
-        time > self.period * 7 / 4
+    /// Whether its own node should be left for bringing a proof so late. The link may be to blame, so that is seldom tried.
+    pub(super) fn is_too_slow(&mut self, now: Duration, drawn_at: Duration) -> bool {
+        let is_slow = now > drawn_at + self.period * 7 / 4 && now >= self.excused_until;
+        if is_slow {
+            self.excused_until = now + 10 * self.period;
+        }
+        is_slow
     }
 
     /// Another node has taken its node's place.
@@ -83,8 +101,19 @@ impl Thrift {
         self.price = self.spend(now, bytes + OVERHEAD_BYTES).min(BALANCE_MAX);
     }
 
-    /// When it will have saved up for an answer besides those to its nonces.
-    pub(super) fn spare_at(&self) -> Duration {
-        (self.paid_at + self.price).saturating_sub(BALANCE_MAX)
+    /// When it will have saved up for an answer besides those to its nonces. Two large ones would hold each other up.
+    pub(super) fn spare_at(&self) -> Option<Duration> {
+        (self.price <= self.period * 2 / 3).then(|| (self.paid_at + self.price).saturating_sub(BALANCE_MAX))
     }
+}
+
+#[test]
+fn two_nonces_under_way_become_one_again() {
+    let (at, mut thrift) = (Duration::from_millis, Thrift::new(Duration::from_secs(1)));
+    assert_eq!([0, 2_000].map(|ms| thrift.draw(at(ms), None)), [Some(0), Some(HELPERS)]);
+    thrift.answered(at(2_500), 2_100);
+    thrift.proved(at(2_500), at(0));
+    assert_eq!(thrift.draw(at(3_500), Some(at(0))), None);
+    thrift.proved(at(3_600), at(2_000));
+    assert_eq!(thrift.draw(at(4_000), Some(at(2_000))), Some(0));
 }
