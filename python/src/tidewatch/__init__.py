@@ -8,6 +8,7 @@ from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
 from .errors import Invalid
 from .gauges import Gauge
 from .history import History
+from .light import View
 from .proofs import Page, Receipt, Seal, TimeProof
 from .roster import Roster, Sensor
 
@@ -30,4 +31,5 @@ __all__ = [
     "Seal",
     "Sensor",
     "TimeProof",
+    "View",
 ]

@@ -56,6 +56,10 @@ class LogTime(NamedTuple):
     era: int
     seconds: int  # since 1970
 
+    @classmethod
+    def from_bits(cls, bits: int) -> Self | None:
+        return cls(*divmod(bits, 2**48)) if bits else None
+
     @property
     def utc(self) -> datetime:
         return datetime.fromtimestamp(self.seconds, UTC)

@@ -164,7 +164,7 @@ class Search:
             with decoding("page"):
                 for place, it in enumerate(page["entries"]):
                     signed, time = Entry.from_hex(it["entry"]), int(it["time"])
-                    logged = LogTime(*divmod(time, 2**48)) if time else None
+                    logged = LogTime.from_bits(time)
                     entry = Entry(signed.payload, signed.signature, logged)
                     yield place < page["unmarked"], int(it["index"]), entry
                 before, start = start, int(page["next"] or end)

@@ -72,6 +72,6 @@ def leaf_from_hex(text: str) -> Leaf:
         if kind != _MARK:
             return Opaque(data)
         flags, previous, dated, *hashes = _MARK_BODY.unpack_from(data, _START.size)
-        logged = LogTime(*divmod(time, 2**48)) if time else None
+        logged = LogTime.from_bits(time)
         before = None if previous == 2**64 - 1 else previous
         return Mark(data, number, logged, bool(flags & 1), before, dated, *hashes)

@@ -1,10 +1,14 @@
 """The Merkle tree of RFC 6962."""
 
 import hashlib
+from bisect import bisect_left
 from collections.abc import Sequence
 from typing import SupportsBytes
 
 from .errors import require
+
+# The complete subtrees of a tree, by the indices at which each starts and ends.
+Peaks = dict[tuple[int, int], bytes]
 
 
 def leaf_hash(entry: SupportsBytes) -> bytes:
@@ -23,7 +27,7 @@ def range_root(start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size
     def walk(low: int, high: int) -> bytes:
         if high - low == 1:
             return leaves[low - start]
-        middle = low + (1 << (high - low - 1).bit_length() - 1)
+        middle = _middle(low, high)
         if end <= middle:
             left, right = walk(low, middle), sibling()
         elif start >= middle:
@@ -35,3 +39,30 @@ def range_root(start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size
     root = walk(0, size)
     require(not unused, "the proof is too long")
     return root
+
+
+def extend(known: Peaks, leaves: dict[int, bytes], proof: Sequence[bytes], size: int) -> tuple[bytes, Peaks]:
+    """The root to which a proof ties a known tree and later leaves, and the peaks after the last of those."""
+    hashes = known | {(index, index + 1): leaf for index, leaf in leaves.items()}
+    start, indices, unused = (
+        max((high for _, high in known), default=0),
+        sorted(leaves),
+        list(reversed(proof)),
+    )
+
+    def walk(low: int, high: int) -> bytes:
+        if (low, high) in hashes:
+            return hashes[low, high]
+        if low >= start and bisect_left(indices, low) == bisect_left(indices, high):
+            require(unused, "the proof is too short")
+            return hashes.setdefault((low, high), unused.pop())
+        children = walk(low, _middle(low, high)) + walk(_middle(low, high), high)
+        return hashes.setdefault((low, high), hashlib.sha256(b"\x01" + children).digest())
+
+    root, end = walk(0, size), indices[-1] + 1
+    peaks = [(end >> bit + 1 << bit + 1, end >> bit << bit) for bit in range(64) if end >> bit & 1]
+    return root, {peak: walk(*peak) for peak in peaks}
+
+
+def _middle(low: int, high: int) -> int:
+    return low + (1 << (high - low - 1).bit_length() - 1)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar, cast
 
@@ -18,6 +19,8 @@ if TYPE_CHECKING:
     from .roster import Roster
 
 L = TypeVar("L", bound=Leaf)
+# The siblings to the left and right, of which one is empty.
+NonceSteps = tuple[tuple[bytes, bytes], ...]
 
 _STATE_TREE_HEIGHT = 20
 _DATED_S = 5
@@ -168,17 +171,13 @@ class StateProof:
             )
 
     def verify(self, roster: Roster, *, is_past: bool = False) -> None:
-        def digest(prefix: bytes, body: bytes) -> bytes:
-            return hashlib.sha256(prefix + body).digest() if any(body) else _ZEROS
-
         missing = _STATE_TREE_HEIGHT - len(self.path)
         require(self.sensor < 2**_STATE_TREE_HEIGHT and missing >= 0, "the tree has no such place")
         require(
             is_past or self.mark.index == self.mark.seal.size - 1, "the mark is not the last under its seal"
         )
-        node = digest(b"\x00", struct.pack("<QQ", self.last, self.index) + self.chain + self.payload_chain)
-        for height, sibling in enumerate(self.path + (_ZEROS,) * missing):
-            node = digest(b"\x01", sibling + node if self.sensor >> height & 1 else node + sibling)
+        state = struct.pack("<QQ", self.last, self.index) + self.chain + self.payload_chain
+        node = state_root({self.sensor: state}, self.path + (_ZEROS,) * missing)
         require(node == self.mark.entry.state, "the mark does not hold this state")
         self.mark.verify(roster)
 
@@ -187,7 +186,7 @@ class StateProof:
 class FreshnessProof:
     """Proof that a mark was made after a nonce was drawn. All that was saved before then stands before it."""
 
-    steps: tuple[tuple[bytes, bytes], ...]  # The siblings to the left and right, of which one is empty.
+    steps: NonceSteps
     mark: MarkReceipt
 
     @classmethod
@@ -200,11 +199,7 @@ class FreshnessProof:
             return cls(tuple(steps), MarkReceipt.from_json(json["mark"]))
 
     def verify(self, roster: Roster, nonce: bytes) -> None:
-        require(len(self.steps) <= _NONCE_STEPS_MAX, "the proof has too many steps")
-        node = nonce
-        for left, right in self.steps:
-            node = hashlib.sha256(b"\x01" + left + node + right).digest()
-        require(node == self.mark.entry.nonces != _ZEROS, "the mark does not hold this nonce")
+        require_nonce(nonce, self.steps, self.mark.entry)
         roster.refuse_outdated(self.mark.seal)
         self.mark.verify(roster)
 
@@ -224,15 +219,43 @@ class Page:
             entries, proof = tuple(map(leaf_from_hex, json["entries"])), tuple(map(_hash, json["proof"]))
             return cls(_u64(json["from"]), entries, proof, Seal.from_json(json["seal"]))
 
-    def verify(self, roster: Roster) -> None:
+    def verify_saved(self, roster: Roster) -> None:
+        """Checks all but the sensors' signatures, which a quorum has checked before sealing them."""
         if self.entries:
             leaves = [leaf_hash(entry) for entry in self.entries]
             root = range_root(self.start, leaves, self.proof, self.seal.size)
             require(root == self.seal.root, "the sealed log does not hold these entries at this index")
         self.seal.verify(roster)
+
+    def verify(self, roster: Roster) -> None:
+        self.verify_saved(roster)
         for index, entry in enumerate(self.entries, self.start):
             if isinstance(entry, Entry):
                 roster.verify_entry(entry, index)
+
+
+def state_root(states: dict[int, bytes], siblings: Sequence[bytes]) -> bytes:
+    """The root over some sensors' states. The siblings come level by level, from left to right."""
+
+    def digest(prefix: bytes, body: bytes) -> bytes:
+        return hashlib.sha256(prefix + body).digest() if any(body) else _ZEROS
+
+    def child(position: int) -> bytes:
+        require(position in nodes or unused, "the proof is too short")
+        return nodes.get(position) or unused.pop()
+
+    nodes, unused = {sensor: digest(b"\x00", it) for sensor, it in states.items()}, list(reversed(siblings))
+    for _ in range(_STATE_TREE_HEIGHT):
+        parents = sorted({position // 2 for position in nodes})
+        nodes = {it: digest(b"\x01", child(2 * it) + child(2 * it + 1)) for it in parents}
+    return nodes[0]
+
+
+def require_nonce(nonce: bytes, steps: NonceSteps, mark: Mark) -> None:
+    require(len(steps) <= _NONCE_STEPS_MAX, "the proof has too many steps")
+    for left, right in steps:
+        nonce = hashlib.sha256(b"\x01" + left + nonce + right).digest()
+    require(nonce == mark.nonces != _ZEROS, "the mark does not hold this nonce")
 
 
 def _u64(number: object) -> int:

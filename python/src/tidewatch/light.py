@@ -1,0 +1,133 @@
+"""Following a few sensors, with a nonce in each request."""
+
+from __future__ import annotations
+
+import secrets
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import takewhile
+from typing import TYPE_CHECKING
+from urllib.parse import urlencode
+
+from .entry import Entry
+from .errors import Invalid, require
+from .marks import Mark
+from .proofs import FreshnessProof
+from .updates import Cursor, Update, parse_answer
+
+if TYPE_CHECKING:
+    from .client import Client
+
+# It waits so long after an answer, or up to the second figure after a draw if its bytes are over the budget.
+_PAUSE_S, _DRAWS_APART_S_MAX = 1.125, 2.0
+_BYTES_PER_S = 2200
+# A connection's packets and a request's headers.
+_OVERHEAD_BYTES = 1100
+_UNPROVED_MAX = 2**20
+
+
+@dataclass(frozen=True)
+class View:
+    """The next entries of some sensors, as `Client.follow` gives them, but with zeros for signatures.
+
+    Together with the earlier views it has all of theirs that were saved at `as_of`, by `time.monotonic`.
+    That is None while the follower catches up. A later follower can start at `next`.
+    """
+
+    entries: list[tuple[float, Entry]]
+    next: int
+    as_of: float | None
+
+
+class LightFollower:
+    """The state of `Client.watch`."""
+
+    def __init__(self, client: Client, sensors: list[int], start: int) -> None:
+        self._client, self._sensors, self._next = client, sensors, start
+        self._cursor: Cursor | None = None
+        self._patience, self._bytes = client._patience, 0
+
+    def views(self) -> Iterator[View]:
+        while True:
+            as_of, size, entries = self._client._retry(self._draw)
+            while self._cursor is None or self._cursor.next < size:
+                entries = self._client._retry(self._step)
+                yield from self._unmarked()
+                if self._next < size:
+                    yield self._view(entries)
+            apart = min(self._bytes / _BYTES_PER_S, _DRAWS_APART_S_MAX)
+            due = max(time.monotonic() + _PAUSE_S, as_of + apart)
+            yield self._view(entries, as_of)
+            time.sleep(max(0, due - time.monotonic()))
+
+    def _view(self, entries: list[tuple[int, Entry]], as_of: float | None = None) -> View:
+        return View([row for index, entry in entries for row in entry.unpack(index)], self._next, as_of)
+
+    def _draw(self) -> tuple[float, int, list[tuple[int, Entry]]]:
+        """A moment, a size that takes in all that was saved by then, and the entries that came with it."""
+        drawn, nonce = time.monotonic(), secrets.token_bytes(32)
+        answer = self._ask(self._cursor, nonce=nonce.hex(), limit=128 + 4 * len(self._sensors))
+        if isinstance(answer, FreshnessProof):
+            answer.verify(self._client._roster, nonce)
+            return drawn, answer.mark.index + 1, []
+        if not (self._cursor and answer.states):
+            raise Invalid("its entries have no proof")
+        answer.require_nonce(nonce)
+        return drawn, 0, self._move(*self._cursor.after(answer, self._next))
+
+    def _step(self) -> list[tuple[int, Entry]]:
+        """Reads from one node up to a proof that is of use. The time for that doubles when it runs out."""
+        cursor, entries, began = self._cursor, list[tuple[int, Entry]](), time.monotonic()
+        while time.monotonic() < began + self._patience:
+            update = self._ask(cursor)
+            if not isinstance(update, Update):
+                raise Invalid("it answers another question")
+            if cursor:
+                cursor, more = cursor.after(update, self._next)
+                entries += (it for it in more if it[0] >= self._next)
+                require(len(entries) <= _UNPROVED_MAX, "it puts off the proof of its entries")
+            else:
+                cursor = Cursor.open(self._sensors, update)
+                if cursor.next > self._next:
+                    require(update.marks[-1][1].previous is None, "its opening is too late")
+                    self._cursor = cursor
+                    return []
+            if update.states and (cursor.next > self._next or cursor.next == update.seal.size):
+                require(cursor.next >= self._next, f"index {self._next} is past the end of its log")
+                self._patience = max(self._client._patience, 3 * (time.monotonic() - began))
+                # A liar could make true steps just too slowly to ever arrive.
+                self._client._order.rotate(-1 if self._cursor else 0)
+                return self._move(cursor, entries)
+        self._patience *= 2
+        raise Invalid("it is too slow to prove its entries")
+
+    def _move(self, cursor: Cursor, entries: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:
+        self._cursor, self._next = cursor, cursor.next
+        return entries
+
+    def _unmarked(self) -> Iterator[View]:
+        """No chain holds the entries before the log's first mark, so those are read whole."""
+        pages = self._client._pages(self._next)
+        while self._cursor and self._next < self._cursor.next:
+            page = next(pages)
+            leaves = enumerate(takewhile(lambda it: not isinstance(it, Mark), page.entries), page.start)
+            own = [
+                (at, it) for at, it in leaves if isinstance(it, Entry) and it.payload.sensor in self._sensors
+            ]
+            self._next = min(page.start + len(page.entries), self._cursor.next)
+            yield self._view(own)
+
+    def _ask(self, cursor: Cursor | None, **more: object) -> Update | FreshnessProof:
+        """An answer whose seal is verified."""
+        client, node = self._client, self._client.node
+        query = {"sensors": ",".join(map(str, self._sensors)), "start": self._next, **more}
+        query |= {"from": cursor.next} if cursor else {}
+        data = client._request(node, f"/v1/updates?{urlencode(query, safe=',')}", is_binary=True)
+        answer, self._bytes = parse_answer(data), len(data) + _OVERHEAD_BYTES
+        if answer is None:
+            raise Invalid("it lags behind what is sealed")
+        seal = answer.seal if isinstance(answer, Update) else answer.mark.seal
+        client._learn_changes(node, seal)
+        seal.verify(client._roster)
+        return answer
