@@ -73,9 +73,11 @@ def measure(
     """Moves this thread into a new network, and runs one follower there."""
     if ctypes.CDLL(None).unshare(NEW_NETWORK):
         raise SystemExit("a network of its own is not allowed here")
-    subprocess.run("ip link set lo up mtu 1500 gso_max_segs 1".split(), check=True)
+    subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_segs", "1"], check=True)
     if kbit:
-        subprocess.run(f"tc qdisc add dev lo root tbf rate {kbit}kbit burst 1600 limit 30k".split(), check=True)
+        subprocess.run(
+            f"tc qdisc add dev lo root tbf rate {kbit}kbit burst 1600 limit 30k".split(), check=True
+        )
     for listener in (socket.create_server(("127.0.0.1", port)) for port in ports):
         threading.Thread(target=relay, args=(listener, outside), daemon=True).start()
     with ExitStack() as stack:
