@@ -26,6 +26,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [packs](packs.md) | How does ten minutes' backlog drain in seconds, and why is a pack no longer than a reading? |
 | [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
+| [light-followers](light-followers.md) | How does a gate follow three gauges on 20 kbit/s, and still raise the same alerts? |
 | [epochs](epochs.md) | How do gauges and nodes change while the log goes on, and how long does it pause? |
 | [archives](archives.md) | How is history kept elsewhere, when may a node delete it, and how is a lost valley rebuilt without a fork? |
 | [rosters-in-the-large](rosters-in-the-large.md) | Do changes hold when a valley grows, spans machines or meets its retired keys? |
