@@ -55,6 +55,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		hold      = flags.Duration("hold", 6*time.Second, "how long each fault lasts in outages, power and quiet")
 		wire      = flags.Bool("wire", false, "replay datagrams, and in the plans with spells also delay them")
 		erratic   = flags.Bool("erratic", false, "slow the nodes' disks by fits and starts, and make their clocks jump about")
+		office    = flags.Bool("office", false, "add packs, light and unsealed followers, histories and an archive, as the plan flood has")
 		untimed   = flags.Bool("untimed", false, "leave out the promises about time, for a slow or busy machine")
 		doctoring = flags.Bool("doctor", false, doctorHelp)
 	)
@@ -69,12 +70,15 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		return errors.New("the plan upgrade needs -earlier")
 	case *doctoring && !doctor.HasLies(*name):
 		return fmt.Errorf("no lies are planted in the plan %s", *name)
+	case *office && (plan.Rests() || plan.Forks):
+		return fmt.Errorf("the plan %s takes no -office", *name)
 	case *erratic && (plan.Hangs || plan.Volatile):
 		return fmt.Errorf("the plan %s has disks of its own, so it takes no -erratic", *name)
 	}
 	setup := &plan.Setup
 	setup.Plan, setup.Size, setup.Seed, setup.PeriodMs = *name, *nodes, *seed, int(period.Milliseconds())
 	setup.Wire, setup.Erratic, setup.Untimed = *wire, *erratic, *untimed
+	setup.Office = setup.Office || *office
 	setup.Gauges = cmp.Or(*gauges, setup.Gauges, plans.Gauges(setup))
 
 	var err error

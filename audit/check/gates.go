@@ -15,20 +15,25 @@ const gateClear, gateAlert, stateLifeMs = 0, 10, 5000
 
 // checkFollower lets it repeat itself after a kill, but not skip, invent or stop short.
 func (j *judge) checkFollower() {
-	var next, savedEnd int64
+	var next int64
 	for _, e := range j.all(record.Follower) {
 		if a := e.Answer; j.expect(FollowsAll, a != nil && placeOf(a.Inclusion) <= j.nextLine(next) && j.holds(a.Index, a.Entry), e, "a line is false, or came before index %d", next/rowsPerIndex) || a != nil {
 			next = max(next, placeAfter(a.Inclusion))
 		}
 	}
-	for _, r := range j.readings {
-		if r.saved < never && !j.IsRadio(r.Sent[0].Sensor()) {
-			savedEnd = max(savedEnd, r.index+1)
-		}
-	}
-	if j.all(record.Notice) != nil {
+	if savedEnd := j.savedEnd(); j.all(record.Notice) != nil {
 		j.expect(FollowsAll, next/rowsPerIndex >= savedEnd, nil, "the follower stopped at %d of %d entries", next/rowsPerIndex, savedEnd)
 	}
+}
+
+// savedEnd is the index after the last honest reading whose receipt came over HTTP.
+func (j *judge) savedEnd() (end int64) {
+	for _, r := range j.readings {
+		if r.saved < never && !j.IsRadio(r.Sent[0].Sensor()) {
+			end = max(end, r.index+1)
+		}
+	}
+	return end
 }
 
 // checkStaleness allows the follower its time, and a second more for the seals that were under way.
@@ -52,7 +57,7 @@ func (j *judge) checkStaleness() {
 // checkGates judges the rules on levels.
 func (j *judge) checkGates() {
 	ownFrom := j.ownStatesFrom()
-	for _, e := range j.all(record.Gate, record.FarGate, record.SteadyGate) {
+	for _, e := range j.all(record.Gate, record.FarGate, record.SteadyGate, record.LightGate, record.UnsealedGate) {
 		if e.From < ownFrom {
 			continue
 		}
@@ -149,7 +154,7 @@ func (j *judge) checkLoggers() {
 
 // checkSameAlerts wants each follower to have the other's documents, word for word, up to its own newest for that rule.
 func (j *judge) checkSameAlerts() {
-	documents := j.all(record.Alert, record.AllClear)
+	documents := j.documentsOf(record.Follower, record.Steady)
 	for _, own := range documents {
 		others := kit.Filter(documents, func(d *event) bool { return d.Count != own.Count && d.Text == own.Text && d.Value >= own.Value })
 		isShared := slices.ContainsFunc(others, func(d *event) bool { return bytes.Equal(d.Bytes, own.Bytes) })

@@ -70,7 +70,7 @@ func (j *judge) listsJust(a *record.Answer, rows []row) bool {
 func (j *judge) isReadingAt(listed record.ListedReading, entry row) bool {
 	reading := listed.Reading
 	return listed.Index == entry.index && reading.Sensor == entry.Sensor() && reading.Number == entry.Last() &&
-		reading.TimeMs == entry.TimeMs() && len(reading.Measurements) == 1 && reading.Measurements[0].Value == entry.Value()
+		reading.TimeMs == entry.TimeMs() && len(reading.Measurements) == entry.Measurements() && reading.Measurements[0].Value == entry.Value()
 }
 
 func (j *judge) isGapAt(listed record.ListedGap, entry row) bool {

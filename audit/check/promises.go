@@ -47,12 +47,18 @@ const (
 	GaugeKeeps   Check = "gauge-keeps"
 	FollowsAll   Check = "follows-all"
 	GateSafe     Check = "gate-safe"
+	WholeBacklog Check = "whole-backlog"
+	LightFollows Check = "light-follows"
+	TrueHistory  Check = "true-history"
+	TrueArchive  Check = "true-archive"
+	MarksUnsaved Check = "marks-unsaved"
 )
 
 var timeless = []Check{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, TrueMarks, TrueTime, TrueChanges, NeedsQuorum, Drains, NeverBack,
 	CatchesUp, Fenced, NotStale, TrulyFresh, NoFalseLoss, NoFalseBan, SealSynced, EchoSynced, StaysUp, Bounded, WellFormed,
 	Idempotent, TrueRefusals, TellsOnce, SaysLag, TrueReads, TrueLists, CoapStale, CoapTrimmed, GaugeKeeps, FollowsAll, GateSafe,
+	WholeBacklog, LightFollows, TrueHistory, TrueArchive, MarksUnsaved,
 }
 
 // An untimed run leaves these out.
@@ -81,6 +87,7 @@ const (
 	GateTrue     Check = "gate-true"
 	TrueAlerts   Check = "true-alerts"
 	SameAlerts   Check = "same-alerts"
+	SeesUnsaved  Check = "sees-unsaved"
 	MQTTKeeps    Check = "mqtt-keeps"
 	MQTTOnce     Check = "mqtt-once"
 	TrueTools    Check = "true-tools"

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,12 +14,15 @@ import (
 	"tidewatch/audit/record"
 )
 
+// exports have entries and no proofs.
+var exports = []record.Kind{record.Follower, record.Steady, record.Tailed, record.Exported, record.PythonFollow}
+
 // checkProofs judges an answer by itself, whoever gave it.
 func (j *judge) checkProofs(e *event) {
 	if e.Coap != nil {
 		e.Answer = j.decodeProof(e)
 	}
-	if e.Answer == nil || e.Kind == record.Follower || e.Kind == record.Steady || e.Kind == record.Tailed || e.Kind == record.PythonFollow {
+	if e.Answer == nil || slices.Contains(exports, e.Kind) {
 		return
 	}
 	e.Answer = e.Answer.Flat()

@@ -19,6 +19,7 @@ var lies = map[string][]lie{
 	"field":    inTheField,
 	"liars":    aboutTools,
 	"rosters":  aboutChanges,
+	"flood":    inTheOffice,
 	"mistakes": aboutMistakes,
 }
 

@@ -42,6 +42,8 @@ var All = map[string]Plan{
 	"liars":       {steps: (*Run).liars, Setup: record.Setup{Load: record.Busy, Liars: true}},
 	"upgrade":     {steps: (*Run).upgrade, Setup: record.Setup{Load: record.Busy, Field: true, Upgrade: true}},
 	"rosters":     {steps: (*Run).rosters, Setup: record.Setup{Load: record.Busy, Changes: true}},
+	"flood":       {steps: (*Run).flood, Setup: record.Setup{Load: record.Busy, Office: true}, HasTwins: true},
+	"restore":     {steps: (*Run).restore, Setup: record.Setup{Load: record.Busy, Office: true, Changes: true}},
 	"mistakes":    {steps: (*Run).mistakes, Setup: resting},
 }
 

@@ -3,6 +3,7 @@ package programs
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -39,18 +40,23 @@ func (p *Programs) writeRules() {
 		span := kit.If(logger.Take == "latest", `hold = "4s"`, `window = "10s"`)
 		add(logger.Name, []int{p.Sensor(logger.Name)}, logger.Kind, logger.Above, fmt.Sprintf("take = %q\n%s", logger.Take, span))
 	}
+	if p.Office {
+		add(record.PackerRule, []int{p.Sensor(record.PackerRule)}, proof.Level, record.FloodLevel, "")
+		// A light follower shows no readings. But this sum hovers about its threshold, so its documents depend on nearly all.
+		add("showers", []int{p.Sensor(record.PackerRule)}, proof.Rain, 370_000, "take = \"sum\"\nwindow = \"10s\"")
+	}
 	kit.Check(os.WriteFile(p.File("rules.toml"), []byte(text), 0o644))
 }
 
 // follow is the command of a follower whose state and alerts have this prefix.
 func (p *Programs) follow(prefix string, more ...string) *exec.Cmd {
-	arguments := []string{"follow", "--json", "--rules", "valley/rules.toml", "--state", p.File(prefix + "state"), "--alerts", p.File(prefix + "alerts")}
+	arguments := []string{"follow", "--rules", "valley/rules.toml", "--state", p.File(prefix + "state"), "--alerts", p.File(prefix + "alerts")}
 	return p.command(append(arguments, more...)...)
 }
 
 // runFollower keeps stopping the follower, and at last lets it reach the end of the honest readings.
 func (p *Programs) runFollower() {
-	dice, disk, options := p.Dice(9011), p.newDisk("follower", "alerts"), []string{"--bookmark", "valley/follower/bookmark"}
+	dice, disk, options := p.Dice(9011), p.newDisk("follower", "alerts"), []string{"--json", "--bookmark", "valley/follower/bookmark"}
 	switch {
 	case p.Field:
 		options = append(options, overMQTT...)
@@ -99,9 +105,31 @@ func (p *Programs) linger(ms int) {
 
 // runSteadyFollower has the other follower's rules, and is never stopped.
 func (p *Programs) runSteadyFollower() {
-	follower := p.launch(record.Steady, p.follow("steady-", "--node", "0"))
+	follower := p.launch(record.Steady, p.follow("steady-", "--json", "--node", "0"))
 	p.askGate(9075, record.SteadyGate, levelRules, "--state", "valley/steady-state")
 	follower.stop(syscall.SIGTERM)
+}
+
+// runGateFollower has the same rules too. It keeps being stopped and started at once, and at last reaches the end of the honest readings.
+func (p *Programs) runGateFollower(id int, kind, gate record.Kind, option string) {
+	dice, prefix := p.Dice(id), string(kind)+"-"
+	go p.askGate(id, gate, append(levelRules, record.PackerRule), "--state", p.File(prefix+"state"))
+	for isLast := false; !isLast; {
+		follower := p.launch(kind, p.follow(prefix, option, "--bookmark", p.File(prefix+"bookmark"), "--node", p.firstNode(dice)))
+		p.linger(1000 + dice.IntN(14000))
+		if isLast = p.isStopping.Load(); isLast {
+			kit.Await(p.Patience(30_000), 50, func() bool { return p.stateIndex(prefix) >= p.SavedEnd() })
+			kit.Sleep(2000) // Its documents and its export may follow its state.
+		}
+		follower.stop(kit.If(isLast, syscall.SIGTERM, kit.Pick(dice, syscall.SIGKILL, syscall.SIGTERM)))
+	}
+}
+
+func (p *Programs) stateIndex(prefix string) int64 {
+	var state struct{ Index int64 }
+	text, _ := os.ReadFile(p.File(prefix + "state"))
+	json.Unmarshal(text, &state)
+	return state.Index
 }
 
 func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...string) {
@@ -113,8 +141,9 @@ func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...s
 
 var (
 	identifier = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)</identifier>`)
+	marked     = regexp.MustCompile(`<headline>[^<]*\(not saved\)`)
 	// Two followers may prove the same readings under different seals.
-	resource = regexp.MustCompile(`(?s)<resource>.*</resource>`)
+	resource = regexp.MustCompile(`(?s)<resource>.*</resource>|<valueName>receipt</valueName>.*?</value>`)
 )
 
 func (p *Programs) documents(folder string) []string {
@@ -123,9 +152,13 @@ func (p *Programs) documents(folder string) []string {
 
 // recordDocuments notes each alert and all-clear that a follower has written, with the index that tipped its rule.
 func (p *Programs) recordDocuments() {
-	for follower, folder := range []string{"alerts", "steady-alerts"} {
-		for _, path := range p.documents(folder) {
+	for follower, kind := range record.Followers {
+		for _, path := range p.documents(kit.If(kind == record.Follower, "alerts", string(kind)+"-alerts")) {
 			text := kit.Must(os.ReadFile(path))
+			if bytes.Contains(text, []byte("notSaved")) {
+				p.recordUnsaved(follower, path, text)
+				continue
+			}
 			match := identifier.FindSubmatch(text)
 			if match == nil {
 				p.Record.Add(record.Event{Kind: record.Ended, Text: string(record.Follower), Code: 1, Failure: "a torn document, " + path})
@@ -140,4 +173,10 @@ func (p *Programs) recordDocuments() {
 			p.Record.Add(event)
 		}
 	}
+}
+
+func (p *Programs) recordUnsaved(follower int, path string, text []byte) {
+	kind := kit.If(bytes.Contains(text, []byte("AllClear")), record.UnsavedAllClear, record.UnsavedAlert)
+	verdict, _ := p.call(kind, "verify", "--rules", "valley/rules.toml", path)
+	p.Record.Add(record.Event{Kind: kind, Text: filepath.Base(path), Count: int64(follower), Code: verdict.Code, IsMarked: marked.Match(text)})
 }

@@ -24,6 +24,9 @@ type Programs struct {
 	*clients.Clients
 	*valley.Site
 
+	IsFlooded atomic.Bool  // the river at the packer
+	Archiving sync.RWMutex // Each copier holds it for reading, so a plan can keep them all stopped.
+
 	writers, readers sync.WaitGroup
 	isStopping       atomic.Bool
 	followed         atomic.Int64 // the index after the last that the follower printed
@@ -38,6 +41,9 @@ func (p *Programs) Start() {
 	}
 	if p.Field {
 		p.startField()
+	}
+	if p.Office {
+		p.startOffice()
 	}
 	p.writers.Go(p.runGauge)
 	p.readers.Go(p.runFollower)
@@ -72,9 +78,8 @@ func (p *Programs) Run(kind record.Kind, text string, arguments ...string) {
 func (p *Programs) outcome(kind record.Kind, text string, command *exec.Cmd) {
 	event := record.Event{Kind: kind, Text: text, From: record.Now()}
 	said, _ := command.CombinedOutput()
-	if event.Code = command.ProcessState.ExitCode(); kind == record.Checked || kind == record.Doubted {
-		event.Failure = string(said[:min(len(said), 999)])
-	}
+	event.Code, event.Failure = command.ProcessState.ExitCode(), string(said[:min(len(said), 999)])
+	event.IsMarked = strings.Contains(event.Failure, "(not saved)")
 	p.Record.Add(event)
 }
 
@@ -82,6 +87,7 @@ func (p *Programs) outcome(kind record.Kind, text string, command *exec.Cmd) {
 type job struct {
 	*exec.Cmd
 	isDoomed, isAwaited atomic.Bool
+	lines               atomic.Int64 // how many it has printed
 	ended               chan struct{}
 }
 
@@ -96,6 +102,7 @@ func (p *Programs) launch(kind record.Kind, command *exec.Cmd) *job {
 	var reading sync.WaitGroup
 	reading.Go(func() {
 		for line := range kit.Lines(lines) {
+			j.lines.Add(1)
 			event := record.Event{Kind: kind}
 			if json.Unmarshal(withRows(line), &event.Answer) != nil {
 				event.Answer, event.Text = nil, strings.TrimSpace(string(line))

@@ -37,10 +37,21 @@ func (p *Programs) call(kind record.Kind, arguments ...string) (record.Event, []
 	event, command := record.Event{Kind: kind, From: record.Now(), Answer: new(record.Answer)}, p.command(arguments...)
 	command.Stderr = &complaint
 	printed, err := command.Output()
-	if err != nil {
+	if event.Code = command.ProcessState.ExitCode(); err != nil {
 		event.Answer.Error = complaint.String() + err.Error()
 	}
 	return event, printed
+}
+
+// list runs a command that prints entries.
+func (p *Programs) list(kind record.Kind, arguments ...string) record.Event {
+	event, printed := p.call(kind, arguments...)
+	for line := range bytes.Lines(printed) {
+		var entry record.Outcome
+		json.Unmarshal(withRows(line), &entry.Inclusion)
+		event.Answer.Outcomes = append(event.Answer.Outcomes, entry)
+	}
+	return event
 }
 
 func (p *Programs) runSubmit() {
@@ -56,13 +67,7 @@ func (p *Programs) runSubmit() {
 
 func (p *Programs) runTail() {
 	for dice := p.Dice(9073); p.IsLoading(); kit.Sleep(dice.IntN(400)) {
-		event, printed := p.call(record.Tailed, "tail", "--once", "--json", "--node", p.aLiar(dice))
-		for line := range bytes.Lines(printed) {
-			var entry record.Outcome
-			json.Unmarshal(withRows(line), &entry.Inclusion)
-			event.Answer.Outcomes = append(event.Answer.Outcomes, entry)
-		}
-		p.Record.Add(event)
+		p.Record.Add(p.list(record.Tailed, "tail", "--once", "--json", "--node", p.aLiar(dice)))
 	}
 }
 
@@ -90,9 +95,11 @@ func (p *Programs) runPython() {
 // AuditAndVerify has `audit` pass the logs of the nodes with these ids, and `verify` pass true receipts and alerts but no false receipt.
 func (p *Programs) AuditAndVerify(dice *rand.Rand, nodes []int, asked int) {
 	p.Run(record.Checked, "audit", "audit", "--node", strings.Trim(strings.ReplaceAll(fmt.Sprint(nodes), " ", ","), "[]"))
-	for documents, i := p.documents("alerts"), 0; len(documents) > 0 && i < 3; i++ {
-		path := kit.Pick(dice, documents...)
-		p.Run(record.Checked, "verify "+path, "verify", "--node", fmt.Sprint(nodes[0]), "--rules", "valley/rules.toml", path)
+	for _, folder := range []string{"alerts", "light-alerts"} {
+		for documents, i := p.documents(folder), 0; len(documents) > 0 && i < 3; i++ {
+			path := kit.Pick(dice, documents...)
+			p.Run(record.Checked, "verify "+path, "verify", "--node", fmt.Sprint(nodes[0]), "--rules", "valley/rules.toml", path)
+		}
 	}
 	for i := range 12 {
 		answer, _ := p.Ask(asked, record.Receipt, fmt.Sprint("/v1/receipts/", 1+dice.IntN(9)))

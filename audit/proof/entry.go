@@ -83,6 +83,9 @@ func (e Entry) Key() uint64 {
 // TimeMs is when a reading was taken, by its sensor's clock.
 func (e Entry) TimeMs() int64 { return int64(little.Uint64(e.at(13))) }
 
+// Measurements is how many a reading has.
+func (e Entry) Measurements() int { return int(e.at(21)[0]) }
+
 // Value is that of a reading's first measurement.
 func (e Entry) Value() int32 { return int32(little.Uint32(e.at(24))) }
 

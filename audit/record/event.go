@@ -106,6 +106,24 @@ const (
 	Doubted      Kind = "doubted"       // the same, for something false
 )
 
+// The same, of the programs that an office adds.
+const (
+	Written         Kind = "written"           // the packer's logger wrote Value, dated Count
+	Packer          Kind = "packer"            // a receipt that its gauge printed
+	Light           Kind = "light"             // the follower with --light, which prints nothing
+	LightGate       Kind = "light gate"        // its gate's exit code for the rule Text
+	Unsealed        Kind = "unsealed"          // the follower with --unsealed, which prints nothing
+	UnsealedGate    Kind = "unsealed gate"     // its gate's exit code for the rule Text
+	UnsavedAlert    Kind = "unsaved alert"     // a document of the follower Count that cites readings which are not saved, with the Code of `verify`
+	UnsavedAllClear Kind = "unsaved all-clear" // the same
+	History         Kind = "history"           // with Inquiry and Code
+	Evidence        Kind = "evidence"          // the same, as `verify` printed it
+	FalseEvidence   Kind = "false evidence"    // the Code of `verify` for a file with the forgery Text
+	Copier          Kind = "copier"            // a line of `archive copy`
+	Archived        Kind = "archived"          // the Code of the archive's last copy, or of its audit
+	Exported        Kind = "exported"          // what `archive export` printed
+)
+
 // Earlier marks the start of the program that an upgrade begins with.
 const Earlier = "earlier"
 
@@ -125,6 +143,7 @@ type Event struct {
 	Value    int64   `json:",omitzero"`
 	Count    int64   `json:",omitzero"`
 	Bytes    []byte  `json:",omitzero"`
+	IsMarked bool    `json:",omitzero"` // a gate or a headline said "(not saved)"
 
 	Path     string        `json:",omitzero"`
 	Sent     []proof.Entry `json:",omitzero"`
@@ -140,6 +159,7 @@ type Event struct {
 	Setup   *Setup   `json:",omitzero"`
 	Stage   *Stage   `json:",omitzero"`
 	Weather *Weather `json:",omitzero"`
+	Inquiry *Inquiry `json:",omitzero"`
 	Usage   *Usage   `json:",omitzero"`
 }
 

@@ -11,6 +11,12 @@ const FloodLevel = 3000
 // LevelRules are each river gauge alone, and any two of the three.
 var LevelRules = map[string][]int{"r0": {0}, "r1": {1}, "r2": {2}, "two": {0, 1, 2}}
 
+// PackerRule names the gauge that packs its backlogs, and the rule on its level.
+const PackerRule = "packer"
+
+// Followers are those that write documents, in the order by which events count them.
+var Followers = []Kind{Follower, Steady, Light, Unsealed}
+
 // Logger has a sensor and a rule of its own, and measures twice a second. Its values are in thousandths.
 type Logger struct {
 	Name, Take string

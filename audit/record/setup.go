@@ -47,6 +47,7 @@ type Setup struct {
 	Watched  bool // readers that call no round ask all the time, though the valley rests
 	Field    bool // there are loggers and brokers
 	Liars    bool // f nodes have fronts that lie to the project's programs
+	Office   bool // there are packs, light and unsealed followers, histories and an archive
 	Changes  bool // the roster changes
 	Upgrade  bool // the run begins with an earlier program
 	Forks    bool // there are more than f twins, and the log must fork
@@ -97,6 +98,9 @@ func (s *Setup) named() (names []string) {
 	if s.Changes {
 		names = append(names, "stolen")
 	}
+	if s.Office {
+		names = append(names, PackerRule)
+	}
 	return append(names, kit.If(s.Liars, Tools, nil)...)
 }
 
@@ -110,6 +114,6 @@ func (s *Setup) Sensor(name string) int {
 
 // SignsUnseen says whether one of the project's programs signs for the sensor, so that the record lacks its entries.
 func (s *Setup) SignsUnseen(sensor int) bool {
-	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Liars, len(Tools), 0)
+	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Office, 1, 0) + kit.If(s.Liars, len(Tools), 0)
 	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()
 }

@@ -41,6 +41,10 @@ func (v *Valley) Seat(p int) int {
 // Propose runs these commands of `tidewatch roster`, and has two holders sign the change.
 func (v *Valley) Propose(commands ...string) {
 	kit.Sh("rm -f %s/change.toml", v.office())
+	v.amend(commands...)
+}
+
+func (v *Valley) amend(commands ...string) {
 	for _, command := range append(commands, "sign --key a.key --yes", "sign --key c.key --yes") {
 		kit.Sh("cd %s; '%s' roster %s", v.office(), v.Program, command)
 	}
@@ -59,15 +63,19 @@ func (v *Valley) TryToApply() record.Event {
 func (v *Valley) Apply(joiners, leavers []int) bool {
 	v.Note(record.Outside, "", leavers...)
 	event := v.TryToApply()
-	text := string(kit.Must(os.ReadFile(v.office() + "/roster.toml")))
-	v.newest = kit.Must(proof.ParseRoster(text))
+	v.readRoster()
 	event.Value = int64(v.newest.Epoch)
 	v.Record.Add(event)
-	v.Record.Add(record.Event{Kind: record.Roster, Text: text})
 	v.Note(record.Inside, "", joiners...)
 	members := kit.Without(slices.Concat(v.Members(), joiners), leavers...)
 	v.members.Store(&members)
 	return event.Code == 0
+}
+
+func (v *Valley) readRoster() {
+	text := string(kit.Must(os.ReadFile(v.office() + "/roster.toml")))
+	v.newest = kit.Must(proof.ParseRoster(text))
+	v.Record.Add(record.Event{Kind: record.Roster, Text: text})
 }
 
 // HandOutRoster replaces the programs' copy with the newest.
@@ -92,4 +100,17 @@ func (v *Valley) NewKeys(count int) (keys []ed25519.PrivateKey) {
 		v.keysMade++
 	}
 	return keys
+}
+
+// Restore follows "Every disk is lost" in docs/archives.md, with the keys of these nodes.
+func (v *Valley) Restore(nodes []int) {
+	kit.Sh("cd %s; rm -f change.toml; '%s' restore propose --roster roster.toml %s", v.office(), v.Program, v.Archive())
+	v.amend()
+	for _, node := range nodes {
+		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s > vote-%d.json", v.office(), v.Program, v.Home(node), v.Archive(), node)
+	}
+	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
+	v.readRoster()
+	v.Note(record.Sound, "", nodes...)
+	v.HandOutRoster()
 }

@@ -33,6 +33,9 @@ func (s *Site) Tool(command string) string {
 // File is a path among the valley's keys and data, none of which outlive the run.
 func (s *Site) File(name string) string { return filepath.Join(s.Folder, "valley", name) }
 
+// Archive is the folder of the log's archive.
+func (s *Site) Archive() string { return s.File("archive") }
+
 // Messages is the file that keeps what a program says.
 func (s *Site) Messages(name string) string { return filepath.Join(s.Folder, name+".log") }
 

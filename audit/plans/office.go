@@ -1,0 +1,45 @@
+package plans
+
+import "tidewatch/audit/kit"
+
+// flood has a flood come and go behind a backlog, while there is no quorum. A second backlog meets loss, twins and a blackout.
+func (r *Run) flood() {
+	r.stage("calm", timely, 12000, nothing)
+	r.stage("20% loss, f authors wiped", timely, 5000, func() { r.SetWeather(lossy); r.SwapDisks(r.victims(r.f), empty); r.mended() })
+	r.stage("splitting", free, 1000, func() { r.SetWeather(weather{Side: r.victims(r.Size / 2), Cut: true}) })
+	r.stage("split in halves, and a flood", outage, 0, func() {
+		kit.Sleep(10000)
+		r.programs.IsFlooded.Store(true)
+		kit.Sleep(10000)
+		r.programs.IsFlooded.Store(false)
+		kit.Sleep(15000)
+	})
+	r.stage("healed, 20% loss", resumes, 5000, func() { r.SetWeather(lossy) })
+	r.stage("after the split", timely, 10000, r.mended)
+	r.stage("f twins", timely, 8000, func() { r.Clone(r.victims(r.f)...); r.SetWeather(weather{Loss: 20, Mixed: true}) })
+	hit := r.victims(r.f + 1)
+	r.stage("killing", free, 1000, func() { r.Kill(hit...) })
+	r.stage("f + 1 killed", outage, 15000, nothing)
+	r.stage("they return for a moment", free, 500+r.below(2000), func() { r.Start(hit...) })
+	r.blackout("blackout", weather{Side: r.victims(r.f)}, 1)
+}
+
+// restore loses every disk under load. The archive is level by then, so every receipt must still hold.
+func (r *Run) restore() {
+	r.stage("20% loss", timely, 15000, func() { r.SetWeather(lossy) })
+	r.stage("all go deaf", free, 3000, func() { r.SetWeather(weather{Deaf: r.all}) })
+	r.awaitFor(90_000, 0, "a level archive", 500, func() bool { return r.programs.ArchiveSize() >= r.load.Shown() })
+	r.stage("every disk lost, and restored", free, 0, func() {
+		r.programs.Archiving.Lock()
+		defer r.programs.Archiving.Unlock()
+		r.Kill(r.all...)
+		r.SetWeather(fair)
+		r.Spoil(empty, r.all...)
+		r.Restore(r.some(r.Quorum(), r.all))
+		r.Start(r.all...)
+		r.mended()
+	})
+	r.stage("the backlogs drain", free, 10000, nothing)
+	r.stage("all ask for old receipts", timely, 10000, r.load.AskAgain)
+	r.blackout("blackout", fair, 1)
+}

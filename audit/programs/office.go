@@ -1,0 +1,108 @@
+package programs
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/record"
+)
+
+// startOffice runs what a flood authority has beside its gates. The earlier program has none of it.
+func (p *Programs) startOffice() {
+	upgraded := func(work func()) func() {
+		return func() {
+			for p.ToolsAreEarlier.Load() && p.IsLoading() {
+				kit.Sleep(100)
+			}
+			work()
+		}
+	}
+	p.writers.Go(upgraded(p.runPacker))
+	p.writers.Go(upgraded(p.inquire))
+	p.writers.Go(upgraded(p.keepArchive))
+	p.readers.Go(upgraded(func() { p.runGateFollower(9081, record.Light, record.LightGate, "--light") }))
+	p.readers.Go(upgraded(func() { p.runGateFollower(9082, record.Unsealed, record.UnsealedGate, "--unsealed") }))
+}
+
+func date(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// firstNode is a liar, if there are any.
+func (p *Programs) firstNode(dice *rand.Rand) string {
+	return fmt.Sprint(kit.Pick(dice, kit.If(p.Liars, p.Fronted(), p.Nodes())...))
+}
+
+// inquire keeps asking for histories and evidence. Half of the spans end on multiples of 5 s, where log times and dates lie.
+func (p *Programs) inquire() {
+	began := int64(p.Record.Events()[0].At)
+	for dice := p.Dice(9083); p.IsLoading(); kit.Sleep(dice.IntN(1000)) {
+		step := kit.Pick[int64](dice, 1, 5000)
+		q := &record.Inquiry{ByLogTime: dice.IntN(2) == 0, SinceMs: (began + dice.Int64N(int64(record.Now())-began)) / step * step}
+		q.Sensor = kit.Pick(dice, 0, record.SpooledSensor, record.FirstCheat, p.Sensor(record.PackerRule), p.Sensor(record.PackerRule))
+		q.UntilMs = q.SinceMs + (5000+dice.Int64N(40000))/step*step
+		question := []string{fmt.Sprint(q.Sensor), "--node", p.firstNode(dice), "--clock", kit.If(q.ByLogTime, "log", "gauge"), "--since", date(q.SinceMs), "--until", date(q.UntilMs)}
+
+		kind := kit.Pick(dice, record.History, record.Evidence)
+		event, printed := p.call(kind, append(kit.If(kind == record.History, []string{"history", "--json"}, []string{"evidence"}), question...)...)
+		if kind == record.Evidence && len(printed) > 0 {
+			p.forgeEvidence(dice, printed)
+			verify := p.command("verify", "--json", "--offline")
+			verify.Stdin = bytes.NewReader(printed)
+			printed, _ = verify.Output()
+		}
+		json.Unmarshal(withRows(printed), q)
+		event.Inquiry, event.Failure, event.Answer = q, event.Answer.Error, nil
+		p.Record.Add(event)
+	}
+}
+
+var entryInEvidence = regexp.MustCompile(`\{\s*"index":\s*\d+,\s*"time":\s*\d+,\s*"entry":\s*"\w+"\s*\},`)
+
+// forgeEvidence leaves one entry out, repeats it, or changes its index, its time or its bytes.
+func (p *Programs) forgeEvidence(dice *rand.Rand, text []byte) {
+	places := entryInEvidence.FindAllIndex(text, -1)
+	if places == nil {
+		return
+	}
+	place := kit.Pick(dice, places...)
+	entry := text[place[0]:place[1]]
+	changed := bytes.Clone(entry)
+	kit.ChangeDigit(dice, changed)
+	forged := kit.Pick(dice, nil, slices.Concat(entry, entry), changed)
+	verify := p.command("verify", "--offline")
+	verify.Stdin = bytes.NewReader(slices.Concat(text[:place[0]], forged, text[place[1]:]))
+	p.outcome(record.FalseEvidence, fmt.Sprintf("%s for %s", forged, entry), verify)
+}
+
+// keepArchive has two copiers write to one archive, and keeps killing them. At last it has the archive audited and exported.
+func (p *Programs) keepArchive() {
+	kit.Each([]int{9084, 9085}, func(id int) {
+		for dice := p.Dice(id); p.IsLoading(); {
+			p.Archiving.RLock()
+			copier := p.launch(record.Copier, p.command("archive", "copy", "--every", "1s", "--segment-entries", "512", "--node", p.firstNode(dice), p.Archive()))
+			kit.Sleep(dice.IntN(kit.Pick(dice, 300, 6000)))
+			copier.stop(syscall.SIGKILL)
+			p.Archiving.RUnlock()
+		}
+	})
+	from := record.Now()
+	p.Run(record.Archived, "copy", "archive", "copy", "--once", p.Archive())
+	p.Run(record.Archived, "audit", "audit", p.Archive())
+	event := p.list(record.Exported, "archive", "export", "--format", "json", p.Archive())
+	event.From = from
+	p.Record.Add(event)
+}
+
+// ArchiveSize is how many entries the archive says that it has.
+func (p *Programs) ArchiveSize() int64 {
+	var shown struct{ Entries int64 }
+	printed, _ := p.command("archive", "show", "--json", p.Archive()).Output()
+	json.Unmarshal(printed, &shown)
+	return shown.Entries
+}
