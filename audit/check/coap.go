@@ -213,8 +213,16 @@ func (j *judge) checkSecondAnswers() {
 	for _, e := range j.all(record.Stray) {
 		reply, _ := coap.Decode(e.Bytes)
 		if first := answered[string(reply.Token)]; first != nil {
-			hadWaited := first.At-first.From > coapWaitMs-100 && j.isUndisturbed(first, 3500) && reply.Code == 204
+			hadWaited := wasLeftWaiting(first) && j.isUndisturbed(first, 3500) && reply.Code == 204
 			j.expect(CoapOnce, first.Coap.Copies == 2 && !hadWaited, first, "a second answer")
 		}
 	}
+}
+
+// wasLeftWaiting goes by what the node said: it acknowledged both copies, or it gave its word and no receipt after the wait.
+// A late receipt shows nothing, since the request may have lain in the socket.
+func wasLeftWaiting(e *event) bool {
+	_, reply := e.Coap.Messages()
+	isReceipt := reply.Word() == coap.Proof || reply.Word() == coap.OtherProof
+	return len(e.Coap.Replies) > 2 || reply.Code == 204 && !isReceipt && e.At-e.From > coapWaitMs-100
 }

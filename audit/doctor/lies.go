@@ -184,6 +184,12 @@ var aboutCoap = []lie{
 	})},
 	{check.CoapNoMore, "an unproved address gets 200 bytes", last(aired(record.Replay, 401), replies(401, strings.Repeat("x", 200)))},
 	{check.CoapOnce, "single requests get two answers", every(func(e *event) bool { return e.Coap != nil && e.Coap.Copies == 2 }, func(e *event) { e.Coap.Copies = 1 })},
+	{check.CoapOnce, "a copy that was acknowledged gets a receipt too", func(events []event) []event {
+		second := event{Kind: record.Stray}
+		wereBothAcknowledged := both(proved(record.Submit), func(e *event) bool { return len(e.Coap.Replies) > 2 })
+		events = first(wereBothAcknowledged, func(e *event) { second.Bytes = e.Coap.Replies[2] })(events)
+		return added(second)(events)
+	}},
 	{check.Coap403, "a forgery is passed over as logged", last(aired(record.Forgery, 412), replies(204, coapLogged))},
 }
 
