@@ -9,10 +9,10 @@ import (
 )
 
 // compareDocuments wants a follower to have the full one's documents, word for word, and no others that it calls saved.
-// A rule's last all-clear waits for log time, so either may still lack that.
+// A rule's last all-clear waits for log time, so either may still lack that. The earlier program worded its documents otherwise.
 func (j *judge) compareDocuments(check Check, follower record.Kind) {
-	end := j.savedEnd()
-	documents := kit.Filter(j.documentsOf(record.Follower, follower), func(e *event) bool { return e.Value < end })
+	start, end := j.savedBy(j.upgradedAt(string(record.Follower))), j.savedEnd()
+	documents := kit.Filter(j.documentsOf(record.Follower, follower), func(e *event) bool { return start <= e.Value && e.Value < end })
 	for _, own := range documents {
 		isLast := !slices.ContainsFunc(documents, func(d *event) bool { return d.Text == own.Text && d.Value > own.Value })
 		isShared := slices.ContainsFunc(documents, func(d *event) bool { return d.Count != own.Count && bytes.Equal(d.Bytes, own.Bytes) })
