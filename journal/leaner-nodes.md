@@ -18,6 +18,9 @@ Above 128 nodes a seal takes two more hops, and the pace took that for overwork.
 **We expected cheaper pairings to shorten the wait, and the median stayed at 405 ms.** The pace is what moves it, so the default is now 160 ms from 256 nodes on.
 That buys 9 ms of p99 for each ms/s. [Longer rests](calm-round-at-full-size.md#the-cause) sell one back for 3 to 6 ms, so at 1,000 nodes the rest is now 3 ms.
 
+**One later run did not bear that out.** With both changes and other work, on other machines and with no 0.1.0 beside it, `valley` took 683 ms, 598 in calm seconds, and 72.2 ms/s. Its first second took 550 ms, and its peak was 44.9 MB.
+Before the kill the median was about 370 ms, but from the fifth second the p99 rose from about 510 ms to 600. We have not traced that. The longer rest, less parity and a second sync all came together, and should be run apart.
+
 ## Memory
 
 The peak came in nodes that had restarted. Checkpoints [are further apart](checkpoint-spacing.md) than in 0.1.0, and a replay held each entry in its vertex, its shards, the tail and the log at once.

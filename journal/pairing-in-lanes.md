@@ -38,7 +38,7 @@ Whatever the lanes refuse is tried again by `blst`, so only a wrong acceptance m
 
 - One test compares the whole value with `blst`'s on 256 false claims. It found our only slip, a missing conjugation, which changed no verdict.
 - One takes limbs and sums to their stated limits, against big integers.
-- The fuzz targets `pairings` and `votes` run each backend alone.
+- The fuzz targets `pairings` and `votes` run each backend alone. Two minutes each, 93,000 and 574,000 inputs, found no difference. That is a short search.
 - A test can run only what its CPU has. Nobody from outside has reviewed the code.
 
 ## What is left
