@@ -57,9 +57,7 @@ impl Lookout {
         let kept = file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
         let (highs, (sender, found), mut tasks) =
             (watch::Sender::new(kept.unwrap_or_default()), mpsc::channel(1), JoinSet::new());
-        let gauges = BTreeSet::from_iter(outputs.rules().iter().flat_map(|rule| rule.gauges.keys().copied()));
-        let (reader, gauges) = (outputs.reader.clone(), Vec::from_iter(gauges));
-        tasks.spawn(async move { reader.listen_ahead(&gauges, sender).await });
+        tasks.spawn(listen(outputs.clone(), sender));
         if let Some(file) = file {
             tasks.spawn(keep(outputs.clone(), file, highs.subscribe()));
         }
@@ -170,6 +168,21 @@ impl Lookout {
                 self.told.extend(date.map(|date| (key, date)));
             }
         }
+    }
+}
+
+/// It begins again with each roster, since a rule over all gauges takes in those that are enrolled.
+async fn listen(outputs: Arc<Outputs>, found: mpsc::Sender<Vec<Unsealed>>) {
+    loop {
+        let params = outputs.reader.roster().params();
+        let is_watched = |sensor: &SensorId| outputs.rules().iter().any(|rule| rule.watches(*sensor));
+        let gauges = Vec::from_iter((0..params.sensors as u32).map(SensorId).filter(is_watched));
+        let change = async {
+            while outputs.reader.roster().params().epoch == params.epoch {
+                tokio::time::sleep(super::BEAT).await;
+            }
+        };
+        tokio::select! { () = outputs.reader.listen_ahead(&gauges, found.clone()) => {}, () = change => {} }
     }
 }
 
