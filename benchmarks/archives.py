@@ -130,6 +130,8 @@ def main() -> None:
         bench.timed("copy from nodes", entries, "archive copy --once south")
         digest = bench.timed("tail from disks", entries, "tail --from 0 --once --format csv")
         assert digest == exported
+        question = "history 7 --since 3d --format csv"
+        answer = bench.timed("history from disks", 0, question)
 
         for port, name in enumerate(["north", "south"], options.port + 4):
             part = bench.run(f"keygen archive --key {name}.key --name {name} --http http://127.0.0.1:{port}")
@@ -151,6 +153,8 @@ def main() -> None:
             return soak(bench, options.soak)
         for node in range(3):
             bench.wait(node, lambda status: status["retention"]["floor"] >= floor * 0.9)
+        for _ in range(3):
+            assert answer == bench.timed("history from archives", 0, question)
         assert digest == bench.timed("tail from archives", entries, "tail --from 0 --once --format csv")
         for share in 0.1, 0.3, 0.6:
             bench.timed("an archived receipt", 0, f"receipt --wait 0s {int(share * floor)}")

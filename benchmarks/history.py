@@ -5,8 +5,9 @@
     benchmarks/history.py target/release FOLDER --hours 24
     benchmarks/history.py target/release --readers 64
 
-A day takes 17 GB, and FOLDER is used again if it is there. It needs the Python package. With --readers it gives the
-wait of 2,000 readings a second instead, without and then with so many connections that search without pause.
+A day takes 17 GB, and FOLDER is used again if it is there. It needs the Python package.
+With --readers it gives the wait of 2,000 readings a second instead, without and then with so many
+connections that search without pause.
 """
 
 import argparse

@@ -35,6 +35,8 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [checkpoint-spacing](checkpoint-spacing.md) | How often should a node write every sensor's state, and what does a restart then cost? |
 | [opening-old-journals](opening-old-journals.md) | How does a round that an old release left open get finished by a new one? |
 | [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
+| [history](history.md) | How is one gauge's night proved whole, without reading the log or adding an index? |
+| [unsealed-alerts](unsealed-alerts.md) | How does a siren that is cut off hear of a flood that nothing can save? |
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
 
