@@ -63,15 +63,16 @@ What works is simpler: **unpacking is always safe,** since each number stands fo
 
 ## Results
 
-These are seconds from the restart of the dead half of 16 nodes to the last receipt of 1.2 million readings. The backlog was gathered in half a minute, by `benchmarks/quick-*.toml`.
+These are seconds from the restart of the dead half of 16 nodes to the last receipt of 1.2 million readings. But for the last row, the backlog was gathered in half a minute, by `benchmarks/quick-*.toml`.
 
 | | 50 Mbit/s, 15% loss | 10 Mbit/s, 10% loss in bursts |
 |---|--:|--:|
 | Simulated, each reading signed alone | 40.6 | not run |
 | Simulated, with packs | 8.6 | not run |
 | Real processes on an idle machine of 32 cores, three seeds | 9.6, 8.5, 8.5 | 25.2, 24.6, 27.2 |
+| The same after a true outage of 8 minutes, at a period of 1.6 s and with hot gauges, once | 9.5 | 26.2 |
 
-The first 2 to 3 s of each pass before any receipt. No node held over 93 MB. With 16 nodes and all gauges on four crowded cores, a true ten minutes took 21.6 s.
+The first 2 to 3 s of each pass before any receipt. The scenario splits its 10 s into 3 for that and 7 for the rest, and the runs of 9.5 and 9.6 s missed the second limit by 0.4 s. No node held over 93 MB. With 16 nodes and all gauges on four crowded cores, a true ten minutes took 21.6 s.
 
 The first quick runs had a tail of a minute. They kept the 20 hot gauges, whose 3,000 readings in half a minute are ten times their allowance. Without those gauges the tail was gone.
 
