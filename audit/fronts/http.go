@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tidewatch/audit/kit"
@@ -31,6 +32,8 @@ func (f *front) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case how == babbles:
 		babble(dice, w, request)
 		return
+	case (how == borrows || how == invents) && dice.IntN(2) == 0 && f.misreads(dice, request):
+		f.note(how, "by misreading "+subject)
 	case subject == "nonces":
 		lie = f.falseFreshness(dice, how, request)
 	case subject == "sensors":
@@ -43,6 +46,29 @@ func (f *front) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	} else {
 		f.relay(dice, w, request, body)
 	}
+}
+
+// misreads changes a question before the node gets it. The answer is then sound in any format, and leaves out a sensor's
+// entries or the first ones, or proves another nonce.
+func (f *front) misreads(dice *rand.Rand, request *http.Request) bool {
+	query := request.URL.Query()
+	names := kit.Filter([]string{"sensors", "from", "nonce"}, query.Has)
+	if names == nil {
+		return false
+	}
+	switch name := kit.Pick(dice, names...); name {
+	case "sensors":
+		ids := strings.Split(query.Get(name), ",")
+		ids[len(ids)-1] = fmt.Sprint(record.Loner)
+		query.Set(name, strings.Join(ids, ","))
+	case "from":
+		from, _ := strconv.Atoi(query.Get(name))
+		query.Set(kit.If(query.Has("sensors"), "start", name), fmt.Sprint(from+1+dice.IntN(100)))
+	case "nonce":
+		query.Set(name, fmt.Sprintf("%064x", dice.Uint64()))
+	}
+	request.URL.RawQuery = query.Encode()
+	return true
 }
 
 // remember keeps a true answer, if one came, and gives any of those so far, or nil.
