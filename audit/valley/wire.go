@@ -118,6 +118,17 @@ func (v *Valley) Reflect(stir func()) {
 	defer unix.Close(tap)
 	buffer, node := make([]byte, 2000), kit.Must(net.ResolveUDPAddr("udp4", v.UDP(0)))
 	event := record.Event{Kind: record.Reflected}
+	var listening sync.WaitGroup
+	listening.Go(func() {
+		for answer := make([]byte, 2000); ; {
+			size, err := stranger.Read(answer)
+			if err != nil {
+				return
+			}
+			event.Count += int64(size)
+			v.Record.Add(record.Event{Kind: record.Remark, Text: fmt.Sprintf("answers of %d bytes to a stranger", size)})
+		}
+	})
 	for end := record.Now() + 4000; record.Now() < end; kit.Sleep(2) {
 		stir()
 		if size, _, err := unix.Recvfrom(tap, buffer, unix.MSG_DONTWAIT); err == nil && frame(buffer).receiver() == 0 {
@@ -125,7 +136,6 @@ func (v *Valley) Reflect(stir func()) {
 		}
 	}
 	stranger.SetReadDeadline(time.Now().Add(time.Second))
-	answered, _ := stranger.Read(buffer)
-	event.Count = int64(answered)
+	listening.Wait()
 	v.Record.Add(event)
 }
