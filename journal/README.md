@@ -22,6 +22,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [laggards](laggards.md) | Why did a node that fell behind on a narrow link never come back, and what brings it back now? |
 | [spare-work](spare-work.md) | Which work does an overloaded node leave out, and which cures for a flood did not help? |
 | [bytes-in-trouble](bytes-in-trouble.md) | Where did the bytes go on full links and in a flood, and which were needless? |
+| [floods-and-false-verdicts](floods-and-false-verdicts.md) | How does a gauge tell a slow valley from a lying node, and what else made work in a flood and on thin links? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [packs](packs.md) | How does ten minutes' backlog drain in seconds, and why is a pack no longer than a reading? |
