@@ -138,6 +138,9 @@ class Race:
                     else:
                         self._forecasts.pop(node, None)
                         self._others.append(node)
+                        # A helper that has failed holds no copy.
+                        self._copies -= node != own
+                        self._takers.discard(node)
                     if node == own and not (isinstance(failure, Waiting) and time.monotonic() < deadline):
                         raise
                 else:
