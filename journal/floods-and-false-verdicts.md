@@ -79,6 +79,14 @@ Seeds of one row differ by up to 2 s, so only the whole is a clear gain. The 80%
 | Telling nodes their links' true rate | 6.1 s against 7.2. So the high estimate was not the main cause |
 | Patience with a full lane in any busy valley (`01ea0d35`) | No better, and it lets a liar keep a queue in its lane, which a test forbids |
 
+## The result
+
+On 1,000 real nodes `moving-flood` had [a p99 of 2.8 s](../benchmarks/reports/24300814-moving-flood.json), and a node sent 849 kB/s for 1,029. A second run took 2.7 s. That commit also has cheaper nodes and other rules for authors, and ran on other machines than the 7.9 s.
+`thin-surge` took 2.0 s at most in four new simulated seeds. It was not run on real nodes, and nor were the curves of overload. **`storm` took 6.2 s,** and 11.4 s to be seen, which we have not traced.
+
+The change dealt the seeds anew, and `far-ouster` then missed in its test. It missed one seed in 60 with and without the change. The cause was in the election, and was mended there.
+`flapping` missed in 13 seeds of 61, against 9 of 62 before, with the same median. At that rate its test of five seeds fails in about one deal of 20, and did in one that also had other rules for authors.
+
 ## What is left
 
 - A calm node still sends about 380 kB/s, against an aim of 280. The entries are 152 kB/s. At a yield of 0.79, with headers and relays and no margin at all, that makes about 220, and votes take 57.
