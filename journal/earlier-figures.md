@@ -7,7 +7,7 @@ In every report here, every reading was saved, and no log was forked or held a f
 ## What the bug fixes cost
 
 `01c2cc0` and `edfd33b8`, which has all but the last few of [the fixes](README.md#bugs), ran in turn, three times each, on one otherwise idle machine of 32 cores. Each run was a whole scenario with seed 1,
-on 100 real nodes with 4,000 gauges, and all twelve passed. [The operator's guide](../docs/operating.md#what-the-fixes-since-01c2cc0-cost) lists every kind of cost.
+on 100 real nodes with 4,000 gauges, and all twelve passed. [The tables below](#what-an-operator-met) list every kind of cost.
 
 | | `valley`, before | After | `survivors`, before | After |
 |---|--:|--:|--:|--:|
@@ -33,6 +33,51 @@ It writes 46% more, since [each batch of its journal is written twice](bug-n14-r
 | It writes, in kB/s | 412 / 398 / 398 | 579 / 574 / 575 |
 
 Each missed the 3 s in its first run. In that of `01c2cc0` the virtual machine waited 97 core-seconds for its host's processors, against 3 to 7 in the other five. Every reading was saved in all six.
+
+### What an operator met
+
+These compare 0.1.0 with `01c2cc0`. Each link leads to the bug's own file.
+
+| Time | What it cost |
+|---|---|
+| Saving a reading | On 100 nodes the waits are as they were, and a node takes 10 to 13% more processor time |
+| A change of author | It can begin up to 1 s later, if no peer answers quickly ([T3](bug-t3-links-turn-slow.md#what-it-cost)) |
+| A restart | A node is `healthy` up to three rounds later, which is up to 5 s in a quiet valley ([S3](bug-s3-m1-healthy-too-soon.md#what-it-cost)). A stop takes a checkpoint, and the way out of lost journals 3 s more |
+| A last number, a 404, the log's end and `/readyz` | Each [waits for a round](../docs/freshness.md#what-it-costs) |
+| The status and the metrics of a quiet valley | They wait for one more sync, and a node that is asked about syncs up to once a second ([K10](bug-k10-margin-too-high.md#a-disk-that-hangs-while-the-valley-rests)) |
+| A gauge's storing | Each batch is written twice, and takes several more syncs before it is sent. A lone reading takes about five in all. One is for its draft, which adds 192 bytes of writing and took 0.8 ms on a virtual disk. A disk counts as full about a page earlier ([G20](bug-g20-kill-in-the-middle-of-a-write.md#what-it-cost), [O18](bug-o18-spool-cut-short.md#what-it-cost), [G6](bug-g6-k2-mqtt-twice.md#what-it-cost), [G7](bug-g7-full-disk.md#what-it-cost)) |
+
+| Bytes | What it cost |
+|---|---|
+| A node's disk | Its journal is written twice, so the store writes 3.24 bytes for each that it logs, where it wrote 2.18. The log is no larger ([N14](bug-n14-rot-in-the-last-batch.md#what-it-cost)) |
+| A node's link | In fair weather it is as it was. On round trips of 300 ms a node of a small valley sends 72 kB/s, where it sent 47 ([T5](bug-t5-long-round-trips.md#what-it-cost)). A quiet valley whose `/readyz` or metrics are polled seals every 4 s, and not every 20 s ([K7](bug-k7-ready-in-an-outage.md#what-it-cost)) |
+| A follower's link | It asks 84 of 100 nodes, where it asked about 23. Among 1,000 that comes to 5.9 Mbit/s by arithmetic, where it was 0.22, and a connection at most nodes ([A1](bug-a1-late-seals.md#what-it-cost)) |
+| A follower's memory and disk | Its rules remember readings, which takes [memory and a file beside the bookmark](../docs/alerts.md#restarts) ([A3](bug-a3-a7-k3-history-sent-again.md#what-it-cost)) |
+| A gauge's disk | A spool takes up to 4 MiB in advance, and skipped rows up to a quarter of the free room. What a spool has in `/dev/shm` when it is moved stays there until the next boot ([G7](bug-g7-full-disk.md#what-it-cost), [G15](bug-g15-unknown-header.md#what-it-cost)) |
+| A radio link | A reading takes a few percent more on a usual link, and up to four fifths more on a slow one ([K4](bug-k4-covered-readings.md#what-it-cost), [G32](bug-g32-slow-radio-links.md#what-it-cost)). A `receipt_interval` [takes more still](../docs/coap.md#what-it-costs) |
+
+| Availability | What it cost |
+|---|---|
+| The upgrade | The valley stops until a quorum runs the new program ([K8](bug-k8-upgrades.md#what-it-cost)) |
+| Reading in an outage | A node that cannot reach a quorum answers 503 about the log's end, unless the client sends `max-stale`. One that is 5 s behind turns all clients away ([N1](bug-n1-behind-and-healthy.md#what-it-cost)) |
+| Followers, `submit`, `tail --once` and a new spool | They need a quorum within their own reach, where above 24 nodes a sample was enough ([K6](bug-k6-old-end-of-the-log.md#what-it-cost)) |
+| A failing disk | A node stops after a read, write or sync has hung for five minutes. One whose journal has a sector that stays unreadable stays down until you [copy its folder](../docs/operating.md#when-a-disk-fails) ([O3](bug-o3-hung-reads.md#what-it-cost), [N8](bug-n8-failed-reads.md#what-it-cost)) |
+| An old disk | A node that sees its own rollback counts as lost, so a bare quorum then waits for one more node ([S4](bug-s4-old-disk-votes-twice.md#what-it-cost)) |
+| A fork | A node stops for good when it meets a seal that contradicts its own. That includes a seal of an earlier valley with the same name and keys ([K9](bug-k9-rival-seal.md#what-it-cost)) |
+| A long outage or storm | Once unsealed rounds are at their limit, a dismissal can wait up to 10 s for an appeal, and 20 s if none comes ([R2](bug-r2-dismissals-pile-up.md#what-it-cost)) |
+| Gates | They hear `unknown` more often and for longer where a gauge's times jump about, and a clock that is set back brings more false alerts ([A3](bug-a3-a7-k3-history-sent-again.md#what-it-cost), [A8](bug-a8-readings-logged-twice.md#what-it-cost)) |
+| A gauge's input | A last row with no newline on a pipe is set aside, as is a bare number in the first half second on a serial port. So are the rows under a line that is taken for an unknown header ([G5](bug-g5-half-a-line.md#what-it-cost), [G15](bug-g15-unknown-header.md#what-it-cost)) |
+
+| Format | What has changed |
+|---|---|
+| Entries, seals, receipts, rosters and the log's files | Nothing |
+| The wire between nodes | It has version 1, which does not work with that of `01c2cc0` |
+| A node's journal | Each batch has a twin, and a fork has a new kind of record. `01c2cc0` still opens a folder that has met no fork |
+| The API | `/v1/lag` and CoAP's `/l` are new, as are three elective CoAP options. A last number has three more fields, and the status has the condition `disk_stuck` and further fields. Old clients go on working |
+| A spool | It has further files, which `01c2cc0` does not read |
+| A bookmark | It has a new format, which `01c2cc0` refuses, and the file `BOOKMARK.cache` beside it |
+| A follower's output | The state has the field `prefix`, and documents and entries use a second client id. Under `agree` two alerts can come with no all-clear between them ([A9](bug-a9-second-flood-has-no-alert.md#what-it-cost)). A time past the year 9999 is exported as digits |
+| The firmware's interface | `Spool::append` has one more argument, the settings have `bytes_per_s`, `covered` is gone, and `next_saved` has become `next_settled` |
 
 ## Jitter, far nodes and slow spells
 
