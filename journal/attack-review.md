@@ -415,7 +415,7 @@ These held, by reading:
 - **Delta coding** has one encoding for a list, and a body grows by at most 2.3 times when it is decoded. A vertex whose header misstates its size is invalid.
 - **Elections.** Nodes that differ on an author agree at the next certified vertex or time out, and a timeout vote names no author. So every term can end.
 - **Signatures.** A remembered entry is compared whole, and a remembered hash by its whole message. The halves of a key's weight add up for points of any order.
-- **The firmware** releases a reading only on a checked receipt. A spool that is an old copy can still have a reading wrongly *covered*, if a liar has kept back entries of its earlier life. [The documents](../docs/coap.md#what-it-calls-saved) exclude such a spool.
+- **The firmware** releases a reading only on a checked receipt. A spool that is an old copy can still have a reading wrongly *covered*, if a liar has kept back entries of its earlier life. [The documents](../docs/firmware.md#what-it-calls-saved) exclude such a spool.
 
 ### The tests that changed since `69403ed`
 

@@ -40,7 +40,7 @@ So the bytes below hold for an old log too. Only the first receipt after a start
 **A short form** sends only the low bits of a reading's number, time and values: 71 bytes for 98. At 20% loss each way a request is sent 1.56 times, so this saves 42 bytes a reading. The 250 cannot be met without it,
 since the signature and the headers alone take 190.
 
-**A receipt covers earlier readings only where no second entry is known.** [The rule](../docs/coap.md#what-it-calls-saved) costs a receipt for each reading that is in the spool at a start.
+**A receipt covers earlier readings only where no second entry is known.** [The rule](../docs/firmware.md#what-it-calls-saved) costs a receipt for each reading that is in the spool at a start.
 The drills look up in the log every reading that a gauge called saved.
 
 **Those receipts are asked for four at a time.** One at a time, a spool of 300 took 39 to 40 s to settle in five seeds of the firmware's scripted world, and broke a test's limit of 30 s. It now takes 18 to 19 s.
@@ -97,3 +97,38 @@ The library takes 101 kB of flash at `opt-level = "z"`. The first design took 96
 - **The gauge gives a node a fixed 0.6 s for the seal.** In a slower valley it goes from node to node, which nearly quadruples its bytes.
 - **[Slow links](bug-g32-slow-radio-links.md) and [outages](bug-g33-radio-after-an-outage.md)** have since been mended in part and in full.
 - **With one receipt a minute, [five lying nodes in a row](bug-g31-liar-and-interval.md) can hold a gauge's readings for that minute.** The drills' liars answer gauges truthfully, so only the firmware's own tests have such a node.
+
+## The firmware's retry rules in full
+
+[The manual](../docs/firmware.md#when-it-asks-and-whom) gives their outline.
+
+1. It sends a lone new reading to `/w`, and asks at `/s` if several wait. It repeats the request after each `answer_wait` until it is acknowledged. It then waits 0.6 s for the proof, and as long as a state takes on the link, and asks again.
+   It waits 1.2 s if the receipt may have to come from a disk: if an earlier node has proved the number, or more than six nodes in a row have failed.
+   Each node that is left while it searches its disk doubles the extra time, up to 4.8 s, and each prompt old receipt halves it.
+2. It moves to the next node in its list after five tries without an answer, or three if that node has not answered yet. It also moves if the node still has no receipt when asked again, refuses, or sends a false receipt.
+   However a node that it relies on spreads its answers out, it has 0.6 s and six answer waits in all for each reading, from when that was first sent.
+   But if its last three readings have each taken over 1.5 s, and all that answered its last hedge refused that, the valley is slow. The node then has half as long again as readings have lately taken, and 6 s from that refusal at most. The first node to get such time for a reading that then is late gets none again, until a third of the list have had that happen.
+3. Until a node has served it again, each request also goes to one further node's `/`, marked as spare. So the reading is being logged while the gauge looks.
+   That stops while its last three readings have each taken over 1.5 s, unless its link carries under 8,000 bytes a second and it has left less than a third of its list.
+4. After six nodes in a row it sends no more copies, and slows down to a request every 1.1 s, each to the next node. The first answer in such an outage makes it quick again, once.
+5. If a state's chain is not that of the gauge's readings, it asks the same node for each one's receipt, eight at a time, and sends each repeat twice.
+   It moves on if one has not come after five answer waits, or if the repeats outnumber the receipts by 64. While answers queue on the link, it asks for fewer at a time, and sends each repeat once.
+   With a `receipt_interval` and under 8,000 bytes a second, it asks for only as many as the link carries in an `answer_wait`, at 680 bytes each.
+6. If the oldest reading is about to miss the 3 s, the gauge *hedges*: after each `answer_wait` it asks two further nodes for that receipt, more on a slow link, and one of them again.
+   That begins after 1.5 s, or on a slow link with the first missing answer, and ends after 6 s. Hedges are marked as spare. A node that proves the reading first becomes the gauge's own.
+   Each reading that is settled in time pays for one such round, a late one for a quarter, and twelve can be saved up. Three more are free until enough nodes have answered to outnumber a third of the list, which is six of 16. There is none on a link of under 3,000 bytes a second for each reading that waits, or with an `answer_wait` of over 1.2 s.
+
+With a `receipt_interval`, readings go to `/` at once, and stay in the spool. At the interval's end one state settles them all. The gauge leaves a node that, by its own word, gets nothing into the log for 1.2 s.
+A node can lie about that, so within 1.5 s each reading also goes to the next f nodes in the list that acknowledge it, or to all of a shorter list. It goes to 15 at most, and to one for each 1,000 bytes a second if that is over four. Copies beyond four are spare.
+If too few answer, the gauge tries again after ever longer pauses. A node that says that the log lacks earlier readings gets those too.
+`tw_limit_copies` lowers the number of those nodes, and with it the bytes.
+**Promise 4 then holds unless all of those nodes lie too,** or the first five do while the log lags.
+
+The ETag keeps a path short however old the log is. These are the mean numbers of hashes, for a valley that is always in flood:
+
+| The log's age | Whole path | Sent, 2 s after the last receipt | Sent, a minute after it |
+|---|--:|--:|--:|
+| 10 to 20 minutes | 15.5 | 11.6 | 14.1 |
+| 1 to 2 days | 19.2 | 11.8 | 14.0 |
+| 1 to 2 years | 23.5 | 11.7 | 14.2 |
+| 10 to 20 years | 25.0 | 11.7 | 14.0 |
