@@ -71,3 +71,16 @@ in one file and in both. `mutants/spool.toml` plants bugs for these tests to fin
 lost and doubled nothing in 240 gauges.
 
 No real flash, FAT, Btrfs or serial hardware was tried, and no real power was cut. A card can lose a whole erase block, which may hold both copies of a page.
+
+## Beside 0.1.0
+
+| | This release | 0.1.0 |
+|---|--:|--:|
+| kB written for a reading from a pipe, at one every 2 s | 14 | 223 |
+| Flushes for a reading | 2.6 | 14.6 |
+| Rows of one value that fit in 8 MiB | 277,787 | 37,516 |
+| Rows of 16 values | 43,056 | 37,528 |
+| Seconds to store 200,000 rows of a file | 1.0 | 20 |
+| MB of memory for that | 33 | 17 |
+
+The writes are the mean of what reached a loop device under ext4, over 60 dated readings.
