@@ -595,7 +595,7 @@ Each has planted breaches in `health_test.go` or `upgrade_test.go`. The runs tha
 |---|---|---|
 | `coap-in-time` at `/l` | It gave a poll no time for lost hellos. At 20% loss, 36% of round trips fail, and a silent peer is asked again every 100 ms. In run 232's stage with loss and a bare quorum, 211, 94, 29, 11, 6 and 2 of 293 polled requests took over 100, 200 and so on to 600 ms, which is about that ratio. So a sound node had to fail now and then. [The API](../docs/api.md#where-the-log-ends) allows 3 s | With no loss, as before. Under loss, one request in twenty, or three in all, may take as long as one poll in a million needs: 1.5 to 1.7 s more at 20%, and never over the API's 3 s. The rest keep the old limit. The records of runs 225, 232, 238 and 264 pass, each with one such request among 73 to 462 |
 | `old-receipts` in `ailing` | It timed receipts while no quorum could read. In run 248 two disks of four hung in reads, and a third had rotted. Every request that took a second had gone to one of two nodes, and the sound node answered all 77 of its own at once. The clients draw nodes blindly, so no node could have made their p99 | Where the reads of more than f disks hang, the 3 s start at the first new seal after that stage, as they do in the audit's `recovers`. Everywhere else, as before. Run 248's record passes |
-| `true-tools` in `upgrade` | It wanted `verify` to pass any document, also a false alert of the earlier follower, which P80 forbids | An earlier follower's alert on a rule that never held must now get 1 or 3, and 0 is a breach. Only if that follower raised such an alert may its other documents on the loggers get 3, but for alerts on a latest value, as [the documents](../docs/alerts.md#checking-an-alert) say. All others need 0, as before. Run 216's record passes |
+| `true-tools` in `upgrade` | It wanted `verify` to pass any document, also a false alert of the earlier follower, which P80 forbids | An earlier follower's alert on a rule that never held must now get 1 or 3, and 0 is a breach. Only if that follower raised such an alert may its other documents on the loggers get 3, but for alerts on a latest value, as [the documents](../docs/exports.md#checking-an-alert) say. All others need 0, as before. Run 216's record passes |
 
 For the last, a scratch copy ran `upgrade` from `01c2cc0` with seed 66, and gave `verify` every document. The five false alerts on rules that never held got 1 or 3. Seven others of the earlier follower, all on loggers that had sent history again, got 3, and the rest 0.
 
