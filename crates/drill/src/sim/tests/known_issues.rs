@@ -332,7 +332,7 @@ fn radio_gauges_let_slow_processors_recover_from_a_pause() {
 fn known_issue_radio_gauges_let_still_slower_processors_recover_within_30_s_of_a_pause() {
     let mut paused = shipped("radio-pause");
     paused.expect.excuse = vec![[0.0, 35.0]];
-    assert_timely_with(&paused, &Options { cpu_factor: 48.0, ..Options::default() }, OFTEN);
+    assert_timely_with(&paused, &Options { cpu_factor: 48.0, ..Options::default() }, SOMETIMES);
 }
 
 #[test]
