@@ -61,8 +61,9 @@ fn a_gauge_that_has_sent_many_readings_is_not_taken_for_a_hoarder() {
     let body = submission(&vec![reading(&site, 1, 2); 64]);
     (0..1000).for_each(|_| assert!(gauge.post(&body)));
 
+    // A scrape waits for a roll call, and the crowd must gather before idle connections are closed.
     let mut crowd = Vec::new();
-    while metric(&site, "tidewatch_http_evicted_total") == 0.0 {
+    while crowd.len() % 8 != 0 || metric(&site, "tidewatch_http_evicted_total") == 0.0 {
         let [.., high, low] = (crowd.len() as u32 + 1).to_be_bytes();
         let mut stranger = Link::new(&site, Ipv4Addr::new(127, 3, high, low));
         stranger.hoard("/v1/log?limit=64");
@@ -123,12 +124,12 @@ fn hoard_and_hide(site: &Site, body: &str, times: usize) {
     assert!(!hoarder.ping(&[]), "others were closed before the hoarder");
 }
 
-/// Node 0 has 24 MB, of which it needs about a third for itself, and a log with one page in it.
+/// Node 0 has 16 MB, of which it needs about 2 for itself, and a log with one page in it.
 fn site_with_little_memory() -> Site {
     let mut site = Site::laid_out();
     let config = site.read("node-0/node.toml");
     assert!(config.contains("memory_mb = 80"), "{config}");
-    site.write("node-0/node.toml", &config.replace("memory_mb = 80", "memory_mb = 24"));
+    site.write("node-0/node.toml", &config.replace("memory_mb = 80", "memory_mb = 16"));
     site.start_all();
     fill_log(&site);
     site
