@@ -43,6 +43,9 @@ Four things changed between the first sketch and the code:
 Four nodes ran in network namespaces, once for each case: an nftables NAT that picks its ports, one that gets a new public address, and a machine whose own address is replaced under default settings.
 All three ended with four of four nodes voting and no restart. The time to be found was not measured; the rule takes a second and two round trips.
 
+The audit then found that this breaks a promise of 0.1.0, that a node writes only to the roster's addresses. No design that finds a moved node can keep that.
+But a replayed challenge drew both an echo and a new challenge, which doubled its bytes. An unproved address now gets at most one datagram for each, and never a longer one.
+
 ## What it leaves
 
 - A NAT may forget a UDP mapping after 30 s. Keeping 999 open every 25 s costs that node 40 datagrams a second, even at rest.

@@ -22,9 +22,10 @@ const CHALLENGE_LIFE_S: u64 = 4;
 /// the valley, so that even a valley of such nodes sends few challenges.
 const ALIAS_REST: Duration = Duration::from_millis(100);
 const ALIAS_REST_MIN: Duration = Duration::from_secs(2);
+const NOTE_BYTES: usize = 17;
 
 /// A payload for a peer, and the address to send it to.
-pub(crate) type Note = (NodeId, SocketAddr, [u8; 17]);
+pub(crate) type Note = (NodeId, SocketAddr, [u8; NOTE_BYTES]);
 
 pub(crate) struct Paths {
     secret: [u8; 32],
@@ -74,25 +75,25 @@ impl Paths {
 
     /// Takes a payload that `peer` once made. Returns whether it was a challenge or an echo, and so is not for the engine.
     pub(crate) fn receive(&mut self, now: Time, peer: NodeId, source: SocketAddr, payload: &[u8]) -> bool {
-        let is_ours = match <[u8; 17]>::try_from(payload) {
-            Ok([CHALLENGE, token @ ..]) => {
-                self.note(peer, source, ECHO, u128::from_le_bytes(token));
-                true
+        match <[u8; NOTE_BYTES]>::try_from(payload) {
+            Ok([CHALLENGE, token @ ..]) => self.note(peer, source, ECHO, u128::from_le_bytes(token)),
+            Ok([ECHO, token @ ..]) => self.on_echo(now, peer, source, u128::from_le_bytes(token)),
+            _ => {
+                self.note_source(now, peer, source, payload.len());
+                return false;
             }
-            Ok([ECHO, token @ ..]) => {
-                self.on_echo(now, peer, source, u128::from_le_bytes(token));
-                return true;
-            }
-            _ => false,
-        };
+        }
+        true
+    }
+
+    /// Takes the source of a payload of so many bytes. An unproved address never gets more than it has sent.
+    pub(crate) fn note_source(&mut self, now: Time, peer: NodeId, source: SocketAddr, bytes: usize) {
         let path = &mut self.peers[peer.index()];
-        if !is_same(source, path.present)
-            && path.other.is_none_or(|(other, until)| other != source || until <= now)
-        {
+        let is_due = path.other.is_none_or(|(other, until)| other != source || until <= now);
+        if !is_same(source, path.present) && is_due && bytes >= NOTE_BYTES {
             path.other = Some((source, now + CHALLENGE_PAUSE));
             self.challenge(now, peer, source);
         }
-        is_ours
     }
 
     fn on_echo(&mut self, now: Time, peer: NodeId, source: SocketAddr, token: u128) {
@@ -144,7 +145,7 @@ impl Paths {
     }
 
     fn note(&mut self, peer: NodeId, address: SocketAddr, kind: u8, token: u128) {
-        let mut payload = [kind; 17];
+        let mut payload = [kind; NOTE_BYTES];
         payload[1..].copy_from_slice(&token.to_le_bytes());
         self.notes.push((peer, address, payload));
     }
@@ -184,11 +185,11 @@ mod tests {
         ms: Range<u64>,
         sources: &[u16],
         mut echo: impl FnMut(u16) -> Option<u16>,
-    ) -> Vec<[u8; 17]> {
+    ) -> Vec<[u8; NOTE_BYTES]> {
         let mut echoes = Vec::new();
         for now in ms.step_by(50).map(Time::from_millis) {
             for &source in sources {
-                assert!(!paths.receive(now, PEER, at(source), b"news"));
+                assert!(!paths.receive(now, PEER, at(source), b"news of the river"));
             }
             for (_, to, mut payload) in paths.step(now) {
                 payload[0] = ECHO;
@@ -225,6 +226,18 @@ mod tests {
         let challenges = play(&mut paths, 0..60_000, &[2], |_| Some(2)).len();
         assert_eq!(paths.address(PEER), at(LISTED));
         assert!(challenges <= 60, "{challenges}");
+    }
+
+    #[test]
+    fn a_replay_draws_no_more_than_its_own_bytes() {
+        for (first, length) in
+            [0, CHALLENGE, ECHO].into_iter().flat_map(|it| (1..40).map(move |length| (it, length)))
+        {
+            let mut paths = paths(1);
+            paths.receive(Time::ZERO, PEER, at(2), &vec![first; length]);
+            let notes: usize = (0..50).map(|tick| paths.step(CHALLENGE_PAUSE * tick).len()).sum();
+            assert!(notes <= usize::from(length >= NOTE_BYTES), "{first}, {length}");
+        }
     }
 
     #[test]
