@@ -75,6 +75,7 @@ func (p *Programs) runFollower() {
 		isLast := p.isStopping.Load()
 		if isLast && !p.Forks {
 			kit.Await(p.Patience(30_000), 50, func() bool { return p.followed.Load() >= p.SavedEnd() })
+			p.awaitDocuments("alerts", "light-alerts")
 		}
 		p.Record.Add(record.Event{Kind: record.Notice, Text: "STALE: it is being stopped"})
 		if follower.stop(kit.Pick(dice, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM)); isLast {
@@ -119,7 +120,8 @@ func (p *Programs) runGateFollower(id int, kind, gate record.Kind, option string
 		p.linger(1000 + dice.IntN(14000))
 		if isLast = p.isStopping.Load(); isLast {
 			kit.Await(p.Patience(30_000), 50, func() bool { return p.stateIndex(prefix) >= p.SavedEnd() })
-			kit.Sleep(2000) // Its documents and its export may follow its state.
+			kit.Sleep(2000) // The full follower's last documents may follow this state.
+			p.awaitDocuments(prefix+"alerts", "alerts")
 		}
 		follower.stop(kit.If(isLast, syscall.SIGTERM, kit.Pick(dice, syscall.SIGKILL, syscall.SIGTERM)))
 	}
@@ -148,6 +150,16 @@ var (
 
 func (p *Programs) documents(folder string) []string {
 	return kit.Must(filepath.Glob(p.File(folder) + "/[^.]*.xml"))
+}
+
+// awaitDocuments lets a follower write those that another has. They may be late, but none may be skipped.
+func (p *Programs) awaitDocuments(own, other string) {
+	kit.Await(p.Patience(90_000), 100, func() bool {
+		return !slices.ContainsFunc(p.documents(other), func(path string) bool {
+			_, err := os.Stat(filepath.Join(p.File(own), filepath.Base(path)))
+			return err != nil
+		})
+	})
 }
 
 // recordDocuments notes each alert and all-clear that a follower has written, with the index that tipped its rule.
