@@ -2,7 +2,6 @@ package programs
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -176,8 +175,7 @@ func (p *Programs) recordDocuments() {
 				p.Record.Add(record.Event{Kind: record.Ended, Text: string(record.Follower), Code: 1, Failure: "a torn document, " + path})
 				continue
 			}
-			hash := sha256.Sum256(resource.ReplaceAll(text, nil))
-			event := record.Event{Kind: record.Alert, Text: string(match[2]), Count: int64(follower), Bytes: hash[:]}
+			event := record.Event{Kind: record.Alert, Text: string(match[2]), Count: int64(follower), Bytes: resource.ReplaceAll(text, nil)}
 			if bytes.Contains(text, []byte("AllClear")) {
 				event.Kind = record.AllClear
 			}

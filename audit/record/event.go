@@ -100,7 +100,7 @@ const (
 	Gate         Kind = "gate"          // the gate's exit code for the rule Text
 	FarGate      Kind = "far gate"      // the same, over MQTT
 	SteadyGate   Kind = "steady gate"   // the same, of the steady follower
-	Alert        Kind = "alert"         // a document of the follower Count, for the rule Text at the index Value, with its hash in Bytes
+	Alert        Kind = "alert"         // a document of the follower Count, for the rule Text at the index Value, with all but its receipts in Bytes
 	AllClear     Kind = "all-clear"     // the same
 	Checked      Kind = "checked"       // a tool's exit code for something true
 	Doubted      Kind = "doubted"       // the same, for something false
