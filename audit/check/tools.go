@@ -84,6 +84,11 @@ func (j *judge) checkSteadyFollower() {
 
 func (j *judge) checkMistakes() {
 	const ranOn = 124 // the exit code of `timeout`
+	const challengeBytes = 35
+	var unanswered int // a stranger's datagrams that are no shorter than a challenge
+	if j.Plan == "mistakes" {
+		j.expect(NoReflection, j.all(record.Copied) != nil, nil, "the stranger sent nothing")
+	}
 	for _, e := range j.events {
 		switch e.Kind {
 		case record.NoMistake:
@@ -91,8 +96,11 @@ func (j *judge) checkMistakes() {
 		case record.Mistake:
 			j.expect(Refuses, (e.Code == 1 || e.Code == 2) && e.Failure != "", e, "it ended with %d: %.300s", e.Code, e.Failure)
 			j.expect(LeavesAlone, e.Lacks == "", e, "it changed %s", e.Lacks)
+		case record.Copied:
+			unanswered += kit.If(e.Value >= challengeBytes, 1, 0)
 		case record.Reflected:
-			j.expect(NoReflection, e.Count <= 0 && e.Value > 0, e, "%d bytes came back for %d", e.Count, e.Value)
+			unanswered--
+			j.expect(NoReflection, e.Value == challengeBytes && unanswered >= 0, e, "%d bytes came back, and left %d datagrams unanswered", e.Value, unanswered)
 		case record.Secret:
 			j.expect(KeepsSecrets, e.Count == 0, e, "a secret was repeated %d times", e.Count)
 		case record.Rested: // "About 3 kB/s" is taken to allow 4.

@@ -71,7 +71,8 @@ const (
 	Machine    Kind = "machine"    // with Usage
 	Remark     Kind = "remark"     // Text is counted in the report, and not judged
 	Rested     Kind = "rested"     // a rest had Count rounds, and node 0 sent Value bytes
-	Reflected  Kind = "reflected"  // a stranger sent Value bytes, and got Count back
+	Reflected  Kind = "reflected"  // a stranger got a datagram of Value bytes
+	Copied     Kind = "copied"     // it sent one that it had overheard
 	Secret     Kind = "secret"     // a secret was repeated Count times
 	Mistake    Kind = "mistake"    // a command that must fail ended with Code, and changed the files Lacks
 	NoMistake  Kind = "no mistake" // the same command, with nothing wrong

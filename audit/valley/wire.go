@@ -111,13 +111,12 @@ func (w *wire) replay() {
 	}
 }
 
-// Reflect sends node 0 copies of its peers' datagrams from an address that the roster lacks, and counts the bytes that
-// come back. It calls `stir` to make the nodes talk.
+// Reflect sends node 0 copies of its peers' datagrams from an address that the roster lacks, and records all that
+// comes back. It calls `stir` to make the nodes talk.
 func (v *Valley) Reflect(stir func()) {
 	tap, stranger := openTap(), kit.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: v.Source(9090)}))
 	defer unix.Close(tap)
 	buffer, node := make([]byte, 2000), kit.Must(net.ResolveUDPAddr("udp4", v.UDP(0)))
-	event := record.Event{Kind: record.Reflected}
 	var listening sync.WaitGroup
 	listening.Go(func() {
 		for answer := make([]byte, 2000); ; {
@@ -125,17 +124,17 @@ func (v *Valley) Reflect(stir func()) {
 			if err != nil {
 				return
 			}
-			event.Count += int64(size)
-			v.Record.Add(record.Event{Kind: record.Remark, Text: fmt.Sprintf("answers of %d bytes to a stranger", size)})
+			v.Record.Add(record.Event{Kind: record.Reflected, Value: int64(size)})
 		}
 	})
 	for end := record.Now() + 4000; record.Now() < end; kit.Sleep(2) {
 		stir()
 		if size, _, err := unix.Recvfrom(tap, buffer, unix.MSG_DONTWAIT); err == nil && frame(buffer).receiver() == 0 {
-			event.Value += int64(kit.Must(stranger.WriteToUDP(frame(buffer[:size]).payload(), node)))
+			datagram := frame(buffer[:size]).payload()
+			v.Record.Add(record.Event{Kind: record.Copied, Value: int64(len(datagram))})
+			kit.Must(stranger.WriteToUDP(datagram, node))
 		}
 	}
 	stranger.SetReadDeadline(time.Now().Add(time.Second))
 	listening.Wait()
-	v.Record.Add(event)
 }
