@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 
 	"tidewatch/audit/kit"
@@ -15,10 +16,17 @@ func (j *judge) compareDocuments(check Check, follower record.Kind) {
 	documents := kit.Filter(j.documentsOf(record.Follower, follower), func(e *event) bool { return start <= e.Value && e.Value < end })
 	for _, own := range documents {
 		isLast := !slices.ContainsFunc(documents, func(d *event) bool { return d.Text == own.Text && d.Value > own.Value })
-		isShared := slices.ContainsFunc(documents, func(d *event) bool { return d.Count != own.Count && bytes.Equal(d.Bytes, own.Bytes) })
+		isShared := slices.ContainsFunc(documents, func(d *event) bool {
+			return d.Count != own.Count && d.Value == own.Value && bytes.Equal(wording(d), wording(own))
+		})
 		j.expect(check, isShared || isLast && own.Kind == record.AllClear, own, "only the %s has this document for index %d", record.Followers[own.Count], own.Value)
 	}
 }
+
+var fromParameter = regexp.MustCompile(`(?s)\s*<parameter>\s*<valueName>from</valueName>.*?</parameter>`)
+
+// wording leaves out `from`, which differs while a follower's rules read the log again.
+func wording(document *event) []byte { return fromParameter.ReplaceAll(document.Bytes, nil) }
 
 func (j *judge) documentsOf(followers ...record.Kind) []*event {
 	return kit.Filter(j.all(record.Alert, record.AllClear), func(e *event) bool { return slices.Contains(followers, record.Followers[e.Count]) })
