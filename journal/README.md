@@ -137,6 +137,7 @@ In the order of their writing: the later ones revise the earlier.
 | [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
 | [outside-check](outside-check.md) | What did the second black-box checker find, run by run? |
 | [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
+| [first-check-of-1-0](first-check-of-1-0.md) | Which promises held in the first independent check of 1.0, and which broke? |
 | [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
 | [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |
