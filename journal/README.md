@@ -153,7 +153,7 @@ In the order of their writing: the later ones revise the earlier.
 ## Bugs
 
 Reviews of commit `01c2cc0` found most of these, and the attempts to break their fixes found the rest. Each file tells how a bug showed, its cause, what was tried, its test and what the fix cost.
-Ids that share a row are one bug, found more than once. Whatever is open or only partly fixed is also among [the known issues](../docs/known-issues/README.md).
+Ids that share a row are one bug, found more than once. Whatever is open or only partly fixed is also among [the known issues](../docs/known-issues.md).
 
 ### Gauges and the firmware
 

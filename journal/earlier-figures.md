@@ -82,7 +82,7 @@ These compare 0.1.0 with `01c2cc0`. Each link leads to the bug's own file.
 ## Jitter, far nodes and slow spells
 
 **The runs at full size below predate these fixes, and have not been repeated.** Each row is a small valley with no liar. The simulated figures are the median and the worst of 18 seeds or more, and the real ones are of three runs,
-with both programs side by side on a busy machine. [The known issues](../docs/known-issues/README.md) list the misses that remain.
+with both programs side by side on a busy machine. [The known issues](../docs/known-issues.md) list the misses that remain.
 
 | Trouble | Measure, in seconds | Simulated, `01c2cc0` | Now | Real, `01c2cc0` | Now |
 |---|---|--:|--:|--:|--:|

@@ -525,7 +525,7 @@ They point to T12, since the new program is no slower than the old when both are
 
 **At `7465c70`, `spools.py` broke `gauge-once` with seed 102.** Two gauges of 100 logged one and two rows twice, and none lost a row. In both, `ad12451` made the first start and the power was cut before the new program had ever run.
 That fits [O11](bug-o11-file-logged-twice.md) in the earlier program's own bookmark, though the trial does not keep the bookmark as the cut left it. As a control, the same seed passed with the new program at every start.
-[The known issues](../docs/known-issues/README.md) have that case, and advise a `sync` once the earlier version has ended.
+[The known issues](../docs/known-issues.md) have that case, and advise a `sync` once the earlier version has ended.
 
 ## Four more runs, on idle cores
 
