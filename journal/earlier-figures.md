@@ -540,3 +540,20 @@ And from there to `b0fa72f`, with [its raw lines](../benchmarks/reports/alternat
 Without liars the p99 is 4 to 5% shorter in each seed, which is within the spread between seeds, and **the slowest reading is slower in each.** With liars there is **no gain**: one seed
 is better and two are worse, and two still miss the 3 s, with the cores 85% busy. On machine E, which it kept 72% busy, seed 22 gave
 [2.6 s](../benchmarks/reports/bare-quorum-200-22-routes.json), and all its waits over 3 s at p99 were in the first seven seconds.
+
+## Planting every bug, before 0.1.0
+
+At `986f85b1` all 303 were planted, and 298 were caught. That took five copies 32 minutes on a busy machine.
+The tests of the other five passed with the bug in place. Each of the four that remain now names another test, and makes the same edit. The earlier tests remain.
+
+| Planted bug | Why it was missed | What catches it now |
+|---|---|---|
+| `helpers-are-drawn-from-anywhere` | The longest wait in 200 seeds rose from 1.6 s to 2.4 s, and the limit is 3 s | A new unit test of where the first helper is drawn |
+| `no-shortcut-is-taken` | The median of five seeds' worst p99 rose from 2,481 ms to 2,953 ms, under the same limit | A new execution that counts a vote's receivers, on a short path and on a long one |
+| `only-time-undoes-a-doubling` | Its drill kills authors, and the wait for an author that answers no probe doubles only once. With that cap removed too, the drill fails | An existing execution, which demands that the waits come down within twelve rounds |
+| `censors-get-two-seconds-on-any-link` | On its test's quick links the authors had timed out before the reading came, so they were blamed even with no reading | A new execution, in which they first write for twenty rounds |
+
+At `0a71600b` 30 were planted again, and all were caught: those five, and every other whose edited file or whose test's file had changed since.
+
+`swarm-passed-taken-as-skip` was caught in at least the two seeds that its entry demands, the first being 4351. At `ad12451` only one of the 6,999 seeds caught it, so a change of timing may hide it from the swarm again.
+`model-passed-taken-as-skip` and `order-passed-taken-as-skip` make the same edit, and the model checks caught both.

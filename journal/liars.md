@@ -84,3 +84,32 @@ With f twins or fewer, none of this code runs.
 The model check first looked like 195 million runs of the rule. Choosing a vertex's edges only when the rule reads them
 brought all three shapes to about 15 s. The fuzzer's first 40 s a target found one bug: a measurement such as `4e49` was
 written out as fifty digits, which could not be read back.
+
+## What each act does in each role
+
+| Act | As an author | As a voter, aggregator or relay | To sensors and returning nodes |
+|---|---|---|---|
+| `silent` | nothing | nothing | takes readings, and drops them |
+| `equivocate` | a vertex for each side | signs every version, and shows a certificate only to its signers | |
+| `twin` | two copies, a vertex each | each copy votes with its side | deals sensors out between the copies |
+| `forge` | one false reading in each vertex | false offers, pleas and shards | false refusals |
+| `censor` | drops half the sensors; signs decoys when it holds a good ticket | drops their offers and pleas | promises to carry them |
+| `withhold` | one shard too few | looks alive and echoes; passes on nothing | takes readings, serves no history |
+| `late` | just in time; right at the deadline; in time for just enough nodes to stay in office; or just before it is dismissed | votes and certificates at the deadline; readies nil; answers probes late | holds readings for 1 s |
+| `lurk` | as `late` | as `late`, but votes for every third seal in time | as `late` |
+| `bad-votes` | | false votes, sums that claim a whole group, false seals | |
+| `flood` | nothing | requests, replays and junk at the link's rate, or 50 Mbit/s if it has no cap | takes readings, and drops them |
+| `false-clock` | | a clock that stands still for one side of the valley, and races for the other | |
+| `false-jitter` | | as `false-clock`, with two replies a second apart for one side, and at one instant for the other | |
+| `oust` | | timeout votes against every correct author, in the six oldest unsealed rounds; no other vote, sum or certificate | |
+| `false-trip` | | as `oust`, and a round trip of zero in its replies to probes | |
+| `fickle` | | as `oust`, with replies to probes 0.8 s late, for 5.5 s in every 7 | |
+| `overwork` | | false warnings; true votes, one by one, to nodes that are not aggregators | |
+| `burst` | | every eighth round, a datagram of probes to every node, each asking for a dozen certificates | |
+| `in-turn` | one shard too few, while no liar holds a lower lane | no vote, sum or certificate | |
+| `rip` | shows its ticket late and to one side; in turn, gives its vertex to one node as the timeout votes leave | as `oust`, and relays nothing | |
+| `false-base` | based on the round before | | |
+| `drop-nonces` | no nonces, no paths, or false paths | passes on no plea for nonces | |
+| `false-nonces` | | calls rounds and pleads for nonces without end | |
+| `far-call` | an empty vertex 1.5 s late | calls three rounds ahead, with true entries | |
+| `spoof` | | | says that the valley has hardly begun; false, stale, cut-off or dripping history |
