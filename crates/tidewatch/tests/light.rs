@@ -254,3 +254,26 @@ fn a_light_follower_gives_a_full_ones_documents_through_pauses_restarts_and_lies
     println!("documents by rule: {documents:?}; lies found out: {lies}");
     assert!(documents.iter().all(|&count| count > 100) && lies > 100);
 }
+
+#[test]
+fn a_correct_node_that_is_a_round_behind_is_left_for_lagging_and_not_for_lying() {
+    let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
+    let (mut nodes, mut random) = ([(); 2].map(|()| World::new(&valley, 0)), StdRng::seed_from_u64(0));
+    let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
+    let mut follower = Light::new(&[SensorId(0)].into(), vec![NodeId(0), NodeId(1)], options);
+    // The first nonce is lost, so both nodes get the next. The second node's proof is of a later round.
+    follower.poll(Duration::ZERO, &mut random);
+    let drawn_at = follower.deadline();
+    let (asks, now) = (follower.poll(drawn_at, &mut random).0, drawn_at + Duration::from_millis(100));
+    nodes[1].answer(&asks[0].want);
+    for (node, ask) in nodes.iter_mut().zip(asks) {
+        assert_eq!(follower.hear(now, &ask, Ok(node.answer(&ask.want)), &AnySeal), None);
+    }
+    let mut events = (0..10).filter_map(|_| {
+        let read = follower.poll(now, &mut random).0.remove(0);
+        follower.hear(now, &read, Ok(nodes[0].answer(&read.want)), &AnySeal)
+    });
+    let left = events.find(|event| matches!(event, Event::Left { .. }));
+    let why = "it lags behind what other nodes have sealed".into();
+    assert_eq!(left, Some(Event::Left { node: NodeId(0), why }));
+}

@@ -23,6 +23,8 @@ use crate::Verifier;
 use crate::api::{Nonce, Page, UpdateQuery, Updated};
 use crate::freshness::{PERIODS, Proofs, resize};
 
+const LAGS: &str = "it lags behind what other nodes have sealed";
+
 /// A light follower's whole policy. Times count from any start, on a steady clock.
 pub struct Light {
     course: Course,
@@ -143,7 +145,7 @@ impl Light {
             // Our own link may be slow, or the next proof far.
             self.patience *= 2;
             self.paging.shrink();
-            event = Some(self.leave(now, "it lags behind what other nodes have sealed"));
+            event = Some(self.leave(now, LAGS));
         }
         if let Some(helper) = self.helper.take_if(|_| now >= self.read_at) {
             event = Some(self.leave(now, "it brings no proof, and other nodes do"));
@@ -182,8 +184,10 @@ impl Light {
         if ask.read.is_some_and(|read| read != self.reads || self.read.take().is_none()) {
             return None;
         }
-        let taken =
-            |reply| self.take(now, ask, reply, verifier).or(Err("it sent entries that do not verify".into()));
+        let taken = |reply: Reply| {
+            let fault = if reply.is_empty() { LAGS } else { "it sent entries that do not verify" };
+            self.take(now, ask, reply, verifier).or(Err(fault.into()))
+        };
         match reply.and_then(taken) {
             Ok(event) => event,
             Err(why) => (ask.to == self.nodes[0]).then(|| self.leave(now, &why)),
@@ -336,5 +340,15 @@ impl Ask {
     /// Whether it is a read, and so takes the place of the last one.
     pub fn is_read(&self) -> bool {
         self.read.is_some()
+    }
+}
+
+impl Reply {
+    /// Whether it only says that the node's log ends before the index that was asked for.
+    fn is_empty(&self) -> bool {
+        match self {
+            Self::Update(answer) => *answer == Updated::Nothing,
+            Self::Page(page) => page.entries.is_empty(),
+        }
     }
 }
