@@ -43,7 +43,7 @@ The other plans and trials were not run, nor `-erratic`, the planted bugs, the f
 2. **A light follower that restarts in a blackout can write other documents than a full one.** Ten had the same identifiers and another text. All were written before its rules had read the log again.
    With the cache removed on purpose, ten differed in the parameter `from` alone, and none of a full follower that was restarted alike.
    That `from` is true of the rules that stood in meanwhile. So P104 and `light-follows` now allow for it, and are looser than they were.
-3. **On an upgraded log, light followers say of correct nodes that their entries do not verify.** That was three times in two runs, and never in four logs of a new valley. They went on at another node. This check did not trace it, and the judge does not look for it.
+3. **On an upgraded log, light followers say of correct nodes that their entries do not verify.** That was three times in two runs, and never in four logs of a new valley. They went on at another node. The judge does not look for it. Those nodes [only lagged](light-followers.md#two-findings-of-the-check), and the message now says so.
 4. **Among liars, a sum's documents can come at about one a second.** A full follower that kept being killed fell 37 behind. Documents may be late, so no promise is broken. It is not traced.
 
 ## `coap-once` was the judge's fault

@@ -67,6 +67,19 @@ Each seal costs a packet, so the figure is 1.10 at 200 readings a second and 2.0
 
 Python read 4,300 entries for each second of a core, because it checked each signature again with eight calls into libsodium. The Rust follower never did, since a quorum has. Without that it reads 34,000 to 50,000.
 
+## Two findings of the check
+
+**Correct nodes were said to send entries that do not verify.** It was seen only on upgraded logs, which misled: two more upgrades, with each refused answer printed, showed none.
+A new valley of four, with 32 followers and nodes that were paused in turn, showed 26 in a minute. In all 26 a proof had shown a later mark than the follower's node had, and that node answered `Nothing`.
+Leaving it is right, and the follower now says that it lags. The check's own three cases kept no answers, so that they were the same is inferred.
+
+**After a restart in a blackout, documents differed from a full follower's.** One of the ten was rebuilt until it gave the recorded hashes. It differs only in `from`, which is 23907 for 0.
+When the cache is behind the bookmark, stand-ins serve the head from 3 s after the start until the rules have read the log again, and they truly name the index at which they began.
+A blackout uses up those 3 s. Then a full follower's rules need only pages, and were first in each case seen. A light one's have a second follower, which must have its own nonce sealed, and so races the head.
+
+Stand-ins know no earlier readings, so more than `from` can differ. In a further upgrade with seed 4, a light follower that was still reading again raised a sum's alert at 24587 for 24586, and an all-clear at 24174 for 23802.
+This is not mended. Counting the 3 s from the first proof should close most of it, and could delay a flood by 3 s just after a blackout. Letting the second follower read with no proof would delay nothing, and is the one to try first.
+
 ## What is left
 
 - Python opens a connection for each request, which over TLS costs more than the update.
