@@ -104,8 +104,9 @@ class Race:
         self._hedge, self._others, self._liars, self._submit = hedge, list(others), liars, submit
         self._began, self._hedges, self._hedged = time.monotonic(), 0, -inf
         self._hedge_at = self._began + hedge.pause(0, 0, liars)
-        # How many copies have left, and the helpers that say that they took one.
+        # How many copies have left, the helpers that got them, and those that say that they took one.
         self._copies = 0
+        self._helpers: set[int] = set()
         self._takers: set[int] = set()
         self._pending: dict[Future[Any], int] = {}
         # When each node in use is to be asked, if it has no request open, and when it last was.
@@ -138,8 +139,9 @@ class Race:
                     else:
                         self._forecasts.pop(node, None)
                         self._others.append(node)
-                        # A helper that has failed holds no copy.
-                        self._copies -= node != own
+                        # A helper that has failed holds no copy, even if it has since become the client's node.
+                        self._copies -= node in self._helpers
+                        self._helpers.discard(node)
                         self._takers.discard(node)
                     if node == own and not (isinstance(failure, Waiting) and time.monotonic() < deadline):
                         raise
@@ -163,6 +165,7 @@ class Race:
                 if hedge.affordable_at(self._liars, self._held) <= now:
                     hedge.pay(now, self._liars, self._held)
                     self._copies += 1
+                    self._helpers.add(node)
                     self._others.remove(node)
                     self._due[node] = now
             self._hedged = now
