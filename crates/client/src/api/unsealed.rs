@@ -16,6 +16,7 @@ pub const UNSEALED_PAGE_MAX: usize = 4_096;
 #[serde(deny_unknown_fields)]
 pub struct UnsealedQuery {
     /// Up to 256 ids, with commas between; all sensors if left out.
+    #[cfg_attr(feature = "openapi", param(pattern = "^[0-9]+(,[0-9]+)*$"))]
     pub sensors: Option<String>,
     /// The `cursor` of this node's last answer. It then waits up to 5 s for something newer.
     pub after: Option<u64>,

@@ -8,7 +8,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use tidewatch_client::api::{Nonce, Side, UpdateQuery, Updated, path};
+use tidewatch_client::api::{Nonce, Problem, Side, UpdateQuery, Updated, path};
 use tidewatch_proof::{Point, Update};
 use tidewatch_store::{Anchor, Reader};
 use tokio::time::timeout;
@@ -24,7 +24,8 @@ const QUICK_WORK_MAX: u64 = 1 << 16;
 ///
 /// `docs/formats.md` has the layout of the answer, and says how to verify it.
 #[utoipa::path(get, path = path::UPDATES, tag = "read", params(UpdateQuery), responses(
-    (status = 200, description = "An update, a nonce's proof alone, or nothing", content_type = "application/octet-stream"), Otherwise,
+    (status = 200, description = "An update, a nonce's proof alone, or nothing", content_type = "application/octet-stream"),
+    (status = 404, description = "The roster has no such sensor, or that part of the log is not sealed here", body = Problem), Otherwise,
 ))]
 pub(super) async fn updates(
     State(api): State<Arc<Api>>,
