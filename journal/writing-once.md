@@ -19,10 +19,14 @@ The aim was 400, with N14 no worse.
 N14's entry had turned the second sync down, because it doubles the wait on a disk that takes 0.4 s. But nothing says that all disks must choose alike. The protocol already timed its syncs.
 While they take under a twentieth of the pace, and 20 ns for each byte, a batch of over 4 KiB has its mark synced before any vote rests on it. One sync of nine times that limit brings the twin back.
 
-Such a batch is safer than one with a twin, since rot in all of it is seen. The price is that it is then reported as a lost journal, where a twin would have mended it. That has always been so for every batch but the last.
+Rot in any part of such a batch is seen. The price is that it is then reported as a lost journal, where a twin would have mended it. That has always been so for every batch but the last.
 
 **The first form would have been worse in one case.** A power cut may tear the mark as it is written for the next batch. If one bad stretch then took both that batch and the one before, nothing would show the loss, where two twins would have.
 So the twin's first sector is still written. `no_synced_batch_vanishes_on_a_quick_disk` covers that case.
+
+**The second form was worse in another,** which a second reader found and reproduced. The mark was one sector, and a rotten mark must be forgiven, since it looks like a torn one. If it rotted, and so did any sector of a last batch with no twin,
+the node dropped synced votes and did not know it. That took two faults, where N14 takes three. The mark now stands in two blocks, so it takes three again. That is a block more for the kernel to write at each sync, which was not measured.
+Bringing the twin back everywhere was tried first, as `7730a98c`. It gives up the whole gain. It also deals the simulator's seeds anew, and `thin-backlog` then missed in seed 49, as it does in one or two seeds of a hundred.
 
 ## What each change gains
 
