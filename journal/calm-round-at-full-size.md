@@ -90,3 +90,15 @@ The questions for 1,000 real nodes, none of which 100 nodes show:
 - Do the new budget of copies and the new parity keep a flood within 3 s?
 - What do 4,000 light followers cost?
 - Is the stall of `survivors` made by dismissing living authors?
+
+Each row below is one set of 24 machines, and each figure one run's p99 in seconds.
+
+| Build | `valley` | 0.1.0's | `moving-flood` | 0.1.0's |
+|---|--:|--:|--:|--:|
+| `79f2c95c`: vector pairings | 0.69 | 0.69 | 4.1, with `c60f9124`'s budget and parity | |
+| The same at a pace of 160 ms, on the same set | 0.60 | | | |
+| `24300814`: that pace, a 3 ms wake gap, a second sync, no false verdicts, longer waits for authors | 0.68 | 0.76 | 2.8, 2.7 | |
+| `d714b169`: without those waits | 0.99, 0.66 | 0.56, 0.57 | 2.97 | 13.8 |
+
+So the flood keeps 3 s, with nothing to spare. The calm valley is no quicker than 0.1.0, and on the last set it was slower and took 8% more processor time. One pair of runs on the second set had suggested a gain: 0.1.0 alone ranges from 0.56 to 0.76.
+The wake gap, the lower parity and the second sync have not been run apart.

@@ -557,3 +557,31 @@ At `0a71600b` 30 were planted again, and all were caught: those five, and every 
 
 `swarm-passed-taken-as-skip` was caught in at least the two seeds that its entry demands, the first being 4351. At `ad12451` only one of the 6,999 seeds caught it, so a change of timing may hide it from the swarm again.
 `model-passed-taken-as-skip` and `order-passed-taken-as-skip` make the same edit, and the model checks caught both.
+
+## 6c204aba against 0.1.0
+
+Each figure is one run of 45 s with seed 1, on 1,000 real nodes that shared 24 machines of 8 cores, under `tidewatch drill --hosts`. The two versions took turns on the same machines.
+Misses of a scenario's limit are bold. The reports are `6c204aba-*` and `c020446c-*` in [`benchmarks/reports`](../benchmarks/reports).
+
+| | 0.1.0 | 6c204aba |
+|---|--:|--:|
+| `valley`: p99, in s | 0.55, 0.59, 0.57 | 0.70, 0.68, 0.62 |
+| A node's processor time, in ms/s | 69, 70, 69 | 78, 77, 76 |
+| It sends, in kB/s | 425, 436, 428 | 393, 388, 386 |
+| It writes, in kB/s | 579, 577, 577 | 579, 579, 579 |
+| It holds at most, in MB | 40, 41, 41 | 61, 61, 61 |
+| `moving-flood`: p99, in s | **5.4** | **7.9**, **8.6** |
+| A node sends, in kB/s | 1,279 | 1,029, 1,014 |
+
+A flood fills these machines, so its figure differs widely from one set to the next: 0.1.0 has taken 5 to 56 s.
+
+These are single runs of 6c204aba, on the same machines and by the same method.
+
+| Scenario | p99, in s | Longest stall, in s | kB/s | CPU, ms/s |
+|---|--:|--:|--:|--:|
+| `rolling-reboot` | 2.0 | 1.3 | 857 | 112 |
+| `sniper` | **2.0** | 1.0 | 535 | 97 |
+| `survivors` | **3.9** | 4.4 | 412 | 76 |
+| `ambush` | **13.2** | 5.7 | 628 | 87 |
+
+In `rolling-reboot` the last node took **13 s** to catch up, against a limit of 10.
