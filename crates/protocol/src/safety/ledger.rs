@@ -188,7 +188,7 @@ impl Ledger {
             return;
         }
         self.dag_version = self.dag_version.filter(|_| last == Round::MAX);
-        for round in self.decided + 1..=last {
+        for round in self.decided + 1.. {
             let follows_decided = round == self.decided + 1;
             let decided = follows_decided
                 .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
