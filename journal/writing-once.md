@@ -14,12 +14,12 @@ The aim was 400, with N14 no worse.
 | Parity in place of the twin | Reasoned about. Rot in more blocks than the parity covers would pass for a tear, so N14 would be worse |
 | A log that points into the journal | Reasoned about. It would reach about 400 too, but every read, piece and archive would go through vertices |
 | No twin for vertices that are synced before their vote's batch | Reasoned about. The last lane comes with the vote, so it would leave about 435, and slow disks would wait twice |
-| **A second sync in place of the twin, where syncs are quick** | Built. It changes no format |
+| **A second sync in place of the twin, where syncs are quick** | Built as `55edbde6`, and [taken back](#why-it-was-taken-back) |
 
 N14's entry had turned the second sync down, because it doubles the wait on a disk that takes 0.4 s. But nothing says that all disks must choose alike. The protocol already timed its syncs.
 While they take under a twentieth of the pace, and 20 ns for each byte, a batch of over 4 KiB has its mark synced before any vote rests on it. One sync of nine times that limit brings the twin back.
 
-Such a batch is safer than one with a twin, since rot in all of it is seen. The price is that it is then reported as a lost journal, where a twin would have mended it. That has always been so for every batch but the last.
+Such a batch seemed safer than one with a twin, since rot in all of it is seen. The price is that it is then reported as a lost journal, where a twin would have mended it. That has always been so for every batch but the last.
 
 **The first form would have been worse in one case.** A power cut may tear the mark as it is written for the next batch. If one bad stretch then took both that batch and the one before, nothing would show the loss, where two twins would have.
 So the twin's first sector is still written. `no_synced_batch_vanishes_on_a_quick_disk` covers that case.
@@ -39,7 +39,14 @@ These are runs of `cheap-node` on ten real nodes for 90 s. The first and third r
 
 The last row is commit `1676954a`, and was taken back. It lets a restart replay 128,000 entries, not 80,000, and with it one seed each of the simulated `far-ouster` and `thin-backlog` missed its limit.
 
-## What is left
+## Why it was taken back
+
+A second reader found a case in which N14 was worse. The mark is one sector, and a rotten mark must be forgiven, since it looks like a torn one. If it rots, and so does any sector of a last batch that has no twin,
+the node drops synced votes and does not know it. That takes no power cut, and the twin would have mended it. This was found by reading, and not run.
+
+The aim was 400 with N14 no worse, and this met neither half. Untried: a mark in two places that are written in turn, so that no tear can take both, and the loss of both is damage.
+
+## What it would have left
 
 - A slow disk, such as an SD card that takes 20 ms a sync, still writes the twin. That is the disk that wear matters most to.
 - A small valley's rounds are so short that its batches are under 4 KiB, and keep their twins too.

@@ -5,10 +5,7 @@
 //! record, whatever a peer put in it, can pass for a batch.
 //!
 //! Each batch is written a second time further on, as its *twin*, where later batches will write over it. A twin's
-//! checksums have a salt of their own, so a program from before twins takes them for a torn tail. On a quick disk a long
-//! batch has only the first sector of its twin, and waits for the [mark](super::mark) instead.
-
-use std::ops::Range;
+//! checksums have a salt of their own, so a program from before twins takes them for a torn tail.
 
 use borsh::BorshDeserialize;
 use tidewatch_proof::Round;
@@ -59,18 +56,17 @@ impl Batch {
         (self.payload.len().div_ceil(PAYLOAD_BYTES) * SECTOR_BYTES) as u64
     }
 
-    /// Its first sectors, as many as fill this place in a segment.
-    pub(super) fn encode(&self, number: BatchNumber, role: Role, place: Range<u64>) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity((place.end - place.start) as usize);
+    /// The sectors to write at `offset` of a segment.
+    pub(super) fn encode(&self, number: BatchNumber, role: Role, offset: u64) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.encoded_bytes() as usize);
         let mut chunks = self.payload.chunks(PAYLOAD_BYTES);
-        for offset in place.step_by(SECTOR_BYTES) {
-            let chunk = chunks.next().expect("the place is no longer than the batch");
+        while let Some(chunk) = chunks.next() {
             let mut body = [0; HEADER_BYTES + PAYLOAD_BYTES];
             body[..8].copy_from_slice(&number.to_le_bytes());
             body[8..HEADER_BYTES].copy_from_slice(&(chunks.len() as u32).to_le_bytes());
             body[HEADER_BYTES..][..chunk.len()].copy_from_slice(chunk);
             let begins_twin = role == Role::Twin && bytes.is_empty();
-            salt(role, begins_twin, offset).wrap(&body, &mut bytes);
+            salt(role, begins_twin, offset + bytes.len() as u64).wrap(&body, &mut bytes);
         }
         bytes
     }
