@@ -91,13 +91,18 @@ pub(super) fn queueing(cx: &Context) -> Time {
     cx.outbox.shard_delay() * SHARD_HOPS_MAX
 }
 
+/// Whether the relays have brought under half of the shards that a vertex needs.
+pub(super) fn is_bypassed(assembly: &Assembly) -> bool {
+    2 * assembly.pushed.count() < assembly.signed.header.shape.needed.into()
+}
+
 /// Hands this node's group the shards that it would have relayed, of a vertex that has reached it by another way.
 /// An author that serves only its favourites thereby starts the push after all.
 pub(super) fn make_up(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
-    let Header { slot, author, shape, .. } = assembly.signed.header;
+    let Header { slot, author, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
     // In a valley of one group, a single request for repair reaches a good part of all nodes.
-    if 2 * assembly.pushed.count() >= shape.needed.into() || layout.groups().len() == 1 {
+    if !is_bypassed(assembly) || layout.groups().len() == 1 {
         return;
     }
     for index in 0..shards {

@@ -11,6 +11,18 @@ use crate::timers::Timers;
 use crate::tuning::SLOW_WEIGHT;
 use crate::wire::vote::{Lane, Slot};
 
+/// How a vertex has come.
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    /// With nothing that would make it late. No lane then need be ahead, or liars in most lanes would cover for each other.
+    Clear,
+    /// It is large, or the node's link or processor is full.
+    Hindered,
+    /// Past the relays. An author that serves a few favourites in time leaves all other nodes to ask for its vertex, and
+    /// cannot be dismissed without the favourites' votes.
+    Bypass,
+}
+
 #[derive(Default)]
 pub(crate) struct Stragglers {
     /// When the latest vertices came.
@@ -20,23 +32,21 @@ pub(crate) struct Stragglers {
 }
 
 impl Stragglers {
-    /// Notes that the vertex of an author in office has come, in a round that began at `opened_at`. It is slow if
-    /// the straggler timeout has passed, and two other lanes were well ahead of it. One would not
-    /// do, since a liar can send its own vertex early. None need be if it `has_no_excuse`, or liars in most lanes would
-    /// cover for each other.
-    pub(crate) fn note(
-        &mut self,
-        timers: &Timers,
-        slot: Slot,
-        opened_at: Time,
-        now: Time,
-        has_no_excuse: bool,
-    ) {
+    /// Notes that the vertex of an author in office has come, in a round that began at `opened_at`. It is slow if the author
+    /// timeout has passed, and two other lanes were well ahead of it. One would not do, since a liar can send its own
+    /// vertex early.
+    pub(crate) fn note(&mut self, timers: &Timers, slot: Slot, opened_at: Time, now: Time, way: Way) {
         self.arrivals.insert(slot, now);
         let of_round = self.arrivals.range(Slot { lane: 0, ..slot }..=Slot { lane: Lane::MAX, ..slot });
         let ahead = of_round.filter(|&(_, &at)| at + timers.retry() * 2 < now).count();
+        let is_late = now > opened_at + timers.author_timeout();
+        let is_slow = match way {
+            Way::Hindered => is_late && ahead >= 2,
+            Way::Clear => is_late,
+            Way::Bypass => true,
+        };
         let strikes = self.strikes.entry(slot.lane).or_default();
-        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.straggler_timeout() {
+        *strikes = match is_slow {
             true => (*strikes + SLOW_WEIGHT).min(3 * SLOW_WEIGHT),
             false => strikes.saturating_sub(1),
         };
@@ -64,12 +74,12 @@ mod tests {
 
     use super::*;
 
-    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. One is slow after 400.
+    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. One is slow after 300.
     fn straggling(took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
-        straggling_if(false, took_ms)
+        straggling_if(Way::Hindered, took_ms)
     }
 
-    fn straggling_if(has_no_excuse: bool, took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
+    fn straggling_if(way: Way, took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
         let params = Params {
             network: [1; 32],
             epoch: 1,
@@ -91,7 +101,7 @@ mod tests {
                     Slot { round, lane },
                     opened_at,
                     opened_at + Time::from_millis(ms),
-                    has_no_excuse,
+                    way,
                 );
             }
         }
@@ -105,12 +115,17 @@ mod tests {
 
     #[test]
     fn an_author_that_is_unlucky_now_and_then_does_not() {
-        assert_eq!(straggling(|round| [100, 150, 390, if round % 10 == 0 { 600 } else { 100 }]), [0; 0]);
+        assert_eq!(straggling(|round| [100, 150, 290, if round % 10 == 0 { 600 } else { 100 }]), [0; 0]);
     }
 
     #[test]
     fn slow_authors_in_most_lanes_straggle_if_nothing_excuses_them() {
-        assert_eq!(straggling_if(true, |_| [100, 600, 650, 700]), [1, 2, 3]);
+        assert_eq!(straggling_if(Way::Clear, |_| [100, 600, 650, 700]), [1, 2, 3]);
+    }
+
+    #[test]
+    fn authors_that_bypass_the_relays_straggle_however_early_they_are() {
+        assert_eq!(straggling_if(Way::Bypass, |_| [0; 4]), [0, 1, 2, 3]);
     }
 
     #[test]

@@ -33,7 +33,8 @@ impl Machine {
     fn accept(&mut self, vertex: Vertex) {
         self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
         if let Some(at) = self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at) {
-            self.blame.time(&self.cx, &self.dag, vertex.header(), at);
+            let is_bypassed = self.broadcast.is_bypassed(&self.cx, &self.dag, vertex.header().slot);
+self.blame.time(&self.cx, &self.dag, vertex.header(), at, is_bypassed);
         }
         vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
         self.take_as_call(&vertex);
@@ -43,6 +44,7 @@ impl Machine {
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.cx.shares.add_data(vertex.header().entry_bytes.into());
+t!(self.cx, "vertex r{} l{} {:02x} by {} {}B", vertex.header().slot.round, vertex.header().slot.lane, vertex.header().digest()[0], vertex.header().author.0, vertex.header().entry_bytes); //TR
         self.dag.add_vertex(vertex);
     }
 
