@@ -48,8 +48,8 @@ def large(file: str, seconds: int, swaps: dict[str, str], options: str = "") -> 
 
 
 SMALL = """all-far deadly-squall far-call far-ouster false-base in-turn pauses-beside-an-ouster
-    pauses-then-death rip rising-hamlet satellite-one satellite-three small-foresight small-lurk
-    small-siege small-sniper sudden-satellite thaw"""
+    pause-then-death pauses-then-death rip rising-hamlet satellite-one satellite-three
+    small-foresight small-lurk small-siege small-sniper sudden-satellite thaw"""
 LARGE = {
     "survivors": (10, {"at = 8": "at = 3"}),
     "sniper": (15, {"at = 5": "at = 2", "times = 320": "times = 48", "for = 2": "for = 1"}),
