@@ -49,10 +49,10 @@ impl Candidacy {
             began_at,
             has_passed: false,
         });
-        // A node that has a lane would have to share its link. One that is far away, is running late or has just restarted
-        // would show its ticket after its turn, and unseat an author whose vertex is on its way. These stand only if
-        // nobody else does. So does one that has let its turn pass, even if it has since caught up or lost its lane.
-        let has_lane = dag.elections().iter().any(|it| it.office().author == Some(cx.me));
+        // A node that has a lane would have to share its link, and one that has just lost it would probably fail again. One that
+        // is far away, is running late or has just restarted would show its ticket after its turn, and unseat an author whose
+        // vertex is on its way. These stand only if nobody else does. So does one that has let its turn pass.
+        let has_lane = dag.elections().iter().any(|it| it.is_held_by(cx.me));
         let is_late = cx.timers.is_out_of_step() || safety.is_fenced(office.start);
         // At the limit on rounds a vertex carries nothing, and a liar that won for want of rivals could fail term after term.
         let is_free = (!has_lane || is_at_limit) && !cx.timers.trip.is_far();

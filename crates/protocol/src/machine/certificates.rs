@@ -115,6 +115,13 @@ impl Machine {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
+        // One node that misses it can split a bare quorum, and a small valley has few paths to that node.
+        if cx.lossy && cx.params.nodes <= ONE_HOP_NODES_MAX {
+            match from == cx.me {
+                true => cx.outbox.send_copy(cx.peers.all(), &message),
+                false => cx.outbox.send_copy(cx.schedule.layout(start).neighbours(cx.me), &message),
+            }
+        }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
         cx.peers.took_part(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);

@@ -112,10 +112,8 @@ fn known_issue_authors_change_in_time_on_long_round_trips() {
     assert_timely("all-far", OFTEN);
 }
 
-/// About one seed in 25 misses, so a change of timing may deal none among these.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_authors_that_die_soon_after_a_pause_are_replaced_in_time() {
+fn authors_that_die_soon_after_a_pause_are_replaced_in_time() {
     assert_timely_with(&shipped("pause-then-death"), &Options::default(), OFTEN);
 }
 
