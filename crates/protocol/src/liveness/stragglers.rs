@@ -31,12 +31,13 @@ impl Stragglers {
         opened_at: Time,
         now: Time,
         has_no_excuse: bool,
+        bypassed: bool,
     ) {
         self.arrivals.insert(slot, now);
         let of_round = self.arrivals.range(Slot { lane: 0, ..slot }..=Slot { lane: Lane::MAX, ..slot });
         let ahead = of_round.filter(|&(_, &at)| at + timers.retry() * 2 < now).count();
         let strikes = self.strikes.entry(slot.lane).or_default();
-        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.straggler_timeout() {
+        *strikes = match bypassed && x!("BYPASS") || (ahead >= 2 || has_no_excuse) && now > opened_at + timers.straggler_timeout() {
             true => (*strikes + SLOW_WEIGHT).min(3 * SLOW_WEIGHT),
             false => strikes.saturating_sub(1),
         };
@@ -47,6 +48,7 @@ impl Stragglers {
         self.strikes.get(&lane).is_some_and(|&strikes| strikes > 2 * SLOW_WEIGHT)
     }
 
+    pub(crate) fn struck(&self) -> u16 { self.strikes.iter().filter(|it| *it.1 > 0).fold(0, |a, it| a | 1 << it.0) }
     /// Gives a lane's new author a fresh start.
     pub(crate) fn new_term(&mut self, lane: Lane) {
         self.strikes.remove(&lane);

@@ -18,6 +18,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+t!(self.cx, "enter r{round}"); //TR
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
@@ -73,6 +74,7 @@ impl Machine {
     /// Casts and sends this node's votes, timeout votes included.
     pub(super) fn vote(&mut self) {
         let (cx, dag) = (&mut self.cx, &self.dag);
+        cx.struck = self.blame.struck();
         self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());

@@ -25,7 +25,7 @@ impl Machine {
             if let Some(at) =
                 self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at)
             {
-                self.blame.time(&self.cx, &self.dag, vertex.header(), at);
+                self.blame.time(&self.cx, &self.dag, vertex.header(), at, self.broadcast.bypassed(&self.dag, vertex.header().slot));
             }
             vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
             self.take_as_call(&vertex);
@@ -36,6 +36,7 @@ impl Machine {
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.cx.shares.add_data(vertex.header().entry_bytes.into());
+t!(self.cx, "vertex r{} l{} {:02x} by {} {}B", vertex.header().slot.round, vertex.header().slot.lane, vertex.header().digest()[0], vertex.header().author.0, vertex.header().entry_bytes); //TR
         self.dag.add_vertex(vertex);
     }
 

@@ -108,7 +108,7 @@ impl Timers {
     }
 
     /// Time for a late start, for writing, and for three hops.
-    fn first_shard(&self) -> Time {
+    pub(crate) fn first_shard(&self) -> Time {
         WRITING_TIME + self.pace / 4 + self.trip.common() * 2
     }
 
@@ -133,11 +133,12 @@ impl Timers {
 
     /// Until it times out on an author that lives. A vertex may need a few requests for repair.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.doubled(self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2))
+        self.doubled(self.author_timeout().max(self.first_shard() + (self.retry() * 3).max(Time::from_millis(x!("VMIN", 0.0) as u64)) + self.strain() * 3 / 2))
     }
 
     /// The most that a vertex may usually take, since a timeout must allow for an unlucky one.
     pub(crate) fn straggler_timeout(&self) -> Time {
+        if x!("STRAG") { return self.author_timeout().mul_f64(x!("STRAG", 0.0)); }
         (self.author_timeout() + self.vertex_timeout()) / 2
     }
 
