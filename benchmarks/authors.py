@@ -65,6 +65,7 @@ ROWS = {name: Row(name) for name in SMALL.split()} | {
     "small-ambush": Row("small-ambush", {"seconds": 14}),
     "thin-strikes": Row("thin-strikes"),
     "thin-backlog": Row("thin-backlog"),
+    "spell": Row("spell"),
     "lean-starve": Row("lean-starve"),
     "large-storm": Row("large-storm"),
 }

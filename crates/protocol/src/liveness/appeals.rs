@@ -7,6 +7,8 @@
 //!
 //! So only an accuser votes by itself. It *appeals* to all, and they vote too. Liars can appeal without cause, so a peer's
 //! appeals are granted ever more seldom, down to a least rate, until a seal covers the rounds that they brought.
+//!
+//! An author *resigns*, at any time, by appealing against itself. Its term then ends with no wait and no split slot.
 
 use std::collections::BTreeMap;
 
@@ -58,9 +60,18 @@ impl Appeals {
         Ok(())
     }
 
+    /// Whether a lane's author has appealed against its own term.
+    pub(crate) fn has_resigned(&self, dag: &Dag, lane: Lane) -> bool {
+        let office = dag.office(lane);
+        office.author.and_then(|author| self.0.get(&lane)?.heard.get(&author)) == Some(&office.term)
+    }
+
     /// Tells the next few peers that this node accuses a lane's author.
     pub(crate) fn appeal(&mut self, cx: &mut Context, dag: &Dag, lane: Lane) {
         let (docket, nodes) = (self.0.entry(lane).or_default(), cx.params.nodes);
+        if dag.office(lane).author == Some(cx.me) {
+            docket.heard.insert(cx.me, dag.office(lane).term);
+        }
         if cx.is_due(docket.appeal_at) {
             let places = docket.cursor..docket.cursor + APPEAL_PEERS.min(nodes);
             (docket.cursor, docket.appeal_at) = (places.end % nodes, cx.after(APPEAL_PAUSE));

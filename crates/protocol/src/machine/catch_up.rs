@@ -71,7 +71,10 @@ impl Machine {
         if self.sync_only.step(&mut self.cx, standing) {
             self.prober.ask_panel(&mut self.cx);
         }
-        self.cx.is_sync_only = self.sync_only.is_on();
+        // The log would wait for an author that left the rounds, so it resigns first.
+        let is_author = dag.slots(self.pace.entered()).any(|slot| dag.author(slot) == Some(self.cx.me));
+t!(self.cx, "st node{} on {} far {} applied {} spec {} fetch {:?}", self.cx.me.0, self.sync_only.is_on(), standing.is_far, self.ledger.applied(), self.ledger.speculated(), self.fetch.target().map(|h| h.round)); //TR
+        self.cx.is_sync_only = self.sync_only.is_on() && !is_author;
         if self.cx.is_sync_only {
             self.cx.outbox.drop_shards();
         }

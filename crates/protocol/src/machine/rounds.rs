@@ -78,7 +78,12 @@ t!(self.cx, "enter r{round}"); //TR
         self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
-        let mut failed = self.blame.blamed(cx, dag, is_time_censored);
+        for lane in 0..cx.params.lanes {
+            if self.sync_only.is_on() && dag.office(lane).author == Some(cx.me) {
+                self.appeals.appeal(cx, dag, lane);
+            }
+        }
+        let mut failed = self.blame.blamed(cx, dag, |lane| is_time_censored || self.appeals.has_resigned(dag, lane));
         let is_in_doubt =
             self.voter.overdue_since(cx, dag, &self.safety).is_some_and(|at| self.prober.doubts(cx, at));
         for lane in (0..cx.params.lanes).filter(|_| !is_in_doubt) {

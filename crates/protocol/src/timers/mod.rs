@@ -25,8 +25,8 @@ pub(crate) struct Timers {
     /// When the first seal came that had waited out the last long outage.
     outage_ended_at: Time,
     /// How long a quorum took to echo the last few rounds after this node had. That includes its syncs. One outage
-    /// or one liar can hold up three rounds, and so there are four.
-    votings: [Time; 4],
+    /// or one liar can hold up three rounds, and so there are four. Each has the time at which it ended.
+    votings: [(Time, Time); 4],
     /// The rounds that have shown the waits to be too short, less those that have since had no need of longer ones.
     backoff: u32,
     /// How long this node's shards have lately waited for its link.
@@ -44,7 +44,7 @@ impl Timers {
             trip: RoundTrip::new(now),
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
-            votings: [Time::ZERO; 4],
+            votings: Default::default(),
             backoff: 0,
             queue: Time::ZERO,
             watched_at: now,
@@ -149,7 +149,7 @@ impl Timers {
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
     pub(crate) fn first_certificate_timeout(&self) -> Time {
-        let slowest = self.votings.into_iter().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
+        let slowest = self.votings().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
         self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
     }
 
@@ -167,7 +167,12 @@ impl Timers {
     /// The least that a quorum has lately taken to echo a round after this node had. Unlike the median round trip, it
     /// includes the farthest node that the quorum needs.
     pub(crate) fn voting(&self) -> Time {
-        self.votings.into_iter().fold(Time::MAX, Time::min)
+        self.votings().fold(Time::MAX, Time::min)
+    }
+
+    /// The part of a vote that fell in a slow spell says nothing once that is over.
+    fn votings(&self) -> impl Iterator<Item = Time> {
+        self.votings.iter().map(|&(took, at)| took.min(at.saturating_sub(self.trip.fell_at())))
     }
 
     /// Until a rival's ticket would have come, or the offers that a ticket calls for.
@@ -189,7 +194,7 @@ impl Timers {
     /// Notes how long after this node's echoes of a round their first certificate came.
     pub(crate) fn voted(&mut self, took: Time) {
         self.votings.rotate_right(1);
-        self.votings[0] = took.min(VOTING_MAX);
+        self.votings[0] = (took.min(VOTING_MAX), self.watched_at);
     }
 
     /// Notes that this node was dismissed before it had echoed its own vertex. The others are quicker than it thought,

@@ -32,6 +32,8 @@ pub(crate) struct RoundTrip {
     trips: BTreeMap<NodeId, Time>,
     /// What it was when it last turned far slower or far quicker, and when that was.
     level: (Time, Time),
+    /// When it last turned far quicker.
+    fell_at: Time,
     /// The median of what the peers say of their own.
     peers_trip: Time,
     /// When the node last went on after a pause of its own.
@@ -46,6 +48,7 @@ impl RoundTrip {
             median: ROUND_TRIP_FIRST,
             trips: BTreeMap::new(),
             level: (ROUND_TRIP_FIRST, now),
+            fell_at: Time::ZERO,
             peers_trip: ROUND_TRIP_FIRST,
             resumed_at: Time::ZERO,
         }
@@ -72,6 +75,10 @@ impl RoundTrip {
     /// for seconds. Liars can raise this one further, so no timeout follows it.
     pub(crate) fn likely(&self) -> Time {
         self.median.min(self.round_trip * 3)
+    }
+
+    pub(super) fn fell_at(&self) -> Time {
+        self.fell_at
     }
 
     /// What most peers say of theirs.
@@ -137,6 +144,9 @@ impl RoundTrip {
         let has_fallen = is_far_quicker(self.round_trip, level);
         if has_fallen || is_far_quicker(level, self.round_trip) {
             self.level = (self.round_trip, now);
+        }
+        if has_fallen {
+            self.fell_at = now;
         }
         if has_fallen && now >= since + SAMPLE_LIFE {
             return Some(Relief::Sure);
