@@ -196,8 +196,11 @@ impl Timers {
 
     /// How long a node waits for a better ticket before it echoes. It doubles, or a node that underrates the round trip would
     /// echo a loser in every term. The turns do not, since nodes that differed on those would split the election.
+    ///
+    /// A far node that the quorum needs has each certificate first, and the tickets that follow it a round trip later.
     pub(crate) fn rival_wait(&self) -> Time {
-        self.doubled(self.ticket_spread())
+        let lead = if self.trip.is_far() { self.round_trip() } else { Time::ZERO };
+        lead + self.doubled(self.ticket_spread())
     }
 
     /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
