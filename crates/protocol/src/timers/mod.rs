@@ -137,7 +137,7 @@ impl Timers {
     /// Until it times out on an author that lives. A vertex may need a few requests for repair, and to dismiss its author
     /// meanwhile would split three slots, which takes far longer.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.repaired().max(self.author_timeout() * 2)
+        self.repaired().max(self.doubled(self.author_timeout() * 2))
     }
 
     /// Until a vertex has come that needed repair.
@@ -157,7 +157,8 @@ impl Timers {
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
     pub(crate) fn first_certificate_timeout(&self) -> Time {
-        self.vertex_timeout() + self.slow_voting()
+        // This node has the vertex, so a storm that has doubled the waits for authors need not double the floor here.
+        self.repaired().max(self.author_timeout() * 2) + self.slow_voting()
     }
 
     /// How long votes get that have probably not split. It follows the slowest of the last rounds, since a quorum that
