@@ -56,6 +56,7 @@ In the order of their writing: the later ones revise the earlier.
 | [hamlet](hamlet.md) | What did a valley of four on radio modems still wait for? |
 | [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
 | [bad-authors](bad-authors.md) | How do censors lose their lanes sooner, and which timers for authors can go? |
+| [dismissals-at-full-size](dismissals-at-full-size.md) | Where does the time go when authors fail among 1,000 real nodes? |
 
 ## Clients and backlogs
 

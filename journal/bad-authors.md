@@ -110,7 +110,7 @@ With the two waits, `pause-then-death` began to miss, where the old timers had m
    A node that has run late by a retry lets its turn pass, but lateness is remembered only up to 500 ms and fades, so at a retry of 408 ms the rule hardly ever held. Now 250 ms is always enough. The count of peers' echoes, which we deleted, had covered such splits.
 2. **One node named a later round.** It had begun the failed round early and heard the authors' last words in it, so it gave them the long wait there, and the short one in the next round. The five survivors needed its vote, which came 0.85 s late.
    In commit `95a429e6`, a vote over a missing vertex names the term's oldest open slot of which nothing has come. We had tried much the same above, and dropped it because the mean hardly moved.
-3. **The winner's ticket is lost on its way to one node of a bare quorum,** which echoes the runner-up. The others see no contest, and wait 2.7 s for the certificate. This is not mended.
+3. **The winner's ticket is lost on its way to one node of a bare quorum,** which echoes the runner-up. The others see no contest, and wait 2.7 s for the certificate.
 
 | Seeds 1 to 200 | Misses | Worst p99, s |
 |---|--:|--:|
@@ -123,9 +123,11 @@ With the two waits, `pause-then-death` began to miss, where the old timers had m
 With both, misses on seeds 201 to 500 fell from 20 to 10. Eight of those are under 3.5 s and untraced. The others took 6.8 s, from the third cause, and 10.9 s, in which two elections in a row failed.
 `pauses-then-death` fell from 10 misses in 100 to 6.
 
-**The second rule is not kept yet, so the scenario is an open bug.** With it, seed 1 of `deep-queue` fails: 6 s after the surge, one node's log stands still for over 4 s while its seals go on, and no term changes.
-Some 40 other seeds pass with the rule and without it, so it probably only deals a rare stall in fetching, which we have not traced. Sparing nodes behind a full link changed nothing, and we did not look for a variant that deals a luckier seed.
-Trace that stall, take the rule, and then try sending the ticket twice.
+The second rule is now kept too, and in a small valley with loss a ticket goes twice, which mends the third cause. Misses on seeds 1 to 200 fell from 8 to none, though the worst is still at the limit of 3.0 s.
+`all-far` is no quicker for it. The second rule had once dealt seed 1 of `deep-queue` a stall in fetching, which we never traced, and which that seed no longer shows.
+
+One more election split just after a slow spell, and waited 2.5 s longer because one vote had spanned the spell. Such votes now count only from its end.
+Over 40 seeds of ten nodes, the longest time to resume fell from 3.6 to 2.1 s, with the rules above and two that were not kept.
 
 ### Wrong guesses
 
