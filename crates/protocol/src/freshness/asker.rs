@@ -194,7 +194,7 @@ impl Asker {
         let weight = match room {
             Room::NoVertex => return,
             Room::Crowded => 1,
-            Room::Plenty => CROWDED_DISCOUNT,
+            Room::Busy | Room::Plenty => CROWDED_DISCOUNT,
         };
         for offer in self.offers.iter_mut().take_while(|offer| offer.missed < round) {
             offer.passed_over.get_or_insert((now, 0)).1 += weight;

@@ -84,7 +84,7 @@ impl Mempool {
         self.runs.get_mut(sensor)
     }
 
-    /// While vertices are crowded: how long a sensor waits for its next turn in one.
+    /// While rounds are busy or crowded: how long a sensor waits for its next turn in a vertex.
     pub(crate) fn turn(&self) -> Time {
         self.queue.turn()
     }
@@ -156,7 +156,7 @@ impl Mempool {
         self.len = 0;
         self.runs.update(|sensor, run| {
             logged += run.drop_logged(ledger.last(sensor), now);
-            if room == Room::Crowded {
+            if matches!(room, Room::Crowded | Room::Busy) {
                 next_since = next_since.min(run.next_since(ledger.last(sensor)).unwrap_or(now));
             }
             if is_thorough {

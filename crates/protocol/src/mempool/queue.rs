@@ -11,8 +11,9 @@ use crate::tuning::{MEMPOOL_ENTRIES_MAX, QUEUE_ENTRIES_MIN, QUEUE_TIME};
 pub(super) struct Queue {
     /// The entries that the log has taken from here. Each fades with a time constant of [`QUEUE_TIME`].
     drained: f64,
-    /// When the last round was logged, until when rounds count as crowded, and until when the queue as full.
+    /// When the last round was logged, until when rounds count as busy and as crowded, and until when the queue as full.
     logged_at: Time,
+    busy_until: Time,
     crowded_until: Time,
     full_until: Time,
     turn: Time,
@@ -24,12 +25,15 @@ impl Queue {
         let elapsed = now - std::mem::replace(&mut self.logged_at, now);
         self.drained = self.drained * QUEUE_TIME.div_duration_f64(QUEUE_TIME + elapsed) + logged as f64;
         if room == Room::Crowded {
-            (self.crowded_until, self.turn) = (now + QUEUE_TIME / 2, turn);
+            self.crowded_until = now + QUEUE_TIME / 2;
+        }
+        if matches!(room, Room::Crowded | Room::Busy) {
+            (self.busy_until, self.turn) = (now + QUEUE_TIME / 2, turn);
         }
     }
 
     pub(super) fn turn(&self) -> Time {
-        if self.is_crowded() { self.turn } else { Time::ZERO }
+        if self.logged_at < self.busy_until { self.turn } else { Time::ZERO }
     }
 
     /// Notes how many entries wait.

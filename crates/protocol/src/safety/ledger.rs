@@ -99,6 +99,8 @@ pub(crate) struct Logged {
 pub(crate) enum Room {
     NoVertex,
     Crowded,
+    /// It had room, but the round logged so much that all its authors could have claimed to be crowded.
+    Busy,
     Plenty,
 }
 
@@ -284,9 +286,10 @@ impl Ledger {
         leaves.iter().for_each(|&leaf| frontier.push(leaf));
         let head = Head { round, size: frontier.size(), root: frontier.root() };
         // Entries that the log cannot take are padding, and excuse nothing.
-        let is_busy = 2 * carried_bytes(&entries) >= crowded_bytes(params);
+        let (bytes, least) = (carried_bytes(&entries), crowded_bytes(params));
+        let most = if bytes >= usize::from(params.lanes) * least { Room::Busy } else { Room::Plenty };
         let room = |vertex: &&Vertex| {
-            if is_busy && vertex.is_crowded(params) { Room::Crowded } else { Room::Plenty }
+            if 2 * bytes >= least && vertex.is_crowded(params) { Room::Crowded } else { most }
         };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
         let nonces = nonces_of(&vertices);

@@ -47,8 +47,5 @@ pub fn entry_bytes_max(params: &Params, rounds: Round) -> usize {
 pub(crate) const SLOT_VERTICES_USUAL_MAX: usize = 2;
 
 /// The bytes on a link for each byte of entries, if no shard is lost and each has its proof. With bare shards it is one:
-/// delta coding saves as much as the datagrams' headers and the spare shards take.
+/// delta coding saves as much as the datagrams' headers, the spare shards and the votes take.
 pub(crate) const PROVED_CODING_COST: f64 = 1.3;
-
-/// The share of a link that vertices may take. Votes and repairs need the rest.
-pub(crate) const VERTEX_LINK_SHARE: f64 = 0.8;
