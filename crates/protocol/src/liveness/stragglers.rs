@@ -21,7 +21,7 @@ pub(crate) struct Stragglers {
 
 impl Stragglers {
     /// Notes that the vertex of an author in office has come, in a round that began at `opened_at`. It is slow if
-    /// the straggler timeout has passed, and two other lanes were well ahead of it. One would not
+    /// the author timeout has passed, and two other lanes were well ahead of it. One would not
     /// do, since a liar can send its own vertex early. None need be if it `has_no_excuse`, or liars in most lanes would
     /// cover for each other.
     pub(crate) fn note(
@@ -36,7 +36,7 @@ impl Stragglers {
         let of_round = self.arrivals.range(Slot { lane: 0, ..slot }..=Slot { lane: Lane::MAX, ..slot });
         let ahead = of_round.filter(|&(_, &at)| at + timers.retry() * 2 < now).count();
         let strikes = self.strikes.entry(slot.lane).or_default();
-        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.straggler_timeout() {
+        *strikes = match (ahead >= 2 || has_no_excuse) && now > opened_at + timers.author_timeout() {
             true => (*strikes + SLOW_WEIGHT).min(3 * SLOW_WEIGHT),
             false => strikes.saturating_sub(1),
         };
@@ -64,7 +64,7 @@ mod tests {
 
     use super::*;
 
-    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. One is slow after 400.
+    /// The lanes that straggle after 100 rounds whose vertices take so many milliseconds. One is slow after 300.
     fn straggling(took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
         straggling_if(false, took_ms)
     }
@@ -105,7 +105,7 @@ mod tests {
 
     #[test]
     fn an_author_that_is_unlucky_now_and_then_does_not() {
-        assert_eq!(straggling(|round| [100, 150, 390, if round % 10 == 0 { 600 } else { 100 }]), [0; 0]);
+        assert_eq!(straggling(|round| [100, 150, 290, if round % 10 == 0 { 600 } else { 100 }]), [0; 0]);
     }
 
     #[test]

@@ -134,14 +134,15 @@ impl Timers {
         self.retry().min(self.retry() / 2 + REPAIR_SLACK)
     }
 
-    /// Until it times out on an author that lives. A vertex may need a few requests for repair.
+    /// Until it times out on an author that lives. A vertex may need a few requests for repair, and to dismiss its author
+    /// meanwhile would split three slots, which takes far longer.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.doubled(self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2))
+        self.repaired().max(self.author_timeout() * 2)
     }
 
-    /// The most that a vertex may usually take, since a timeout must allow for an unlucky one.
-    pub(crate) fn straggler_timeout(&self) -> Time {
-        (self.author_timeout() + self.vertex_timeout()) / 2
+    /// Until a vertex has come that needed repair.
+    fn repaired(&self) -> Time {
+        self.doubled(self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2))
     }
 
     /// From its echoes of a round until it times out because they have brought no certificate.
@@ -151,13 +152,19 @@ impl Timers {
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
     pub(crate) fn first_certificate_timeout(&self) -> Time {
-        let slowest = self.votings().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
-        self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
+        self.vertex_timeout() + self.slow_voting()
+    }
+
+    /// How long votes get that have probably not split. It follows the slowest of the last rounds, since a quorum that
+    /// has just turned slow would only be slowed further by more votes.
+    pub(crate) fn slow_voting(&self) -> Time {
+        let slowest = self.votings().fold(Time::ZERO, Time::max);
+        self.split_timeout().max((slowest * 2).min(LONE_VOTING_MAX))
     }
 
     /// How long all authors may leave out an entry that the log could take.
     pub(crate) fn inclusion_timeout(&self) -> Time {
-        (self.vertex_timeout() * 4).clamp(*WRONGED_AFTER.start(), *WRONGED_AFTER.end())
+        (self.repaired() * 4).clamp(*WRONGED_AFTER.start(), *WRONGED_AFTER.end())
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
@@ -254,6 +261,14 @@ pub(crate) fn retry_for(round_trip: Time) -> Time {
 mod tests {
     use super::*;
     use crate::context::Context;
+
+    /// On round trips of 30 ms a living author had 340 ms, and a busy moment among 1,000 nodes cost four their lanes.
+    #[test]
+    fn a_living_author_gets_far_longer_than_a_silent_one_on_quick_links_too() {
+        let (ms, mut timers) = (Time::from_millis, Context::first_of_seven(Time::ZERO).timers);
+        timers.trip.measured(tidewatch_proof::NodeId(1), ms(30), ms(30), ms(30));
+        assert_eq!((timers.author_timeout(), timers.vertex_timeout()), (ms(300), ms(600)));
+    }
 
     /// Two seals had both waited out a storm. They were taken for overwork, and made the waits four times as long for 4 s.
     #[test]

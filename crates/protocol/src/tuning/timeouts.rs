@@ -39,7 +39,7 @@ pub(crate) const STRAIN_MAX: Duration = Duration::from_secs(1);
 pub(crate) const VOTING_MAX: Duration = Duration::from_secs(4);
 
 /// The most that one slow certificate counts for. It may be the first sign of a slow disk, or may have spanned an outage.
-pub(crate) const LONE_VOTING_MAX: Duration = Duration::from_secs(2);
+pub(crate) const LONE_VOTING_MAX: Duration = Duration::from_millis(2500);
 
 /// The longest wait of its own for the processor that a node allows for. It forgets that much in four times as long.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_millis(500);

@@ -102,6 +102,22 @@ fn split_echoes_of_an_orphan_cost_one_short_wait_and_no_other_lane() {
     }
 }
 
+/// On full machines, each round after a dismissal brought three votes in place of one, and all but that one were needless.
+#[test]
+fn an_orphan_of_which_nothing_has_come_gets_as_long_as_the_slowest_recent_vote() {
+    let mut node = entered();
+    let echo = |lane| (lane, Some(node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[]))));
+    let choices = (0..PARAMS.lanes).map(echo).collect();
+    let slow_ms = 3 * node.status().patience.together_ms;
+    node.wait_ms(slow_ms);
+    node.certify(Statement::Slots { stage: Stage::Echo, round: NEXT, choices });
+    let orphan = slot(NEXT + 1, 0);
+    node.propose((slot(NEXT + 1, 1), 0), Puppet::body(NEXT + 1, &[]));
+    node.dismiss(orphan);
+    let waited_ms = wait_until(&mut node, |node| node.vote(Stage::Ready, orphan) == Some(None));
+    assert!((slow_ms..3 * slow_ms).contains(&waited_ms), "{waited_ms} ms");
+}
+
 /// Some nodes have probably echoed that vertex, so the wait for a certificate of nils would be in vain.
 #[test]
 fn an_orphan_whose_vertex_has_begun_to_arrive_is_given_up_at_once() {
