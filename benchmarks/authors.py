@@ -64,12 +64,17 @@ ROWS = {name: Row(name) for name in SMALL.split()} | {
     "ousted-satellite": Row("far-ouster", swaps={"[150, 150]": "[300, 300]"}),
     "small-ambush": Row("small-ambush", {"seconds": 14}),
     "thin-strikes": Row("thin-strikes"),
+    "thin-backlog": Row("thin-backlog"),
     "lean-starve": Row("lean-starve"),
     "large-storm": Row("large-storm"),
 }
 for name, (seconds, swaps) in LARGE.items():
     ROWS[f"large-{name}"] = large(name, seconds, swaps)
     ROWS[f"full-{name}"] = large(name, seconds, swaps, "--machines 4 --cores 2.5")
+    ROWS[f"hard-{name}"] = large(name, seconds, swaps, "--machines 4 --cores 1.7")
+
+for name, seconds, swaps in [("survivors", 7, {"at = 8": "at = 2"}), ("sniper", 10, {"at = 5": "at = 1", "times = 320": "times = 36", "for = 2": "for = 1"}), ("ambush", 12, {"next:333": "next:66", "from = 30": "from = 1"})]:
+    ROWS[f"real-{name}"] = Row(name, {"nodes": 199, "seconds": seconds, "pace_ms": 200}, swaps, "--machines 5 --cores " + ("4" if name == "survivors" else "5.5"))
 
 
 def cell(reports: list[Report], show: str) -> str:

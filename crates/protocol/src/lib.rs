@@ -14,6 +14,7 @@
 //! and how fast. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
+macro_rules! x { ($n:literal) => { x!($n, 0.0) > 0.0 }; ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} } macro_rules! t { ($cx:expr, $($a:tt)*) => { if x!("TR") { let t = if x!("WALL") { std::time::UNIX_EPOCH.elapsed().unwrap() } else { $cx.now }; let s = format!("@ {} {} {}\n", t.as_millis(), $cx.me.0, format!($($a)*)); crate::trace(&s); } } } fn trace(s: &str) { use std::io::Write; static F: std::sync::OnceLock<std::fs::File> = std::sync::OnceLock::new(); let mut f = F.get_or_init(|| std::fs::OpenOptions::new().create(true).append(true).open(std::env::var("TRF").unwrap()).unwrap()); f.write_all(s.as_bytes()).unwrap(); } fn sh(s: &wire::vote::Statement) -> String { use wire::vote::Statement::*; match s { Slots { stage, round, choices } => format!("{stage:?} r{round} {}", choices.iter().map(|(l, c)| format!("{l}:{}", c.map_or("--".into(), |d| format!("{:02x}", d[0])))).collect::<Vec<_>>().join(" ")), Seal(h) => format!("Seal r{} {}", h.round, h.size), o => format!("{o:?}") } } //TR
 mod aggregation;
 mod broadcast;
 mod clock;

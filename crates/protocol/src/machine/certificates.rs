@@ -28,6 +28,7 @@ impl Machine {
             self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
         let round = certificate.statement().topic().round();
+t!(cx, "CERT {}", crate::sh(certificate.statement())); if cx.me.0 % 16 == 3 && matches!(certificate.statement(), Statement::Timeout{..}) { t!(cx, "#timers retry {:?} author {:?} vertex {:?} split {:?} first {:?} late {:?}", cx.timers.retry().as_millis(), cx.timers.author_timeout().as_millis(), cx.timers.vertex_timeout().as_millis(), cx.timers.split_timeout().as_millis(), cx.timers.first_certificate_timeout().as_millis(), cx.timers.lateness().as_millis()); } //TR
         let message = Message::Certificate(certificate.aggregate().clone());
         aggregation::forward(cx, round, &message, from, ONE_HOP_NODES_MAX);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
@@ -113,6 +114,7 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+t!(cx, "ticket l{} t{} by {} rank {:.2}", ticket.lane, ticket.term, ticket.holder.0, ticket.rank(&cx.params)); //TR
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
         // One node that misses it can split a bare quorum, and a small valley has few paths to that node.

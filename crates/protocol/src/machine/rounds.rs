@@ -18,6 +18,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+t!(self.cx, "enter r{round}"); //TR
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));

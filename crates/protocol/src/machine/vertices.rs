@@ -43,6 +43,7 @@ impl Machine {
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.cx.shares.add_data(vertex.header().entry_bytes.into());
+t!(self.cx, "vertex r{} l{} {:02x} by {} {}B", vertex.header().slot.round, vertex.header().slot.lane, vertex.header().digest()[0], vertex.header().author.0, vertex.header().entry_bytes); //TR
         self.dag.add_vertex(vertex);
     }
 
