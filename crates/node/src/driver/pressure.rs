@@ -48,7 +48,7 @@ impl Pressure {
     fn note(&mut self, now: Time, waited: Duration) {
         let Some((at, before)) = self.last.replace((now, waited)) else { return };
         let excess = waited.saturating_sub(before).as_secs_f64() - (now - at).as_secs_f64() * WAITING_SHARE;
-        let rate = if excess > 0.0 { RISE } else { FALL };
+        let rate = if excess > 0.0 { f64::from({ static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("RISE").map_or(3, |it| it.parse().unwrap())); *K }) } else { FALL };
         self.slowdown = (self.slowdown + excess * rate).clamp(0.0, 1.0);
     }
 
