@@ -8,6 +8,7 @@ mod epochs;
 mod files;
 mod gauge;
 mod node;
+mod pairing;
 mod store;
 mod updates;
 mod wire;
@@ -28,7 +29,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 19] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "sleeper", run: epochs::sleeper, seeds: epochs::sleeper_seeds },
     Target { name: "change", run: epochs::change, seeds: epochs::change_seeds },
@@ -46,6 +47,8 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "record", run: files::record, seeds: files::record_seeds },
     Target { name: "signatures", run: ed25519::signatures, seeds: ed25519::signatures_seeds },
     Target { name: "sums", run: ed25519::sums, seeds: ed25519::sums_seeds },
+    Target { name: "pairings", run: pairing::pairings, seeds: pairing::pairings_seeds },
+    Target { name: "votes", run: pairing::votes, seeds: pairing::votes_seeds },
 ];
 
 /// Real keys, and all that they have ever signed.
