@@ -1,13 +1,16 @@
-//! The Reed-Solomon code, from `reed-solomon-simd`, with one step replaced.
+//! The Reed-Solomon code, from `reed-solomon-simd`, with its arithmetic and one step replaced.
 //!
 //! To decode, the library evaluates the polynomial that locates the erasures at all 65,536 points of
 //! its field. That takes 250 µs, twenty times the rest. A vertex has a few dozen shards, so evaluating
 //! it at their points alone is far cheaper.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+
 use reed_solomon_simd::engine::{
     DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,
 };
-use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 
 use crate::wire::coding::SHARDS_MAX;
 
@@ -16,14 +19,18 @@ const POINTS_MAX: usize = 512;
 
 /// The parity for these shards, which are of one even length.
 pub(crate) fn parity(data: &[Vec<u8>], count: usize) -> Vec<Vec<u8>> {
-    reed_solomon_simd::encode(data.len(), count, data).expect("a valid shape is within the code's limits")
+    let encode = || -> Result<_, reed_solomon_simd::Error> {
+        let mut encoder = DefaultRateEncoder::new(data.len(), count, data[0].len(), FewPoints::new(), None)?;
+        data.iter().try_for_each(|shard| encoder.add_original_shard(shard))?;
+        Ok(encoder.encode()?.recovery_iter().map(<[u8]>::to_vec).collect())
+    };
+    encode().expect("a valid shape is within the code's limits")
 }
 
 /// The `needed` data shards end to end, from any that many of the `total`, each with its index.
 pub(crate) fn restore(needed: usize, total: usize, shards: &[(usize, &[u8])]) -> Option<Vec<u8>> {
     let bytes = shards.first()?.1.len();
-    let mut decoder =
-        DefaultRateDecoder::new(needed, total - needed, bytes, FewPoints(DefaultEngine::new()), None).ok()?;
+    let mut decoder = DefaultRateDecoder::new(needed, total - needed, bytes, FewPoints::new(), None).ok()?;
     let mut data = vec![0; needed * bytes];
     for &(index, shard) in shards {
         match index.checked_sub(needed) {
@@ -40,7 +47,17 @@ pub(crate) fn restore(needed: usize, total: usize, shards: &[(usize, &[u8])]) ->
     Some(data)
 }
 
-struct FewPoints(DefaultEngine);
+struct FewPoints(Box<dyn Engine>);
+
+impl FewPoints {
+    fn new() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(engine) = avx2::Avx2::new() {
+            return Self(Box::new(engine));
+        }
+        Self(Box::new(DefaultEngine::new()))
+    }
+}
 
 impl Engine for FewPoints {
     fn fft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, truncated: usize, skew: usize) {
@@ -85,6 +102,18 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    /// Nodes on different CPUs must come to the same Merkle root.
+    #[test]
+    fn the_parity_is_the_librarys_own() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+        for needed in (1..70).chain([127, 128, 129, 250]) {
+            let (count, bytes) = (rng.random_range(1..3 * needed + 8), 2 * rng.random_range(1..200));
+            let data: Vec<Vec<u8>> =
+                (0..needed).map(|_| (0..bytes).map(|_| rng.random()).collect()).collect();
+            assert_eq!(Ok(parity(&data, count)), reed_solomon_simd::encode(needed, count, &data));
+        }
+    }
 
     #[test]
     fn any_needed_shards_restore_the_data() {
