@@ -34,6 +34,8 @@ pub struct Disk {
     pub reads_left: Option<usize>,
     /// Whether writes of the log hang, so that it is backed up.
     pub writes_hang: bool,
+    /// If this is set, the log is also backed up whenever it has more entries.
+    pub backed_up_past: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -200,7 +202,8 @@ impl Log for Mounted {
     }
 
     fn is_backed_up(&self) -> bool {
-        lock(&self.disk).writes_hang
+        let disk = lock(&self.disk);
+        disk.writes_hang || disk.backed_up_past.is_some_and(|size| self.log.entries.len() > size)
     }
 
     fn oldest_write(&self) -> Option<u64> {

@@ -13,6 +13,7 @@ use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::wal::{Memory, Record};
+use crate::sync::retention::usual_floor;
 use crate::sync::seals::PendingSeals;
 use crate::wire::vote::Certificate;
 use crate::{Log, Recovered, Setup, Storage};
@@ -42,11 +43,12 @@ pub(super) fn replay(
     let (mut memory, records) = open_journal(recovered);
     resume_from_log(&mut dag, &cx.params, storage, &ledger);
     let (mut seals, named) = (PendingSeals::default(), Named::in_journal(&records)?);
+    let mut newest = 0;
     for record in records {
         match Record::decode(&record)? {
             Record::Vote(stage, slot, choice) => safety.recall(stage, slot, choice),
             Record::Vertex(vertex) if named.wants(&dag, setup.me, vertex.header()) => {
-                broadcast.recall(&vertex, now);
+                newest = newest.max(vertex.header().slot.round);
                 cx.shares.add_data(vertex.header().entry_bytes.into());
                 dag.add_vertex(vertex);
             }
@@ -66,6 +68,12 @@ pub(super) fn replay(
             Record::Vertex(_) | Record::Certificate(_) | Record::Ticket(_) => {}
             Record::Inherited(..) | Record::Void => {}
         }
+    }
+    // The first step forgets the older rounds, so nobody could ask for their shards.
+    for slot in
+        (usual_floor(&cx.params, &dag).max(dag.floor()) + 1..=newest).flat_map(|round| dag.slots(round))
+    {
+        dag.vertices(slot).for_each(|(_, vertex)| broadcast.recall(vertex, now));
     }
     if !setup.trust_lost_journal {
         safety.forget(if let Memory::Above(round) = memory { round } else { Round::MAX });

@@ -180,15 +180,13 @@ impl Ledger {
         (self.decided, self.needs_sync) = (self.applied, true);
     }
 
-    /// Brings the tail into line with the DAG, as far as the kept vertices are here.
-    pub(crate) fn update(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log) {
+    /// Brings the tail into line with the DAG, as far as the kept vertices are here. It grows no further than `last`.
+    pub(crate) fn update(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log, last: Round) {
         if self.needs_sync || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
-        // The tail waits for a log that is backed up as it does for a missing vertex, so that neither can grow.
-        let has_room = !log.is_backed_up();
-        self.dag_version = self.dag_version.filter(|_| has_room);
-        for round in self.decided + 1.. {
+        self.dag_version = self.dag_version.filter(|_| last == Round::MAX);
+        for round in self.decided + 1..=last {
             let follows_decided = round == self.decided + 1;
             let decided = follows_decided
                 .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
@@ -197,7 +195,7 @@ impl Ledger {
                 self.undo_from(round);
             }
             let is_ordered = round <= self.speculated()
-                || has_room && kept.is_some_and(|kept| self.extend(params, keys, dag, log, kept));
+                || round <= last && kept.is_some_and(|kept| self.extend(params, keys, dag, log, kept));
             if !is_ordered {
                 return;
             }

@@ -107,6 +107,22 @@ fn a_log_that_is_backed_up_takes_no_entries_until_its_writes_go_on() {
     }
 }
 
+/// After a blackout the journals have the only copies, and a node forgets old rounds in its first step.
+#[test]
+fn a_replay_reaches_the_last_seal_though_it_backs_the_log_up() {
+    let (mut node, log) = (Puppet::serving(JOINED), readings(0, 60));
+    node.disk().checkpoints_left = Some(0);
+    for (round, at) in (NEXT..).zip(0..log.len()) {
+        node.seal_round(round, &log[..at], &log[at..=at]);
+    }
+    node.wait_ms(5000);
+    node.disk().backed_up_past = Some(1);
+    assert!(node.disk().log().is_empty());
+    node.power_cut();
+    node.wait_ms(1);
+    assert_eq!(node.status().log_size, 60);
+}
+
 /// It would tell its operator that the entries are gone, when they only wait for its own disk.
 #[test]
 fn a_trusted_node_whose_log_is_backed_up_does_not_give_up_on_its_peers() {
