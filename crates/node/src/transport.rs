@@ -5,9 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
-use rustix::io::Errno;
-use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg, sockopt};
+use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmsg};
+use rustix::net::sockopt;
 use tidewatch_proof::{Directory, NodeId};
 use tidewatch_protocol::Time;
 
@@ -16,6 +15,11 @@ use tidewatch_protocol::Time;
 const DATAGRAM_BYTES_MAX: usize = 1280;
 /// Datagrams moved by one system call.
 const BATCH: usize = 32;
+/// Datagrams that wait for a flush. Among so many, those for one peer can be found and sent together.
+const QUEUE_MAX: usize = 256;
+/// So many datagrams of one size for one peer go through the kernel as one, at a fifth of the cost. A shorter run may
+/// be a message and its copy, or all of a small vertex, which a queue must not drop together.
+const RUN_MIN: usize = 16;
 /// Batches taken in before the protocol gets a turn, so that a flood cannot starve its timers.
 const BATCHES_MAX: usize = 32;
 /// Asked of the kernel, which cuts it to `net.core.rmem_max`: input piles up during a long step.
@@ -23,7 +27,7 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 /// Carries whole datagrams, with no promise that they arrive. No method may block.
 pub trait Transport {
-    /// Queues a datagram for a peer, which is at this address.
+    /// Queues a datagram of at least one byte for a peer, which is at this address.
     fn send(&mut self, now: Time, to: NodeId, address: SocketAddr, datagram: &[u8]);
 
     /// Numbers the peers as this directory does from now on.
@@ -49,9 +53,9 @@ pub struct Udp {
     socket: UdpSocket,
     /// When a failure to send may next raise the question whether its address is gone.
     doubt_at: Time,
-    queue: Vec<(SocketAddrAny, Range<usize>)>,
+    queue: Vec<(SocketAddr, Range<usize>)>,
     queued_bytes: Vec<u8>,
-    arrivals: Vec<[u8; DATAGRAM_BYTES_MAX]>,
+    arrivals: Box<[[u8; DATAGRAM_BYTES_MAX]; BATCH]>,
     arrival_headers: MultiHeaders<SockaddrStorage>,
 }
 
@@ -61,9 +65,9 @@ impl Udp {
         Ok(Self {
             socket: open(address)?,
             doubt_at: Time::ZERO,
-            queue: Vec::with_capacity(BATCH),
+            queue: Vec::new(),
             queued_bytes: Vec::new(),
-            arrivals: vec![[0; DATAGRAM_BYTES_MAX]; BATCH],
+            arrivals: Box::new([[0; DATAGRAM_BYTES_MAX]; BATCH]),
             arrival_headers: MultiHeaders::preallocate(BATCH, None),
         })
     }
@@ -83,31 +87,45 @@ impl Udp {
     }
 
     /// Returns whether every datagram had a route.
-    fn send_queue(&self) -> bool {
-        let slices: Vec<_> =
-            self.queue.iter().map(|(_, range)| [IoSlice::new(&self.queued_bytes[range.clone()])]).collect();
-        let mut controls: Vec<_> = self.queue.iter().map(|_| SendAncillaryBuffer::default()).collect();
-        let mut headers: Vec<_> = (self.queue.iter().zip(&slices).zip(&mut controls))
-            .map(|(((to, _), slice), control)| MMsgHdr::new_with_addr(to, slice, control))
-            .collect();
-
-        let (mut next, mut were_routed) = (0, true);
-        while next < headers.len() {
-            match sendmmsg(&self.socket, &mut headers[next..], SendFlags::empty()) {
-                Ok(sent) => next += sent.max(1),
-                Err(Errno::INTR) => {}
+    fn send_queue(&mut self) -> bool {
+        if self.queue.len() >= RUN_MIN {
+            self.send_runs();
+        }
+        let mut were_routed = true;
+        for (to, range) in &self.queue {
+            match self.socket.send_to(&self.queued_bytes[range.clone()], to) {
+                Ok(_) => {}
                 // The uplink is full. To the protocol this is loss like any other.
-                Err(Errno::AGAIN) => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 // One peer without a route must not cost the others their datagrams.
-                Err(_) => (next, were_routed) = (next + 1, false),
+                Err(_) => were_routed = false,
             }
         }
         were_routed
     }
 
+    /// Has the kernel cut long runs into their datagrams (GSO). The rest stay in their order, and so does a run that
+    /// the kernel or the device refuses.
+    fn send_runs(&mut self) {
+        let kind = |(to, range): &(SocketAddr, Range<usize>)| (*to, range.len());
+        self.queue.sort_by_key(kind);
+        let runs = self.queue.chunk_by_mut(|a, b| kind(a) == kind(b)).flat_map(|run| run.chunks_mut(BATCH));
+        for run in runs.filter(|run| run.len() >= RUN_MIN) {
+            let slices =
+                Vec::from_iter(run.iter().map(|(_, range)| IoSlice::new(&self.queued_bytes[range.clone()])));
+            let (to, bytes) = (SockaddrStorage::from(run[0].0), run[0].1.len() as u16);
+            let cut = [ControlMessage::UdpGsoSegments(&bytes)];
+            if sendmsg(self.socket.as_raw_fd(), &slices, &cut, MsgFlags::empty(), Some(&to)).is_ok() {
+                run.iter_mut().for_each(|(_, range)| *range = 0..0);
+            }
+        }
+        self.queue.retain(|(_, range)| !range.is_empty());
+        self.queue.sort_unstable_by_key(|(_, range)| range.start);
+    }
+
     /// Returns how many datagrams there were.
     fn receive_batch(&mut self, deliver: &mut dyn FnMut(SocketAddr, &[u8])) -> usize {
-        let mut slices: Vec<_> = self.arrivals.iter_mut().map(|buffer| [IoSliceMut::new(buffer)]).collect();
+        let mut slices = self.arrivals.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let socket = self.socket.as_raw_fd();
         let batch = recvmmsg(socket, &mut self.arrival_headers, &mut slices, MsgFlags::MSG_DONTWAIT, None);
         let mut count = 0;
@@ -137,8 +155,8 @@ impl Transport for Udp {
     fn send(&mut self, now: Time, _: NodeId, address: SocketAddr, datagram: &[u8]) {
         let start = self.queued_bytes.len();
         self.queued_bytes.extend_from_slice(datagram);
-        self.queue.push((address.into(), start..self.queued_bytes.len()));
-        if self.queue.len() == BATCH {
+        self.queue.push((address, start..self.queued_bytes.len()));
+        if self.queue.len() == QUEUE_MAX {
             self.flush(now);
         }
     }
@@ -179,7 +197,8 @@ mod tests {
         let other_family = "[::1]:9".parse().unwrap();
         let mut sender = Udp::bind(any_port).unwrap();
 
-        let mut sent: Vec<Vec<u8>> = (0..2 * BATCH + 5).map(|i| vec![i as u8; i * 17]).collect();
+        let mut sent: Vec<Vec<u8>> = (0..2 * BATCH + 5).map(|i| vec![i as u8; 1 + i * 17]).collect();
+        sent.extend((0..2 * BATCH + 5).map(|i| vec![i as u8; 100]));
         for datagram in &sent {
             sender.send(Time::ZERO, NodeId(0), other_family, datagram);
             sender.send(Time::ZERO, NodeId(1), receiver.socket.local_addr().unwrap(), datagram);
