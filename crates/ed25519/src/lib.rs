@@ -151,6 +151,18 @@ pub fn all_hold(claims: Vec<Claim>) -> bool {
     lanes::available().next().is_some_and(|own| own.has_small_order(&sum)) || has_small_order(&sum)
 }
 
+/// Does now what the first batch under each of these keys would have to, which costs twice as much as its check.
+pub fn prepare(keys: &[Key]) {
+    if let Some(own) = lanes::available().next() {
+        for keys in keys.chunks(256) {
+            own.has_small_order(&Sum {
+                points: Vec::new(),
+                keys: keys.iter().map(|key| (Scalar::ZERO, key)).collect(),
+            });
+        }
+    }
+}
+
 /// The sum of all the claims' equations, each with a weight of 128 bits.
 ///
 /// The weights are hashed from the whole batch, so a forger cannot choose errors that cancel, and

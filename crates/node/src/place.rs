@@ -89,6 +89,9 @@ impl Host for NodeHost {
         let keys =
             Arc::new(SharedKeys::new(roster.clone(), self.secret.clone(), self.bridge.disk_bell.clone()));
         self.bridge.keys.send_replace(keys.clone());
+        // A node's first seconds of readings would otherwise cost it three times as much. Without a thread, they do.
+        let roster = roster.clone();
+        _ = std::thread::Builder::new().name("keys".into()).spawn(move || roster.prepare_sensor_keys());
         keys
     }
 

@@ -287,6 +287,11 @@ impl Roster {
             .is_some_and(|claim| claim.holds())
     }
 
+    /// Makes the first check of each sensor's entries as cheap as later ones.
+    pub fn prepare_sensor_keys(&self) {
+        ed25519::prepare(&self.sensor_keys);
+    }
+
     /// Whether this epoch may log every entry: it is signed by an active sensor, or is the order to end the epoch.
     pub fn check_entries(&self, entries: &[Entry]) -> bool {
         let is_order = |entry| Order::of(entry).is_some_and(|it| it.verify(self, Purpose::Enact).is_ok());
