@@ -19,6 +19,7 @@ use crate::tuning::*;
 
 pub(crate) struct Timers {
     pace: Time,
+    pub(crate) slack: Time,
     pub(crate) trip: RoundTrip,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
@@ -41,6 +42,7 @@ impl Timers {
     pub(crate) fn new(params: &Params, now: Time) -> Self {
         Self {
             pace: Time::from_millis(params.pace_ms.into()),
+            slack: Time::ZERO,
             trip: RoundTrip::new(now),
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
@@ -109,7 +111,7 @@ impl Timers {
 
     /// Time for a late start, for writing, and for three hops.
     fn first_shard(&self) -> Time {
-        WRITING_TIME + self.pace / 4 + self.trip.common() * 2
+        self.slack + WRITING_TIME + self.pace / 4 + self.trip.common() * 2
     }
 
     /// What full processors and links add to a vertex's way. A median round trip shows neither.
@@ -123,7 +125,7 @@ impl Timers {
 
     /// From a round's start until a node asks for a vertex of which it has seen nothing.
     pub(crate) fn repair_delay(&self) -> Time {
-        self.pace / 4 + self.shard_wait() * 3
+        self.slack / 2 + self.pace / 4 + self.shard_wait() * 3
     }
 
     /// From a vertex's first shard until a node may ask for the rest. Their ways differ by less than a hop.
