@@ -43,3 +43,31 @@ pub use safety::order;
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};
+
+/// A trial's switch, drawn from the process id for the bits in `TW_VARY`, and on for those in `TW_ON`.
+pub fn trial(bit: u32) -> bool {
+    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+        let mixed = std::process::id().wrapping_mul(2_654_435_761);
+        ((mixed ^ mixed >> 15).wrapping_mul(2_246_822_519) >> 20) & knob(c"TW_VARY", 0) | knob(c"TW_ON", 0)
+    });
+    *BITS >> bit & 1 == 1
+}
+
+/// A trial's number.
+#[allow(unsafe_code)]
+pub fn knob(name: &std::ffi::CStr, usual: u32) -> u32 {
+    unsafe extern "C" {
+        fn getenv(name: *const i8) -> *const i8;
+        fn atoi(text: *const i8) -> u32;
+    }
+    unsafe { Some(getenv(name.as_ptr())).filter(|it| !it.is_null()).map_or(usual, |it| atoi(it)) }
+}
+
+/// The same, read once.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $usual:literal) => {{
+        static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| $crate::knob($name, $usual));
+        *IT
+    }};
+}

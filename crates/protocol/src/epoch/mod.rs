@@ -371,7 +371,11 @@ impl Engine for Member {
         if from.index() >= self.chain.directory().peers().len() {
             return Err(Rejected::Unauthentic);
         }
-        match Envelope::open(payload)? {
+        let envelope = Envelope::open(payload)?;
+        if !matches!(envelope, Envelope::Messages(epoch, _) if epoch == self.chain.epoch()) || self.running().is_none() {
+            self.wake = now;
+        }
+        match envelope {
             Envelope::Messages(epoch, messages) => self.on_messages(now, from, epoch, messages),
             Envelope::Letter(letter) => self.on_letter(now, from, letter),
         }

@@ -158,6 +158,13 @@ impl Machine {
         Ok(())
     }
 
+    /// Whether a certificate is sure to change nothing.
+    pub(super) fn is_old_news(&self, aggregate: &Aggregate) -> bool {
+        !self.dag.is_news(&aggregate.statement)
+            && !matches!(&aggregate.statement, Statement::Seal(head) if !self.forks.is_agreed(head))
+            && !self.shows_forgotten_vote(aggregate)
+    }
+
     /// Whether an aggregate claims a vote of this node's that its journal should hold and does not.
     fn shows_forgotten_vote(&self, aggregate: &Aggregate) -> bool {
         let round = aggregate.statement.topic().round();

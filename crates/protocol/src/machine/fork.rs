@@ -32,6 +32,10 @@ struct Halt {
 }
 
 impl Forks {
+    pub(super) fn is_agreed(&self, head: &Head) -> bool {
+        self.agreed.contains(head)
+    }
+
     /// Takes back a fork from the journal, so that a restart does not get past it.
     pub(super) fn recall(&mut self, own: Seal, rival: Seal) {
         let fork = Fork { own, rival };
@@ -60,7 +64,7 @@ impl Machine {
     /// ends in a piece which only the disk has is judged once that is read.
     pub(super) fn contradicted_by(&mut self, from: NodeId, rival: &Aggregate) -> Option<Seal> {
         let Statement::Seal(head) = &rival.statement else { return None };
-        if self.forks.agreed.contains(head) {
+        if self.forks.is_agreed(head) {
             return None;
         }
         let newest = self.dag.seal().and_then(Certificate::to_seal);
