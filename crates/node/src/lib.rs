@@ -22,6 +22,7 @@ mod layout;
 mod node;
 mod paths;
 mod place;
+mod pressure;
 mod proofs;
 mod release;
 mod strangers;

@@ -49,6 +49,10 @@ impl Machine {
         let (entered, window) = (self.pace.entered(), self.window());
         let progress = Progress { dag: &self.dag, ledger: &self.ledger, entered, window };
         self.demand.step(&mut self.cx, &self.mempool, &progress, self.pace.active_at(), self.voter.is_held());
+        let has_begun = self.dag.slots(entered + 1).any(|slot| self.broadcast.vertices_in(slot) > 0);
+        if !has_begun && self.pace.puts_off(&mut self.cx, &self.dag) {
+            return None;
+        }
         self.pace.enter(&mut self.cx, &self.dag, &mut self.demand)
     }
 
