@@ -14,7 +14,7 @@ pub(crate) struct Geometry {
     pub(crate) volume_pieces: u64,
     /// The newest pieces, which are kept in memory.
     pub(crate) hot_pieces: usize,
-    /// The pieces between two snapshots: about a minute of a busy valley.
+    /// The pieces between two snapshots: about nine minutes of a busy valley.
     pub(crate) snapshot_pieces: u64,
     /// The entries for each sensor between two marks whose states are kept. A state takes 84 bytes.
     pub(crate) state_entries: u64,
@@ -28,7 +28,7 @@ impl Default for Geometry {
             span_pieces: 32,
             volume_pieces: 1 << 15,
             hot_pieces: 32,
-            snapshot_pieces: 256,
+            snapshot_pieces: 2048,
             state_entries: 256,
         }
     }

@@ -44,8 +44,8 @@ pub(crate) const CHECKPOINT_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// Within those, a quiet valley waits for this many rounds.
 pub(crate) const QUIET_CHECKPOINT_ROUNDS: Round = 32;
 
-/// A checkpoint writes 168 bytes for each sensor, which is a twelfth of what so many entries take.
-const CHECKPOINT_ENTRIES_PER_SENSOR: u64 = 20;
+/// A checkpoint writes 168 bytes for each sensor, which is a nineteenth of what so many entries take.
+const CHECKPOINT_ENTRIES_PER_SENSOR: u64 = 32;
 
 /// A restart replays all that came since the last checkpoint. This bounds its time and its memory.
 const REPLAY_ENTRIES_MAX: u64 = 1 << 17;
