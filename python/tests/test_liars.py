@@ -149,7 +149,7 @@ def test_a_slow_log_gets_few_copies_and_all_marked(roster, vectors, answers):
     client._request = lambda node, path, *rest: asked.append((node, path)) or request(node, path, *rest)
     client.submit(Entry.from_hex(true["entry"]))
     assert all(("age_ms" in path) == (node != 0) for node, path in asked)
-    assert len({node for node, _ in asked}) <= 1 + 16 and client.node == 0
+    assert len({node for node, _ in asked}) <= 1 + 11 and client.node == 0
 
 
 def test_a_censor_that_hands_over_true_receipts_is_left(roster, vectors, answers):

@@ -18,8 +18,7 @@ Submit = Callable[[int, float | None, Callable[[float, bool], None]], Any]
 _TIMEOUT_MAX = 1.8
 _PAUSE = 0.8
 _SLOW_LAG = 0.9
-_BUDGET_MAX, _EARNING_PERIOD = 48, 8
-_PATIENCE, _HEDGES_SURE = 5.2, 4
+_BUDGET_MAX, _OVERDRAFT, _EARNING_TIME = 7, 2, 24
 # How long it is enough that more nodes have an entry than may lie.
 _ENOUGH_FOR = 2.0
 _TRUSTED, _LEFT = 3, -3
@@ -36,39 +35,43 @@ class Hedge:
 
     def __init__(self, pace: float) -> None:
         self.timeout = self._timeout_min = min(0.4 + 2 * pace, _TIMEOUT_MAX)
-        self._spent_until = -inf
         self.score = 0
-        # Whether the last helper to answer named a share.
-        self.is_log_full = False
+        # The needless copies of earlier entries, and when the last copy left.
+        self._owed, self._asked_at = 0, time.monotonic()
 
-    def pause(self, hedges: int, age: float) -> float:
+    def pause(self, hedges: int, age: float, liars: int) -> float:
         """The time from an entry's last hedge, or from its sending, to the next."""
         if hedges == 0:
             return self.timeout if self.score == _TRUSTED else self._head_start
-        return _PAUSE if hedges == 1 else max(_PAUSE / 2, age / 4)
+        if hedges == 1:
+            return min(_PAUSE, max(_TIMEOUT_MAX - age, 0) + _PAUSE / 2)
+        return min(max(_PAUSE / 2, age / 4), _EARNING_TIME / _budget(liars))
 
     def width(self, hedges: int, liars: int) -> int:
         return 1 if hedges == 0 and self.score == _TRUSTED else min(max(liars, 1), 2)
 
-    def affordable_at(self, liars: int) -> float:
-        return self._spent_until - _EARNING_PERIOD * (min(6 * max(liars, 1) - 3, _BUDGET_MAX) - 1)
+    def affordable_at(self, liars: int, held: int) -> float:
+        """When an entry may have another copy, if no helper has said that it took these."""
+        return self._asked_at + _EARNING_TIME / _budget(liars) * self._is_spent(liars, held)
 
-    def pay(self, now: float) -> None:
-        self._spent_until = max(self._spent_until, now) + _EARNING_PERIOD
+    def pay(self, now: float, liars: int, held: int) -> None:
+        earned = int((now - self._asked_at) * _budget(liars) / _EARNING_TIME)
+        # An entry that has had to wait for a later helper pays no more for earlier entries.
+        is_forgiven = held >= _OVERDRAFT and self._is_spent(liars, held)
+        self._owed, self._asked_at = 0 if is_forgiven else max(self._owed - earned, 0), now
 
-    def top_up(self, now: float, liars: int) -> None:
-        """Leaves at least one copy in the budget."""
-        self._spent_until -= max(self.affordable_at(liars) - now, 0)
-
-    def refund(self, copies: int) -> None:
-        self._spent_until -= _EARNING_PERIOD * copies
+    def charge(self, liars: int, copies: int, waited: float, lags: list[float]) -> None:
+        """Charges a saved entry's copies, unless the log was quick, or a helper says so."""
+        if waited <= self._timeout_min or any(self._vote(waited, lag) < 0 for lag in lags):
+            self._owed = 0
+        else:
+            self._owed = min(self._owed + copies, _budget(liars) + _OVERDRAFT * (copies <= _OVERDRAFT))
 
     def judge(self, waited: float, lags: list[float], was_hedged: bool, is_first: bool) -> bool:
         """Scores the node on a receipt, and returns whether to leave it."""
-        votes = sum(1 if waited < lag + self._head_start else 0 if waited <= 2 * lag else -2 for lag in lags)
+        votes = sum(self._vote(waited, lag) for lag in lags)
         if not was_hedged and waited <= self.timeout:
             votes = 2
-            self.refund(1)
         elif not is_first and (votes <= 0 or self.score == _TRUSTED):
             votes = min(votes, 0) - 1
         self.score = votes if votes < 0 and self.score == _TRUSTED else min(self.score + votes, _TRUSTED)
@@ -76,9 +79,19 @@ class Hedge:
         self.timeout = min(max(timeout, self._timeout_min), _TIMEOUT_MAX)
         return self.score <= _LEFT
 
+    def _vote(self, waited: float, lag: float) -> int:
+        return 1 if waited < lag + self._head_start else 0 if waited <= 2 * lag else -2
+
+    def _is_spent(self, liars: int, held: int) -> bool:
+        return self._owed + held >= _budget(liars) + _OVERDRAFT * (held < _OVERDRAFT)
+
     @property
     def _head_start(self) -> float:
         return self.timeout * 3 / 8
+
+
+def _budget(liars: int) -> int:
+    return min(2 * max(liars, 1) + 1, _BUDGET_MAX)
 
 
 class Race:
@@ -90,7 +103,10 @@ class Race:
     def __init__(self, hedge: Hedge, others: Iterable[int], liars: int, submit: Submit) -> None:
         self._hedge, self._others, self._liars, self._submit = hedge, list(others), liars, submit
         self._began, self._hedges, self._hedged = time.monotonic(), 0, -inf
-        self._hedge_at = self._began + hedge.pause(0, 0)
+        self._hedge_at = self._began + hedge.pause(0, 0, liars)
+        # How many copies have left, and the helpers that say that they took one.
+        self._copies = 0
+        self._takers: set[int] = set()
         self._pending: dict[Future[Any], int] = {}
         # When each node in use is to be asked, if it has no request open, and when it last was.
         self._due: dict[int, float] = {}
@@ -127,26 +143,28 @@ class Race:
                 else:
                     return self._choose(own, node), result
 
+    @property
+    def _held(self) -> int:
+        return self._copies - len(self._takers)
+
     def _send_due(self, own: int) -> float:
         """Returns when more will be due."""
         now, hedge = time.monotonic(), self._hedge
         in_use = {*self._pending.values(), *self._due}
         spare = [node for node in self._others if node not in in_use]
         may_all_lie = len(in_use & {own, *self._forecasts}) <= max(self._liars, 1)
-        free_at = max(self._began + _PATIENCE, self._hedged + _PAUSE) if self._hedges < _HEDGES_SURE else inf
-        hedge_at = max(self._hedge_at, min(hedge.affordable_at(self._liars), free_at))
+        hedge_at = max(self._hedge_at, hedge.affordable_at(self._liars, self._held))
         hedge_at = max(hedge_at, self._began + _ENOUGH_FOR * (not may_all_lie)) if spare else now + _REPEAT
         if hedge_at <= now:
             for node in spare[: hedge.width(self._hedges, self._liars)]:
-                can_pay = hedge.affordable_at(self._liars) <= now
-                if can_pay:
-                    hedge.pay(now)
-                if can_pay or node == spare[0]:
+                if hedge.affordable_at(self._liars, self._held) <= now:
+                    hedge.pay(now, self._liars, self._held)
+                    self._copies += 1
                     self._others.remove(node)
                     self._due[node] = now
             self._hedged = now
             self._hedges += 1
-            hedge_at = self._hedge_at = now + hedge.pause(self._hedges, now - self._began)
+            hedge_at = self._hedge_at = now + hedge.pause(self._hedges, now - self._began, self._liars)
         for node in [node for node, due in self._due.items() if due <= now]:
             del self._due[node]
             self._ask(node, None if node == own else now - self._began)
@@ -160,15 +178,8 @@ class Race:
             nonlocal lines
             now, lines = time.monotonic(), lines + 1
             lag = max(lag, now - self._asked_at[node]) if lines == 1 else lag
-            if age is not None:
-                self._hedge.is_log_full = is_full
-            if (
-                age is not None
-                and not is_full
-                and node not in self._lags
-                and lag <= max(_SLOW_LAG, self._hedge.timeout)
-            ):
-                self._hedge.refund(2)
+            if age is not None and not is_full and (lag <= _SLOW_LAG or now - self._began >= 1.5 * lag):
+                self._takers.add(node)
             self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else inf
             self._forecasts.setdefault(node, now + lag)
 
@@ -183,9 +194,8 @@ class Race:
     def _choose(self, own: int, first: int) -> int:
         now, forecasts = time.monotonic(), dict(self._forecasts)
         lags = [lag for node, (lag, until) in dict(self._lags).items() if node != own and now <= until]
+        self._hedge.charge(self._liars, self._copies, now - self._began, lags)
         is_left = self._hedge.judge(now - self._began, lags, self._hedges > 0, first == own)
-        if not self._hedge.is_log_full:
-            self._hedge.top_up(now, self._liars)
         is_gone = forecasts.pop(own, None) is None and first != own
         if not (is_left or is_gone):
             return own
