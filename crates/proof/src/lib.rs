@@ -56,3 +56,4 @@ pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use tagger::Tagger;
 pub use valley::Valley;
+pub mod x; // X

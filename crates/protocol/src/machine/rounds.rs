@@ -18,6 +18,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+{ tidewatch_proof::x::c("period ms", self.pace.period(&self.cx, &self.dag).as_millis() as f64); tidewatch_proof::x::c("rate kB/s", self.cx.congestion.rate().min(2e7) / 1e3); tidewatch_proof::x::c("overloaded", self.cx.is_overloaded() as u8 as f64); tidewatch_proof::x::c("rtt ms", self.cx.timers.round_trip().as_millis() as f64); tidewatch_proof::x::c("late ms", self.cx.timers.lateness().as_millis() as f64); tidewatch_proof::x::c("shard delay ms", self.cx.outbox.shard_delay().as_millis() as f64); tidewatch_proof::x::c("unsealed", round.saturating_sub(self.dag.sealed()) as f64); tidewatch_proof::x::c("sync only", self.cx.is_sync_only as u8 as f64); tidewatch_proof::x::c("terms", (0..self.cx.params.lanes).map(|l| self.dag.office(l).term as f64).sum()); tidewatch_proof::x::c("lag ms", self.lag.at(self.cx.now).as_millis() as f64); if let Some(s) = self.mempool.share() { tidewatch_proof::x::c("share", s as f64) } } // X
             self.lag.entered(round, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
@@ -129,6 +130,7 @@ impl Machine {
             let shard_yield = self.broadcast.shard_yield() * if is_first { FIRST_YIELD_SHARE } else { 1.0 };
             let (vertex, coded) =
                 Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
+{ let h = vertex.header(); tidewatch_proof::x::c("v entries", vertex.body.entries.len() as f64); tidewatch_proof::x::c("v bytes", h.shape.bytes as f64); tidewatch_proof::x::c("v needed", h.shape.needed as f64); tidewatch_proof::x::c("v total", h.shape.total as f64); tidewatch_proof::x::c("v full", vertex.body.is_full as u8 as f64); tidewatch_proof::x::c("v room", room as f64); tidewatch_proof::x::c("v yield", shard_yield); } // X
             self.broadcast.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter

@@ -41,7 +41,7 @@ impl Queue {
 
     /// It is two at least, so that a sensor whose turn comes has its next entry waiting.
     pub(super) fn share(&self, sensors: usize) -> Option<usize> {
-        (self.is_crowded() || self.logged_at < self.full_until).then(|| (self.room() / sensors.max(1)).max(2))
+        (self.is_crowded() || self.logged_at < self.full_until).then(|| (self.room() / sensors.max(1)).max(tidewatch_proof::k!("SHARE", 2) as usize))
     }
 
     /// Until vertices are crowded the log could drain more, and the room grows with each round, as in TCP's slow start.

@@ -8,7 +8,7 @@ pub const SENSOR_ENTRIES_MAX: usize = 512;
 /// The cap on the entries of a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A
 /// quick pace gets the room of 200 ms, since slow links or disks stretch any round that far.
 pub fn body_bytes_max(params: &Params) -> usize {
-    (1536 * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
+    (1536 * params.pace_ms.max(tidewatch_proof::k!("BODYMS", 200) as u32) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.

@@ -135,6 +135,7 @@ impl Process {
         }
         for input in self.inputs.drain(..) {
             line.meter.charge_datagram();
+if let Input::Call(call) = &input { line.meter.charge((tidewatch_proof::k!("HTTP", 0) * 1000.0 * (if call.request.age.is_some() { 2.0 } else { 1.0 } + 0.1 * call.request.entries.len() as f64)) as u64); } // X
             match input {
                 // A real node has no key for a peer that it has not heard of.
                 Input::Datagram(from, _) if from.index() >= self.standing.directory.peers().len() => {}
