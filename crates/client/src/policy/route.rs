@@ -23,6 +23,8 @@ pub(super) struct Route {
     pub(super) forecast: Option<Duration>,
     /// Whether it has answered, and not gone silent since.
     pub(super) is_alive: bool,
+    /// Whether it has taken a copy, and not only held it.
+    pub(super) has_taken: bool,
     misses: u32,
 }
 
@@ -36,7 +38,7 @@ pub(super) struct Sent {
 
 impl Route {
     pub(super) fn new(node: NodeId) -> Self {
-        Self { node, sent: BTreeMap::new(), lag: None, forecast: None, is_alive: false, misses: 0 }
+        Self { node, sent: BTreeMap::new(), lag: None, forecast: None, is_alive: false, has_taken: false, misses: 0 }
     }
 
     /// The entries of `window` to send now: the new ones, and those that need repeating. These take others of their

@@ -131,6 +131,7 @@ impl Machine {
             let (vertex, coded) =
                 Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
 { let h = vertex.header(); tidewatch_proof::x::c("v entries", vertex.body.entries.len() as f64); tidewatch_proof::x::c("v bytes", h.shape.bytes as f64); tidewatch_proof::x::c("v needed", h.shape.needed as f64); tidewatch_proof::x::c("v total", h.shape.total as f64); tidewatch_proof::x::c("v full", vertex.body.is_full as u8 as f64); tidewatch_proof::x::c("v room", room as f64); tidewatch_proof::x::c("v yield", shard_yield); } // X
+if tidewatch_proof::k!("VD", 0) > 0.0 { eprintln!("V {:.2} r{} l{} a{} n{} full{} room{} rate{:.0} y{:.2} pool{} sd{} per{} to{}/{}", cx.now.as_secs_f64(), slot.round, slot.lane, cx.me, vertex.body.entries.len(), vertex.body.is_full as u8, room / 98, cx.congestion.rate() / 1e3, shard_yield, self.mempool.len(), cx.outbox.shard_delay().as_millis(), self.pace.period(cx, &self.dag).as_millis(), cx.timers.author_timeout().as_millis(), cx.timers.vertex_timeout().as_millis()); } // X
             self.broadcast.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter

@@ -46,7 +46,7 @@ impl Queue {
 
     /// Until vertices are crowded the log could drain more, and the room grows with each round, as in TCP's slow start.
     fn room(&self) -> usize {
-        let least = if self.is_crowded() { 0 } else { QUEUE_ENTRIES_MIN };
+        let least = if self.is_crowded() { tidewatch_proof::k!("ROOM", 0) as usize } else { QUEUE_ENTRIES_MIN };
         (self.drained as usize).clamp(least, MEMPOOL_ENTRIES_MAX / 2)
     }
 
