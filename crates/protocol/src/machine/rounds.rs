@@ -99,6 +99,7 @@ impl Machine {
                 is_accuser || self.appeals.grant(cx, dag, lane, self.pace.entered_at())
             });
         }
+for s in &failed { tidewatch_proof::x::c(if self.blame.blamed(cx, dag, is_time_censored).contains(s) { self.blame.why(s.lane) } else if self.broadcast.sighting(dag, *s) == Sighting::Nothing { "t unseen" } else if dag.vertices(*s).next().is_none() { "t partial" } else { "t whole" }, 1.0); } // X
         self.blame.vote_timeouts(cx, dag, &self.safety, &mut self.aggregation, &failed);
         self.vote_for_seals();
         let since_1970 = self.clock.read(self.cx.now);
@@ -119,6 +120,10 @@ impl Machine {
         }
         let room =
             if self.blame.has_wasted(slot.lane) { crowded_bytes(&self.cx.params) } else { self.room() };
+        let tb = Time::from_millis(tidewatch_proof::k!("TB", 0) as u64);
+        let from = self.author.free_at.max(self.cx.now.saturating_sub(tb));
+        let speed = author::speed(&self.cx, self.broadcast.shard_yield());
+        let room = if tb.is_zero() || self.blame.has_wasted(slot.lane) { room } else { ((speed * self.cx.now.saturating_sub(from).as_secs_f64()) as usize).clamp(crowded_bytes(&self.cx.params), crate::tuning::body_bytes_max(&self.cx.params)) };
         let (entered, window) = (self.pace.entered(), self.window());
         let (cx, progress) =
             (&mut self.cx, Progress { dag: &self.dag, ledger: &self.ledger, entered, window });
@@ -129,9 +134,11 @@ impl Machine {
             let is_first = self.dag.is_new_term(slot.lane) && cx.congestion.has_headroom();
             let shard_yield = self.broadcast.shard_yield() * if is_first { FIRST_YIELD_SHARE } else { 1.0 };
             let (vertex, coded) =
-                Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
+                Vertex::build(seat, body, shard_yield.max(YIELD_MIN).max(tidewatch_proof::k!("YF", 0)), &cx.params, &*cx.keys);
 { let h = vertex.header(); tidewatch_proof::x::c("v entries", vertex.body.entries.len() as f64); tidewatch_proof::x::c("v bytes", h.shape.bytes as f64); tidewatch_proof::x::c("v needed", h.shape.needed as f64); tidewatch_proof::x::c("v total", h.shape.total as f64); tidewatch_proof::x::c("v full", vertex.body.is_full as u8 as f64); tidewatch_proof::x::c("v room", room as f64); tidewatch_proof::x::c("v yield", shard_yield); } // X
 if tidewatch_proof::k!("VD", 0) > 0.0 { eprintln!("V {:.2} r{} l{} a{} n{} full{} room{} rate{:.0} y{:.2} pool{} sd{} per{} to{}/{}", cx.now.as_secs_f64(), slot.round, slot.lane, cx.me, vertex.body.entries.len(), vertex.body.is_full as u8, room / 98, cx.congestion.rate() / 1e3, shard_yield, self.mempool.len(), cx.outbox.shard_delay().as_millis(), self.pace.period(cx, &self.dag).as_millis(), cx.timers.author_timeout().as_millis(), cx.timers.vertex_timeout().as_millis()); } // X
+tidewatch_proof::x::c("v wasted", self.blame.has_wasted(slot.lane) as u8 as f64); // X
+self.author.free_at = (from + Time::from_secs_f64(vertex.header().entry_bytes as f64 / speed)).min(cx.now); // X
             self.broadcast.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter

@@ -47,7 +47,7 @@ impl Queue {
     /// Until vertices are crowded the log could drain more, and the room grows with each round, as in TCP's slow start.
     fn room(&self) -> usize {
         let least = if self.is_crowded() { tidewatch_proof::k!("ROOM", 0) as usize } else { QUEUE_ENTRIES_MIN };
-        (self.drained as usize).clamp(least, MEMPOOL_ENTRIES_MAX / 2)
+        ((self.drained * tidewatch_proof::k!("QF", 1)) as usize).clamp(least, MEMPOOL_ENTRIES_MAX / 2)
     }
 
     fn is_crowded(&self) -> bool {
