@@ -142,7 +142,7 @@ impl Mempool {
     }
 
     /// Drops what has been logged, and now and then what has waited in vain.
-    pub(crate) fn sweep(&mut self, ledger: &Ledger, room: Room, now: Time) {
+    pub(crate) fn sweep(&mut self, ledger: &Ledger, room: Room, is_busy: bool, now: Time) {
         let is_thorough = now >= self.expire_at;
         if is_thorough {
             self.expire_at = now + EXPIRE_EVERY;
@@ -150,7 +150,7 @@ impl Mempool {
         let (mut logged, mut next_since) = (0, now);
         self.runs.retain(|&sensor, run| {
             logged += run.drop_logged(ledger.last(sensor), now);
-            if room == Room::Crowded {
+            if is_busy || room == Room::Crowded {
                 next_since = next_since.min(run.next_since(ledger.last(sensor)).unwrap_or(now));
             }
             if is_thorough {

@@ -16,6 +16,7 @@ pub(super) struct Queue {
     crowded_until: Time,
     full_until: Time,
     turn: Time,
+ turn_until: Time,
 }
 
 impl Queue {
@@ -23,13 +24,14 @@ impl Queue {
     pub(super) fn note_round(&mut self, logged: usize, room: Room, turn: Time, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.logged_at, now);
         self.drained = self.drained * QUEUE_TIME.div_duration_f64(QUEUE_TIME + elapsed) + logged as f64;
+        if !turn.is_zero() { (self.turn, self.turn_until) = (turn, now + QUEUE_TIME / 2); }
         if room == Room::Crowded {
             (self.crowded_until, self.turn) = (now + QUEUE_TIME / 2, turn);
         }
     }
 
     pub(super) fn turn(&self) -> Time {
-        if self.is_crowded() { self.turn } else { Time::ZERO }
+        if self.logged_at < self.turn_until { self.turn } else { Time::ZERO }
     }
 
     /// Notes how many entries wait.

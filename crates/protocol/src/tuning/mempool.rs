@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Round;
 
 use super::SENSOR_ENTRIES_MAX;
 
@@ -61,9 +60,6 @@ pub(crate) const SENDS_PER_DOUBLING: u32 = 6;
 /// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
 pub(crate) const SHUN_EXCUSED: Duration = Duration::from_millis(600);
 pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
-
-/// Further rounds that an author gets while every lane is crowded, since an entry would wait as long in any other.
-pub(crate) const CROWDED_ROUNDS: Round = 4;
 
 /// New entries are offered at once so many times in a row, and then eight times in a round trip.
 pub(crate) const OFFERS_BURST: u32 = 24;
