@@ -150,7 +150,7 @@ impl Mempool {
         let (mut logged, mut next_since) = (0, now);
         self.runs.retain(|&sensor, run| {
             logged += run.drop_logged(ledger.last(sensor), now);
-            if is_busy || room == Room::Crowded {
+            if is_busy && tidewatch_proof::k!("TU", 1) > 0.0 || room == Room::Crowded {
                 next_since = next_since.min(run.next_since(ledger.last(sensor)).unwrap_or(now));
             }
             if is_thorough {
