@@ -64,3 +64,8 @@ the gauges' copies take the rest, and in one run nothing was saved for three sec
 - Run `benchmarks/rates steady` on an idle machine with IFMA.
 - A valley that is offered a little more than it can log takes in a third of its entries twice. The portable build keeps 0.7 s at 40,000, and logs only 40,000 to 42,000 of 50,000.
 - No liar has been run against the larger vertices, which a roster of 40,000 gauges has too. The simulator checks signatures at once, so only unit tests and real nodes meet late verdicts.
+
+## With AVX-512
+
+`d714b169` ran `steady` twice on an idle machine of 20 cores with IFMA. It carried 160,000 a second at a p99 of 0.08 and 0.20 s. Offered 200,000, it logged 182,000 and 192,000 and fell behind, with each node at 1.7 of its two cores.
+What held it there was not traced.

@@ -139,7 +139,7 @@ class Race:
                     else:
                         self._forecasts.pop(node, None)
                         self._others.append(node)
-                        # A helper that has failed holds no copy, even if it has since become the client's node.
+                        # A helper that has failed holds no copy, even if it is now the client's node.
                         self._copies -= node in self._helpers
                         self._helpers.discard(node)
                         self._takers.discard(node)
