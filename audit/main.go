@@ -43,7 +43,7 @@ func main() {
 func run(flags *flag.FlagSet, arguments []string) error {
 	site := &valley.Site{Record: new(record.Record)}
 	flags.StringVar(&site.Program, "tidewatch", "tidewatch", "the program to check")
-	flags.StringVar(&site.Earlier, "earlier", "", "the whole path of the program that the plan upgrade begins with")
+	flags.StringVar(&site.Earlier, "earlier", "", "the whole path of the program that the plans upgrade and years begin with")
 	flags.StringVar(&site.Settings, "settings", "", "more options for 'roster assemble', such as --lanes=1")
 	var (
 		name      = flags.String("plan", "outages", strings.Join(slices.Sorted(maps.Keys(plans.All)), ", "))
@@ -72,13 +72,14 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		return fmt.Errorf("no lies are planted in the plan %s", *name)
 	case *office && (plan.Rests() || plan.Forks):
 		return fmt.Errorf("the plan %s takes no -office", *name)
-	case *erratic && (plan.Hangs || plan.Volatile):
-		return fmt.Errorf("the plan %s has disks of its own, so it takes no -erratic", *name)
+	case *erratic && (plan.Hangs || plan.Volatile || plan.Skews):
+		return fmt.Errorf("the plan %s has disks or clocks of its own, so it takes no -erratic", *name)
 	}
 	setup := &plan.Setup
 	setup.Plan, setup.Size, setup.Seed, setup.PeriodMs = *name, *nodes, *seed, int(period.Milliseconds())
 	setup.Wire, setup.Erratic, setup.Untimed = *wire, *erratic, *untimed
 	setup.Office = setup.Office || *office
+	setup.Upgrade = setup.Upgrade || *name == "years" && site.Earlier != ""
 	setup.Gauges = cmp.Or(*gauges, setup.Gauges, plans.Gauges(setup))
 
 	var err error

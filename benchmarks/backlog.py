@@ -42,7 +42,8 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> float:
 
     began = time.monotonic()
     with Path("rows.csv").open() as rows:
-        said = subprocess.check_output([program, "gauge", "--key=v/sensors/0.key", "--spool=s"], stdin=rows)
+        gauge = [program, "gauge", "--key=v/sensors/0.key", "--spool=s", *["--pack"] * args.pack]
+        said = subprocess.check_output(gauge, stdin=rows)
     seconds = time.monotonic() - began
 
     log = subprocess.check_output([program, "tail", "--once", "--from=0", "--format=csv"], text=True)
@@ -57,6 +58,7 @@ def main() -> None:
     parser.add_argument("programs", type=Path, nargs="+")
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--values", type=int, default=2, help="in a row, up to 16")
+    parser.add_argument("--pack", action="store_true", help="give the gauge --pack")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--port", type=int, default=20200, help="the first of 20 free ports on loopback")
     args = parser.parse_args()

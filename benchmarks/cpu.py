@@ -11,6 +11,7 @@ import json
 import re
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 
@@ -27,9 +28,12 @@ def drill(program: str, scenario: str, nodes: int, seed: int) -> str:
         report = json.loads(path.read_text())
     waits, node = report["saved_ms"], report["node"]
     broken = [name for name, is_kept in report["promises"].items() if is_kept is False]
+    waited = f"p50 {waits['p50']} ms, p99 {waits['p99']} ms"
+    if recovery := report.get("recovery"):
+        waited = f"{recovery['backlog']} saved in {recovery['resume_ms']} + {recovery['drain_ms']} ms"
     return (
-        f"p50 {waits['p50']} ms, p99 {waits['p99']} ms, {node['cpu_ms_per_s']} ms/s, "
-        f"{node['rss_mb_max']} MB, {node['sent_kb_per_s']} kB/s, "
+        f"{waited}, {node['cpu_ms_per_s']} ms/s, {node['rss_mb_max']} MB, "
+        f"{node['sent_kb_per_s']} kB/s sent, {node['disk_kb_per_s']} written, "
         f"cores {report['host_cpu_busy']:.0%} busy"
         + (f", MISSED {', '.join(broken) or 'a limit'}" if ended.returncode else "")
     )
@@ -39,12 +43,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("programs", nargs="+")
-    parser.add_argument("--nodes", required=True, help="sizes, by commas")
-    parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--nodes", help="sizes, by commas, in place of the scenario's")
+    parser.add_argument("--seconds", type=int, help="in place of the scenario's")
     parser.add_argument("--seeds", default="1,2,3")
     given = parser.parse_args()
-    scenario = re.sub(r"(?m)^seconds = .*", f"seconds = {given.seconds}", given.scenario.read_text())
-    for nodes in map(int, given.nodes.split(",")):
+    scenario = given.scenario.read_text()
+    if given.seconds:
+        scenario = re.sub(r"(?m)^seconds = .*", f"seconds = {given.seconds}", scenario)
+    for nodes in map(int, given.nodes.split(",") if given.nodes else [tomllib.loads(scenario)["nodes"]]):
         for seed in map(int, given.seeds.split(",")):
             for program in given.programs:
                 outcome = drill(program, scenario, nodes, seed)

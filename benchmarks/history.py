@@ -51,6 +51,10 @@ def ask_all_ways(bench: Bench, name: str, dates: dict[int, int], since_ms: int, 
             found.append(json.load(urlopen(f"{url}&from={found[-1]['next']}")))
         return [it["reading"]["number"] for page in found for it in page["readings"]]
 
+    def write() -> None:
+        Path("proof.json").unlink(missing_ok=True)
+        bench.run(f"evidence --out proof.json {words}")
+
     def of_json(text: bytes) -> list[int]:
         return [it["number"] for it in json.loads(text)["gauges"][0]["readings"]]
 
@@ -63,7 +67,6 @@ def ask_all_ways(bench: Bench, name: str, dates: dict[int, int], since_ms: int, 
     verify, client = partial(bench.run, "verify --json proof.json"), Client(Roster.load("roster.toml"))
     timed(f"{name}, CSV", expected, partial(bench.run, f"history --format csv {words}"), of_csv)
     timed(f"{name}, JSON", expected, partial(bench.run, f"history --json {words}"), of_json)
-    write = partial(bench.run, f"evidence --out proof.json {words}")
     timed(f"{name}, evidence", expected, write, lambda _: of_json(verify()))
     timed(f"{name}, verify {Path('proof.json').stat().st_size / 1e6:.1f} MB", expected, verify, of_json)
     timed(f"{name}, API", expected, pages)

@@ -4,6 +4,9 @@ Each entry tells of one decision: the problem, the options with their numbers, a
 that it names. Where it differs from [the specification](../docs/protocol.md), the specification is right.
 [The glossary](../docs/glossary.md) explains the words.
 
+Language models wrote the code and these entries, and made every review and check that they tell of. A *reader* is a model that had not written what it read, and no person has reviewed the work.
+A trial *by hand* is one that a model made command by command, outside the tests.
+
 For the main story, read [the choice of design](choice-of-design.md), [the cascade](splits.md) that 1,000 real nodes fell into,
 and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at the end.
 
@@ -20,6 +23,8 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [slots-or-lottery](slots-or-lottery.md) | Would a secret lottery in every round beat standing authors, and where does the wait go under liars? |
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [laggards](laggards.md) | Why did a node that fell behind on a narrow link never come back, and what brings it back now? |
+| [runs-of-datagrams](runs-of-datagrams.md) | Why were long and jittery links slower than in 0.1.0, and which proofs of a rate count? |
+| [fetch-at-full-rate](fetch-at-full-rate.md) | How much of its link does a fetch use, and why did the nodes of one busy machine take 14 s to catch up? |
 | [spare-work](spare-work.md) | Which work does an overloaded node leave out, and which cures for a flood did not help? |
 | [bytes-in-trouble](bytes-in-trouble.md) | Where did the bytes go on full links and in a flood, and which were needless? |
 | [floods-and-false-verdicts](floods-and-false-verdicts.md) | How does a gauge tell a slow valley from a lying node, and what else made work in a flood and on thin links? |
@@ -36,6 +41,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [checkpoint-spacing](checkpoint-spacing.md) | How often should a node write every sensor's state, and what does a restart then cost? |
 | [opening-old-journals](opening-old-journals.md) | How does a round that an old release left open get finished by a new one? |
 | [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
+| [ten-jobs](ten-jobs.md) | Can a flood authority's jobs be done from the manual alone? Two models tried |
 | [history](history.md) | How is one gauge's night proved whole, without reading the log or adding an index? |
 | [unsealed-alerts](unsealed-alerts.md) | How does a siren that is cut off hear of a flood that nothing can save? |
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
@@ -49,7 +55,7 @@ In the order of their writing: the later ones revise the earlier.
 |---|---|
 | [timers](timers.md) | How do nodes choose their waits, and keep in step without clocks? |
 | [thin-links](thin-links.md) | Why did a valley on cellular links collapse? |
-| [overload](overload.md) | Why did a valley on full machines never recover? |
+| [collapse-on-full-machines](collapse-on-full-machines.md) | Why did a valley on full machines never recover? |
 | [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
 | [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
 | [regrouping](regrouping.md) | Why did a restarted quorum wait for its fence, its laggards and its backlog, and how should a fetch choose its peers? |
@@ -62,6 +68,8 @@ In the order of their writing: the later ones revise the earlier.
 | [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
 | [bad-authors](bad-authors.md) | How do censors lose their lanes sooner, and which timers for authors can go? |
 | [dismissals-at-full-size](dismissals-at-full-size.md) | Where does the time go when authors fail among 1,000 real nodes? |
+| [bare-quorum-at-full-size](bare-quorum-at-full-size.md) | What does a quorum wait for once a third of 1,000 nodes are dead or lying? |
+| [known-misses-at-1-0](known-misses-at-1-0.md) | Which small valleys still miss the 3 s, how often, and by how much? |
 
 ## Clients and backlogs
 
@@ -72,8 +80,10 @@ In the order of their writing: the later ones revise the earlier.
 | [slowest-readings](slowest-readings.md) | Why did a few readings wait 10 s in a log that never stalled for 2? |
 | [hedged-requests](hedged-requests.md) | How does a gauge lose little to a node that lies, with fewer rules? |
 | [throughput](throughput.md) | How many readings a second can two cores log, and how does that compare with Simplex and CometBFT? |
+| [large-vertices](large-vertices.md) | What if nodes' files differ on the allowances, and what do liars gain by the vertices that those permit? |
 | [writing-once](writing-once.md) | How can the journal do without its second copy, and still notice rot? |
 | [the-door](the-door.md) | How does a valley that is offered too much go on logging all that it can? |
+| [overload](overload.md) | What still lowers the log's rate under overload: a cold start, full links, shares, or the size of vertices? |
 | [one-proof-for-many-readings](one-proof-for-many-readings.md) | How can firmware settle many readings at once, and never a wrong one? |
 | [firmware-follows-rosters](firmware-follows-rosters.md) | How does a microcontroller follow changes of the roster? |
 | [radio-gauges](radio-gauges.md) | How does a microcontroller get a receipt over a link that loses a fifth of its packets? |
@@ -88,6 +98,7 @@ In the order of their writing: the later ones revise the earlier.
 | [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [freshness](freshness.md) | How does one node's answer prove that a view is new, and what does that cost a resting valley? |
+| [fresh-on-a-lost-log](fresh-on-a-lost-log.md) | Why did a gate say clear in a flood after a restore, and what ties a proof to the log that a follower holds? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
 | [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
@@ -130,7 +141,8 @@ In the order of their writing: the later ones revise the earlier.
 | [liars](liars.md) | How are liars written so that they try to win? |
 | [model-checker](model-checker.md) | How can every execution of four real nodes be tried in half a minute, and what did the checker miss at first? |
 | [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
-| [attack-review](attack-review.md) | What did reviewers find by reading as attackers? Which tests were changed, and are they as strict? |
+| [last-hunts-of-1-0](last-hunts-of-1-0.md) | What did the last planted bugs, fuzzers and swarm find, and are the loosened tests strict again? |
+| [attack-review](attack-review.md) | What did models find by reading as attackers? Which tests were changed, and are they as strict? |
 | [gossip-review](gossip-review.md) | What can liars do to the overlay and the congestion controller? |
 | [worst-liars](worst-liars.md) | Which strategy does most harm now that authors are elected, and which ones failed? |
 | [gate-review](gate-review.md) | What did a second attack on followers, alerts and commands find, and are the changed tests as strict? |
@@ -138,6 +150,8 @@ In the order of their writing: the later ones revise the earlier.
 | [outside-check](outside-check.md) | What did the second black-box checker find, run by run? |
 | [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
 | [first-check-of-1-0](first-check-of-1-0.md) | Which promises held in the first independent check of 1.0, and which broke? |
+| [last-checks-of-1-0](last-checks-of-1-0.md) | What did the search for faults before 1.0 find, and which promises held on the final program? |
+| [figures-of-1-0](figures-of-1-0.md) | How does 1.0 stand on 1,000 real nodes, and why can a bare quorum still stall? |
 | [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
 | [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |
@@ -149,11 +163,12 @@ In the order of their writing: the later ones revise the earlier.
 | [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
 | [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |
 | [comparing-with-simplex](comparing-with-simplex.md) | How was Commonware's Simplex tuned, and where does it beat us? |
+| [short-manual](short-manual.md) | How did the manual lose two fifths of its words, and where did their facts go? |
 
 ## Bugs
 
 Reviews of commit `01c2cc0` found most of these, and the attempts to break their fixes found the rest. Each file tells how a bug showed, its cause, what was tried, its test and what the fix cost.
-Ids that share a row are one bug, found more than once. Whatever is open or only partly fixed is also among [the known issues](../docs/known-issues.md).
+Ids that share a row are one bug, found more than once. What is left of a bug is among [the known issues](../docs/known-issues.md), or is a limit that the manual states.
 
 ### Gauges and the firmware
 
@@ -163,8 +178,8 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G2](bug-g2-dawdling-node.md) | One lying node made a firmware gauge's delay grow without bound | fixed |
 | [G3](bug-g3-rain-header.md) | The word "Rain" in an ignored column cost every later row | fixed |
 | [G4](bug-g4-rows-lost-with-neighbours.md) | Good rows were dropped with their neighbours | fixed |
-| [G5](bug-g5-half-a-line.md) | Half a line was signed as a value | partly fixed |
-| [G6, K2](bug-g6-k2-mqtt-twice.md) | MQTT messages were logged twice, by the hundred | partly fixed |
+| [G5](bug-g5-half-a-line.md) | Half a line was signed as a value | fixed, but for input that looks alike |
+| [G6, K2](bug-g6-k2-mqtt-twice.md) | MQTT messages were logged twice, by the hundred | fixed, but for input that looks alike |
 | [G7](bug-g7-full-disk.md) | A backlog that filled the disk was never handed in | partly fixed |
 | [G8, K1](bug-g8-k1-gap-receipt.md) | A liar used a gap's receipt to have a saved reading signed again | fixed |
 | [G9](bug-g9-oversize-messages.md) | After some oversize messages the gauge heard nothing more | fixed |
@@ -173,7 +188,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G12](bug-g12-signed-again-twice.md) | A reading that was signed again could be logged twice | fixed |
 | [G13](bug-g13-gauge-memory.md) | One liar took a waiting gauge to 280 MB | fixed |
 | [G14](bug-g14-unread-output.md) | A gauge whose output was not read stopped, and ignored SIGTERM | fixed |
-| [G15](bug-g15-unknown-header.md) | Rows under an unknown header were signed under the old columns | partly fixed |
+| [G15](bug-g15-unknown-header.md) | Rows under an unknown header were signed under the old columns | fixed, but for input that looks alike |
 | [G16](bug-g16-c-example-input.md) | The C example signed what was no level | fixed |
 | [G17](bug-g17-lost-spool.md) | Firmware whose spool was lost dropped its readings | partly fixed |
 | [G18](bug-g18-bad-sector.md) | One bad sector stopped the gauge at every start, and waiting rows were dated late | partly fixed |
@@ -234,7 +249,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [N11](bug-n11-gaps-in-the-heap.md) | A stranger took a node past 128 MB | fixed |
 | [N12](bug-n12-many-volumes.md) | A long log that had lost both checkpoints could never start | fixed |
 | [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | fixed |
-| [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed |
+| [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed; the rest is in the fault model |
 | [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
 | [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | fixed |
 | [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | fixed |
@@ -251,16 +266,16 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [H3](bug-h3-stolen-keys-and-a-slow-sync.md) | Stolen sensor keys turned a disk's pause into an exit | fixed |
 | [H4](bug-h4-requests-hold-up-the-protocol.md) | Two datagrams from each liar stopped a node's protocol thread for 6.5 s | fixed |
 | [H5](bug-h5-sums-fill-memory.md) | Liars took a node of 1,000 to 158 MB with sums of votes | fixed |
-| [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks faster than the documents said | fixed |
+| [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks faster than the documents said | partly fixed |
 | [K5, H6, R1](bug-k5-h6-r1-rounds-pile-up.md) | One liar and one dead node piled up rounds | fixed |
 | [K9](bug-k9-rival-seal.md) | A node dropped its saved reading for a rival log's, in silence | fixed, but for the fault model |
 | [R2](bug-r2-dismissals-pile-up.md) | A liar that keeps having the authors dismissed piles up rounds | partly fixed |
 | [R3](bug-r3-slow-repair-after-a-blackout.md) | After a blackout, a node that missed full vertices was served at a trickle | fixed |
 | [S1](bug-s1-recovered-node-lost-again.md) | A wiped node that had recovered was lost again after a blackout | fixed |
 | [S2](bug-s2-stale-measure-of-voting.md) | After a slow spell, one node sank every election for ever | fixed |
-| [S4](bug-s4-old-disk-votes-twice.md) | A node with an old disk votes twice | partly fixed |
+| [S4](bug-s4-old-disk-votes-twice.md) | A node with an old disk votes twice | partly fixed; the rest is in the fault model |
 | [S5](bug-s5-checkpoint-outlives-its-seal.md) | A checkpoint in the middle of a fetch could outlive the seal that the fetch was for | fixed |
-| [S6](bug-s6-way-out-of-lost-journals.md) | The way out of lost journals can hang, or fork the log | partly fixed |
+| [S6](bug-s6-way-out-of-lost-journals.md) | The way out of lost journals can hang, or fork the log | partly fixed; the rest is in the fault model |
 
 ### The 3 s promise
 
@@ -283,7 +298,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
 | [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
-| [T18](bug-t18-retries-after-a-stall.md) | After a stall, gauges' retries keep a valley late that has little processor time to spare | open |
+| [T18](bug-t18-retries-after-a-stall.md) | After a stall, gauges' retries keep a valley late that has little processor time to spare | partly fixed |
 | [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | fixed |
 | [O19](bug-o19-short-slow-spell.md) | A short spell of slow links can leave the sending rate low | open |
 | [O20](bug-o20-sudden-satellite.md) | A small valley is late when all its links turn very slow at once | open |
@@ -291,7 +306,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | partly fixed |
 | [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
-| [U4, O6](bug-u4-o6-gauges-told-of-a-stall.md) | A gauge that was told of a stall asked one node at a time, ever later | partly fixed |
+| [U4, O6](bug-u4-o6-gauges-told-of-a-stall.md) | A gauge that was told of a stall asked one node at a time, ever later | fixed by [the door](the-door.md) |
 
 ### Commands, tests and other limits
 

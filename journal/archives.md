@@ -78,7 +78,7 @@ The two restores took turns, and gave the same vote. Copying needs to keep up wi
 
 ## What we got wrong
 
-- **A restarted archive vouched across a hole.** It read only its last segment, and its scrub takes months. A second reader removed one segment from both archives and started nodes blank, and they skipped it on three samples.
+- **A restarted archive vouched across a hole.** It read only its last segment, and its scrub takes months. A second reader (a model) removed one segment from both archives and started nodes blank, and they skipped it on three samples.
   An archive now lists its segments before it vouches, and notes damage where a restart finds it. Rot that neither archive has met can still be skipped by a blank node.
 - The same reader linked one archive's folder in the other's place, and emptied another, while they ran. The manifest and the key were checked only at the start. They now are at each read and each round, and the manifest at each write.
 - The floor could not rise among the 32 pieces in memory. So a node that had just fetched a short log never sampled a lying archive. The test for that liar showed it.

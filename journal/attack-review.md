@@ -1,6 +1,6 @@
 # Attacking the protocol
 
-A reviewer who wrote none of the code read the specification, the protocol, the store, the proofs, the node and the
+A model that wrote none of the code read the specification, the protocol, the store, the proofs, the node and the
 client as the attacker of [SECURITY.md](../SECURITY.md). The method was to take each sentence of the safety argument and
 look for the line that makes it true, then to ask of each message what it costs its sender and its receiver.
 
@@ -74,7 +74,7 @@ Another reviewer read every later change to the protocol, up to `21ff08e`, and f
 ## A check that was replaced
 
 The simulator once demanded that all correct nodes vote for one head in a round. When a seal vote became a guess, swarm
-seed 175 failed that check, and the protocol's author replaced it. A second reviewer, who wrote neither, judged the change.
+seed 175 failed that check, and the protocol's author replaced it. A second model, which wrote neither, judged the change.
 
 **The old check was wrong.** A node may guess that a certified slot is kept while a quorum passes it; its vote then
 seals nothing. The old check fails 3 of seeds 0 to 499 (175, 352 and 363). In each, a correct node had voted to pass a
@@ -99,7 +99,7 @@ swarm seldom brings about. The last one only wastes a guess: a node must still h
 
 ## Two more tests that were changed
 
-Someone who wrote neither change checked both.
+A model that wrote neither change checked both.
 
 **The script in which every author has failed once** (`authors.rs`). It dismissed each node in turn, and then expected an echo
 for the first author's vertex. Once an author wrote into a round that was still young, the scripted node took that slot in its own
@@ -114,7 +114,7 @@ receipt itself, and all four nodes are healthy, not just serving, before a fault
 
 ## The simulator's own changes
 
-Checked by someone who wrote none of them. The first three are in [swarm-bugs.md](swarm-bugs.md). With the checks made
+Checked by a model that wrote none of them. The first three are in [swarm-bugs.md](swarm-bugs.md). With the checks made
 stricter as below, seeds 0 to 1,999 pass.
 
 | Change | Was the old test wrong? | As strict? |
@@ -145,7 +145,7 @@ We found no way to make the vector code, now in `crates/ed25519`, accept a bad s
   one chance in 2¹²⁸ for each batch that it tries.
 
 An acceptance by this code is final, so it is part of what must be trusted. Its tests run only on a CPU with IFMA, as
-the reviewer's was. Run them on one after any change.
+the reading model's was. Run them on one after any change.
 
 ## Dependencies
 
@@ -159,7 +159,7 @@ nothing. The tenth overflowed a count in the judge of drill records, which is me
 
 ## Three last changes to tests
 
-Each was read by someone who did not write it, and found justified and as strict.
+Each was read by a model that did not write it, and found justified and as strict.
 
 - **The drill's load loop** never heard a surge end while it lagged. One older gap remains: a surge begins and ends when the loop
   hears of it, not at its scheduled time, so a lagging machine can sign fewer readings than the scenario asks.
@@ -169,7 +169,7 @@ Each was read by someone who did not write it, and found justified and as strict
 
 ## The review of drafts, polls, quotas and the door
 
-A reviewer who wrote none of it read every change after `db895b9`, and found no fork, loss, forgery or panic. It found
+A model that wrote none of it read every change after `db895b9`, and found no fork, loss, forgery or panic. It found
 three ways to hurt progress. Each has a test that was seen to fail without its fix.
 
 | Needs | Attack | Fix | Test |
@@ -223,8 +223,8 @@ The lone forger of `forger.toml` soon loses its lane, and with that bug it gets 
 had stopped being one of them. Two forgers of seven manage 24 seeds of 32. `forgers.toml` gives them all five lanes, and
 catches it in 32 of 32, with the same edit and the same check. Other planted bugs still use the old file.
 
-The reviewer itself wrote that scenario, the script in `fetches.rs`, and the change to the twins.
-A second reader checked all three. The twins change only where they are more than f, and the test's assertion is the
+The reading model itself wrote that scenario, the script in `fetches.rs`, and the change to the twins.
+A second reader (a model) checked all three. The twins change only where they are more than f, and the test's assertion is the
 original one, on more seeds. The script is an addition, beside the old test. The scenario keeps the planted bug and the
 verdict that must show. The same reader checked the audit's `lists.go`, which demands the exact list for the size named.
 
@@ -241,7 +241,7 @@ Readers who had not written them checked these.
 
 ## The review of complaints, orphans and portions
 
-A reviewer who wrote none of it read every change after `b78c702`, and found no fork, loss, forgery or panic. It found two ways to
+A model that wrote none of it read every change after `b78c702`, and found no fork, loss, forgery or panic. It found two ways to
 hurt progress where every correct node is needed. Each has a test that was seen to fail without its fix.
 
 | Needs | Attack | Fix | Test |
@@ -298,7 +298,7 @@ left the longest waits of three seeds at 9.4, 5.9 and 7.3 s, against 9.7, 5.9 an
 | Four planted bugs in `executions.toml` follow their lines | They no longer applied | Yes: the same bugs and the same tests, which still catch them. |
 | `6563965`: a real drill kills its liars before it demands one size of all logs | Yes. Liars could keep the log growing between two machines' last reads. | Yes for every honest reading: with the liars at work, all must be saved, served by every correct node, and read back, in the same 120 s. Only entries sealed after that may reach a node once the liars are gone. |
 
-The reviewer itself changed two liars, and no test of theirs. `late` keeps its old aim for a quarter of its terms. And after the first fix, three
+The reading model itself changed two liars, and no test of theirs. `late` keeps its old aim for a quarter of its terms. And after the first fix, three
 equivocators of seven failed to fork the log in seed 2. They took a certificate for another lane as the rival that they wait for. Now they compare lanes,
 and seeds 1 to 24 all fork, at 4 nodes and at 7.
 
@@ -316,7 +316,7 @@ timing, workload or seed has changed. Each change was also undone and run agains
 
 ## The review of the routes
 
-A reviewer who wrote none of it read every change from `6584b86` to `b0fa72f`, and found no fork, loss, forgery or panic. The main change was that
+A model that wrote none of it read every change from `6584b86` to `b0fa72f`, and found no fork, loss, forgery or panic. The main change was that
 only voting nodes relay and gather. It rests on the signers of certificates, and **whoever finishes a certificate first chooses its signers**. Liars can be first,
 as they need only half the correct votes, and they can give each node a different one. That opened three attacks on progress. Two are closed, with scripts that failed without the fix.
 
@@ -325,7 +325,7 @@ as they need only half the correct votes, and they can give each node a differen
 | f nodes | Show each node eight certificates that lack its vote alone. Its peers count on it, but it takes itself for not voting. It passed on no shard, where it should have sent 77, and handed down no certificate. | a node that is called on plays its part | `relays.rs`, `timing.rs` |
 | one node of four | Keep a correct node out of the certificates. As peers take turns, a lone one that is not voting was never probed. That leaves one correct peer and the liar to be timed, and the liar sets every wait. | a small valley probes all peers in play | `timing.rs` |
 
-Both were shown on one scripted node, and the stalls follow from reading. The reviewer wrote these fixes, `4f867a3` and `35aec67`.
+Both were shown on one scripted node, and the stalls follow from reading. The reading model wrote these fixes, `4f867a3` and `35aec67`.
 
 ### Found and left: two halves that see only each other
 
@@ -387,7 +387,7 @@ No limit, timing, workload or seed of an existing scenario or simulated test cha
 | The audit accepts `told`, and has a stage with trusted journals | Stricter. Only an answer in lines may say `told`, and a new check says when. A trusted node counts as not correct, as the emptied one did. |
 | `late_replies_to_probes_do_not_lengthen_the_waits` failed under the new timers | The node was mended, and the test is untouched. |
 
-The reviewer itself changed two. The scripts in `relays.rs` share a helper with the new one, and keep their assertions. And with the two fixes,
+The reading model itself changed two. The scripts in `relays.rs` share a helper with the new one, and keep their assertions. And with the two fixes,
 `one_liar_too_many_forks_the_log_and_the_checker_sees_it` failed at 7 nodes in seed 2. The equivocators had parted four correct nodes three ways, so no second seal could form, and
 they sat on the first until the load had ended. Since `51ae5dd` they give up a seal that can have no rival, and try again. That code runs only with more than f liars.
 The test's seeds and assertion are as they were, and seeds 1 to 24 all fork at 7 nodes.
@@ -437,7 +437,7 @@ These held, by reading:
 | A drill's sensors take turns on threads of their own | The same verdicts and limits. An overworked drill sends fewer needless repeats, which is a lighter load, though a truer one. |
 | A new CoAP test stops the rig's seals | As strict: the same comparisons, now under one seal. |
 
-**Two planted bugs were missed,** of the 38 that were run. Both rest on lucky seeds, which any change of timing moves. The reviewer left those seeds as they were.
+**Two planted bugs were missed,** of the 38 that were run. Both rest on lucky seeds, which any change of timing moves. The reading model left those seeds as they were.
 
 | Planted bug | Where it still showed |
 |---|---|

@@ -43,3 +43,5 @@ Messages go through a queue of 256 lines to a thread of their own, by `tracing-a
 Two other ways were only reasoned about. A non-blocking descriptor does nothing for a file. A queue that waits when it is full would only put the freeze off.
 
 It costs one thread, and a kill can lose the line of that instant. A node that ends with an error still waits until it can write that error, and one that is stopped with a full queue says so on standard output.
+
+The same plan and seed have since passed all 44 checks.

@@ -32,7 +32,7 @@ The commands that ask only once are under [K6](bug-k6-old-end-of-the-log.md).
 
 ## Attempts to break it
 
-A second reader reviewed the first form of the fix, which had only `voted`, and found these. All are mended above, but for the first, which is mended here.
+A second reader (a model) reviewed the first form of the fix, which had only `voted`, and found these. All are mended above, but for the first, which is mended here.
 
 - The node published `voted` after its step, but a vote can leave in the middle of one, and the rest of the step may wait for the disk. It is now published before the vote is queued, and every puppet execution asserts so. This was found by reading.
 - It had changed what `/v1/fresh` signs under the same tag, so every old follower said STALE, and every gate `unknown`. A follower of `01c2cc0` now said `fresh` on four new nodes, and a new one named the old nodes' version.

@@ -28,7 +28,7 @@ than every level that is still in doubt. A level replaces another only if its in
 
 The test has 95 readings without a level, a gap of 8,900 numbers, and 697 more readings once the level is known.
 
-Before the sweep, a second reader ran it on one node with 4,000 gauges of 30 readings each. Half had no level at all, and the rest had one, up to 29 readings back. Each request took 0.1 s, but found only 30 to 70 levels, so after 25 requests 905 of the 2,000
+Before the sweep, a second reader (a model) ran it on one node with 4,000 gauges of 30 readings each. Half had no level at all, and the rest had one, up to 29 readings back. Each request took 0.1 s, but found only 30 to 70 levels, so after 25 requests 905 of the 2,000
 were still missing. The page's tests in the browser pass.
 
 With the sweep, its author found a level behind 120,000 readings in the second request, after 89 ms in all, on a disk in memory. The 4,000 gauges were not run again.

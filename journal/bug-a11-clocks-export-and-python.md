@@ -39,7 +39,7 @@ Each fails without its fix.
 
 ## Attempts to break it
 
-A second reader only read these fixes, and ran their tests again. Lowering the time as soon as the clock is behind it was weighed for 2, and not taken: a board that boots in 1970 would forget what it had heard.
+A second reader (a model) only read these fixes, and ran their tests again. Lowering the time as soon as the clock is behind it was weighed for 2, and not taken: a board that boots in 1970 would forget what it had heard.
 
 ## What it cost
 

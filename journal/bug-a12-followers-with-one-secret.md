@@ -1,6 +1,6 @@
 # A12. Followers with one secret can speak for each other
 
-Status: partly fixed.
+Status: [redesigned](rules-on-log-time.md#gates-on-other-machines). The challenge is now the default, and the expected failure below passes. A relay of both the challenge and its answer still gets through, so each follower needs its own secret.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ The state names its follower's prefix, under the MAC, and a gate refuses one tha
 
 ## Attempts to break it
 
-Two followers on different brokers can have the same prefix, and the copy is then believed. A second reader ran the two histories below on four real nodes and two Mosquittos, with a bridge as the stranger, and a follower whose threshold was 9 m at a level of 4 m.
+Two followers on different brokers can have the same prefix, and the copy is then believed. A second reader (a model) ran the two histories below on four real nodes and two Mosquittos, with a bridge as the stranger, and a follower whose threshold was 9 m at a level of 4 m.
 A gate on the follower's broker and one on the other broker had the same options but for the port, `--challenge` among them. Both said `clear`, and the states on the two brokers were the same byte for byte.
 
 ## What it cost

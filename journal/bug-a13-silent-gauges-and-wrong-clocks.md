@@ -1,6 +1,6 @@
 # A13. A gate hears `clear` while a flood silences its gauges, or a clock is wrong
 
-Status: partly fixed.
+Status: [redesigned](rules-on-log-time.md). What follows is true of the old rules, whose expected failures went with them. [The manual](../docs/rules.md#what-no-follower-can-tell-apart) has the limits that remain.
 
 A follower whose clock is behind no longer believes a dead gauge, and a gate that runs with `--challenge` believes no old state. For a gauge that falls silent no fix is possible, nor for a dead one whose own clock was ahead, while seals bear no time.
 
@@ -47,7 +47,7 @@ The follower needs the option too. It answers a challenge only while that is dat
 with nothing but the log they cannot pass it. `nodes_whose_clocks_are_ahead_cost_only_the_wait_for_the_next_reading` is for honest users, and for a clock that is set back.
 `a_follower_whose_clock_is_behind_the_nodes_believes_a_gauge_only_once_it_has_seen_it_report` in `cli/gates.rs` has real nodes, with one and then all of them dated ahead.
 `a_gate_that_challenges_believes_no_old_state_though_its_clock_is_behind` has a real broker, which is restarted once. It dates an old `clear` as a slow clock would see it, and sends that in a flood.
-A further reader found the former expected failure weaker by itself, since it is handed the lag that the follower must find out. The test with real nodes covers that step.
+A further reader (a model) found the former expected failure weaker by itself, since it is handed the lag that the follower must find out. The test with real nodes covers that step.
 
 `a_liar_who_has_always_sided_with_a_clock_that_is_ahead_hides_no_pause` in `cli/gates.rs` has a real follower and real headers, and fails without the steady clock. The test of that name in `steady.rs` has the leads of the former expected failure,
 which asked the same of the lag. `an_answer_from_before_a_pause_that_was_overtaken_hides_no_pause` moved to `http.rs`, where that answer is now dropped.

@@ -40,7 +40,7 @@ Up to six runs shared three cores of a busy machine, so the middle rows cannot b
 
 ## Attempts to break it
 
-A second reader found, by reading, that the first form kept the least round trip for ever, and always asked the same node. If the round trip grew by 0.1 s, or that node lied by
+A second reader (a model) found, by reading, that the first form kept the least round trip for ever, and always asked the same node. If the round trip grew by 0.1 s, or that node lied by
 answering late, pages stayed at 32 entries with a rest after each, which is slower than a busy log. The reader now starts afresh at the next node after 64 small pages that were slow, and after any failure.
 
 A later reader ran a liar against that. It answered two pages of three after 2.7 s, just within their time, and `tail --sensor` had not got through 20,000 entries after 90 s. One that is quick just often enough that pages never get small,

@@ -1,6 +1,6 @@
 # A3, A7 and K3. History that is sent again gives `clear`, or an all-clear, in a flood
 
-Status: partly fixed.
+Status: [redesigned](rules-on-log-time.md). What follows is true of the old rules, whose expected failures went with them. [The manual](../docs/rules.md#what-no-follower-can-tell-apart) has the limits that remain.
 
 History, overlapping uploads, gaps, wild timestamps and clocks that are set back by any amount give no `clear` in a flood any more, as far as a search can tell, but for logs that two histories share. [What is left](#what-is-left) has the proof for each.
 
@@ -106,7 +106,7 @@ In 8,000 logs in order, with no timestamp twice, every alert and state was that 
 
 The search itself was mended once: it let a gauge's very first timestamp be wild, which leaves the log in order.
 
-A second reader wrote another model, whose truth is the logged readings at the times when they were made. It has gauges that report every 2 s to 5 minutes, five kinds of clock and eight of logger, four of which hold readings back.
+A second reader (a model) wrote another model, whose truth is the logged readings at the times when they were made. It has gauges that report every 2 s to 5 minutes, five kinds of clock and eight of logger, four of which hold readings back.
 In order and with a right clock, 1,500 logs gave every document and state of `65501da`. Restarts from the stored memory at every reading changed no document, nor did the follower's clock, and 3,000 logs of extreme times and values caused no panic.
 It broke the design in these ways, which are mended:
 

@@ -22,7 +22,7 @@ In `cli/mishaps.rs`, `a_liar_that_streams_empty_pages_silences_neither_the_state
 
 ## Attempts to break it
 
-The first form only yielded. A second reader held that the liar could then still keep a core busy and fill a thin or metered link for good, and added the limit.
+The first form only yielded. A second reader (a model) held that the liar could then still keep a core busy and fill a thin or metered link for good, and added the limit.
 A limit of 16 also caught a slower liar, of 20 a second, that an older test expects to be left for lagging. The limit was raised, and that test is unchanged.
 By reading: pages with entries are bounded by the log, and pages with newer seals by the valley's rounds. A follower that asks page by page gets one page for each request, so those are not counted.
 

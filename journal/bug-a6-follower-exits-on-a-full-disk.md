@@ -26,7 +26,7 @@ With the fix all three said `alert`, all ten documents were written once there w
 
 ## Attempts to break it
 
-The first form tried the file again until it was written. A second reader showed that no document reached MQTT meanwhile, and that a start on a full disk was still refused. By reading, a state file on that disk still
+The first form tried the file again until it was written. A second reader (a model) showed that no document reached MQTT meanwhile, and that a start on a full disk was still refused. By reading, a state file on that disk still
 ended the follower, and two followers could still write into one draft.
 
 ## What it cost

@@ -1,6 +1,6 @@
 # A8. A reading that is logged twice raises a false alert
 
-Status: partly fixed.
+Status: [redesigned](rules-on-log-time.md). What follows is true of the old rules, whose expected failures went with them. [The manual](../docs/rules.md#what-no-follower-can-tell-apart) has the limits that remain.
 
 ## How it showed
 
@@ -59,7 +59,7 @@ On 6,000 logs of one gauge it then derived every document of both versions whose
 That reader also checked the changed tests. The 13 former expected failures have their logs and assertions. The helper `verdict` is as strict, since it now takes only what `verify` itself would pass.
 The moved mutant still takes out the demand for a whole window.
 
-A third reader looked for false documents that `verify` passes, and found one kind. While a gauge was only kept high for safety, as after a flood that was dated ahead, any alert of an earlier version passed, even 36 mm of which 12 were a history.
+A third reader (a model) looked for false documents that `verify` passes, and found one kind. While a gauge was only kept high for safety, as after a flood that was dated ahead, any alert of an earlier version passed, even 36 mm of which 12 were a history.
 That is now `UNVERIFIED` (`a_flood_that_was_dated_ahead_bears_out_no_older_followers_alert`). In 14,400 logs with wrong clocks and held-back readings, about 30 had an earlier version's document that passed and was false by the model's truth, before that mend.
 The six that were read had a clock that was wrong unseen, or a rise across a silence, so that the present rules took the gauge to be in the same state. An exit code of 0 did not then vouch for an earlier version's figure. Now it does.
 

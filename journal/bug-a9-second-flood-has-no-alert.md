@@ -25,7 +25,7 @@ each time that any answer turns to `alert`, and fails without the fix.
 
 Raising again only when every high gauge has risen since the last alert was weighed. One drowned gauge, which stays high, would then hide every later flood.
 
-A second reader checked the change to `rivers.rs`. The exception is only for an agreement that was `unknown`, every all-clear must still refer to the alert that stands, and the new demand is one that the old test lacked, so it is as strict.
+A second reader (a model) checked the change to `rivers.rs`. The exception is only for an agreement that was `unknown`, every all-clear must still refer to the alert that stands, and the new demand is one that the old test lacked, so it is as strict.
 `verify` derives an older follower's all-clear after two such floods by [the earlier rules](bug-a8-readings-logged-twice.md#the-fix).
 
 ## What it cost

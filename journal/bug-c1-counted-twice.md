@@ -25,7 +25,7 @@ The three tests in `crates/tidewatch/tests/cli/repeats.rs` fail without the fix.
 The commands go by names. A copy of a tally under another name is still added, and a folder and the node that runs on it count as two copies, which they are: the disk and what is served.
 A drill on several machines still passes over `--report`, and says that `tidewatch judge` gives the verdict.
 
-A second reader checked the change to `prefixes_of_one_log_pass`. It is as strict: it still has five copies, two of them of one length, in the same order, and demands the same verdict.
+A second reader (a model) checked the change to `prefixes_of_one_log_pass`. It is as strict: it still has five copies, two of them of one length, in the same order, and demands the same verdict.
 
 ## What it cost
 

@@ -22,7 +22,7 @@ It has 64 bits too, and the page says so. A longer number is still malformed, as
 
 The test includes the largest number. CI's fuzzer of the OpenAPI document draws limits from the new range.
 
-A second reader gave a real node the limits 0, 2^32, 2^32 + 1 and 2^64 - 1, for the log and for a sensor's readings, and the largest `from` with the largest limit. All got a 200, and 2^64 got a 400.
+A second reader (a model) gave a real node the limits 0, 2^32, 2^32 + 1 and 2^64 - 1, for the log and for a sensor's readings, and the largest `from` with the largest limit. All got a 200, and 2^64 got a 400.
 
 ## What it cost
 

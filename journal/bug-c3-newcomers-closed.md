@@ -24,7 +24,7 @@ that a reading has vouched for. So a gauge that connects again is safe from stra
 
 Its author tried by reading. A stranger at the gauge's own address can take the expected place. A stolen key now holds one vouched and one expected connection, so half as many keys as connections can have a gauge closed that connects again.
 
-A second reader found that the fix had opened a worse way in. One stranger at the address of 2,048 gauges, as behind a carrier's NAT, could fill every place with expected connections, and have all followers and new gauges closed first.
+A second reader (a model) found that the fix had opened a worse way in. One stranger at the address of 2,048 gauges, as behind a carrier's NAT, could fill every place with expected connections, and have all followers and new gauges closed first.
 The expected may now hold only half of all, and those of the addresses that hold least are spared first. `a_hoarder_at_the_address_of_many_gauges_keeps_no_newcomer_out` fails without that.
 
 A third reader drew 20,000 random sets of connections. No vouched one was closed first, nor an expected one that was alone at its address. But once connected gauges held half the places, that one stranger could hold all the rest,

@@ -24,7 +24,7 @@ Once a receipt is due, only a receipt is service. A challenge cannot set the gau
 
 Reading found one more way, with a `receipt_interval`. The liar set the gauge back when its receipt was due, and proved only the oldest reading. The gauge then put the rest off for a new interval.
 Now only the receipt that was asked for begins one. `a_receipt_for_the_oldest_reading_alone_does_not_earn_a_node_another_interval` fails without that.
-In K4's search of 2,000 runs with a random liar, no gauge was stuck. A second reader ran that search again after this last change, with the same result.
+In K4's search of 2,000 runs with a random liar, no gauge was stuck. A second reader (a model) ran that search again after this last change, with the same result.
 
 ## What it cost
 

@@ -20,7 +20,7 @@ The gauge takes the group off a shared subscription, and matches name and filter
 
 ## Attempts to break it
 
-A second reader found nothing wrong with Mosquitto's forms. Some brokers also take `$queue/` and `$exclusive/` off the filter, so the gauge now accepts both readings of those. No such broker was tried.
+A second reader (a model) found nothing wrong with Mosquitto's forms. Some brokers also take `$queue/` and `$exclusive/` off the filter, so the gauge now accepts both readings of those. No such broker was tried.
 The same reading found [G19](bug-g19-earlier-topic.md).
 
 Another reader ran 17 filters against Mosquitto, shared and not, with wildcards, empty levels and `$` in several places, and with one message while the gauge ran and one while it was stopped. Fifteen logged both.

@@ -24,7 +24,7 @@ with their times, up to 100,000. They are numbered first when the valley answers
 The first fix stored what was in the channel. With a new spool it only exited with an error, so the rows were still lost. It also lost the row in the reader's hand, and MQTT messages of QoS 0.
 The present fix went through the random stops of [G5](bug-g5-half-a-line.md).
 
-A second reader ran the stops told under [G5](bug-g5-half-a-line.md), on a pipe, a named pipe and a pseudo-terminal. The changed test only waits longer before its signal, and demands the same.
+A second reader (a model) ran the stops told under [G5](bug-g5-half-a-line.md), on a pipe, a named pipe and a pseudo-terminal. The changed test only waits longer before its signal, and demands the same.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ The note names the move before the copy is stored, and the old slot is blanked o
 
 ## Attempts to break it
 
-A second reader found two holes. If the gauge died before the copy, a new reading with the same time and values could take its number and be taken for it. A move that was never begun is now forgotten
+A second reader (a model) found two holes. If the gauge died before the copy, a new reading with the same time and values could take its number and be taken for it. A move that was never begun is now forgotten
 at the start, and `a_twin_is_not_taken_for_the_copy_of_a_reading_whose_move_was_cut_short` fails without that. And on a full disk the move went on without its note, which is now an error ([G7](bug-g7-full-disk.md)).
 
 Another reader found that blanking the old slot took away the proof that [its message](bug-g6-k2-mqtt-twice.md) was stored, so a repeat after a restart was stored again. The marks now say so themselves

@@ -20,7 +20,7 @@ The limit is 4 KiB for each entry of the request, and 4 KiB for the seal (`clien
 
 ## Attempts to break it
 
-A second reader worked out both sides, and ran no other liar. One that stays just under the limit can have 128 requests hold 260 KiB each, or 34 MB. An honest answer fits: a seal of 4,096 nodes
+A second reader (a model) worked out both sides, and ran no other liar. One that stays just under the limit can have 128 requests hold 260 KiB each, or 34 MB. An honest answer fits: a seal of 4,096 nodes
 is under 2 KiB, and an entry with its path is under 4 KiB in any log of fewer than 2^50 entries.
 
 Another reader ran five liars against a gauge with 3,000 readings waiting, in a development build. Endless true lines, and lines with very many outcomes or long paths, left it at 25 MB.

@@ -22,7 +22,7 @@ With 300 lines into an unread pipe, `01c2cc0` was still running 10 s after SIGTE
 
 ## Attempts to break it
 
-A second reader read the printer, found nothing, and ran only the tests above.
+A second reader (a model) read the printer, found nothing, and ran only the tests above.
 
 A further reader gave it 6,000 good rows and 6,000 bad ones, with both outputs in one pipe. Whether that pipe was unread or closed, all 6,000 were logged, and SIGTERM ended the gauge within 2.1 s, with exit code 1.
 

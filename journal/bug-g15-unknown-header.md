@@ -1,6 +1,6 @@
 # G15. Rows under an unknown header were signed under the old columns
 
-Status: partly fixed.
+Status: fixed, but for [what no gauge can tell apart](../docs/gauges.md#what-no-gauge-can-tell-apart). [The declared input](declared-input.md) and [the new spool](one-store-one-commit.md) have since replaced the code below, and its expected failures. Refused rows past their share are [still dropped](losing-a-row.md#what-is-left).
 
 ## How it showed
 
@@ -36,7 +36,7 @@ and `a_header_of_one_word_between_rows_is_not_taken_for_a_bad_value_if_it_names_
 
 Two simpler rules were weighed on paper. To take every word for a header lets one `ERR` cost all later rows. To let any unknown header undo `--columns` leaves no way to read a logger with names of its own.
 
-A second reader broke it. Of 39 inputs, 30 lost rows that `01c2cc0` logged, one of them rightly, since it was in centimetres. They were under banners such as `Ready`, under `Water level` and `Level (m)`, under a row of units, after messages such as `Battery low, sleeping`,
+A second reader (a model) broke it. Of 39 inputs, 30 lost rows that `01c2cc0` logged, one of them rightly, since it was in centimetres. They were under banners such as `Ready`, under `Water level` and `Level (m)`, under a row of units, after messages such as `Battery low, sleeping`,
 `BATTERY_LOW` and `Temperature:21.5`, some even with `--columns`, and in a Campbell table with a column `RainGauge_Batt`. A line is now no header if it reads like a message, or says no more than the columns' own kinds
 and units. `a_loggers_banners_units_and_messages_cost_no_row` fails without that, and `a_name_with_another_unit_or_a_word_of_a_message_is_still_a_header` guards the other side.
 

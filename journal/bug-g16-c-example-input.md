@@ -25,7 +25,7 @@ The example of `01c2cc0` logged 0, 0, 1, 1, 0, 5, 1010 and 10 for that. It now l
 The first fix had no test, and did not survive that input. It logged 5, which is the end of the long line, and skipped the true 1010. By reading, it also skipped a file's last line if that had no newline,
 exited with 0 all the same, and sent nothing while it waited for the rest of a line.
 
-A second reader gave it twelve more lines against real nodes, among them `0x10`, `1e3`, `1,5`, `5 5`, a lone minus, a zero byte between digits, and numbers at and past 32 bits. It logged only `+5` and `-2147483648`, which is right.
+A second reader (a model) gave it twelve more lines against real nodes, among them `0x10`, `1e3`, `1,5`, `5 5`, a lone minus, a zero byte between digits, and numbers at and past 32 bits. It logged only `+5` and `-2147483648`, which is right.
 
 ## What it cost
 

@@ -41,7 +41,7 @@ In `crates/firmware/tests/firmware/link.rs`, each of these failed with a part of
 [K4's search](bug-k4-covered-readings.md#attempts-to-break-it) signed 8,809 readings again, and lost none. In 53 of its 2,000 runs a reading was logged twice. Each of those had lost or set back its spool at least twice.
 A spool with two waiting readings, written by the `gauge.c` of `01c2cc0`, was taken up by the new one, and both were saved.
 
-A second reader searched with gauges that start on a lost spool and restart every second or so, with torn slots, a liar, and any set of slots unreadable at a start or for a while. Of 800 runs, 42 dropped a reading and 2 were stuck for good.
+A second reader (a model) searched with gauges that start on a lost spool and restart every second or so, with torn slots, a liar, and any set of slots unreadable at a start or for a while. Of 800 runs, 42 dropped a reading and 2 were stuck for good.
 
 - **A reading was dropped that could be read again.** An entry that is unreadable at a start is counted to the run after it. Under that wrong number it passed for damaged, and was reported lost.
   The gauge now finds the runs afresh before it gives such an entry up. The test is `a_reading_after_a_jump_that_cannot_be_read_at_the_start_is_not_dropped`.

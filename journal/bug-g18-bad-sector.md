@@ -31,7 +31,7 @@ They get a true EIO from `/proc/self/mem`. The times are checked in `lines_that_
 
 With three reads failed by `strace`, all ten readings were saved. With every read of their segment failed, a gap was signed for the ten, and the next reading was saved. No real bad disk was tried.
 
-A second reader found that a sector which failed for over 5 s and then recovered had lost its readings for good, where `01c2cc0` had stopped and kept them. The note now names the numbers that could not be read,
+A second reader (a model) found that a sector which failed for over 5 s and then recovered had lost its readings for good, where `01c2cc0` had stopped and kept them. The note now names the numbers that could not be read,
 and their segments are not deleted. They are read again at each start, and once a minute when nothing is in flight, and handed in. So each is found to be saved already, or is signed again under a new number with its own time.
 `readings_in_a_bad_sector_are_logged_once_if_it_recovers` fails without that.
 

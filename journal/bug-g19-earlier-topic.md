@@ -22,7 +22,7 @@ Messages that the broker had kept are still taken if they fit the new topic.
 
 ## Attempts to break it
 
-A second reader read it, and ran only the test above. By that reading, a lost file `topic` leaves the earlier subscription in place, as one made by `01c2cc0` does.
+A second reader (a model) read it, and ran only the test above. By that reading, a lost file `topic` leaves the earlier subscription in place, as one made by `01c2cc0` does.
 
 A further reader changed between `w/a` and `w/+` while Mosquitto got 6,000 messages, one a millisecond. The gauge then left the earlier topic first, and 9 messages were lost without a word in 38 changes, and 79 in 28.
 With the same restarts and no change, none was. The order is now the other way round, and two runs of 39 changes lost none and doubled 13 and 16.

@@ -44,7 +44,7 @@ Its review saw the longest wait at 40% loss each way go from 7.5 to 16 s, in one
 
 So the p99.9 has not moved, and the longest wait is one reading's luck, though it is longer now in all three seeds. That loss is twice what is promised.
 
-A second reader made the gauge [ask for fewer receipts at once on a thin link](bug-k4-covered-readings.md#attempts-to-break-it). A liar can pass for such a link, and so give earlier receipts more slowly than before without being left.
+A second reader (a model) made the gauge [ask for fewer receipts at once on a thin link](bug-k4-covered-readings.md#attempts-to-break-it). A liar can pass for such a link, and so give earlier receipts more slowly than before without being left.
 Each must still come within five answer waits, and the three tests above pass unchanged.
 
 ## What it cost

@@ -1,6 +1,6 @@
 # G20. A kill in the middle of a write has a row logged twice, or leaves a false gap
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ No slot is written without a draft. If the disk has no room for both, the write 
 
 The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each of 18,001 messages once, and no gap. `spools.py` then lost and doubled nothing with 150 gauges.
 In `rot.py`, a segment that was cut off within a slot's padding now lost its later readings without a word, where that slot's gap had hinted at it. A start now names any cut within a slot (`a_spool_that_is_cut_short_behind_a_whole_entry_is_named`).
-A third reader started crowds of gauges on one spool and one pipe, and killed them at random, and ran two gauges with one key on two spools. In six runs of each, every row was logged once.
+A third reader (a model) started crowds of gauges on one spool and one pipe, and killed them at random, and ran two gauges with one key on two spools. In six runs of each, every row was logged once.
 Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readings, were logged in order and with no word of damage. No kill was aimed at a write.
 A second reader of the synced draft ran `spools.py`, `brokers.py` and `errors.py`, and `spools.py` again with a first start of `edfd33b8`. All passed. With a first start of `01c2cc0` no row was lost.
 Some files were then logged twice, since that version kept no bookmark, and about as many when `edfd33b8` followed it.

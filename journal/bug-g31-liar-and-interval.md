@@ -33,7 +33,7 @@ It then settled 86 of 115, against 93 before the fix.
 With 20% loss and 18 seeds, one liar among four left 3 readings of 450 out of the log for 3 s, and 1 on a link of 300 ms. Four liars in a row among 16 left none, but 14 on the slow link.
 Only one node that has the reading is correct then, and there is time for few tries.
 
-**A second reader found that a fade of a second gave one liar the whole interval again.** If the link was down just while a reading's copies went out, and the liar had acknowledged it, the gauge took the other nodes for dead and passed on.
+**A second reader (a model) found that a fade of a second gave one liar the whole interval again.** If the link was down just while a reading's copies went out, and the liar had acknowledged it, the gauge took the other nodes for dead and passed on.
 Only the liar had that reading, so all later copies waited behind it: 1 reading of 9 was logged. An errand that no node answers is now tried again.
 `with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_a_liar_alone` fails without that, and `with_a_receipt_a_minute_copies_that_nobody_answers_do_not_grow` limits its cost.
 The test that was an expected failure is unchanged but for its name.

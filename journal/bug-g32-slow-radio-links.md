@@ -31,7 +31,7 @@ In `crates/firmware/tests/firmware/link.rs` are `a_further_node_cannot_have_a_re
 - **[K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again,** with slow links, slow seals and slow disks added. In 2,340 runs no reading was falsely called saved or dropped, and no gauge was stuck.
   Readings were doubled only where the spool was set back three times or more.
 
-A second reader ran one gauge with hedges and without, on links of 8,000 to 20,000 bytes a second, with one to five readings a second, loss and an outage. In none of those 45 cases did hedges make more than one further reading of 90 late.
+A second reader (a model) ran one gauge with hedges and without, on links of 8,000 to 20,000 bytes a second, with one to five readings a second, loss and an outage. In none of those 45 cases did hedges make more than one further reading of 90 late.
 In valleys with no time to spare they did harm, which is [G35](bug-g35-retries-keep-a-valley-slow.md). By reading, a hedge cannot double a reading or call a wrong one saved, since it checks the receipt against the spool's own entry and settles at once.
 
 That reader found the tests that were expected failures unchanged but for their names, and the scripted world as before at its defaults. `narrow` now tells the gauge the link's rate, so the older tests of the thinnest links run without hedges, as they always did.

@@ -25,7 +25,7 @@ The first answer in an outage may be its end, so the gauge then goes through six
 With the spacing alone, `radio-outage` still missed in 6 seeds of 18. With both parts, its p99 is 1.2 to 1.5 s in those seeds. At `65501da` it was 3.2 to 5.0 s.
 Loss can still make one gauge unlucky: the longest wait in those runs was 5.3 s.
 
-A second reader found both tests and the scenario unchanged but for their names and its folder. With 5 of 16 nodes censoring, the p99 from 3 s after a pause of 10 s was 1.5 to 2.4 s in twelve seeds.
+A second reader (a model) found both tests and the scenario unchanged but for their names and its folder. With 5 of 16 nodes censoring, the p99 from 3 s after a pause of 10 s was 1.5 to 2.4 s in twelve seeds.
 The second quick lap also doubles the time until a gauge [waits for slow disks](bug-g34-a-receipt-for-each-reading.md#what-is-left).
 
 ## What it cost

@@ -34,7 +34,7 @@ The node's half is `the_disk_has_5_s_for_an_old_receipt_if_the_gauge_asks`.
 With 20% loss and disks of 3 s, the first form fell behind, since a receipt that is lost takes the disk's time again. Each receipt now renews the time for the others.
 Six seeds with an interval then settled 132 to 158 of 170 readings at 3 and 4.9 s, where prompt disks had 145. Without an interval, as few as 92 were settled at 4.9 s, though the scripted nodes keep no receipt in memory, which real ones do.
 
-A second reader slowed every read of four real nodes, and started `gauge.c` on 30 readings that only their disks had. A real disk serves one search at a time, where the scripted ones serve all at once.
+A second reader (a model) slowed every read of four real nodes, and started `gauge.c` on 30 readings that only their disks had. A real disk serves one search at a time, where the scripted ones serve all at once.
 
 | Each read | A lone receipt | First settled after | Settled |
 |--:|--:|--:|---|

@@ -1,6 +1,6 @@
 # G36. A read that fails at a start has the rows of the reserve wiped
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ The first case was run again, with up to eight failed reads of `reserve` or of `
 
 ## Attempts to break it
 
-A second reader broke the first form of the fix. It noticed unread records only if a later one could be read, or if `reserve-length` said where they end. That note may be unreadable too, lag behind, or be missing from an earlier version's spool.
+A second reader (a model) broke the first form of the fix. It noticed unread records only if a later one could be read, or if `reserve-length` said where they end. That note may be unreadable too, lag behind, or be missing from an earlier version's spool.
 Forty real gauges on pseudo-terminals started with an empty reserve or 45 rows in it, one of five stretches of its pages unreadable, `reserve-length` readable or not, and writes of the marks refused or not. Each then got five more rows.
 Five of them had rows that were neither logged nor kept, and four of those said nothing. Now that it takes a readable zero to end the records, all forty logged each row once, or named the damage and kept the row.
 `a_reserve_that_cannot_be_read_is_named_and_kept_though_no_note_has_its_length` fails without that. The gauge does not stop instead, since a dead sector would stop it at every start, and a serial port drops what nobody reads.

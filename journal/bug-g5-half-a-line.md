@@ -1,6 +1,6 @@
 # G5. Half a line was signed as a value
 
-Status: partly fixed.
+Status: fixed, but for [what no gauge can tell apart](../docs/gauges.md#what-no-gauge-can-tell-apart). [The declared input](declared-input.md) and [the new spool](one-store-one-commit.md) have since replaced the code below, and some of its expected failures.
 
 ## How it showed
 
@@ -47,7 +47,7 @@ The present fix was fed 20,000 rows under a header, in pieces of 1 to 30 bytes, 
 Its first form went by a pipe's next bytes alone. By reading, a kill just after a read was taken then lost the next one, if it was the same. `a_kill_between_twins_on_a_pipe_loses_neither`
 showed that, and `input-taken` mends it.
 
-A second reader fed 2,500 rows under a header in pieces of 1 to 12 bytes, with 70 to 83 kills and stops in each run. On a pipe each row was logged once, also when `input-taken` or `progress`
+A second reader (a model) fed 2,500 rows under a header in pieces of 1 to 12 bytes, with 70 to 83 kills and stops in each run. On a pipe each row was logged once, also when `input-taken` or `progress`
 was deleted at every stop. With `messages` deleted at every stop, 22 were doubled and none lost. With `input` deleted, the header was forgotten and the rain was signed as levels, so the guide now says to give `--columns`.
 On a named pipe 63 rows were lost, each with its reason. On a pseudo-terminal, in two runs, 141 were lost, of which 9 without a word. Neither had a row changed or doubled. No real power was cut.
 

@@ -1,6 +1,6 @@
 # G6 and K2. MQTT messages were logged twice, by the hundred
 
-Status: partly fixed.
+Status: fixed, but for [what no gauge can tell apart](../docs/gauges.md#what-no-gauge-can-tell-apart).
 
 ## How it showed
 
@@ -39,7 +39,7 @@ every message without a time.
 The present fix got 70,000 messages without a time from Mosquitto, so that its identifiers wrapped, through a proxy. Meanwhile there were 140 faults: kills, clean stops, cut connections and clean
 restarts of the broker. That was run once with values that all differ and once with values that are all alike, and both logs held each message once, in order. No real power was cut.
 
-A second reader sent 2,001 messages in each run, with no fault, with eight stops, and with eight kills. Mosquitto logged each once with an access list that allows only the topic, and with its dynamic security
+A second reader (a model) sent 2,001 messages in each run, with no fault, with eight stops, and with eight kills. Mosquitto logged each once with an access list that allows only the topic, and with its dynamic security
 set to refuse every request to leave a topic. So did rmqtt 0.24. rumqttd 0.20 lost none, and doubled none at stops, but doubled 260 and 315 at kills.
 Its source never sets the DUP flag on a repeat, so that is the second case below.
 

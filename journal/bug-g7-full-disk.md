@@ -1,6 +1,6 @@
 # G7. A backlog that filled the disk was never handed in
 
-Status: partly fixed.
+Status: partly fixed. [The new spool](one-store-one-commit.md) has since replaced the code below. Of its expected failures, only that of a serial port on a full disk remains.
 
 ## How it showed
 
@@ -39,7 +39,7 @@ and `a_gauge_that_began_on_a_full_disk_takes_its_room_once_there_is_some`. `rows
 
 ## Attempts to break it
 
-A second reader found, by reading, that the first fix lost the rows of the failed append and took no more input. It also went on with a spool that held a part of that append, and
+A second reader (a model) found, by reading, that the first fix lost the rows of the failed append and took no more input. It also went on with a spool that held a part of that append, and
 deleted segments without a note, so that the next start could call saved readings damaged. And it let a reading be signed again without the note that [G12](bug-g12-signed-again-twice.md) relies on.
 All four are mended.
 

@@ -24,7 +24,7 @@ the liar was asked first. Without the fix it failed in 10 runs of 10, and with i
 
 ## Attempts to break it
 
-A second reader went through it and found no hole. Enough witnesses include a correct one. A correct node that is behind either has the first entry that covers the number or gives no receipt,
+A second reader (a model) went through it and found no hole. Enough witnesses include a correct one. A correct node that is behind either has the first entry that covers the number or gives no receipt,
 and a liar has no true receipt with a lower index. The second test also shows that a true refusal still comes.
 
 Another reader ran seven nodes with two liars, 39 readings of which five were saved under a gap, and a correct node that came back from behind as the gauge began. Each reading was logged once

@@ -22,7 +22,7 @@ The gauge names no limit. It cuts a long message down to just over 64 KiB as it 
 
 The first fix raised the limit to 16 MiB. That let any publisher make the gauge hold so much, and a larger message was still dropped in silence. It was undone.
 
-A second reader read the trimming, found nothing, and ran only the tests above.
+A second reader (a model) read the trimming, found nothing, and ran only the tests above.
 
 A further reader sent Mosquitto 45 messages, of sizes around 64 KiB, 128 KiB and 2 MiB and of 9 MB, at QoS 0 and 1, and with 120 kB of properties. A good message followed each. All 45 good ones were logged,
 39 of the others were named as too long, and 6 were logged. By reading, properties that take a packet over 128 KiB are dropped, and its payload is kept.

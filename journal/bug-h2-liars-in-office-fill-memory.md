@@ -44,7 +44,7 @@ is echoed and outlives a power cut. The swarm also ran with one full round, and 
 Four real processes, with 40 stolen keys, a liar that signs no seal and a node away for 12 s, held 85 MB at most before the last two points, against 92 MB at `01c2cc0`. No liar of the drills writes decoys or the most parity, so those attacks
 were not run on real processes.
 
-A second reader found one bug that came in with the freeing. A whole vertex may wait a quarter of a pace for its signatures to be checked. If two better candidates showed headers in that time, its shards were freed, and it still went on to the DAG.
+A second reader (a model) found one bug that came in with the freeing. A whole vertex may wait a quarter of a pace for its signatures to be checked. If two better candidates showed headers in that time, its shards were freed, and it still went on to the DAG.
 A certified vertex of another round could then confirm its author, and the node echoed a vertex that it could serve to nobody. By reading, liars who brought that about at every correct node that echoed would stop the log until one of those restarted.
 Waiting vertices are now freed with the rest. `a_vertex_that_is_freed_before_its_check_is_echoed_only_once_it_can_be_served` fails without that.
 A third reader saw it fail so, and found no fault in that mend by reading: a waiting vertex is freed by the same rule, and in the same call, as its shards.

@@ -23,7 +23,7 @@ A peer may have sums held for 64 statements that this node has not voted for.
 By reading, single votes are taken only from the node's own group, so they cannot stand in for sums. Statements that the node has voted for are not counted, but there are a few hundred of those even in a pile of rounds.
 Liars cannot use up a correct aggregator's 64, since it sends sums only for what it or most of its group has signed. A refused sum is repeated, and is taken once the node has voted.
 
-A second reader had 333 liars send unverified sums, single votes, and both votes and sums, for statements of 16 lanes, and in one run let old statements expire and opened new ones. In 40 s each, the node held 13 MB at most.
+A second reader (a model) had 333 liars send unverified sums, single votes, and both votes and sums, for statements of 16 lanes, and in one run let old statements expire and opened new ones. In 40 s each, the node held 13 MB at most.
 Sums for the statements of a pile that the node has voted for were not tried.
 
 ## What it cost

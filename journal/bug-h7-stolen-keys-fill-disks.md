@@ -1,6 +1,6 @@
 # H7: stolen sensor keys fill the disks faster than the documents said
 
-Status: fixed.
+Status: partly fixed. A restart [renews a thief's allowance](#what-is-left).
 
 ## How it showed
 
@@ -28,7 +28,7 @@ The second rule alone was tried first. It lets three full rounds through before 
 Four real nodes of the development build, on four shared cores, were flooded by 30 stolen keys for 15 s. A node wrote 5.5 MB/s before and 3.4 MB/s after, journal included.
 The honest gauges' p99 fell from 342 to 187 ms. The simulator's tests and the swarm pass as before.
 
-A second reader ran four machines on a network in memory, with a lying author that fills every vertex with new readings from stolen keys. The log grew by 1.54 MB/s, with no loss and with 20%. No author was dismissed, and the honest gauges kept up.
+A second reader (a model) ran four machines on a network in memory, with a lying author that fills every vertex with new readings from stolen keys. The log grew by 1.54 MB/s, with no loss and with 20%. No author was dismissed, and the honest gauges kept up.
 That is `a_lying_author_with_stolen_keys_neither_outruns_the_rate_nor_has_correct_authors_dismissed`. On seven simulated nodes with 20% loss, two of which die, 4,000 gauges with the largest readings had a p99 of 352 ms, against 356 ms before.
 With 60 stolen keys among them it was 437 ms, against 418. In the simulator, `regroup --nodes 7` now drains in 7.0 to 7.1 s in three seeds, against its limit of 8 s. CI does not run it. The former expected failure has kept its load and assertion.
 
@@ -38,6 +38,10 @@ A small valley on quick links now logs no more than a large one, about 15,000 us
 
 ## What is left
 
-The three rounds after a dismissal do not wait, so a lying author can add its own vertices in those. Nothing else is left of this bug.
+The three rounds after a dismissal do not wait, so a lying author can add its own vertices in those.
+
+[Allowances](the-door.md) now hold a thief well under that cap, but a node keeps their accounts only in memory. After its start it takes a day's worth of old readings on trust.
+In `audit/edges/allowances.py`, a thief who is allowed 20 an hour logged 481, and 481 more at each restart of any node. By reading, a change of the roster does the same.
+To trust only gauges that were silent before the start would strand an honest one whose backlog was half drained. So the cure is to keep the accounts in the checkpoint, which was not built.
 
 At 1.5 MB/s a thief still fills a disk in the end, as `SECURITY.md` has always said. A node cannot tell that thief from a gauge that hands in years of history, which it must take. Only an operator can, and to act on that needs keys that can be revoked.

@@ -34,7 +34,7 @@ and `a_roll_call_shows_a_death_since_the_last_round_…` needs no new round.
 Its author tried 100 real nodes at rest. Three nodes that were asked after 12 s or more gave margins of 33, 33 and 32, where 33 was true, each within 0.6 s.
 Five nodes were then killed, and 3.2 s later two nodes gave 27 and 28, where 28 was true, each after 1.1 s.
 
-A second reader found that one lost probe left a sound peer out of a later status. A roll call does not wait for a peer that was seen 2 to 3 s ago, so its probe was never repeated, and the next roll call took it for one that had had its tries.
+A second reader (a model) found that one lost probe left a sound peer out of a later status. A roll call does not wait for a peer that was seen 2 to 3 s ago, so its probe was never repeated, and the next roll call took it for one that had had its tries.
 Such a question is now asked anew, which `a_probe_that_was_lost_in_an_earlier_roll_call_leaves_out_no_peer` fails without.
 On 13 real nodes that were all asked ten times a second, each sent 3.0 kB/s for the metrics and 4.5 kB/s for the status, against 0.6 kB/s at rest and 2.2 kB/s for last numbers, which call no roll. On 40 nodes that were all asked once a second, those were 6.3, 8.5, 0.8 and 3.8 kB/s.
 By reading, a peer whose round trip is over a second longer than the usual one is left out of a status that is seldom asked for, which errs low.

@@ -22,7 +22,7 @@ In `margin.rs`, `a_replayed_datagram_is_no_sign_of_life` was the expected failur
 
 ## Attempts to break it
 
-A second reader recorded 44 datagrams from one of four real nodes while the status was asked for, killed it, and sent them again from its port, a hundred a second. It had left `voters` after 3 s, and had moved from `live` to `unanswering` after 6 s.
+A second reader (a model) recorded 44 datagrams from one of four real nodes while the status was asked for, killed it, and sent them again from its port, a hundred a second. It had left `voters` after 3 s, and had moved from `live` to `unanswering` after 6 s.
 
 ## What it cost
 

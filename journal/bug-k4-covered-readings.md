@@ -60,7 +60,7 @@ The second reader also checked the tests that the fix changed:
 - `crates/firmware-c/check` had been given 30 s in place of 10 for the log. Nothing in the fix needs that, so it has 10 again.
 - The simulator's test of bytes with an interval was not wrong. The system no longer meets it, and its limit of 350 stands unchanged as an expected failure, with the same workload. The rest of that test is as it was.
 
-A third reader ran that stall against `01c2cc0` too. Four scripted nodes took a fixed time for the receipt of any number that was logged before they were asked, with no cache. These are the readings settled and logged after 200 s without loss, for seed 1:
+A third reader (a model) ran that stall against `01c2cc0` too. Four scripted nodes took a fixed time for the receipt of any number that was logged before they were asked, with no cache. These are the readings settled and logged after 200 s without loss, for seed 1:
 
 | The gauge, and the disks' time | `01c2cc0` | With this fix | Now |
 |---|--:|--:|--:|

@@ -34,7 +34,7 @@ Before the review, the swarm ran 6,000 seeds with a limit of four rounds and no 
 With both mends it was run so again, with readies in only one oldest round, and 1,621 usual and 3,000 resting seeds passed.
 `sim --swarm --lasting` now draws such outages of up to two minutes, and its first 400 seeds pass. Nothing was run on 1,000 nodes.
 
-A second reader ran 955 seeds of a scheduler that lets no seal form for 15 to 40 s, and in half of them no vertex be committed, while it drops and holds messages, stalls disks and cuts the power. Then exactly a quorum had to go on alone.
+A second reader (a model) ran 955 seeds of a scheduler that lets no seal form for 15 to 40 s, and in half of them no vertex be committed, while it drops and holds messages, stalls disks and cuts the power. Then exactly a quorum had to go on alone.
 All did, within 12 s. In 457 of them the round that begins when a stall has doubled was taken out, so none of those needed it. 251 more seeds of `--lasting` passed too.
 
 ## What it cost

@@ -34,7 +34,7 @@ In the first case, on 48 real nodes, `tail --once` now fails with "cannot learn 
 Its author found the played-back answer, by reading. With 100 real nodes `submit` took 0.35 s, and so did `tail --once` with 33 of them dead.
 The old programs work with new nodes. The new ones fail on old nodes, and say that those are older.
 
-A second reader ran a gauge with a new spool behind a thin link to 100 real nodes. The first form of the fix awaited 128 answers at once, most came too late, and each new try began from nothing. Python did the same.
+A second reader (a model) ran a gauge with a new spool behind a thin link to 100 real nodes. The first form of the fix awaited 128 answers at once, most came too late, and each new try began from nothing. Python did the same.
 By reading, 128 silent liars could also hold all its places for 10 s at a time. Both were mended by a window of at least twelve places, in which an answer was quick only within 2 s, and which the tests of `window.rs` and `test_a_quorum_is_not_asked_all_at_once_…` fail without.
 
 | Link, kbit/s | New spool at `01c2cc0` | First form | Twelve places | Python at `01c2cc0` | First form | Twelve places |

@@ -27,7 +27,7 @@ and nothing at all to one who asks seldom.
 
 The audit asks every node twenty times a second, and the valley still rested between its stages.
 
-A second reader polled `/readyz` of a quiet valley of four on 100 connections for 20 s. All 126,000 answers were 200. The valley sealed 8 rounds where `01c2cc0` sealed 1, and the node took 4.4 s of processor time against 4.1 s.
+A second reader (a model) polled `/readyz` of a quiet valley of four on 100 connections for 20 s. All 126,000 answers were 200. The valley sealed 8 rounds where `01c2cc0` sealed 1, and the node took 4.4 s of processor time against 4.1 s.
 By reading, both changed checks of the audit are stricter than before: `says-unwell` allows 20 s less, and `resumes` judges every quorum that it judged before in the same way, and those that it skipped as well.
 
 ## What it cost

@@ -35,7 +35,7 @@ In the first reproduction, run again, the node kept its reading. Its seal was of
 Only a seal that verifies can stop a node, and within the bound all seals are of one log. `no_seal_that_a_liar_can_show_stops_a_node` shows true seals out of order, and false ones, whose senders are banned.
 A damaged disk cannot pass for a shorter rival, since the node's own proof is checked first. The swarm and the fuzzer of liars fail on any correct node that stops, and none did, in 8,000 and 360 seeds.
 
-A second reader tried for a false stop, and got none. `no_order_of_seals_pieces_and_power_cuts_strands_a_fetch_or_shows_a_fork` races true seals in any order, wrong guesses, pieces and stops, and ran with 400 seeds.
+A second reader (a model) tried for a false stop, and got none. `no_order_of_seals_pieces_and_power_cuts_strands_a_fetch_or_shows_a_fork` races true seals in any order, wrong guesses, pieces and stops, and ran with 400 seeds.
 The fuzzer of liars ran 595 seeds in which one node's power cuts also flipped bits in its log, and in most of them ruined both checkpoints, so that the log was salvaged. Five stalled, all among the 188 that did this beside f liars:
 a salvaged node that has pruned its journal is lost, so they were beyond the bound. The test with real processes passed twelve times, six at once on four cores.
 
@@ -109,4 +109,4 @@ Once the log has passed the head, the page's own is held, and so each seal is ti
 A follower that meets a fork stays stale, with that reason, where a node exits. Its gates then show the reason, and systemd does not restart it in a loop.
 `readers_that_meet_another_log_say_so_and_pass_none_of_it_on` has a running follower, a restarted one and `tail`, and two planted bugs fail it.
 
-A follower that was still catching up notices only once the other log has reached the size of its head. The Python package keeps no place in the log, and was left as it is.
+A follower then noticed only once the other log had reached the size of its head, and the Python package never did. That [gave a wrong answer](fresh-on-a-lost-log.md), and is mended.

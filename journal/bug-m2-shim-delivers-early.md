@@ -23,7 +23,7 @@ A held datagram keeps its due time on the machine's clock too. If that has not c
 
 The first failure was too rare to repeat, so the new test stands in for it.
 
-A second reader ran the shim's four tests 30 times, six at once on one core of a busy machine. All passed.
+A second reader (a model) ran the shim's four tests 30 times, six at once on one core of a busy machine. All passed.
 
 ## What it cost
 

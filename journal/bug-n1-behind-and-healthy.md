@@ -52,7 +52,7 @@ In the node's tests, `the_status_is_never_of_an_engine_that_has_yet_to_act_on_it
 
 ## Attempts to break it
 
-The first form of the fix counted only rounds, 16 to 64 of them. A second reader and the black-box check found these, which are all mended.
+The first form of the fix counted only rounds, 16 to 64 of them. A second reader (a model) and the black-box check found these, which are all mended.
 
 - That is 1.3 s in a small valley, so a node that had only hiccuped refused readings. The check saw such refusals last 0.03 to 0.8 s.
 - In a quiet valley it is minutes, and a node that could not get a few rounds' entries stayed `healthy`.

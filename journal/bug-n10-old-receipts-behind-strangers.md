@@ -25,7 +25,7 @@ Each gets a 503 without its half of the fix. In the first reproduction, with 400
 Strangers can use the scanner too, by copying entries from all over the log. Addresses take turns there, so the wait grows with their number and not with what each asks.
 With 64 old entries asked for from each of 100, 400 and 1,500 addresses, a gauge's old receipt took 0.2, 0.6 and 1.3 s on a busy machine. Many thousands of addresses would take it past 3 s, and those can also [have it closed](bug-c3-newcomers-closed.md).
 
-A second reader asked a restarted node 1,000 times, 32 at once, for the last numbers of eight sensors that were on the disk and two that had none. All were right, and the slowest took 68 ms.
+A second reader (a model) asked a restarted node 1,000 times, 32 at once, for the last numbers of eight sensors that were on the disk and two that had none. All were right, and the slowest took 68 ms.
 
 ## What it cost
 

@@ -25,7 +25,7 @@ The condition is now that clients hold more than the 8 MB which they are always 
 
 The first reproduction was repeated with one request kept of every 3, 5, 10 and 20. The peaks were 117, 116, 110 and 102 MB.
 
-A second reader spread the small requests over up to 171 addresses, so that the client with the pages was closed before them, and laid three waves on top of each other. With one request kept of every 4, 8 and 16,
+A second reader (a model) spread the small requests over up to 171 addresses, so that the client with the pages was closed before them, and laid three waves on top of each other. With one request kept of every 4, 8 and 16,
 the peaks were 117, 115 and 108 MB. The tests of `memory.rs` passed three times side by side on four cores.
 
 ## What it cost

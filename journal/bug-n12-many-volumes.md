@@ -20,7 +20,7 @@ All volumes but the last are synced one at a time. The last goes with the checkp
 
 ## Attempts to break it
 
-A second reader looked, by reading, for other ways to hold many files, and for a checkpoint that is written before its volumes are durable. The salvage reads through a cache of 32 files, and the order of the syncs is as before.
+A second reader (a model) looked, by reading, for other ways to hold many files, and for a checkpoint that is written before its volumes are durable. The salvage reads through a cache of 32 files, and the order of the syncs is as before.
 Mending pieces of over a hundred volumes between two checkpoints would still put them all in one job. If that ever failed, the node would stop once, and start again.
 
 ## What it cost

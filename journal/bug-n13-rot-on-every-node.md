@@ -55,7 +55,7 @@ Within the bound it held. In 300 seeds, f liars sent false copies, false parts, 
 Sixty of them stay as `liars_neither_spoil_nor_stop_the_mending_of_a_piece`. Four real nodes, each without its index and with two rotten pieces, were whole after 7 s under load and 20% loss.
 By reading, `Mend` is served from the same allowance as `Fetch`, so it gives a liar no more of a link.
 
-A third reader took out those two mends, and both tests failed. On 1,500 stores of twelve pieces, with up to 39 flipped bits in the log's files, and a fifth without one index file, the index never ruled out a piece's true entries.
+A third reader (a model) took out those two mends, and both tests failed. On 1,500 stores of twelve pieces, with up to 39 flipped bits in the log's files, and a fifth without one index file, the index never ruled out a piece's true entries.
 
 A fourth reader went through the proof of a single copy by reading, and found no way to pass a false one. The hashing that a liar can cause holds up only other mends, and a stop for 10 s at most. It was not timed on a full volume.
 The line `can_prove = true` leaves the former expected failure with its assertion, but the puppet's disk then grants the proof, so that test now shows only that the last copy reaches the store.
@@ -91,5 +91,5 @@ Two other ways were only reasoned about. A hash chain through the frames would l
 To rank copies by their likeness to the node's own rotten bytes fails when a whole file is gone.
 
 The former expected failure passes unchanged, and so do the other tests of this entry. **One case got worse.** A node that has lost both files needs a peer that can prove the piece, or f + 1 that hold it.
-The walk could mend from one copy there, if no liar interfered. That now takes two lost files and rot on the node and on every holder, and [the bytes can be copied by hand](../docs/storage.md#damage-and-a-full-disk).
+The walk could mend from one copy there, if no liar interfered. That now takes two lost files and rot on the node and on every holder, and [the bytes can be copied by hand](../docs/storage.md#damage-to-the-log).
 An upgraded folder has no second file until the scrub has passed.

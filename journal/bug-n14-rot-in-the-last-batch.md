@@ -1,6 +1,6 @@
 # N14. Rot in the journal's last batch could go unseen after a power cut
 
-Status: partly fixed.
+Status: partly fixed. The rest is in [the fault model](../docs/storage.md#the-fault-model).
 
 ## How it showed
 
@@ -46,7 +46,7 @@ One existing test demanded the bug: in its last line, a rotten last batch with a
 These were run by the fix's author. The store's tests of a power cut at every write and sync pass unchanged, and so did the swarm: 17,000 seeds with 75,779 power cuts and 4,633 cases of rot, and 13,000 resting ones.
 Four real nodes were killed in `01c2cc0` and started in the new program, then in the old, then in the new, and lost no journal.
 
-A second reader drove the journal alone on the disk that tears, for 397,000 seeds of 30 lives each, with 13.9 million power cuts. Segments had 4 to 64 KiB, and were pruned and reused, and made ready late or never.
+A second reader (a model) drove the journal alone on the disk that tears, for 397,000 seeds of 30 lives each, with 13.9 million power cuts. Segments had 4 to 64 KiB, and were pruned and reused, and made ready late or never.
 Batches had up to twice a segment. Writes failed at any step, of a start too, and disks filled up. In a quarter of the seeds the journal's code from `01c2cc0` took turns with the new on one disk.
 In half of them a sector of the newest two batches or their twins could rot once in each life, which it did 2.9 million times.
 

@@ -20,7 +20,7 @@ One lasting thread sends all notices.
 
 ## Attempts to break it
 
-A second reader went through every thread that the node, the store and the protocol start. All last as long as the node. The first reproduction was run again for the notices of eight days: the count stayed at 0.9 MB, and all 900 connections stayed open.
+A second reader (a model) went through every thread that the node, the store and the protocol start. All last as long as the node. The first reproduction was run again for the notices of eight days: the count stayed at 0.9 MB, and all 900 connections stayed open.
 
 ## What it cost
 

@@ -25,7 +25,7 @@ After eight refusals in a row, a piece waits until the later ones have had their
 
 ## Attempts to break it
 
-A second reader reran the first case: all 390 pieces were back within 10 s, and a new reading was saved. That reader went through the edges of volumes, a salvaged checkpoint and the peaks' lifetime in memory, by reading, and found nothing.
+A second reader (a model) reran the first case: all 390 pieces were back within 10 s, and a new reading was saved. That reader went through the edges of volumes, a salvaged checkpoint and the peaks' lifetime in memory, by reading, and found nothing.
 The turns are that reader's own addition. Their first form gave up any piece after eight refusals, which threw away the parts that peers on thin links had sent between them. The last test above shows that.
 
 ## What it cost

@@ -31,7 +31,7 @@ For tags there are `a_rogue_behind_a_nat_leaves_room_for_a_new_neighbour_with_a_
 
 The test's rogue forges the gauge's own entries and copies its old ones, and passes for it by neither.
 
-The first fix gave all of an address's known gauges one second allowance. A second reader ran four real nodes on one machine, and `gauge.c` with two readings a second and one node in its list. A rogue at the same address sent that node a steady flood of forgeries, for 15 s at a time.
+The first fix gave all of an address's known gauges one second allowance. A second reader (a model) ran four real nodes on one machine, and `gauge.c` with two readings a second and one node in its list. A rogue at the same address sent that node a steady flood of forgeries, for 15 s at a time.
 
 - **The fix held against a stranger.** The gauge had saved 28 readings of 29 when the flood ended.
 - **The rogue passed for a known gauge without any key.** It followed another node's log, and handed in each entry at once. The 35th was still new to this node, as 3 of 100 were in an earlier run.
@@ -56,6 +56,15 @@ The existing tests' bench now takes tags, as a real node does. None of their ass
 
 A later reader sent 9,000 floods of 100 answers, each with a new key: challenges and acknowledgements, with the request's identifier or with those that the gauge would use next. No flood cost more than two multiplications.
 
+## Tags that name their node
+
+A lying node could pass another node's challenge off as its own, and spend the sensor's tagged earnings and places there. The usual cure binds the tag to the node's key, but a gauge knows its nodes only by their places in its list.
+That place is enough, though the node cannot check it. The liar gets tags only for its own place, so the node keeps each place's earnings apart. The tag has no further byte, and 56 bits for 64.
+
+Three others were dropped on paper. A tag over the request can still be replayed until the earnings are gone. Earnings for each port give a stolen key no limit. And if the place is mixed into the Echo value by XOR, the liar picks a value that undoes it.
+
+Two expected failures now pass, whose names hold `a_lying_node`. A stolen key can name all 16 places, and so has 336 forgeries checked at once where it had 21. An address has that many in four seconds.
+
 ## What it cost
 
 The node keeps an address and three numbers for each sensor. A rogue that brought every sensor's entries first could cause nine times their work.
@@ -66,6 +75,5 @@ Tags add as much again for each sensor, and a secret of 32 bytes. A crowded node
 A client that sends no tag, as plain CoAP clients and older firmware do, still shares the rogue's allowance until one of its new readings gets through.
 Its request differs from a forgery only in whether the signature holds, so a node that checks a bounded number cannot be sure to check that one. `known_issue_a_rogue_behind_a_nat_leaves_room_for_its_neighbours` shows it.
 
-A gauge knows its nodes only by their places in its list, so a tag does not name the node. A lying node that the gauge asks can pass another node's challenge off as its own, and spend the sensor's tagged earnings there.
-The gauge is then served as one without a tag. That was found by reading, and `known_issue_a_rogue_and_a_lying_node_leave_room_for_a_new_gauge_with_a_tag` shows it.
+The firmware of 0.1.0 names no node in its tags, so a lying node can spend their earnings. In a list of over 16 nodes, a liar can do so at those that share its place, for 20 minutes after the gauge has relied on it.
 The firmware also tags only for its present node, and not for hedges and copies.

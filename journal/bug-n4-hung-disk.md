@@ -38,7 +38,7 @@ and never noticed a hung checkpoint or a hung new segment. Either lets the journ
 | A quiet valley, the journal's syncs hung | `/readyz` failed after 6 s and `/livez` after 60 s. It exited with its message after 311 s |
 | The same, the checkpoints' syncs hung | Both failed after 60 s. It exited after 311 s |
 
-Another reader then tried the limits on honest nodes, in four real valleys at once on four cores of an overfull machine. No node gave its disk up or failed `/livez`.
+Another reader (a model) then tried the limits on honest nodes, in four real valleys at once on four cores of an overfull machine. No node gave its disk up or failed `/livez`.
 
 | Run, under load | Result |
 |---|---|

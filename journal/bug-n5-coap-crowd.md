@@ -27,7 +27,7 @@ In the first reproduction, on real nodes, all 100 gauges now get their receipts 
 The first fix gave each address an equal share of 256 places among those that were there already. Four addresses that came one after the other so took 256, 128, 86 and 42, which is all 512, and no gauge got an old receipt.
 The second test fails with that fix. The path `/l` and [the checks of O1](bug-o1-n7-coap-words.md) were added since, and come under the same limits and the allowance.
 
-A second reader found that a flood at `/l` gets no more answers than one at `/w`. The first test was moved to a shared bench, where each request has its own port. Its 3,000 requests and its assertions are the same, so it is as strict.
+A second reader (a model) found that a flood at `/l` gets no more answers than one at `/w`. The first test was moved to a shared bench, where each request has its own port. Its 3,000 requests and its assertions are the same, so it is as strict.
 
 A later reader found the test with a hundred addresses unchanged but for its name. By reading, the table of known gauges and their places have at most one entry for each sensor in the roster.
 
@@ -41,5 +41,5 @@ Up to 1,536 requests, and two for each sensor, can now wait for the disk beside 
 With about 600 addresses a stranger fills all places but the known and tagged gauges'. A client that sends no tag, and has brought the node no new reading, then gets no old receipt from it.
 Its request is byte for byte what a stranger can copy from the log, so no rule can prefer it. `known_issue_a_thousand_addresses_leave_room_for_an_unknown_gauges_old_receipt` shows it.
 Older firmware's next new reading goes along with its request, and makes it known, so it waits only for that.
-A lying node that [has a gauge make a tag for it](bug-n31-rogue-behind-a-nat.md#what-is-left) can hold that sensor's places, as `known_issue_a_crowd_and_a_lying_node_leave_room_for_a_tagged_gauges_old_receipt` shows.
+A lying node can hold a sensor's places only if its tags [name no node](bug-n31-rogue-behind-a-nat.md#tags-that-name-their-node).
 Addresses take turns at the disk, so a crowd also slows a known gauge's receipts. That was not measured.

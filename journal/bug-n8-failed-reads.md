@@ -30,7 +30,7 @@ had left the other one behind. Its message also gave no way out of a sector that
 
 On a real node, `strace` then failed the first read, and all reads, of the mark, a segment, both heads, both checkpoints and one checkpoint. The node either started or refused with the advice, and its journal was sound at the next start in all ten cases.
 
-A second reader went through the rule for copies by reading alone, and found no way to lose a sound journal.
+A second reader (a model) went through the rule for copies by reading alone, and found no way to lose a sound journal.
 
 ## What it cost
 

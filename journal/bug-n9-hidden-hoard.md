@@ -37,7 +37,7 @@ Two unit tests in `heap.rs` check the accounts. In the first reproduction the ho
 
 Those on the first try are above. Requests for the status, whose answer comes from another thread too, hid nothing.
 
-A second reader ran the allocator by itself, fully optimised, with freed memory poisoned. Four threads made two million changes to shared blocks: growing, shrinking, alignments of 4,096, requests that must fail,
+A second reader (a model) ran the allocator by itself, fully optimised, with freed memory poisoned. Four threads made two million changes to shared blocks: growing, shrinking, alignments of 4,096, requests that must fail,
 panics under a charge, and accounts that ended before their blocks. Every account came back to 0. By reading, the `unsafe` is sound as long as every block is freed with the size that it was made with,
 which the allocator's contract demands. It was not run under Miri. That reader also looked for blocks that one client can hold at another's expense, by reading, and found none.
 

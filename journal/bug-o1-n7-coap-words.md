@@ -27,7 +27,7 @@ The first fix checked only requests with a short form, so the forgery in full fo
 Checks also give strangers a new way to cost a node time, since a true old entry is not charged as a forgery. An address could have had 4,000 signatures checked a second, where forgeries get it about 1,000.
 So such an entry now counts as four. `copies_of_old_entries_get_an_address_no_more_signatures_checked_than_forgeries` fails without that.
 
-A second reader found that this charge fell on honest gauges, which since [K4's fix](bug-k4-covered-readings.md) ask for an old receipt for each reading of an interval. A thousand of them at one address waited up to 81 s, where 70 is the limit.
+A second reader (a model) found that this charge fell on honest gauges, which since [K4's fix](bug-k4-covered-readings.md) ask for an old receipt for each reading of an interval. A thousand of them at one address waited up to 81 s, where 70 is the limit.
 An entry whose own receipt is wanted needs no such check, since it is compared with that receipt, and checked if it differs. It is now left out, and the longest wait is 66 s.
 `an_old_entry_that_is_compared_with_its_receipt_is_not_checked_or_charged_for_it` holds that.
 

@@ -41,7 +41,7 @@ Those seeds also showed [T2](bug-t2-far-nodes.md) at its worst so far for 5% los
 
 ## Attempts to break it
 
-A second reader read the fix and found no fault: it can only shorten a backoff, and a liar's next failure is charged at the new retry.
+A second reader (a model) read the fix and found no fault: it can only shorten a backoff, and a liar's next failure is charged at the new retry.
 The first case, `far -nodes 7 -gauges 100 -seed 23`, was run once more, with a development build on full cores. No node's log shows a catch-up. The run failed `timely` in two stages of nine, at 3.3 and 3.5 s, which is [T2](bug-t2-far-nodes.md).
 
 ## The second fix

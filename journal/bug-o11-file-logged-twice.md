@@ -29,7 +29,7 @@ A file with the same bytes and the same time of its last write is now the same f
 
 `spools.py` passed with seed 33 and 200 gauges, and with seeds 5 to 7 and 150 each. With an earlier version for the first start, seed 5 still doubled 1 file of 100 after `ad12451`, and 8 after `65501da`.
 
-A second reader traced those, by noting both files after each cut. Most were the earlier version's own doing. Its bookmark was blank, torn or gone before the new gauge first started, or it had saved the whole file and removed its bookmark before it was killed.
+A second reader (a model) traced those, by noting both files after each cut. Most were the earlier version's own doing. Its bookmark was blank, torn or gone before the new gauge first started, or it had saved the whole file and removed its bookmark before it was killed.
 With its spool synced and those last cases left out, 3 files of 300 were still doubled, and that was a hole in the fix. A start wrote `input` in place before there was a copy, and then wrote the copy while `input` was not synced, so one cut could tear the only bookmark, or both.
 That is mended, and `a_power_cut_at_a_start_does_not_have_a_file_logged_again` logged its file twice before. The same 300 then doubled none, and nor did 150 with the new gauge alone. Nobody else has attacked that mend.
 

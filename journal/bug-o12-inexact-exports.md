@@ -22,7 +22,7 @@ A CAP document keeps the last date that its schema allows, so no document change
 
 ## Attempts to break it
 
-A second reader read the mend of the rounding, and ran nothing. Every `i32` with every `i8` exponent is within a float's normal range, so the parse cannot fail or give an infinity, and the rules do not use it.
+A second reader (a model) read the mend of the rounding, and ran nothing. Every `i32` with every `i8` exponent is within a float's normal range, so the parse cannot fail or give an infinity, and the rules do not use it.
 
 A third reader searched for what reads an exported `time`. The Python package does not, and the outside check accepts the digits. CAP's dates are held to the year 9999 before they are written.
 

@@ -1,6 +1,6 @@
 # O13. After one failed write of its bookmark, a gauge signs half a row, under the wrong kind
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ The case by hand now logs `flow=7.5`, `flow=1.250` and `flow=8.5`, whichever of 
 ## Attempts to break it
 
 The first form did not wait. In `errors.py`, where the writes to shared memory fail as well, it still lost headers and signed half a row. With the wait, seeds 31 and 32 passed, with 100 gauges each.
-A second reader found [a start at which both files could be torn](bug-o11-file-logged-twice.md). Another user's file, link, named pipe or folder in the place of the bookmark in shared memory stopped no gauge.
+A second reader (a model) found [a start at which both files could be torn](bug-o11-file-logged-twice.md). Another user's file, link, named pipe or folder in the place of the bookmark in shared memory stopped no gauge.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # O14. One rotten byte silently loses hundreds of a new gauge's rows
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -33,7 +33,7 @@ In a second reader's run of that seed, one zeroed sector cost 34 rows, which was
 and `a_damaged_sector_costs_no_long_read_that_waits_for_a_first_number` shows that.
 That reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`.
 
-A third reader mended that. The file `awaited` then also said which stretches of `unnumbered` were synced. An unsound record outside them was torn before its input let go of it, so it was kept in `skipped` and not named.
+A third reader (a model) mended that. The file `awaited` then also said which stretches of `unnumbered` were synced. An unsound record outside them was torn before its input let go of it, so it was kept in `skipped` and not named.
 Of 60 new gauges with no link and up to six power cuts each, two exited with 1 before, and none afterwards. `a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_no_damage` also has rot before and behind such a tear, and in an earlier version's rows.
 By reading, a power cut while the reserve was wiped gave the same false alarm. `reserve-length` now says that a wipe is under way (`a_wipe_that_a_power_cut_tore_is_no_damage`).
 

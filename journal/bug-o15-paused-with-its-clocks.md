@@ -31,7 +31,7 @@ A load balancer could so be made to drop every sound node, and that cure was not
 
 The present one was run by its author on 16 real nodes, with five probes in each case. They took up to 0.08 s, with that stranger or without. With five nodes dead and 20% loss they took up to 0.59 s alone, and 0.34 s with the stranger. All were 200.
 
-A second reader probed 7 and 22 real nodes at rest, and 43 under 30 readings a second: at 20% loss, then on a bare quorum too, then beside strangers that asked for `/readyz` and last numbers.
+A second reader (a model) probed 7 and 22 real nodes at rest, and 43 under 30 readings a second: at 20% loss, then on a bare quorum too, then beside strangers that asked for `/readyz` and last numbers.
 Every probe was 200. On a bare quorum they took up to 0.94 s, where `ad12451` took up to 0.17 s on 7 and 43 nodes, so a timeout of 1 s is too short. No delay was added to the links.
 With one more node killed, the last 200 came within 0.8 s, where it had come after 3.3 and 4.9 s. A 503 took up to 4.1 s on 7 and 22 nodes. `audit/run -quiet -sensors 400` passed, with 4,173 cases of `says-unwell`.
 No file in `deploy/` probes `/readyz`.
@@ -50,6 +50,8 @@ Each probe of a healthy node sends a hello to its peers, within the pace of the 
 A probe takes a round trip or a few, and up to 3 s for a bare quorum of 1,000 nodes at 20% loss, by the unit test of the polls. In the first 5 s of an outage it takes over 3 s to say 503.
 
 ## What the polls left
+
+[Nonces](freshness.md) have since replaced the polls. The second test below now passes, and the first went with them.
 
 A node that is paused between two polls believes the last one until the pace allows the next. That is 50 ms for each peer, and 2 s at most, where it was 5 s. It takes clients that had used up the pace just before the pause.
 `known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal,

@@ -1,6 +1,6 @@
 # O16. A read that fails at a restart has MQTT messages logged twice
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ All eight doubled rows before, and none afterwards.
 
 ## Attempts to break it
 
-A second reader only read it, and found no way for it to lose or double a stored row. The tries are counted and not timed, so a disk that takes long to fail holds up the start, and the reading of a port, for ten more such reads.
+A second reader (a model) only read it, and found no way for it to lose or double a stored row. The tries are counted and not timed, so a disk that takes long to fail holds up the start, and the reading of a port, for ten more such reads.
 
 A third reader killed 48 real gauges between storing four rows and taking them from their pipe. At the next start one to eight reads of one file failed, for each of eight files of the spool.
 The marks and the slots held. **But one failed read of the bookmark had it removed,** and five of those six gauges logged three rows twice. It is now read again too, and all 48 logged each row once.

@@ -1,13 +1,13 @@
 # O17. `verify` calls a true alert false, if its follower was upgraded shortly before
 
-Status: partly fixed.
+Status: [redesigned](rules-on-log-time.md#verifying-documents). What follows is true of the old rules, whose expected failures went with them. A document of 0.1.0 can still be `UNVERIFIED`.
 
 It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading, and an alert that only an old memory raised gets no all-clear. Other true documents of an old memory can be left `UNVERIFIED`.
 
 ## How it showed
 
 [`restarts.py`](../audit/edges/restarts.py) upgrades a follower from `ad12451` on its bookmark, while 48 gauges send times with every kind of fault. At `97e458b`, `verify` exited with 1 for that follower's documents with seeds 33 and 35, and not with 34.
-With seed 33 it was one alert of some hundreds, for 40 mm within ten minutes. P80 has `verify` accept every true alert. A second reader met the same with an all-clear on four real nodes, at index 502 for 501, and after the loss of `BOOKMARK.readings` too.
+With seed 33 it was one alert of some hundreds, for 40 mm within ten minutes. P80 has `verify` accept every true alert. A second reader (a model) met the same with an all-clear on four real nodes, at index 502 for 501, and after the loss of `BOOKMARK.readings` too.
 
 The first report had it that this gauge's clock was set back by 57 minutes, and that a follower which never stopped missed that rain. Its log was read again, and shows no such thing. Readings 114 to 182 are a history: the logger's last hour, with its times and values.
 That flood had its alert at index 3475 and its all-clear at 4435. So the follower that never stopped was right, and the upgraded one raised the old flood again.

@@ -1,6 +1,6 @@
 # O18. A spool's file that is cut short or removed loses its readings, with no gap and no word
 
-Status: partly fixed.
+Status: fixed by [the new spool](one-store-one-commit.md). What follows is true of the old one, whose expected failures went with it.
 
 ## How it showed
 
@@ -30,7 +30,7 @@ All seven fail when the new notes are ignored. `a_file_of_entries_that_is_cut_sh
 
 One test was changed. `the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once` made its torn write by cutting slots that had been synced and acknowledged, which is this very damage, and now earns a gap.
 It now also puts back `progress` as it was before that write, as a true power cut leaves it. Its assertion is the same.
-A fourth reader, who wrote neither, found the change right: `progress` is written only after the slots are synced, so no power cut leaves what the old test made. But the old story can come from a repair of the file system, and no test had it any more.
+A fourth reader, a model that wrote neither, found the change right: `progress` is written only after the slots are synced, so no power cut leaves what the old test made. But the old story can come from a repair of the file system, and no test had it any more.
 It is back as `the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once_behind_a_gap`. Each row is still logged once, and all that differs from the old assertion is the gap for the two numbers that were used.
 
 With each sync of the gauge slowed by 60 ms, that reader had `a_file_of_entries_that_is_cut_short_costs_a_gap_for_what_the_log_lacks` fail in both of two runs, and `a_backlog_that_has_filled_the_disk_is_handed_in` in one.

@@ -24,7 +24,7 @@ In a trace of seed 188 with the rates learned anew, the round trip was under 80 
 In `measured`, in `timers.rs`, the rate was learned anew after a spell of 2 s, and not 4. Then none of the first 40 seeds of `thaw` missed, against four.
 No harm showed with a spell of 4 s (30 seeds), in `hamlet`, `rising-hamlet` and `tardy-starve` (10 each), or in `thin-backlog`, `thin-starve`, `full-false-clock` and `flapping` (6 each).
 
-A second reader ran seeds 101 to 220, also with the spell cut to 5 s, and also with the rate learned anew after a spell of any length. The table has the seeds that missed, and the median and worst time to resume.
+A second reader (a model) ran seeds 101 to 220, also with the spell cut to 5 s, and also with the rate learned anew after a spell of any length. The table has the seeds that missed, and the median and worst time to resume.
 
 | The rate is learned anew after | `thaw` | `thaw` with a spell of 5 s |
 |---|---|---|

@@ -59,7 +59,7 @@ The outside check's plan `hung`, unchanged, with four nodes, 150 gauges and seed
 Reading turned up one new fault, which is mended: a node that trusts its lost journal took its own backed-up log for entries that no peer has. `a_trusted_node_whose_log_is_backed_up_does_not_give_up_on_its_peers` covers it.
 
 The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script.
-A second reader tried the first fix's limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
+A second reader (a model) tried the first fix's limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
 
 Another reader tried the jobs, and broke nothing:
 

@@ -29,7 +29,7 @@ The note now says before the read how long the text will be at the end of the in
 ## The test
 
 The case "a kill in the middle of a row" in `crates/firmware-c/check` expected the false 333, and now expects 1333. It waited up to 30 s for the gauge to take the half row from the pipe. No gauge does that now, so it waits 1 s.
-A second reader found that as strict. No outcome of the mended example depends on that wait, and the case held in twelve runs side by side on one core.
+A second reader (a model) found that as strict. No outcome of the mended example depends on that wait, and the case held in twelve runs side by side on one core.
 
 The case on a pseudo-terminal was an expected failure too. Three more have a port that is opened in mid-row, one that drops bytes after a kill, and a kill between reading a file's row and storing it. All four fail with the first fix.
 

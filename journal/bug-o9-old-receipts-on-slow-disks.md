@@ -54,7 +54,7 @@ the store's `what_a_scan_found_is_proved_again_…` compares each new path with 
 
 O3's tests pass unchanged. So did the outside check's plan `hung`, with four nodes, 150 gauges and seed 5, on a development build.
 
-A second reader ran four real nodes and 150 Linux gauges. Each gauge had 256 readings in its spool that were old in the log, and one new one. Another gauge sent new readings to the same node throughout.
+A second reader (a model) ran four real nodes and 150 Linux gauges. Each gauge had 256 readings in its spool that were old in the log, and one new one. Another gauge sent new readings to the same node throughout.
 The nodes cached nothing. `65501da` was a release build, and the fix a development build.
 
 | Reads | With the fix | `65501da` |

@@ -59,7 +59,7 @@ The limit itself is 67 rounds, and 2 s of each resumption are the returning node
 
 The danger is a slot that needs a dismissal, and that no node appeals against. So the rule was applied at all times, and not only at the limit, with the vote after 20 s taken out. All of 600 seeds of the swarm passed so.
 
-A second reader broke the first version with no liar. A bare quorum of three needed a node that could neither send nor get vertices, so it alone appealed, term after term. In the last term it missed the tickets too, and echoed a vertex of its own.
+A second reader (a model) broke the first version with no liar. A bare quorum of three needed a node that could neither send nor get vertices, so it alone appealed, term after term. In the last term it missed the tickets too, and echoed a vertex of its own.
 Then the links were mended, and the valley waited for that node's next appeal. The time between appeals now stops doubling at 10 s, and `a_long_storm_does_not_use_up_the_appeals_of_a_correct_node` is that run.
 
 | The storm's length in seconds, one seed each | 500 | 600 | 700 | 800 | 900 | 1,000 |

@@ -23,7 +23,7 @@ A start counts each vertex that it loads, as `Machine::keep` counts a new one. E
 
 ## Attempts to break it
 
-The other tests of the protocol and the puppet pass. A second reader saw the test fail without the line, and pass with it in twelve more seeds.
+The other tests of the protocol and the puppet pass. A second reader (a model) saw the test fail without the line, and pass with it in twelve more seeds.
 By reading, the count only raises a peer's share of the data, by what the journal holds, and leaves its share of the rate alone. No liar was run against that.
 
 ## What it cost

@@ -23,7 +23,7 @@ runs the whole valley. Both first reproductions now pass: the simulated one, and
 
 ## Attempts to break it
 
-A second reader held it against the argument for h + 3. The fence does not move, and the node only calls itself sound later, so safety is untouched. The seal's record precedes the
+A second reader (a model) held it against the argument for h + 3. The fence does not move, and the node only calls itself sound later, so safety is untouched. The seal's record precedes the
 one that is waited for, and each checkpoint writes the seal again before it prunes. `sim --swarm --lasting` now draws this trouble in every fourth seed: 17 of 40 such
 scenarios fail at `01c2cc0`, and none with the fix.
 

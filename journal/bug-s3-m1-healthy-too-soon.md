@@ -26,7 +26,7 @@ at `01c2cc0`, and 0.04 to 0.13 s in four with the fix. The audit's two stages we
 
 ## Attempts to break it
 
-A second reader reviewed the fix of S3. Its summary said "Waiting for a seal that is newer than its start", which was false, and it did not cover a sound journal behind its fence, which is M1.
+A second reader (a model) reviewed the fix of S3. Its summary said "Waiting for a seal that is newer than its start", which was false, and it did not cover a sound journal behind its fence, which is M1.
 Every start in the quiet audit waits for `/readyz`, and all ended, on a bare quorum too.
 
 A second reader judged the change to `setting_up.rs`. It waits until each node is `healthy`, fails if one never is, and then counts four as before. It had only assumed that a node which serves is healthy, which was the bug.

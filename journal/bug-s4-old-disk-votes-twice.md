@@ -1,6 +1,6 @@
 # S4: a node with an old disk votes twice
 
-Status: partly fixed.
+Status: partly fixed. The rest is in [the fault model](../docs/storage.md#the-fault-model).
 
 ## How it showed
 
@@ -35,7 +35,7 @@ leaves at least half a second for the round that it calls. On slower links that 
 The danger is a false proof, by which a liar would make a sound node count as lost. `no_certificate_of_its_own_votes_makes_a_sound_node_give_up_its_journal` shows a restarted node every statement that it
 signed in a hundred rounds, before and after its fence lifts. By reading, a vote is signed only once it is synced, and is forgotten only behind a seal that is synced too, where no proof counts.
 
-A second reader ran 1,231 seeds of a scheduler that crashes nodes every few seconds, with stalled syncs and checkpoints. In those with liars, they made certificates of any votes that they had seen, and showed them to each node for 6 s after its start.
+A second reader (a model) ran 1,231 seeds of a scheduler that crashes nodes every few seconds, with stalled syncs and checkpoints. In those with liars, they made certificates of any votes that they had seen, and showed them to each node for 6 s after its start.
 No node with a whole disk came to count as lost.
 
 ## What it cost

@@ -24,7 +24,7 @@ In the middle of a fetch, a checkpoint begins only once a seal that covers the l
 By reading, the wait is for the newest seal at the time, so a long fetch cannot put the checkpoint off for ever, and one that reaches its seal does not wait at all. The checkpoint of a clean stop takes the same way.
 The seal is written again before the journal is pruned.
 
-A second reader wrote `no_order_of_seals_pieces_and_power_cuts_strands_a_fetch_or_shows_a_fork`, which draws seals, pieces, stalled syncs and checkpoints, clean stops and power cuts. In 400 seeds with 1,668 restarts
+A second reader (a model) wrote `no_order_of_seals_pieces_and_power_cuts_strands_a_fetch_or_shows_a_fork`, which draws seals, pieces, stalled syncs and checkpoints, clean stops and power cuts. In 400 seeds with 1,668 restarts
 no log was longer than its seals, and every fetch ended. The 40 seeds that it runs as a rule fail without the fix.
 
 A third reader checked the change that has this test fail if a clean stop does, and it is stricter. The stop is still made once, with the same draws, and its failure used to be hidden by the power cut after it. The test passes.

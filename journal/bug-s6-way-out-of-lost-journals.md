@@ -1,6 +1,6 @@
 # S6: the way out of lost journals can hang, or fork the log
 
-Status: partly fixed.
+Status: partly fixed. The rest is in [the fault model](../docs/storage.md#the-fault-model).
 
 It no longer hangs, and it risks a fork only where the valley cannot go on without the trusted node. That rest cannot be closed, as shown below.
 
@@ -45,7 +45,7 @@ and an audit found every reading on all four. In two other such runs the remaini
 
 The plan `wayout` of the outside check passes on four real nodes, without its promises of time. Each of the three planted bugs was put in by hand, and its test failed.
 
-A second reader made an honest node stop, with nothing lost. The node had a sound disk and the line left in, and restarted while another was away. A liar had a slot passed and then held back its readies, so a closed round waited for its anchor.
+A second reader (a model) made an honest node stop, with nothing lost. The node had a sound disk and the line left in, and restarted while another was away. A liar had a slot passed and then held back its readies, so a closed round waited for its anchor.
 In six seeds of six the node stopped, and told its operator that entries were gone. It now waits if only votes are missing, as `a_liar_that_stalls_the_valley_stops_no_node_that_may_trust_its_journal` checks. With that, 240 seeds of the search still end without a hang.
 
 The same reader found the two former expected failures as strict as they were. The hostile valley notes this stop where it used to panic. Any other error still panics, and so now does this one from a node without the setting.

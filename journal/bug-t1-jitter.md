@@ -53,7 +53,7 @@ Liars set the median only where they are most of a panel, and three of them [cou
 
 A spell of 500 ms of jitter, followed by a surge on thin links, did no worse than without the fix. That the jitter was never forgotten was found by reading.
 
-A second reader ran four and seven nodes on 0.5 and 1 Mbit/s, with up to 80 ms of jitter, beside `01c2cc0`. With room to spare, none of 40 runs of either missed, nor did one real run of each.
+A second reader (a model) ran four and seven nodes on 0.5 and 1 Mbit/s, with up to 80 ms of jitter, beside `01c2cc0`. With room to spare, none of 40 runs of either missed, nor did one real run of each.
 On links that are all but full, [both collapse in some seeds](bug-t8-backlogs-on-thin-links.md). At 385 readings a second, 8 seeds of 32 missed now, and 7 before; at 402, 18 of 50 in both. At 410, **42 of 76 missed now, and 30 before**,
 and 36 with the taking back of cuts switched off. Chance gives such a difference about one time in twenty, but 120 further seeds bore it out. [The collapse has since been traced](bug-t8-backlogs-on-thin-links.md), and 23 of those seeds now miss, against 58 at `01c2cc0`.
 

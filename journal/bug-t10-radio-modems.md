@@ -5,7 +5,7 @@ Status: partly fixed.
 ## How it showed
 
 `hamlet` has four nodes on 1 Mbit/s, one of them away at a time. At `01c2cc0`, 17 of 360 simulated seeds missed, by up to 2 s. Of 48 seeds of a later version, two did, at up to 3.6 s, and none of those did before. So few cannot tell the two rates apart.
-A second reader ran 200 seeds, of which 13 missed, at up to 5 s. That is one in 15, against one in 21 before, and still within chance.
+A second reader (a model) ran 200 seeds, of which 13 missed, at up to 5 s. That is one in 15, against one in 21 before, and still within chance.
 [`rising-hamlet`](../scenarios/known-issues/rising-hamlet.toml) has five such nodes, bursty loss and a rising load. It missed in 2 of 18 seeds, at up to 3.9 s.
 `last-quorum` was said to miss in some seeds too, but 45 seeds of `01c2cc0` took 0.6 s at worst, so it has no test here.
 

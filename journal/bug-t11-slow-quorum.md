@@ -27,7 +27,7 @@ To wait two retries more, for the next rounds' vertices, was worse in three of f
 
 With 400 sensors, and without those first seconds, 18 simulated seeds had a p99 of 3.73 to 3.75 s before, and 2.98 to 3.02 s after.
 
-A second reader cut the power nine times in each of 64 simulated runs on seven nodes, with syncs of 200 or 400 ms, and often that of all nodes at once. The simulator loses unsynced sectors, and saw no second vote and no lost reading.
+A second reader (a model) cut the power nine times in each of 64 simulated runs on seven nodes, with syncs of 200 or 400 ms, and often that of all nodes at once. The simulator loses unsynced sectors, and saw no second vote and no lost reading.
 
 ## What it cost
 

@@ -24,6 +24,11 @@ One gauge with a backlog of 50,000 readings, on seven nodes with quick links, ha
 No link forces these misses. The most bytes are the 38 MB of seed 10723311, and a link of 10 Mbit/s that loses a fifth takes those in 38 s of the 60. But the cap would stop a cure that keeps a gauge to one lane:
 with three lanes that is 0.5 MB/s, and the 355,000 readings of seed 11029221 need about 0.6 MB/s. A lane would have to borrow what the others leave unused.
 
+## On real nodes
+
+At `bc6f872f`, `benchmarks/backlog.py` took 1.9 to 2.0 s for 100,000 rows of two values with `--pack`, and 19.6 to 19.7 s without. Rows of 16 values are hardly ever packed, and took 29 s, or 35 s on a crowded machine.
+On loopback the gauge itself then takes a whole core. In a profile of unpacked rows, 35% of that was signing and 26% `Submitter::poll`. Neither was changed.
+
 ## The test
 
 `known_issue_the_largest_backlogs_of_the_swarm_drain_in_time` runs the five until one fails, and is expected to fail.

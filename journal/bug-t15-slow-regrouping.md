@@ -30,7 +30,7 @@ What is left is a chain of round trips, each of which a lost datagram can double
 Two later traces, with [the quicker change of author](bug-t5-long-round-trips.md#the-second-fix), put the laggards' fetch of six pieces at 4.4 to 5.4 s, since a fifth of each answer is lost and must be asked for again. Only then do they sign the timeout votes for the dead authors.
 To sign those sooner would save one hop, and a node must catch up before it votes, so that was not built. 38 of 40 seeds still miss. Parity in the pieces would shorten the fetch, and was not tried.
 
-A second reader found that [a change of target](bug-o10-far-node-stuck-behind.md#the-second-fix) could cut those 2 s short, and mended that. By reading, a liar can hold a piece for them only until the first reply to a probe, which it cannot delay.
+A second reader (a model) found that [a change of target](bug-o10-far-node-stuck-behind.md#the-second-fix) could cut those 2 s short, and mended that. By reading, a liar can hold a piece for them only until the first reply to a probe, which it cannot delay.
 
 ## The test
 

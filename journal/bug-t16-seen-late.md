@@ -36,7 +36,7 @@ A hushed author is dismissed, so liars must not be able to hush a node by keepin
 The first form took a link that had just turned far for an overrun one, and such nodes then served readings 4 to 7 s late. A delay that nearly the whole panel shows alike now counts as the path's, and so does one that outlasts a second of hush.
 A far link with much jitter can still be hushed for that second. A hush that went on for 2 s after the fetches had turned quick gained nothing.
 
-A second reader found that **liars could feign a queue by asking to be passed over.** A survey took its majority of the active peers only, but counted the replies of hushed ones. While a vertex was overdue, five liars of sixteen nodes sufficed to cut a node's rate, if they replied first.
+A second reader (a model) found that **liars could feign a queue by asking to be passed over.** A survey took its majority of the active peers only, but counted the replies of hushed ones. While a vertex was overdue, five liars of sixteen nodes sufficed to cut a node's rate, if they replied first.
 A peer that has replied now counts either way. The test is `liars_that_ask_to_be_passed_over_cannot_feign_a_queue`. By reading, the other uses of being active give such a liar no more than dropping what it gets would.
 
 That reader also compared 18 seeds with `65501da`. With a thin node that the quorum comes to need, all miss in both, and are seen sooner now. With two thin nodes and two fickle liars, 6 miss against 5.

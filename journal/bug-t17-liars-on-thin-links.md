@@ -61,7 +61,7 @@ These ran 12 seeds each before and after, together with the fixes of [C5](bug-c5
 Seven nodes with a fifth lost missed in no seed either way: with no liar, with two dead, with two that oust, or with one that ousts and one that censors, busy or quiet. With one that ousts and one that is late, 4 seeds missed before and 3 now.
 Of ten valleys with far nodes, thin links or storms and no liar, 28 of 120 runs missed before and 24 now. `deadly-squall` went from 8 misses to 3, but its worst from 3.4 to 5.8 s, which was not traced.
 
-A second reader checked the rule on bases for safety. A base past r − 3 is justified just when the base r − 3 is, and the ordering rule compares it only with rounds up to r − 3. So each DAG is ordered as one that the old rule allowed,
+A second reader (a model) checked the rule on bases for safety. A base past r − 3 is justified just when the base r − 3 is, and the ordering rule compares it only with rounds up to r − 3. So each DAG is ordered as one that the old rule allowed,
 by old and new programs alike, whatever seals they know. The model check had never drawn such a base. With them it found no fork in its three shapes, 11.9 million DAGs, and two smaller shapes now run with the tests.
 But one more place took a certified vertex's base for proof of a seal. One liar could so stop a node under `trust_lost_journal` that lacked only votes, with the word that entries were gone.
 `a_false_base_stops_no_node_that_trusts_its_journal` showed that, and it is mended.

@@ -1,6 +1,6 @@
 # T18. After a stall, gauges' retries keep a valley late that has little processor time to spare
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -54,5 +54,9 @@ With no stall their p99 is 0.7 s. Readings that are signed 15 to 20 s after the 
 
 ## What is left
 
-All of it. Nothing is lost, since gauges keep their readings until they have receipts. A node should have [a fast core and a little of another](../docs/operating.md), as in [T12](bug-t12-too-few-cores.md).
+[The door](the-door.md) and [later work](overload.md) have shortened it. At `840d67d3`, four nodes shared two cores of a crowded machine, and the gauges two more, under `tidewatch-load --apart --stall --steady` at 2,000 readings a second.
+A stall of 20 s drained in 9.8 and 6.4 s, where the table has 34 s. One of 8 s drained in 3.4 s. Nodes still closed 115,000 to 140,000 connections in the longer one, and the simulated test still fails.
+At `bc6f872f`, on a machine without AVX-512 that ran other drills too, the stall of 20 s drained in 17.8, 24.1 and 15.0 s. The difference was not traced.
+
+Nothing is lost, since gauges keep their readings until they have receipts. A node should have [a fast core and a little of another](../docs/operating.md), as in [T12](bug-t12-too-few-cores.md).
 A program that speaks for thousands of gauges should share one `Http` between them, and so one connection to each node.

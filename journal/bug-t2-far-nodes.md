@@ -50,7 +50,7 @@ The false claim itself added little to `oust`, on 4, 7 and 13 nodes with even, u
 they are for about one node in eleven. Such a node stands in no election and times out early, but so few make no timeout certificate with the liars. On 61 nodes with 20 such liars, three seeds took 1.6 s with the fix and without.
 Liars that claim a long round trip can keep a node from counting as far, which by reading brings back the old waits and no worse.
 
-A second reader had `oust` liars switch their votes on and off, in cycles of 1, 2.5 and 5 s, with far nodes at 200 ms and 20% loss. With three far nodes of seven, none of 30 runs missed, against five without the time for living authors.
+A second reader (a model) had `oust` liars switch their votes on and off, in cycles of 1, 2.5 and 5 s, with far nodes at 200 ms and 20% loss. With three far nodes of seven, none of 30 runs missed, against five without the time for living authors.
 With two far nodes and the longest cycle, 2 of 40 missed, at up to 6.1 s, against 4 without that time, and 4 where no node counts as far. With one far node of four, 5 of 30 missed, against 4 and 5, which is [T9](bug-t9-liars-oust-authors.md). One real run with three far nodes and the longest cycle took 2.5 s.
 The planted bug `author-gets-three-strikes` was re-aimed at the changed line, and still triples both timeouts.
 

@@ -51,7 +51,7 @@ Traces showed three causes beside [the slow change of author](bug-t5-long-round-
 
 The tests are `a_squall_that_kills_the_authors_is_usually_weathered_in_time` and `a_node_that_loses_its_lane_shows_no_late_ticket_for_another`.
 By reading, liars with false clocks now need fewer places on a panel to feign a queue while a vertex is overdue: 6 of 15, where they needed 8. Three prompt replies still end the survey.
-A second reader found that [a hush lowered that further](bug-t16-seen-late.md#attempts-to-break-it), to fewer than f, and mended it. Four false clocks and a withholder among sixteen nodes cost nothing in 18 seeds. Larger valleys, where liars can be more than a third of a panel, were not tried then.
+A second reader (a model) found that [a hush lowered that further](bug-t16-seen-late.md#attempts-to-break-it), to fewer than f, and mended it. Four false clocks and a withholder among sixteen nodes cost nothing in 18 seeds. Larger valleys, where liars can be more than a third of a panel, were not tried then.
 A third reader put f such liars among 22 and 40 nodes on 10 Mbit/s. In three seeds each the p99 stayed under 1.5 s, a little below that of `65501da`. Those links were far from full.
 
 ## The third fix

@@ -42,7 +42,7 @@ With all these fixes, 4,000 seeds of the swarm and 4,000 resting ones passed.
 
 These gained too little to keep: a shorter wait for offers, and a round trip that follows only the newest replies, which also unsettled the timers beside far nodes.
 
-A second reader **broke it with pauses.** On seven nodes with round trips of 230 ms, an author was frozen for 0.6 s every second. Each pause now cost a change of author. Of 18 seeds, 17 missed, against 2 at `65501da`, and with an ousting liar 18 against 5.
+A second reader (a model) **broke it with pauses.** On seven nodes with round trips of 230 ms, an author was frozen for 0.6 s every second. Each pause now cost a change of author. Of 18 seeds, 17 missed, against 2 at `65501da`, and with an ousting liar 18 against 5.
 So a node that hears again from an author which it gave up, within the time that a living one gets, hails nobody for a minute. That leaves 2 and 4 misses, and none at 300 ms with deaths. The test is `authors_that_keep_pausing_are_waited_for_on_long_round_trips`.
 A liar that feigns such a pause gains the old timeout for that minute, and so does an author's death that follows a real pause.
 

@@ -7,7 +7,7 @@ Status: partly fixed.
 A simulated bare quorum of seven nodes on 10 Mbit/s, with 2,000 readings a second and 20% loss, is steady at 1.1 s. At `01c2cc0` it had not recovered 40 s after a cut of 10 s, in three seeds of three, and its p99 was about 20 s.
 Real nodes drained within 30 s. That case was not run again. Three smaller ones show the same:
 
-- [`thin-backlog`](../scenarios/known-issues/thin-backlog.toml) has a backlog of 15 s on 1 Mbit/s, where 0.9 s is usual. Readings are timed from 15 s after it.
+- [`thin-backlog`](../scenarios/thin-backlog.toml) has a backlog of 15 s on 1 Mbit/s, where 0.9 s is usual. Readings are timed from 15 s after it.
 - [`flood-at-once`](../scenarios/known-issues/flood-at-once.toml) has 4,000 gauges at one instant on 10 Mbit/s, with a node dead.
 - [`thin-strikes`](../scenarios/known-issues/thin-strikes.toml) freezes the authors and a third of the nodes on 10 Mbit/s.
 
@@ -59,7 +59,7 @@ took `hamlet`, with 400 gauges and a fifth lost, from 16 misses in 24 seeds to 7
 A form of that rule was built together with three others: bytes sent before a cut prove no rate, and the trials of [T1](bug-t1-jitter.md) and [T16](bug-t16-seen-late.md). That `hamlet` then missed in 7 of 18 seeds, and `thin-backlog` in 2 of 18.
 Three real runs of a near form of the set on that `hamlet` showed no gain: 2.0, 2.7 and 3.6 s, against 2.4, 2.4 and 2.8. And `satellite-three` missed in 29 of 42 seeds, against 9. So the set was not kept. The rule on bytes before a cut does that harm by itself: with it alone 13 of 18 seeds missed, against 4.
 
-A second reader then simulated the other three rules, each by itself, beside the node without it.
+A second reader (a model) then simulated the other three rules, each by itself, beside the node without it.
 
 | Rule | Seeds of that `hamlet` over 3 s | Of `satellite-three` | Other runs |
 |---|--:|--:|---|

@@ -30,7 +30,7 @@ At first the open survey was kept. In one seed of 60, a node's rate fell to 16 k
 Two liars that are near a far node can make its round trip rise and fall, and so have it learn its rate anew every 4 s. The new liar `fickle` tries that every 7 s. On seven nodes with links of 0.6 Mbit/s and 0.5 to 400 ms,
 3 seeds of 12 missed with the fix and 3 without, with the same median and worst. The node then sends at twice its proved rate until the next survey, as after any start.
 
-At `ad12451` the first of those tests no longer failed when the rate was not learned anew. A second reader switched that off in eight seeds of a spell without jitter: the median and worst p99 were the same, and one seed missed either way.
+At `ad12451` the first of those tests no longer failed when the rate was not learned anew. A second reader (a model) switched that off in eight seeds of a spell without jitter: the median and worst p99 were the same, and one seed missed either way.
 So no valley was found that still needs it. It stays, since such a spell can still pass for a queue. The second test fails without it, and the planted bug now names that one.
 
 ## What it cost

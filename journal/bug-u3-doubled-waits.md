@@ -28,7 +28,7 @@ and when the quorum came to need it, the stall was 6 s. Two seeds of 24 missed t
 Liars could help for seven rounds, to undo a doubling that the correct nodes need. `fickle` behaves for 1.5 s in every 7. In five valleys, with six seeds each, it did no more harm with the fix than without.
 None of those valleys was shown to need doubled waits.
 
-A second reader switched the counting of rounds that a node has not entered on and off. That made no difference to the misses under `fickle` after a storm with slow disks (32 runs), or under `restless` and `late` with far nodes (24).
+A second reader (a model) switched the counting of rounds that a node has not entered on and off. That made no difference to the misses under `fickle` after a storm with slow disks (32 runs), or under `restless` and `late` with far nodes (24).
 Under liars that vote in spells beside far nodes, 7 of 130 runs missed with it, and 7 without. By reading, such a round needs a quorum's certificate, so liars cannot feign one.
 
 ## What it cost

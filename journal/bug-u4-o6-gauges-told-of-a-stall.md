@@ -1,6 +1,6 @@
 # U4, O6. A gauge that was told of a stall asked one node at a time, ever later
 
-Status: partly fixed.
+Status: fixed by [the door](the-door.md), which replaced the panel below. `no_betrayed_sensor_is_late_after_a_stall` now passes, and the panel's own test went with it.
 
 ## How it showed
 
@@ -43,7 +43,7 @@ The first form added helpers though more than f nodes had the reading already. F
 
 `stalled-homes` on 13 simulated nodes had a longest wait of 2.1 s in 18 seeds, against 3.1 s before. Ten real nodes were paused for 5 s, and three then censored. The longest wait in three runs was 2.4 s, against 3.0 s.
 
-**A second reader found that a true stall used the panel up.** All eight were asked at 1.7 s and at 2.1 s, and never again. If the log was stalled then, liars could hide that it had gone on.
+**A second reader (a model) found that a true stall used the panel up.** All eight were asked at 1.7 s and at 2.1 s, and never again. If the log was stalled then, liars could hide that it had gone on.
 After a stall of 2.2 s, 31 betrayed gauges of 900 waited over 3 s more, and one 11 s. The same 16 questions are now spread over 10 s. That leaves 2 of 900, with 3.5 s at worst, and none after seven other stalls of 1.8 to 10 s.
 
 **The panel had also loosened two older tests,** since the scripted world did not count its questions as requests. With them counted, `a_third_lying_stays_within_the_promise` failed, with 2.53 requests a reading against its limit of 2.5.

@@ -32,7 +32,7 @@ nodes falling out of step, since each has its own wait. The variant that follows
 
 ## Why none was kept
 
-A second reader then showed, by calculation, that this variant could be turned against correct authors. Nodes that do not write have less to do, so they would keep the usual pace, run three rounds ahead, and time out on the
+A second reader (a model) then showed, by calculation, that this variant could be turned against correct authors. Nodes that do not write have less to do, so they would keep the usual pace, run three rounds ahead, and time out on the
 authors. A liar could bring that about by giving its vertex only to them. And vertices were still sized for the short rounds, so a thin link would have carried several times less, just when it was needed.
 To protect the authors, every timeout for an author would have to grow by 160 ms or more, which doubles the cost of a failure in a small valley. That is too high a price for saving a sixth of the nodes' work on an overfull machine.
 

@@ -102,3 +102,45 @@ Each row below is one set of 24 machines, and each figure one run's p99 in secon
 
 So the flood keeps 3 s, with nothing to spare. The calm valley is no quicker than 0.1.0, and on the last set it was slower and took 8% more processor time. One pair of runs on the second set had suggested a gain: 0.1.0 alone ranges from 0.56 to 0.76.
 The wake gap, the lower parity and the second sync have not been run apart.
+
+## The suspects, run apart
+
+The seconds of the last set show more than its totals. Before the kill 0.1.0 had a p99 of about 490 ms and `d714b169` 600, and after it both had 575. So something slows the new node while all the machines are at work.
+The question for 1,000 real nodes is which of these it is: slowing down under pressure, the longer rest, the lower parity, the second sync, or seals that lengthen the pace. The simulator has neither the first nor a real scheduler, and gives 405 ms.
+
+Commit `aee76863` has a switch for each. Every row is `valley` for 22 s with the kill at 13 s, on one set of machines. The last six rows are each one change to the row that does not slow down.
+
+| Build | p99, ms | Median and p99 before the kill | Also |
+|---|--:|--:|---|
+| 0.1.0 | 666, 573 | 359, 488 | 74 ms/s |
+| As it was | 682, 684 | 382, 500 | 78 ms/s |
+| No slowing down | 651, 706 | 360, 468 and 374, 508 | |
+| A rest of 2 ms | 733 | | 82 ms/s |
+| Three deviations of parity | 648 | | 30 kB/s more |
+| No second sync | 678 | | writes 569 kB/s, not 435 |
+| Seals do not lengthen the pace | 725 | | |
+| Lateness is ignored | 682 | | |
+| Aggregators wait less | 762 | | |
+
+**None of the five suspects was the cause.** On this set the calm seconds were nearly those of 0.1.0, and the whole loss lay in the two seconds after the kill: about 970 and 880 ms at p99, against 600 and 676.
+That led to the headers that bare shards do not bring.
+
+One node in five did slow down a little in a calm valley, which cost 15 to 30 ms. A dead band, which a brief shortage must use up first, gave 634 ms against 698 on another set, where 0.1.0 had 632. But `moving-flood` took 3.30 s with it and 2.93 without, in one run each.
+The next questions for 1,000 nodes are whether that cost is real, and whether the cures for a bare quorum and the new fetch hold on real processors.
+
+Commit `d8c8e2fa` has those cures, and a switch for the dead band. Each figure is one run's p99 in seconds, on one set of machines.
+
+| | 0.1.0 | Without the band | With it |
+|---|--:|--:|--:|
+| `valley`, 22 s | 0.66 | 0.62 | 0.67, and 0.65 when traced |
+| `survivors`, 25 s | 1.00 | 1.18 when traced | 0.75 |
+| `moving-flood` | | 3.32 | 2.43 |
+
+So the flood's cost was noise, and so may be the valley's gain. We kept the band, since it is one line, and no calm node should slow down.
+
+**The comparison itself was unfair, and nobody saw it for many runs.** The pace is part of a network's identity, which deals the first authors. So one seed gives other authors at 160 ms than at the 200 ms of 0.1.0.
+On seeds 1, 2, 3 and 5, `valley`'s kill takes no author of 0.1.0, and one to three of ours. That may be all of the two seconds after the kill. The final figures use the first seeds on which both versions lose equally many.
+
+In `storm`'s surge on that set, nearly every round logged five full vertices. The next question for 1,000 nodes is whether larger ones keep 3 s, and what liars gain by them.
+With 96 KiB in place of 60, in `dccde749`, the surge took 3.2 s at p99 against 7.2 on the same machines, and a node held 92 MB against 83. `ambush` took 6.1 s, so liars gained nothing that we could see. `moving-flood` took 3.5 s, with the busiest machine at 89%.
+**We had blamed that surge on laggards for want of processor time, and redesigned their fetch for it.** Counting the entries of each round would have shown the cap at once.

@@ -99,7 +99,7 @@ The ordering rule was checked by enumeration, over all 903,383 DAGs of 2 lanes b
 disagreed with itself, and four tempting simplifications each forked: skipping a slot because it was passed, stepping
 over an undecided anchor, edges that reach back one round only, and omitting a slot with no certificate for that.
 
-That check knew nothing of seals, timers or restarts, and there two reviews by hand found these:
+That check knew nothing of seals, timers or restarts, and there two readings by models found these:
 
 | The design allowed | So now |
 |---|---|

@@ -53,7 +53,7 @@ The same overloaded valley for 30 s, with five to ten seeds a row. Rows of one b
 **We kept the last row, though it measures a little worse.** If a dismissal takes every correct node, an author can stay in office by serving just one on
 time. The drill's liars did not do that yet; a real one would.
 
-**Longer timers were wrong before and are right now.** [They had failed](overload.md) because nodes' timers differed, and every split cost the
+**Longer timers were wrong before and are right now.** [They had failed](collapse-on-full-machines.md) because nodes' timers differed, and every split cost the
 longest. Timers no longer make splits, and a seal's time is a measure that all nodes share.
 
 Small valleys keep their polls and their haste. Of 2,500 seeds of the swarm, 17 stalled for over 5 s with both, 66 without haste, and 178 with neither. The old

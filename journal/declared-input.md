@@ -58,7 +58,7 @@ A value that is set aside leaves no gap in the log, so a gate does not learn tha
 
 ## A second pair of eyes
 
-Someone who had written none of it tried to make the gauge lose, change or double a row.
+A model that had written none of it tried to make the gauge lose, change or double a row.
 
 | Found | Now |
 |---|---|

@@ -54,7 +54,7 @@ These compare 0.1.0 with `01c2cc0`. Each link leads to the bug's own file.
 | A follower's link | It asks 84 of 100 nodes, where it asked about 23. Among 1,000 that comes to 5.9 Mbit/s by arithmetic, where it was 0.22, and a connection at most nodes ([A1](bug-a1-late-seals.md#what-it-cost)) |
 | A follower's memory and disk | Its rules remember readings, which takes [memory and a file beside the bookmark](../docs/alerts.md#restarts) ([A3](bug-a3-a7-k3-history-sent-again.md#what-it-cost)) |
 | A gauge's disk | A spool takes up to 4 MiB in advance, and skipped rows up to a quarter of the free room. What a spool has in `/dev/shm` when it is moved stays there until the next boot ([G7](bug-g7-full-disk.md#what-it-cost), [G15](bug-g15-unknown-header.md#what-it-cost)) |
-| A radio link | A reading takes a few percent more on a usual link, and up to four fifths more on a slow one ([K4](bug-k4-covered-readings.md#what-it-cost), [G32](bug-g32-slow-radio-links.md#what-it-cost)). A `receipt_interval` [takes more still](../docs/firmware.md#what-it-costs) |
+| A radio link | A reading takes a few percent more on a usual link, and up to four fifths more on a slow one ([K4](bug-k4-covered-readings.md#what-it-cost), [G32](bug-g32-slow-radio-links.md#what-it-cost)). A `receipt_interval` [takes more still](../benchmarks/README.md#radio-gauges) |
 
 | Availability | What it cost |
 |---|---|
@@ -391,7 +391,7 @@ three runs take 2.1 to 2.7 s. That is too near the limit to say that more cores 
 `bare-quorum` at `b0fa72f` it was 3.7 s.
 
 **The surge takes cores.** Every node checks every reading. On 24 machines the valley saves 6,300 of the 10,000 a second, and the rest wait for up to 20 s:
-[what we tried](overload.md#since-then).
+[what we tried](collapse-on-full-machines.md#since-then).
 
 ### CPU for time
 

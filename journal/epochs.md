@@ -4,7 +4,7 @@
 
 The roster could not change. A new gauge, a stolen key or a drowned node meant a new valley with an empty log. The aims were that a
 change of gauges is in force within 3 s, that the log pauses for at most 1 s, and that no fault at the edge loses a saved reading.
-[docs/epochs.md](../docs/epochs.md) has the design that resulted.
+[docs/epochs.md](../docs/protocol.md#changing-the-roster) has the design that resulted.
 
 Real figures are from a release build without LTO, on four cores of a busy machine. They are noisy, so runs are given one by one, or as a range.
 

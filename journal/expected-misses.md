@@ -1,6 +1,6 @@
 # A second reading of the expected misses of the 3 s
 
-The tests in `sim/tests/known_issues.rs` assert promises of time, and are expected to fail. A second reader checked that they fail for that, and for nothing worse.
+The tests in `sim/tests/known_issues.rs` assert promises of time, and are expected to fail. A second reader (a model) checked that they fail for that, and for nothing worse.
 
 - **They let too much pass.** Any violation of `timely` counted as the known miss. But the checker also files there an honest reading that is refused for good, or never saved, and a valley that has stopped.
   Now only a figure over its limit counts, and for [the swarm's backlogs](bug-t13-largest-backlogs.md) also readings that are left. Anything else turns the test red, as `a_fork_does_not_pass_for_a_late_reading` shows.

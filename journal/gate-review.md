@@ -1,7 +1,7 @@
 # A second attack on followers, alerts and commands
 
 After the mends to [witnesses](witnesses.md), [alerts](flapping-and-forged-alerts.md), [answers](whole-answers.md),
-[the margin](margin-and-rosters.md) and [the API](sharing-the-api.md), a reviewer who wrote none of them tried afresh to blind a follower,
+[the margin](margin-and-rosters.md) and [the API](sharing-the-api.md), a model that wrote none of them tried afresh to blind a follower,
 to suppress or fake an alert, and to get a false word out of each command. The method was to read the code as an attacker, and then try
 each idea on four real nodes. The machine was shared and busy, and each figure is from one run unless it says otherwise.
 

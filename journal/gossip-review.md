@@ -97,7 +97,7 @@ may disagree on who the relay is. With a quarter of 1,000 nodes on slow disks, r
 
 ## A second check
 
-Another reader, who wrote none of it, checked the changes above and those to the protocol up to `d18baf8`.
+Another reader, a model that wrote none of it, checked the changes above and those to the protocol up to `d18baf8`.
 
 | Change | Verdict |
 |---|---|

@@ -32,7 +32,7 @@ The best of many rows flatters itself, so we ran the row in bold, which we kept,
 On 200 of those seeds 10 missed with the doubled requests alone, and 7 with the doubled tickets too. So the evidence for the tickets is weaker: adding them took the seeds over 2.5 s from 43 to 29 of the first 200, and from 39 to 32 of these.
 `survivors`, `churn` and `bare-quorum` at 31 nodes, and `last-quorum`, were no slower. All of this is simulated.
 
-A second reader found that the copy of a request could be declined while the answer to the first was still in the outbox, and that the refusal would overtake it. That is mended (`b3b79ea`), but the effect of the mend alone was not measured.
+A second reader (a model) found that the copy of a request could be declined while the answer to the first was still in the outbox, and that the refusal would overtake it. That is mended (`b3b79ea`), but the effect of the mend alone was not measured.
 
 ## What is left
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A trial of a duty officer's jobs found that nothing could be asked by time. `tail --sensor` read 661,404 entries to find 166, and a night of the full valley is 86 million. No export carried a proof.
-The aim was one gauge's night in 2 s from a day's log, with none left out, and with few more bytes written. [The guide](../docs/history.md#costs) has the present figures.
+The aim was one gauge's night in 2 s from a day's log, with none left out, and with few more bytes written. [The guide](../benchmarks/README.md#history-and-evidence) has the present figures.
 
 ## Finding the entries
 
@@ -45,3 +45,19 @@ Searches get one thread, with a burst of a second. With a tenth of its time afte
 | 64 readers, about 30,000 answers | 0.150 | 0.156 | 0.177 |
 
 Readers, gauges and nodes shared four cores of a crowded machine, and the log was short. Each pair is worse with readers, by 14 to 65 ms. We have not separated the nodes' work from the readers' own.
+
+## A night in 2 s by every interface
+
+The API and Python ask one node, and a night costs it most of a second. With a burst of one second, a question soon after another ran at a fifth of the speed.
+These are nine questions each, 1 to 3 s apart, in three alternating runs on four cores of an otherwise idle machine. Its host was short of CPU in one run of each.
+
+| One gauge's night, in s | `history` | The API | Python, and its median |
+|---|--:|--:|--:|
+| A burst of 1 s | 0.75 to 0.89 | 0.88 to 2.73 | 1.67 to 3.03, 1.99 |
+| **A burst of 4 s** | 0.69 to 0.89 | 0.85 to 1.28 | 1.53 to 2.25, 1.61 |
+| That, and Python fetches a page ahead | | | 1.46 to 1.89, 1.65 |
+
+Under 64 readers, saving took 29, 31 and 40 ms at p99 with the short burst, and 30, 31 and 57 ms with the long one. The last of each is from the disturbed run.
+
+Fetching ahead (`71ba70a3`) was expected to hide the node's half of the time. It did not move the median, so it was dropped. We did not trace why.
+Python's guard around decoding then became a class in place of a generator. Checking 27,000 entries fell from 0.85 to 0.68 s of CPU, in three alternating runs with no node. The whole question was not timed again.

@@ -93,7 +93,7 @@ Those marked * are our own, on a machine that was busy with other work. Times ar
 
 At 1,000 nodes on six threads, a third of the samples were in the C library's allocator. On 400 nodes it took 31.7 processor seconds, 28.7 with
 huge pages and larger caches, and 25.1 with `mimalloc`. A real node [cannot use that](cpu.md), and choosing between two allocators at run time would put
-more unsafe code in every node. So [it is preloaded](../docs/simulator.md#running-it-quickly). What is left is the nodes' own work, with hashing first at a sixth.
+more unsafe code in every node. So [it is preloaded](../docs/testing.md#the-simulator). What is left is the nodes' own work, with hashing first at a sixth.
 
 ## A false alarm on a full machine
 
@@ -101,7 +101,7 @@ With 400 nodes on 32 cores, a drill once reported that two restarted nodes had a
 until it happened seven more times, and printed when each poll had been made. Four of the short answers had been asked for before the kill, and the drill had got to them 17 to 18 s
 later, after the restart. The other three were of nodes that it also follows by a stream, for which we printed nothing. We take them to be the same.
 
-Our first two remedies went by the time of the request, and a reviewer found both weaker than the check that they replaced.
+Our first two remedies went by the time of the request, and another model found both weaker than the check that they replaced.
 
 | Remedy | What was wrong with it |
 |---|---|

@@ -56,7 +56,7 @@ At `b4b970d` the stage with loss was named a second after its faults began, so i
 
 ## A second reading of the documents
 
-Another reader, who had not seen the node's code either, found four promises with no check.
+Another reader, a model that had not seen the node's code either, found four promises with no check.
 
 - **It catches up before it votes.** The first list held that votes cannot be seen. But a seal names its signers, and one that covers a reading
   signed after a node's death has that node's vote only from its next life. That is `fenced`.
@@ -188,7 +188,7 @@ The run after that change had a much quieter machine, and other commits too, so 
 
 ## The repeat after the last fixes
 
-Someone who wrote neither the node nor the audit made three runs at `ead4d64`, once each and side by side, at a load average of 4 to 16 on 32 cores.
+A model that wrote neither the node nor the audit made three runs at `ead4d64`, once each and side by side, at a load average of 4 to 16 on 32 cores.
 None broke a promise about the log's contents, or about syncs. **One missed `timely`.**
 
 | Run | Checks passed | The worst stage's p99 |
@@ -217,7 +217,7 @@ After the last change to the pace, at `8bf6e88`, the plain run passed 25 of 25 a
 
 ## After the elections
 
-The ordering's liveness rules, the fetch, the look-up of old receipts, the gauges' client and the gate were all replaced. Someone who wrote none of them, nor the audit,
+The ordering's liveness rules, the fetch, the look-up of old receipts, the gauges' client and the gate were all replaced. A model that wrote none of them, nor the audit,
 then ran it three times plain and three times with power cuts, on a release build of `b795da9`. **One run of the six passed.** In none was a saved reading lost, a log forked, or a seal or echo
 signed before its sync. One timer was then changed, and [two more runs](#after-the-last-fix) made.
 
@@ -318,7 +318,7 @@ evidence for the cure is the comparison on three and four cores. Nor did any run
 
 ## After the fence and CoAP
 
-Since those runs, the restart fence, the fetch, the elections and the gauges' client had changed, and nodes had begun to take readings over CoAP. Someone who wrote none of that, nor the audit,
+Since those runs, the restart fence, the fetch, the elections and the gauges' client had changed, and nodes had begun to take readings over CoAP. A model that wrote none of that, nor the audit,
 read what had changed in the documents and ran the unchanged audit on release builds. These are all the whole runs that were made. Each had eight cores, and the six at `bb44f27` ran two at a time. The host took none of their time.
 
 | Commit | Run | Idle | Passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog | Receipts, worst p99 | Memory |
@@ -373,7 +373,7 @@ fit a gauge that draws again a node that it has just left. The firmware itself w
 ## After two mends to timeouts and elections
 
 Two changes to the protocol followed those runs. A timeout vote that is cast between two rounds now counts (`7d5ea52`), and a candidate waits longer before it echoes itself (`623c429`).
-So someone who wrote neither ran the unchanged audit again, on a release build of `623c429`. These are all the runs that were made. Each had eight cores, and they ran three at a time.
+So a model that wrote neither ran the unchanged audit again, on a release build of `623c429`. These are all the runs that were made. Each had eight cores, and they ran three at a time.
 The cores were 66% idle, and the host took 0.01% of their time.
 
 | Run | Passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog | Receipts, worst p99 | Memory |
@@ -398,7 +398,7 @@ Nodes now [rest](resting.md) while there is nothing to order, which the audit's 
 **One failure was never explained.** The author of `-quiet` was making runs of all kinds on the node of `35563b2`, and noted that one had really failed. The machine was then restarted, and all
 their records were lost. We do not know how many runs there were, nor which run or check failed. It may have been the burst below, but nothing shows that.
 
-Someone who wrote neither the node nor the audit then made the runs below, on a release build of `4d4ca06`. These are all of them. Six ran at a time, each on cores of its own but with one disk, and the host took under 0.3% of their time.
+A model that wrote neither the node nor the audit then made the runs below, on a release build of `4d4ca06`. These are all of them. Six ran at a time, each on cores of its own but with one disk, and the host took under 0.3% of their time.
 Three plain runs and three with `-power` had eight cores each, and passed every check.
 
 | | Limit | Plain 1 | Plain 2 | Plain 3 | `-power` 1 | `-power` 2 | `-power` 3 |
@@ -439,7 +439,7 @@ So the burst is 2.6 to 5.5 s of work, and two cores are full for as long as it l
 
 ## After the doubled requests and tickets
 
-[Three changes](hamlet.md) to the node followed: `a53f490`, `a5d8386` and `b3b79ea`. A fourth was [taken back](bursts.md) whole. Someone who wrote none of them ran the unchanged audit on a release build of `6158c84`.
+[Three changes](hamlet.md) to the node followed: `a53f490`, `a5d8386` and `b3b79ea`. A fourth was [taken back](bursts.md) whole. A model that wrote none of them ran the unchanged audit on a release build of `6158c84`.
 **All twelve runs passed.** They were planned beforehand, all had seed 1, and none was repeated. They ran in two batches of six, each on cores of its own but with one disk.
 The host took 0.02% of the machine's time in the first batch, and 1.4 to 1.7% in the second.
 
@@ -473,7 +473,7 @@ A copy of a request that comes just after the answer has left can still be decli
 
 ## After the round of bug fixes
 
-Someone who wrote neither the fixes nor the audit ran it on release builds of `569861b`, and of `34a453f`, which has the round's last change to the node's behaviour. **All six runs passed.** All had seed 1, and none was repeated.
+A model that wrote neither the fixes nor the audit ran it on release builds of `569861b`, and of `34a453f`, which has the round's last change to the node's behaviour. **All six runs passed.** All had seed 1, and none was repeated.
 These are the first runs with `-power` since the journal [writes each batch twice](bug-n14-rot-in-the-last-batch.md). Each shared its cores with up to three other runs, of the audit or of [the outside check](outside-check.md#after-the-last-fixes),
 but for the plain run at `569861b`. Builds and tests ran on the same machine, whose load on 32 cores is given.
 

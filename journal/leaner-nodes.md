@@ -52,7 +52,7 @@ In `bc3546fe` each node of one valley drew its own switches. The figures are the
 
 The profile had promised four times as much for the first two, and [we had been wrong in that way before](cpu.md). Our guess is that their time is cache misses, which the next code to touch the data then takes.
 
-At this load each datagram goes to another peer, so GSO gains nothing. It is used for runs of 16 or more, which come at high rates, and we have not timed it there. `sendmmsg` went, since its headers' allocations cost about what it saved.
+At this load each datagram goes to another peer, so GSO gains nothing. It was kept for runs of 16 or more, and removed in `a7348159`, since a host loses such a run whole. `sendmmsg` went, since its headers' allocations cost about what it saved.
 
 ## Half of 0.1.0's processor time is missed
 

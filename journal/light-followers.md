@@ -78,7 +78,35 @@ When the cache is behind the bookmark, stand-ins serve the head from 3 s after t
 A blackout uses up those 3 s. Then a full follower's rules need only pages, and were first in each case seen. A light one's have a second follower, which must have its own nonce sealed, and so races the head.
 
 Stand-ins know no earlier readings, so more than `from` can differ. In a further upgrade with seed 4, a light follower that was still reading again raised a sum's alert at 24587 for 24586, and an all-clear at 24174 for 23802.
-This is not mended. Counting the 3 s from the first proof should close most of it, and could delay a flood by 3 s just after a blackout. Letting the second follower read with no proof would delay nothing, and is the one to try first.
+
+## The same documents after a crash
+
+A test now leaves the cache one shower behind the bookmark, and restarts the follower twice in a blackout, behind nodes that take 2 s over each old update.
+It raised a sum's alert at index 13 with 33 mm, where a full follower has index 10 and 36 mm. We had expected one cause, and the code showed four:
+
+| Cause | Mend |
+|---|---|
+| The 3 s ran from the start | They run from the first new entries, which wait meanwhile. Gates hear `unknown` |
+| A light rebuild needed a quorum, for its nonce | The bookmark says how long the log is, so it reads that far with no proof. It draws no nonce until then, since it would leave a node that fails one |
+| One slow liar outlasts 3 s | A rebuild from the cache has 30 s, if it is light or has at most 2^18 entries to read. A full one then reads as a follower does, which leaves a liar in seconds |
+| Each start wrote the cache at once, without the rules that were reading it. A second kill so lost it, for full followers too | The old cache stays until its rebuild is through |
+
+Reading with no proof, our first idea, would have left the race whenever all nodes return together. The mends were not run apart.
+
+Two other designs were only reasoned about. One follower could go back to the cache's index, with no stand-ins. But with a sum over 4,000 gauges that is ten minutes of log, during which no flood shows.
+Or stand-ins could serve gates alone, and leave all documents to the rebuild. That needs a further index in the bookmark, and makes a warning wait for a thin link.
+
+Reading the code also showed two smaller faults. A node could open an extract with an older time, which let a waiting all-clear out early. And a light rebuild could miss the last step of log time, and so tell of a silence twice. Only the first has a test.
+
+With the checks as strict as they first were, nine runs of the audit with `-office` held `light-follows` and `marks-unsaved`: `upgrade` four times, of which three with seed 4, `flood` three times, `field` and `liars`.
+The two documents of the rule `storm` that once differed were not kept, so they stay untraced. That rule is a sum, which stand-ins get wrong as in the test.
+
+Documents can still differ if a rebuild takes over 30 s, or over 3 s after an edit or a lost cache. A cache that is lost in a log of over 50,000 entries also changes `from`.
+
+**Documents among liars.** Receipts were asked first of the log's node. If that held them back, each document waited 0.5 s, and its sender then rested 1.6 s as if the link were thin: 21 took 45 s in a test.
+They are now asked of the node that gave the last. A liar that answers just within the 0.5 s can still do this. Changing node after every slow answer would stop it, but would cost a far follower a new connection for each document.
+
+**One verifier.** Histories and updates each walked a sensor's chain with checks of their own. They now share one walk, in Rust and in Python, and one climb of the state tree.
 
 ## What is left
 

@@ -6,7 +6,7 @@
 
 | Trial | Result |
 |---|---|
-| 39 small files through `--dry-run`. They were model-written after USGS, HOBO, NDBC, DWD, KNMI, CR10, InfluxDB, The Things Network, NOAA and spreadsheets, with changes of the clocks, counters and power cuts | The faults below. The rest were right, were refused with a reason, or are [limits](../docs/spool.md#what-no-gauge-can-tell-apart) |
+| 39 small files through `--dry-run`. They were model-written after USGS, HOBO, NDBC, DWD, KNMI, CR10, InfluxDB, The Things Network, NOAA and spreadsheets, with changes of the clocks, counters and power cuts | The faults below. The rest were right, were refused with a reason, or are [limits](../docs/gauges.md#what-no-gauge-can-tell-apart) |
 | The commands and inputs of the guide of 0.1.0 | All commands work. Its rules for English words in headers are gone, and the changelog lacked two of their upgrade steps |
 | 5,000 rows through 0.1.0, an upgrade, and a download that overlaps 1,000 of them | After the fix: 5,100 in the log, each once. 904 were known, and 96 were set aside |
 | `follows.py` and `brokers.py` in `audit/edges`, 60 gauges each, one seed, after the fixes | Nothing lost or doubled |
@@ -117,7 +117,7 @@ A file more also pushed the hint's inode into a second block, which cost 8 kB un
 ## Shared memory
 
 `/dev/shm` holds rows only when the disk has no room at all, and loses them at a reboot. To delete it would save about 50 lines, since the import of old spools needs the rest.
-It would also drop a port's rows that 0.1.0 keeps through a kill. So it stays, and [its limit](../docs/spool.md#when-all-room-is-gone) is stated.
+It would also drop a port's rows that 0.1.0 keeps through a kill. So it stays, and [its limit](../docs/gauges.md#when-things-go-wrong) is stated.
 
 ## What is left
 

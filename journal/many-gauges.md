@@ -9,7 +9,7 @@ An authority's loggers mostly report to one server, as files or through one brok
 | Option | For 1,000 gauges | How known |
 |---|---|---|
 | A process for each, under a template unit | One takes 14 MB, 5 threads and 17 descriptors. So 5,000 threads, a connection from each to a quorum, and each seal verified again by each gauge | One was measured, and the rest is arithmetic |
-| A task for each, with its own spool and its own session at the broker (chosen) | [The guide has the figures](../docs/gauges.md#as-a-service-for-one-gauge-or-many) | Measured |
+| A task for each, with its own spool and its own session at the broker (chosen) | [The guide has the figures](../docs/gauges.md#install-a-real-one) | Measured |
 | One spool and one session for all | Fewer syncs and sockets. But MQTT acknowledges in order, so one gauge that cannot store would hold up all, and no gauge could be moved to another machine by its folder | Reasoned |
 
 The gauges share their connections to the nodes, their verified seals, and 32 threads for the disk. A single gauge runs through the same code, as a list of one, and one struct holds both its options and a config's keys.

@@ -50,4 +50,4 @@ A session named after the topic would lose none, but takes two connections with 
 
 ## What is left
 
-A gauge that ends between a broker's "no session" and the commit of its gap found a session at its next start, and signed none. [That has since been mended](losing-a-row.md#a-lost-session). [The guide](../docs/gauges.md#what-mqtt-cannot-tell-apart) has what MQTT itself cannot tell apart.
+A gauge that ends between a broker's "no session" and the commit of its gap found a session at its next start, and signed none. [That has since been mended](losing-a-row.md#a-lost-session). [The guide](../docs/gauges.md#what-no-gauge-can-tell-apart) has what MQTT itself cannot tell apart.

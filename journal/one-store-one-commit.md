@@ -49,7 +49,7 @@ We had guessed that a read dirties two pages of the intake. It wrote back all 25
 as one large folio, since writing and reading it a page at a time cured it. The disk in memory could not have shown this.
 
 Storing 200,000 rows took 20.6, 19.7 and 20.0 s before, and takes 1.02, 0.94 and 1.00 s. Part of that is only put off, since the old spool signed as it stored.
-Memory rose from 17 to 33 MB, but the new program was a development build and the old a release. [The manual](../docs/spool.md#room-and-wear) has the capacities.
+Memory rose from 17 to 33 MB, but the new program was a development build and the old a release. [The manual](../benchmarks/README.md#gauges) has the capacities.
 
 ## What was wrong at first
 

@@ -1,6 +1,6 @@
 # Every run of the outside check
 
-[`outside-check`](../audit/README.md) was written, and is run, by people who wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
+[`outside-check`](../audit/README.md) was written, and is run, by models that wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
 unless a bug's own file confirms it. [The list of promises](../docs/promises.md) has the verdicts.
 
 Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
@@ -29,7 +29,7 @@ Every plan now also asks `/l` over CoAP, and every plan under load asks `/readyz
 
 ### The second reading
 
-Someone who wrote neither the checks nor the node held each change against the frozen promises, and planted lies in the record of run 35. **One change was weaker than a promise, and has been made strict again.** A third reader confirmed that this only adds a way to fail.
+A model that wrote neither the checks nor the node held each change against the frozen promises, and planted lies in the record of run 35. **One change was weaker than a promise, and has been made strict again.** A third reader (a model) confirmed that this only adds a way to fail.
 
 | Change | Verdict |
 |---|---|
@@ -142,7 +142,7 @@ The check was not changed and the run was not repeated, so it stands as failed. 
 
 ## At `65501da`, with wider plans
 
-A third person repeated the check, and widened it. They read two things in the node's source: how a node's key is derived, which the fronts need, and the change for N1, when run 109 had failed.
+A third model repeated the check, and widened it. It read two things in the node's source: how a node's key is derived, which the fronts need, and the change for N1, when run 109 had failed.
 **No run of `65501da` or later lost a saved reading, forked a log or logged a forgery.** The new plans found two bugs: the C example signed half a row ([O7](bug-o7-c-example-signs-half-a-row.md)),
 and a falling river raised an alert for a rise ([O8](bug-o8-false-rise-after-old-samples.md)).
 
@@ -262,7 +262,7 @@ The second reader, who wrote neither the checks nor the fixes:
 
 ## At `3162572` and `09d2aa0`
 
-A fourth person, who wrote none of the fixes, repeated the check on release builds. **25 of 27 runs passed. None lost a saved reading, forked a log or logged a forgery.** No check was changed.
+A fourth model, which wrote none of the fixes, repeated the check on release builds. **25 of 27 runs passed. None lost a saved reading, forked a log or logged a forgery.** No check was changed.
 Each run was made once. Up to four at a time shared eight cores, on a machine whose load was up to 80. No other valley of this check ran beside the one on 49 nodes, or beside `rest`.
 Between the two commits came the poll that tells a node whether its log is current, and the mend of O9, so the plans that bear on those ran again.
 
@@ -317,8 +317,8 @@ Between the two commits came the poll that tells a node whether its log is curre
 
 ## At `ad12451` and after, with trials at the edges
 
-A fifth person, who wrote none of the node, repeated the check and added [trials at the edges](../audit/edges/README.md). They read the source where that helped to explain a breach.
-**63 of their 70 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
+A fifth model, which wrote none of the node, repeated the check and added [trials at the edges](../audit/edges/README.md). It read the source where that helped to explain a breach.
+**63 of its 70 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
 
 Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.
 Runs 156 to 159 were made earlier, by the author of the last fixes. From run 194 on `not-old` is strict. Builds are release builds unless the row says otherwise.
@@ -478,7 +478,7 @@ In a run of the planted bugs, `swarm-passed-taken-as-skip` was caught in one see
 
 ## At `d8c898a` and `7465c70`
 
-A sixth person, who wrote none of the node, repeated the check on release builds, with its narrowed excuses, and changed no check.
+A sixth model, which wrote none of the node, repeated the check on release builds, with its narrowed excuses, and changed no check.
 **21 of 26 runs of plans passed. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer.** `beyond` failed as it is meant to, the other four broke only limits of time, and no new bug was found.
 Each run was made once. Up to seven at a time shared eight cores, which were mostly full. The valley of 49 nodes ran alone. There was no time for `control` or `short`, nor for more at `7465c70`.
 
@@ -540,7 +540,7 @@ One real run of `survivors` on 100 nodes at that code passed, with a p99 of 519 
 
 ## At `edfd33b8` and after
 
-A seventh person, who wrote none of the node, repeated the whole check on a release build of `edfd33b8`, with seed 111 and the checks as they then were. Each run was made once.
+A seventh model, which wrote none of the node, repeated the whole check on a release build of `edfd33b8`, with seed 111 and the checks as they then were. Each run was made once.
 **22 of 25 runs of plans passed. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer.** `beyond` failed as it is meant to, one failure was the check's own, and one is a new miss of time.
 Four valleys and a trial at a time shared eight cores with the tracing of earlier failures, and those cores were mostly under 15% idle.
 
@@ -700,9 +700,9 @@ The two valleys shared two cores, which were 0% idle, and the checker itself wok
 
 ## After the last fixes, at `59e2af4a` and `9885886d`
 
-A further person, who wrote none of the node or the check, repeated the whole check on a release build of `59e2af4a`, with seed 121, and changed no check. Each run was made once, up to four at a time on eight cores.
+A further model, which wrote none of the node or the check, repeated the whole check on a release build of `59e2af4a`, with seed 121, and changed no check. Each run was made once, up to four at a time on eight cores.
 **24 of 25 runs of plans passed, and `beyond` failed as it is meant to. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer,** but for the control's fork. No new bug was found.
-These runs did not meet O19, O20 or O21, which are still open.
+These runs did not meet O19, O20 or O21, which were open then.
 
 | | `-plan` | Nodes | Verdict | Cause |
 |--:|---|--:|---|---|
@@ -750,7 +750,7 @@ None of them has a really full disk, so the changed lines rest mainly on their o
 
 ### The last changes to the check, read again
 
-The same person read the four changes that narrowed an excuse or added a demand. **Each only adds a way to fail, and all four stand.** The runs above had them all.
+The same model read the four changes that narrowed an excuse or added a demand. **Each only adds a way to fail, and all four stand.** The runs above had them all.
 
 | Change | Verdict |
 |---|---|
@@ -759,7 +759,7 @@ The same person read the four changes that narrowed an excuse or added a demand.
 | `1698aea3`: each node must be level before the twins are ended | Sound, by reading. It has no planted breach. It asks for a seal and three entries, so a node with rotten files may still finish mending the rest after the twins' end. Only `chaos`, `lull` and `dry` have twins and rot together |
 | `987a2d8d`: `drains` counts no receipt that comes after the twins' end | Sound, by reading. With no twins it is the old check. It has no planted breach |
 
-That person also held each verdict against the known issues, and two more promises now count as broken, by bugs that were known already.
+That model also held each verdict against the known issues, and two more promises now count as broken, by bugs that were known already.
 P57 does since CoAP shares the false refusal of O21. P64 does since a gauge that drops new input as a repeat (G6, G7) can still end with 0. Both rest on reading the source and those bugs' files, and no run has shown either.
 
 ## What it still lacks

@@ -57,7 +57,7 @@ A lurking author sends its vertex at the last moment and the round waits for it,
 - **Neighbours at random offsets** split the valley in two whenever all offsets were even. The count of the odds found it: at 40 nodes a
   certificate missed 3 nodes in 1,000. The first offset is now 1, and it misses 2 in 10,000.
 - **Our liars went soft.** They relied on a vertex leaving in one step, so behind the pacer they were mostly honest, and `starve` looked
-  cured on thin links. [A reviewer](gossip-review.md) found that.
+  cured on thin links. [Another model](gossip-review.md) found that.
 
 ## Old rules, each run without
 

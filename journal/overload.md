@@ -1,66 +1,82 @@
-# When the machines are full
+# Overload: cold starts, full links, shares and the size of vertices
 
-## The problem
+[The door](the-door.md) ended the collapse of four nodes on one core. These cases were left.
 
-On 12 machines of 8 cores, 1,000 nodes need about 85% of the processors. One run of `valley.toml` there reached a p99 of
-1.4 s. The next fell behind in its first seconds and never recovered, though its load was the same. A valley with two
-stable states, one of them useless, is a fault of the design and not of the machines.
+## A cold start of 40,000 gauges
 
-The simulator did not show it, even with processors 20 times as slow: its nodes do not share cores. So we reproduced it
-on real machines, with a profiler and a count of datagrams by kind. Four machines with 440 nodes did it at a third of the price.
+Sixteen nodes that shared four cores with their gauges [saved 5,900 of 20,000 readings a second](throughput.md#the-cold-start). We had blamed the early copies of gauges that trust no node yet. Three other causes were found.
 
-## What fed it
-
-A healthy round is cheap, and everything that a slow round does is dear. So slowness made work, and work made slowness.
-
-| In the collapse | Why |
+| Cause | Change |
 |---|---|
-| Pairings took about 45% of all processor time | A gatherer checked its sum again whenever a late vote came. Late votes widen the sample, until every node gathers, for each lane alone. |
-| Without those, a node sent 1,200 to 1,800 datagrams a second, against 550. Up to 1,000 were sums and 640 votes. | Each was repeated every retry, and a grown sum four times as often, to twelve receivers. But the topic was stuck on a split or a slow node, which repeats do not cure. |
-| Two correct authors were dismissed each second | Their vertices came after the timers. |
+| Gateways sent three requests for each reading, since their batches grew only once four requests were unanswered | A gateway spaces its requests to a node by four times that node's delay in answering, up to 250 ms (`2d75a518`) |
+| Valleys of under 32 nodes never slowed down when short of processor time, and so dismissed correct authors | They slow down like any other (`119e3d8d`) |
+| A node's lag left out the wait for its HTTP thread, so half the gauges took their nodes for censors | The lag is up to doubled while that thread waits for a core (`119e3d8d`) |
 
-## What we tried
+On eight cores of an idle machine, the cold start went from a collapse to a p99 of 0.43 to 0.45 s. Four cores cannot carry that load, cold or warm.
+No figure was kept for each change by itself.
 
-Machines differ from one start to the next, and some lose a third of their time to neighbours. So each comparison was
-made on one set of machines, but only once: read these as signs, not as measurements.
+## Full links
 
-| Change | Result | Kept |
+A surge of ten times what 3 Mbit/s can log stopped four real nodes for up to 10 s. The door was not the cause. The congestion controller took two things for proof of its link's rate: what a full queue had dropped, and a burst that
+a shaper's bucket had let through. Both grow with the rate itself, so nodes sent up to fifteen times what their links took.
+
+| Form | Commit | |
 |---|---|---|
-| Gatherers send unchecked drafts until a sum fails | Pairings leave the top of the profile. Alone, it still collapsed in two runs of three. | yes |
-| Repeats double their pause from the sixth on, and a grown sum waits a whole retry from the third | Sums fall to 20-250 a second in the collapse. With drafts, 1,000 nodes on the 12 machines kept up through the kill, at a p99 of 1.2 to 1.4 s. | yes |
-| No cap on the measured round trip, and a pace of at least four of them | No better. Probes are light, so they came back in 50-180 ms while rounds took 2 s. | no |
-| Timers grow with how late the node's own steps begin | Held 440 nodes for 10 to 20 s longer, then failed worse | no |
-| That, and timers grow with each dismissal of a live author | On the same 12 machines as two rows up: fell behind at the kill, p99 13 s and rising | no |
+| After any queue, no proof reaches back past it. Bursts still count while the link has headroom | `860d0070`, on a side branch | Dropped |
+| Both count until a queue shows the rate to be over four times too high | `588f983c`, on another | Dropped |
+| No proof reaches back past the last queue, and no burst ever counts | `2b1c5897` | Measured below. [Only its rule on bursts is kept](runs-of-datagrams.md#half-of-a-cure-for-full-links) |
 
-The losers are in commit `4b75181`.
+`23ed74f8`, on the second of those branches, has switches between the three, and one that has gauges pause for longer after a request is cut short. No figures of the dropped forms were kept.
 
-**Longer timers were our wrong guess,** and we were sure of it: correct authors were being dismissed, so surely the nodes
-should wait longer. But machines are not equally full. Nodes on a quick one gave up on a slot after 0.7 s, and those on
-a slow one after 5 s. Once a quarter of the valley is dead, the quorum needs both kinds, so every split slot cost the
-longest timer in the valley. Timers are better wrong and alike than right and different. Removing the work was the cure.
+These are readings saved a second, from the start of a surge of 4 s until its backlog's end, in three runs of `benchmarks/overload` on an idle machine. The programs took turns.
 
-## Why drafts are safe
+| Offered a second | `840d67d3` | With `2b1c5897` |
+|--:|--:|--:|
+| 2,500 | 1,932, 1,328, 1,631 | 1,864, 1,662, 1,152 |
+| 3,500 | 1,735, 1,184, 1,583 | 1,829, 1,729, 1,950 |
+| 8,000 | 1,184, 1,658, 1,481 | 2,090, 1,819, 1,078 |
+| 30,000 | 1,654, 1,410, 1,449 | 2,268, 2,303, 2,422 |
+| At 30,000: the bytes that a node sent for each | 322 to 409 | 143 to 155 |
 
-A certificate is checked by whoever finishes it and by everyone who receives it, so a gatherer's check never protected
-anything but time. One forged vote spoils a draft, and the collector cannot tell whose fault it is. It does not search. It
-turns wary, and warns each gatherer that sends it a draft, and within a few rounds the valley works as it did before. A
-liar can thus bring the pairings back whenever it likes. The gain is for a valley that is full, not for one that is full and attacked.
+Without the change, stalls of 3 to 7 s came all through the largest surge's drain. With it there was none after the first 8 s.
 
-A warning carries the time that is left, not a fresh ten minutes. Otherwise nodes would pass it around for ever.
+## Shares were not why the audit was slow
 
-## Since then
+The audit's plan `jitter` on four nodes was far slower than with 0.1.0, and its nodes refused 230,000 to 360,000 entries as `overloaded`. One of its gauges in a hundred sends 40 readings a second.
+Once any vertex is crowded, such a gauge gets the same small share as the quiet ones, and falls ever further behind. That looked like the cause.
 
-The collapse ended once [timers only complained](complaints.md). Longer timers then helped after all, as they no longer made splits.
+| p99 in s, one run each on a crowded machine | Jitter and loss, worst of four stages | An author killed too | Every link at 300 ms |
+|---|--:|--:|--:|
+| As it was | 2.5 | 8.3 | 14.8 |
+| With no shares | 0.9 | 2.1 | 14.3 |
+| With no shares, no held copies and no slowing down | 0.5 | 3.1 | 15.7 |
+| With shares only while the queue is full, and room for three lags. Another load ran on its cores for part of the time | 6.1 | 4.1 | 22.3 |
+| As it was, but with each datagram in a frame of its own | 0.5 | 0.9 | 2.7 |
 
-A valley that is short of processors now falls behind evenly, and goes on sealing. On 24 machines of 8 cores, 1,000 nodes saved 6,300 of a surge's 10,000 readings
-a second, with no stall over 0.6 s. The machines were a tenth to a fifth idle and rounds came four times a second, so we guessed that the rule for a
-vertex's size held them back. Commit `0aab16f` has the trial, one run each:
+The node sent runs of shards as one large frame, and the audit's network lost such frames whole. Shares made that worse, but with the frames mended they refused only 2,151 entries. So they are unchanged.
+`539f0e90`, on a side branch, has the switches. Shares that gave loud gauges what the quiet leave unused were not built, since the loudest gauges are those whose keys are stolen.
 
-| Variant | Readings a second | Authors dismissed |
+## The curve as it stands
+
+[The manual](../docs/performance.md#overload) has the curve with only the rule that no burst proves a rate. In the first 29 s of the largest surge, on a crowded machine, that rule saved 2,374, 2,544 and 2,335 readings a second,
+against 1,831, 1,739 and 1,179 without it. The aim was 90% of the peak at ten times the capacity, and it is met. Two things are not traced:
+
+- On full links, a surge of 8,000 or more saves about 500 readings a second for its first 2 to 4 s. A lesser surge drains sooner, so that start weighs more in its figure.
+- On a full core, one run at 40,000 saved only 77% of what it did at 160,000.
+
+## Outages and stolen keys
+
+These drills of 16 real nodes ran side by side on 32 cores, at `bc6f872f`, built without link-time optimization. Their gauges pack.
+
+After the true ten minutes of `ten-minutes`, the log resumed in 2.1 s and saved 1.25 million readings in 9.0 s more, in one run. That misses the aim of 10 s, and the file's limit of 7 s for the drain.
+`thin-ten-minutes` took 4.7 and 19.7 s. `thin-surge` had a p99 of 1.6, 2.6 and 1.6 s.
+
+| `stolen-keys`, seeds 41 to 43 | 0.1.0 | Now |
 |---|--:|--:|
-| Vertices twice as large, and a round counts as slow at 1 s, not 0.6 | 6,700 | 10 |
-| That, and fewer rounds while they are slow | 6,100 | 12 |
-| Larger and slower still, with half the spare shards | 6,300 | 19 |
+| p99, in s | 2.0 to 2.6 | 1.3 to 1.4 |
+| The killed nodes' catch-up, in s | 76 to 87 | 8 to 9 |
+| A node sends, in kB/s | 749 to 776 | 601 to 614 |
+| It writes, in kB/s | 1,084 to 1,155 | 1,202 to 1,225 |
+| The thieves' readings that nodes took, in millions | 0.41 to 0.44 | 1.3 to 2.1 |
 
-**The guess was wrong.** The machines filled up and saved no more, so we kept none of it. A reading costs each node about 12 µs, and its datagrams cost
-the machine about half as much again. For the surge that is about 180 cores before any round is paid for. On 42 machines it passes at 1.0 to 1.3 s.
+Honest gauges fare better, but disks do not. The thieves now pack, and got far more than their allowances. By reading, that is [the day's trust after a node's start](bug-h7-stolen-keys-fill-disks.md#what-is-left), which no run has confirmed.

@@ -61,6 +61,26 @@ What works is simpler: **unpacking is always safe,** since each number stands fo
 - An alert's identifier had the index alone, and a pack can hold a flood, its end and the next flood. Giving a pack one alert would have kept the bookmarks as they were, but could have left a present flood with only an expired alert.
   The row is now in the identifier, and in the top byte of the bookmark's index, so no stored format changed.
 
+## Why packing is off by default
+
+Decimals were not enough. `parseInt`, an integer column and Python's `int` all cut `41.07` to 41 without a word, and any outage of 8 s made packs. So an upgrade lost readings for a program that followed 0.1.0's manual.
+
+That manual makes `index` four things: an integer, unique, rising, and the index in the reading's receipt. The 46 readings between entries 40 and 42 cannot have all four, so no export can mend this. We went through the choices on paper, and built only the last.
+
+| Choice | What a program of 0.1.0 suffers |
+|---|---|
+| Decimals | One that cuts them off loses 45 readings of 46 |
+| The pack's index, and a new field `row` | All that drop repeats lose those |
+| One line for a pack | Earlier rows are unseen, or misdated |
+| Large integers for packed rows alone | One that keeps its highest index drops all that follows |
+| 10¹⁵ + 100 × index + row for every line | Nothing is lost. But no line's index matches a receipt, an alert or a state, even in a log with no pack |
+| Each export counts on by itself | `--from` its last index skips entries, and two followers disagree |
+| Exports stop at a pack, unless asked not to | Any outage or stolen key stops them |
+| A leaf for each row | Nothing, but the log's format changes, and its bytes come back |
+| **Gauges pack only with `--pack`** | Nothing, until someone asks for packs |
+
+The price is all of the gain below, for a gauge without that option. Drills keep packing. Nodes take packs from any enrolled key, so a thief can still put a decimal into an export, which stops a strict parser.
+
 ## Results
 
 These are seconds from the restart of the dead half of 16 nodes to the last receipt of 1.2 million readings. But for the last row, the backlog was gathered in half a minute, by `benchmarks/quick-*.toml`.

@@ -100,7 +100,7 @@ The library takes 101 kB of flash at `opt-level = "z"`. The first design took 96
 
 ## The firmware's retry rules in full
 
-[The manual](../docs/firmware.md#when-it-asks-and-whom) gives their outline.
+[The manual](../docs/firmware.md#what-you-supply) gives their outline.
 
 1. It sends a lone new reading to `/w`, and asks at `/s` if several wait. It repeats the request after each `answer_wait` until it is acknowledged. It then waits 0.6 s for the proof, and as long as a state takes on the link, and asks again.
    It waits 1.2 s if the receipt may have to come from a disk: if an earlier node has proved the number, or more than six nodes in a row have failed.

@@ -18,7 +18,7 @@ In a stall it rose to twice that, and then by 7% a step. But a stall has no live
 
 While no seals come, the rate leaps fourfold at each step, up to the whole budget. As in TCP, it remembers the rate that last filled the link, and
 leaps only to half of that. So a liar that floods a thin link in a stall gets one overshoot, and not one after another. Above 128 nodes it
-leaps no further than before, since [their stalls may come from too much work](overload.md).
+leaps no further than before, since [their stalls may come from too much work](collapse-on-full-machines.md).
 
 | Until a new reading is saved | Before | After (`c1818ca`) |
 |---|--:|--:|

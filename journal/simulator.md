@@ -1,6 +1,6 @@
 # Building the checker, the simulator and the swarm
 
-[docs/simulator.md](../docs/simulator.md) says what they do. This says why. Times are from a 32-core machine that was
+[docs/simulator.md](../docs/testing.md#the-simulator) says what they do. This says why. Times are from a 32-core machine that was
 busy with other work, which made them up to twice as long.
 
 ## A record that travels

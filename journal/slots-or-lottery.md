@@ -38,7 +38,7 @@ against 92 and 671. It was never tuned on real nodes, and never met liars on the
 ## Our diagnosis of the slots was wrong
 
 [We had written](congestion-control.md#how-slow-may-rounds-get) that `starve` and `lurking-authors` work because a round waits for its authors. We had not measured it.
-So we cut each simulated reading's wait along the critical path of its round. That instrument is now [part of the simulator's report](../docs/simulator.md#where-the-wait-goes).
+So we cut each simulated reading's wait along the critical path of its round. That instrument is now [part of the simulator's report](../docs/testing.md#the-simulator).
 Times are in ms at 1,000 nodes. *Shared* is 24 machines of 8 cores, on which the simulator gives about the real medians.
 
 | Case | | Wait | Own node lies | Offers | Pace | Author | Spread | Echo | Repair | Dismissal | Anchor | Seal |

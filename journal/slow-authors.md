@@ -66,10 +66,10 @@ candidate is known for longer. We kept it, because `churn` is the likelier troub
 
 ## Our mistakes
 
-- **We added the throttle on waste to protect correct authors,** and it was what collapsed them. Then we deleted it, with its test, where only its measure was wrong. A reviewer
+- **We added the throttle on waste to protect correct authors,** and it was what collapsed them. Then we deleted it, with its test, where only its measure was wrong. Another model
   found the new test weaker than the old. The throttle and the old test are back, and the author now counts what the voters count.
 - **We judged an earlier idea by the wrong number.** We had dismissed a rule against stragglers as worth 170 ms a round. That is right for one round, but on full machines a slow round also brings repairs, hedges and repeats.
-- **Two of these changes had bugs that another person found by reading.** Nodes could differ for good about a round's orphans, and then withhold an anchor's readies. And once
+- **Two of these changes had bugs that another model found by reading.** Nodes could differ for good about a round's orphans, and then withhold an anchor's readies. And once
   repeats were free, liars in every lane could look full for ever, and starve a few gauges without a plea being sent. Both have executions.
 - **A third crashed real nodes in a trial,** by a subtraction that assumed the node had entered the sealed round. The tests had been started, and we had not waited for them.
 

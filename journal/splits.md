@@ -27,7 +27,7 @@ In the simulator, with 250 nodes, processors four times as slow, and shifts of 1
 | Blame at *late*; a slot lapses after 5 retries, not 10 | 1.3, 1.3, 1.1, 1.9, 2.8 | no |
 | Blame at *late*; give up a dismissed author's slots | 1.6, 1.2, 1.2, 1.2, 1.5 | at first |
 | That, and the shorter lapse | 2.1, 1.5, 1.1, 1.6, 1.6 | no |
-| That, with the haste of small valleys in place of the shorter lapse | 1.2, 2.1, 0.9, 1.1, 1.2 | no: it adds work [when machines are full](overload.md) |
+| That, with the haste of small valleys in place of the shorter lapse | 1.2, 2.1, 0.9, 1.1, 1.2 | no: it adds work [when machines are full](collapse-on-full-machines.md) |
 
 All but the first also repeated votes as often as a small valley does. We took a middle course: the pause grew by a retry with
 each overdue repeat, where it had doubled.
@@ -60,7 +60,7 @@ The p99 of `bare-quorum.toml`, on the same 24 machines, one run each:
 | `6845ec2`: less history, early dismissal, more repeats | 1.8 s | 15.5 s | not run | 1.3 MB/s |
 | `abde902`: less history alone | 3.6 s | 3.7 s | 10.5 s | 1.3 MB/s |
 
-**We took the early dismissal back** after seed 2, where one stall led to the next for 45 s. A reviewer had predicted from the code that on
+**We took the early dismissal back** after seed 2, where one stall led to the next for 45 s. Another model had predicted from the code that on
 full machines correct slots would be left behind too, and their authors dismissed. But seed 3 then did the same without it. There we watched
 a node: 29 dismissals in 27 s, with nodes at half as much CPU again as usual. So the cascade is older than our change, and we do not know
 that the change made it likelier.
@@ -70,7 +70,7 @@ without the cap ran only after that decision, and suggests that the cap did help
 
 One run each cannot rank these. The same seed meets other liars from one run to the next, and one cascade decides the p99. **None of the three
 keeps the promise on these machines.** The simulator, whose nodes share no cores, shows no cascade. We knew that from
-[the last collapse](overload.md), and still tuned against it.
+[the last collapse](collapse-on-full-machines.md), and still tuned against it.
 
 ## What we did not try
 

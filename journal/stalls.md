@@ -40,7 +40,7 @@ The usual scenarios did not suffer. These are single simulated runs of 100 nodes
 | `bare-quorum` | 1,338, 1,332 ms | 1,104, 977 ms | 1,837, 1,837 |
 | `thin-links` | 1,556, 1,335 ms | 638, 447 ms | 477, 470 |
 
-Haste spends votes to save time, which is the wrong trade [when the machines are full](overload.md). So it ends at 128 nodes, where
+Haste spends votes to save time, which is the wrong trade [when the machines are full](collapse-on-full-machines.md). So it ends at 128 nodes, where
 gatherers also stop hearing the whole valley.
 
 ## The tail behind the tail

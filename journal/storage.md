@@ -45,7 +45,7 @@ damages random files passed on its first run, and on its second it deleted the m
 a synced record was gone from a journal reported as sound. No power cut removes or shortens that file, so that is now a
 loss, and the mark has eight copies against flipped bits. The failing case is replayed with every test run.
 
-**Two tests changed with that fix** (commit 314fad9), and a reviewer who wrote neither checked the change. The verdict:
+**Two tests changed with that fix** (commit 314fad9), and a model that wrote neither checked the change. The verdict:
 the old tests were wrong, and the new ones are stricter.
 
 - Both deleted the mark to stand for a power cut. The mark is synced at its full size, with its name, before a journal

@@ -78,13 +78,13 @@ A least room of 128 or 512 entries in place of 4,096 gave 1,300 to 2,200 a secon
 
 ## What is left
 
-- On thin links the log pauses for a second or more as a surge begins, and a flood logs 60 to 90% of the best rate. The least share, two for each of 4,000 gauges, is already seconds of such a link. That cause is a guess.
-- A cold start of 40,000 gauges at 20,000 readings a second, on 16 nodes that share four cores with them, still collapsed to 500 a second. It was not traced. No gauge trusts its node at first, so each sends early copies.
+- On thin links the log pauses for a second or more as a surge begins, and a flood logs 60 to 90% of the best rate. The least share, two for each of 4,000 gauges, is already seconds of such a link. That cause was a guess, and [a wrong one](overload.md#full-links) for the rate.
+- A cold start of 40,000 gauges at 20,000 readings a second, on 16 nodes that share four cores with them, still collapsed to 500 a second. We blamed the early copies of gauges that trust no node yet. [The true causes](overload.md#a-cold-start-of-40000-gauges) were found later.
 - 40,000 gauges take 68 MB of a node's heap, so its `limits.memory_mb` must be raised.
 - In one seed of four, lying homes add 0.34 s to the p99 of 31 simulated nodes, against a limit of 0.3.
 - `ambush` was not run again on real nodes with the larger budget. Nor were the loads above: four nodes have the same budget, and 16 have 27 copies for 11.
 - The budget of 48 gives up the limit of 20 requests in five stalls: they take up to 52. A stall of 10 s sends helpers 169 entries of a gauge that reports ten times a second, where it sent under ten.
-  A gauge whose budget is spent waits 5.9 s behind one lying helper. Each of the three is an expected failure in `crates/client/tests/policy`.
+  A gauge whose budget is spent waits 5.9 s behind one lying helper. Each of the three was an expected failure in `crates/client/tests/policy`, until [a new budget](floods-and-false-verdicts.md#the-budget) replaced this one.
 - One stall no longer spends a budget of 48, so the test of a betrayal after a stall passed even when a receipt left no copy. A row of nine stalls now reaches that case.
 - Firmware keeps its own hedges, and CoAP has no share.
 - Gauges within their allowances are bound by no other cap. A thief of many keys can log the sum of theirs, and 1.5 MB/s more with a lying node.

@@ -43,6 +43,16 @@ One run opened the page after 90 s at 8,000 readings a second, at the lowest pri
 so the 6.6 million of a full valley's 55 minutes would take about two minutes. The node held 126 MB against its neighbour's 84.
 Readings' p99 in that run was 17.6 s, and their median 3.6 s, although the page was open for under a fifth of it. There was no such run without a viewer, so the cause is untraced.
 
+**With a control on idle cores, viewers do not slow the log.** Four nodes had one core each, at 8,000 readings a second for 45 s, and node 0 was watched for the last 15. Runs without and with viewers took turns.
+
+| Viewers | p99 without them, s | With them | Watched node, cores |
+|--:|---|---|---|
+| 1 | 0.046, 0.044, 0.046 | 0.047, 0.046, 0.166 | 0.63, 0.59, 0.79, against 0.43 to 0.51 |
+| 32, with no pause | 0.046, 0.044, 0.046 | 0.057, 0.049, 0.163 | 0.76, 0.75, 0.79 |
+| 64 searches of history, at 2,000 a second | 0.029, 0.028, 0.103 | 0.029, 0.029, 0.076 | |
+
+In the third turn the host withheld a tenth of the cores' time, which tripled the wait of history's control too. So we put the 17.6 s down to that run's low priority on full cores, though we did not repeat it there.
+
 In Chromium with 4,000 gauges, painting a frame of the river took 0.6 and 0.7 ms at the median of two runs, and 5 and 8 ms at p99.
 
 ## Wrong guesses

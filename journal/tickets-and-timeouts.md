@@ -12,7 +12,7 @@ An eviction took 2 to 3.5 s because six timers could end a slot, and they ran on
 
 Nothing that safety rests on has changed: one echo and one ready for each slot, justified edges, the ordering rule and the seals. That argument never asked *when* a
 node votes nil, or *whose* vertex it echoes. So who holds a lane, and when a slot is given up, can change freely. To keep it so, `safety` is now the only module that records or
-signs a vote, it has no clock, and [a model checker](../docs/attacks.md) drives it with every timer left to chance.
+signs a vote, it has no clock, and [a model checker](../docs/testing.md) drives it with every timer left to chance.
 
 ## The design
 
@@ -72,11 +72,11 @@ Later runs took 0.9 to 1.1 s, and we did not find the cause.
 
 - **We measured on the wrong build for three rounds.** The quick build took 98 ms of processor a second where the release takes 73. On machines that are 85% busy, that is the difference between a queue that drains and one that does not.
 - **We took the eviction for the whole problem.** With cheap evictions alone, `lurking-authors` was no better, and once far worse.
-- **The first rules could deadlock in four ways,** and livelock in one. A second person found them with the swarm and by reading. In each, some nodes waited for a lane that the others did not complain of. Each deadlock has an execution now.
+- **The first rules could deadlock in four ways,** and livelock in one. A second model found them with the swarm and by reading. In each, some nodes waited for a lane that the others did not complain of. Each deadlock has an execution now.
 - **Two savings were deadlocks.** We skipped the signatures of entries whose numbers were sealed already, since those can never be appended. But nodes seal at different moments, so a forged
   copy made a vertex valid at some and broken at others. And we refused repair to whoever had echoed a vertex, forgetting that it may have lost its disk. Reading found the first, and the audit the second.
 - **A loser could end the winner's term.** The echo waited for better tickets, but complaints did not, and waste was charged to the lane. Liars hold a ticket that counts in nearly every
-  term. Showing it early, with two headers or one vertex of sealed entries, had every node complain before the winner had written, term after term. A reviewer found it by reading. Both ways have an execution, and no drill's liar plays them.
+  term. Showing it early, with two headers or one vertex of sealed entries, had every node complain before the winner had written, term after term. Another model found it by reading. Both ways have an execution, and no drill's liar plays them.
 - **A slow quorum was never measured,** because a dismissal restarted the clock that timed it, and the slowness caused the dismissal. `slow-quorum` took 13 to 16 s, and now takes 4.3 to 5.7 (four simulated seeds). Part of
   that was room: three lanes of 48 kB could not carry the load in rounds of 600 ms. Letting a full author offer its own readings to other lanes changed nothing, and was taken out.
 - **A round with orphans left the pace where the last slow round had put it.** Under the sniper every round has orphans, so rounds stayed half as long again as they needed to be.

@@ -38,6 +38,30 @@ A few are agreements whose gauge seemed to ebb within a shuffled backlog, and on
 
 The crate grew from 1,650 lines to 1,950 with its file format, silences and rosters. No shorter rule was found that keeps these alerts.
 
+## Could anyone tell them apart?
+
+We ran the same 432,000 worlds against the released crate, and got the same 65. For each we built a twin world that makes the very same log, and asked the model whether the twin has a flood then.
+
+| Floods | Their twin |
+|--:|---|
+| 31 | Calm, if a reading that equals an earlier one is a copy |
+| 13 | Calm, if a reading that is dated back was also made then |
+| 12 | Calm, if a gap or a misdated row of a backlog that is out of order fell at another moment of the outage. These we read, and did not compute |
+| 2 | None: a clock is set back in a downpour, and is still ahead |
+| 3 | None: one reading that is dated ahead makes a gauge of an agreement seem to ebb |
+| 4 | None: a rise among wild dates and copies, while 0.1.0 was in a false alert. Not traced |
+
+So 56 are histories that nobody could tell from a calm one, where `unknown` is the true answer, and nine are misses. These changes, kept with the comparison in `8693df90`, were tried on the 30 seeds that lose floods and 300 others:
+
+| Change, each alone | Lost | Calm answers that are `alert` |
+|---|--:|--:|
+| None | 65 | 1,257,785 |
+| **Taken:** a long step to or from a date that is ahead counts as its log time, as it did while wary | 63 | 1,257,790 |
+| The same within one upload | 65 | 1,258,290 |
+| A clock's leap ahead breaks off an ebb | 60 | 1,306,877 |
+
+The last pays 10,000 false answers for each flood. In 72,000 new worlds from seed 40,000,000, with 255,189 floods, the one taken cut those with no alert from 211 to 197, for 61 more false answers. Only 0.1.0 alerted in four, before and after.
+
 ## A third attack
 
 | Trial | What happened | Mend |
@@ -49,14 +73,14 @@ The crate grew from 1,650 lines to 1,950 with its file format, silences and rost
 
 A pause after which the wall clock is stepped looked like a hole, and is not: the client takes that step for a sleep.
 
-One mend of this round was itself wrong. An alert outlasted its flood by 10 s after equal timestamps, and the first cure dropped that wait for them all.
+One of these mends was itself wrong. An alert outlasted its flood by 10 s after equal timestamps, and the first cure dropped that wait for them all.
 One world in 360,000 then said `clear` in a flood: the wait had hidden that a backlog's repeats push older like tips out of memory. It is now dropped only for readings that are logged in time.
 
 The two histories that give `clear` are the very entries of a calm day, so no follower can do better than keep the time short. A gauge's period in the roster now does: 34 s for a period of 2 s, where it was 20 minutes.
 
 ## A fourth attack
 
-These histories were written by hand, by a reader who had not written the rules.
+These histories were written one by one, by a model that had not written the rules.
 
 | Trial | What happened | Mend |
 |---|---|---|
@@ -65,13 +89,21 @@ These histories were written by hand, by a reader who had not written the rules.
 | A gauge under a rule on silence is revoked | A false alert. In an agreement it stayed high for good, so there was no all-clear, and with `agree = 1` no later alert | Documents leave it out from the index of its revocation, once another of the rule's gauges reports |
 | A silence of four days | The alert had expired a day before it was raised | It lasts twice the silence |
 | A polygon of two corners, with the first repeated | Three points, where CAP wants four. The schema does not check that | It is refused |
-| A flood by a clock that is a week behind | The alert has expired | Open. The expiry needs the log time, which neither a stored draft nor a receipt has, so it takes a new bookmark format and changes what is verified offline |
+| A flood by a clock that is a week behind | The alert has expired | [It counts from the log time](#an-alert-that-had-expired) |
 
 The stricter pace costs gauges with wrong clocks and uneven uploads a later all-clear. In 36,000 worlds from seed 20,000,000 it turned 199 of 33 million calm answers into `alert`, and changed no count in a flood.
 72,000 more from seed 30,000,000 had no fault. The version stays 3, since no release has it, and only such histories give other documents.
 
 Real valleys of 0.1.0 and of version 2 were stopped in a flood and upgraded. Their bookmarks opened, the alerts stood and were ended, and all 14 documents of each were verified.
 Those and 42 more, with places at the poles, on the date line and at 10⁻⁹ degrees, are valid by the OASIS schema.
+
+## An alert that had expired
+
+We had thought that this needed the log time in each stored draft. But a document already fetches its receipts as it goes out, so it can fetch its mark's too.
+It carries that within the parameter `receipt`, which forwarders keep, and still verifies offline. The follower's own clock would have been simpler, but two followers' documents would then differ.
+
+The proof is three more receipts on the link. So only a reading that is logged after a tenth of its document's life has one, and none is asked for while the log's newest time shows that it is needless.
+The price is that an old file's flood, which makes the same log, now also gives a live alert, followed by a live all-clear. A forwarder can take the proof out and put the early expiry back, which is no worse than dropping the document.
 
 ## Documents of 0.1.0
 
@@ -94,3 +126,5 @@ Mosquitto takes 20 unacknowledged messages from a connection, and holds back sma
 QoS 0 would lose entries at subscribers. MQTT 3.1.1 has no such limit, but acknowledges what it refuses. Several entries in a message would change the topics. None of those was built.
 So gauges are shared out among connections. Through a link of 60 ms between network namespaces, 30,000 entries of 200 gauges took 3,958 to 4,242 a second in four runs, each gauge's in order.
 A single gauge still gets 154, since its order needs one connection.
+
+That was at first the default. But 0.1.0 published in the log's order, and a subscriber that drops repeats by its highest index would now have dropped new entries in silence. So it takes `--spread`.

@@ -1,6 +1,6 @@
 # The worst that liars can do to elected authors
 
-When the rules for dismissal and election were [replaced](tickets-and-timeouts.md), `worst` and `next:N` were written afresh by someone who had not
+When the rules for dismissal and election were [replaced](tickets-and-timeouts.md), `worst` and `next:N` were written afresh by a model that had not
 written those rules. **Both still take the p99 past 3 s in the simulator.** The reading also found a deadlock, which is mended.
 The present `worst` is that of [the second attack](#the-second-attack-stragglers-and-full-lanes). The sections before it describe the first.
 
@@ -82,7 +82,7 @@ With 160 nodes and 50 cut off the two were alike, at 5.7 s and 5.2 s, as hardly 
 ## The second attack: stragglers and full lanes
 
 The rules then changed again. Slow authors are dismissed, only sealed entries are waste, a vertex says whether it is full, and a restarted node
-casts votes behind its fence. The first `worst` now lost its lanes within seconds, so someone who had not written those rules attacked them afresh.
+casts votes behind its fence. The first `worst` now lost its lanes within seconds, so a model that had not written those rules attacked them afresh.
 **With every lane, the new liars still take the p99 past 3 s in the simulator.** None of this section was run on real nodes.
 
 ### What reading found
@@ -94,7 +94,7 @@ casts votes behind its fence. The first `worst` now lost its lanes within second
 | Liars in every lane could censor some gauges without end | The runs below | Bounded: an entry that has waited 4 s in a slack log is pleaded |
 | A losing ticket with a header cut the wait for the winner's certificate, so liars might rerun an election | Reading. Two runs did not show it clearly | Mended: only a better ticket that comes late cuts the wait |
 | A vertex whose base is the round before arrives in time, and cannot be echoed until that seal. It is never a straggler | Reading | Open, and [since run](bug-t17-liars-on-thin-links.md). The vertex timeout bounds it |
-| Liars that all claim a stall keep a gauge on one helper at a time | The runs below | Open |
+| Liars that all claim a stall keep a gauge on one helper at a time | The runs below | Open then, and since mended as [U4](bug-u4-o6-gauges-told-of-a-stall.md) |
 
 ### With some lanes
 

@@ -24,7 +24,7 @@ Rot in any part of such a batch is seen. The price is that it is then reported a
 **The first form would have been worse in one case.** A power cut may tear the mark as it is written for the next batch. If one bad stretch then took both that batch and the one before, nothing would show the loss, where two twins would have.
 So the twin's first sector is still written. `no_synced_batch_vanishes_on_a_quick_disk` covers that case.
 
-**The second form was worse in another,** which a second reader found and reproduced. The mark was one sector, and a rotten mark must be forgiven, since it looks like a torn one. If it rotted, and so did any sector of a last batch with no twin,
+**The second form was worse in another,** which a second reader (a model) found and reproduced. The mark was one sector, and a rotten mark must be forgiven, since it looks like a torn one. If it rotted, and so did any sector of a last batch with no twin,
 the node dropped synced votes and did not know it. That took two faults, where N14 takes three. The mark now stands in two blocks, so it takes three again. That is a block more for the kernel to write at each sync, which was not measured.
 Bringing the twin back everywhere was tried first, as `7730a98c`. It gives up the whole gain. It also deals the simulator's seeds anew, and `thin-backlog` then missed in seed 49, as it does in one or two seeds of a hundred.
 

@@ -78,7 +78,7 @@ func (j *judge) checkCoap(e *event, isCrowded func(int) bool) {
 	case 403:
 		j.expect(TrueRefusals, mayBeForged, e, "4.03 for true entries")
 	case 503:
-		j.checkCoapExcuse(e, request, reply.Payload, isCrowded(e.Sent[0].Sensor()))
+		j.checkCoapExcuse(e, request, reply.Payload, isCrowded(e.Sent[0].Sensor()) || j.isBeyondShare(e, e.Sent[len(e.Sent)-1]))
 	case 412:
 		j.expect(CoapShort, request.IsShort() && (mayBeForged || !j.mustExpand(e)), e, "4.12 for number %d", e.Sent[0].First())
 	default:

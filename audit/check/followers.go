@@ -2,31 +2,33 @@ package check
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 
 	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
-// compareDocuments wants a follower to have the full one's documents, word for word, and no others that it calls saved.
-// A rule's last all-clear waits for log time, so either may still lack that. The earlier program worded its documents otherwise.
-func (j *judge) compareDocuments(check Check, follower record.Kind) {
-	start, end := j.savedBy(j.upgradedAt(string(record.Follower))), j.savedEnd()
-	documents := kit.Filter(j.documentsOf(record.Follower, follower), func(e *event) bool { return start <= e.Value && e.Value < end })
-	for _, own := range documents {
-		isLast := !slices.ContainsFunc(documents, func(d *event) bool { return d.Text == own.Text && d.Value > own.Value })
-		isShared := slices.ContainsFunc(documents, func(d *event) bool {
-			return d.Count != own.Count && d.Value == own.Value && bytes.Equal(wording(d), wording(own))
-		})
-		j.expect(check, isShared || isLast && own.Kind == record.AllClear, own, "only the %s has this document for index %d", record.Followers[own.Count], own.Value)
+// compareFollowers wants a follower to have a full one's documents, and to have them as soon as both have read the log.
+// The earlier program worded its own otherwise, so for those the steady follower stands in, which has read that log again.
+func (j *judge) compareFollowers(check Check, follower record.Kind) {
+	compare := func(full record.Kind, start, end int64) {
+		documents := kit.Filter(j.documentsOf(full, follower), func(e *event) bool { return start <= e.Value && e.Value < end })
+		j.compareDocuments(check, documents)
+		j.compareDocuments(AlertsSoon, kit.Filter(documents, func(e *event) bool { return !e.IsLate }))
+	}
+	if compare(record.Follower, j.savedBy(j.upgradedAt(string(record.Follower))), j.savedEnd()); j.Upgrade {
+		compare(record.Steady, 0, j.savedEnd())
 	}
 }
 
-var fromParameter = regexp.MustCompile(`(?s)\s*<parameter>\s*<valueName>from</valueName>.*?</parameter>`)
-
-// wording leaves out `from`, which differs while a follower's rules read the log again.
-func wording(document *event) []byte { return fromParameter.ReplaceAll(document.Bytes, nil) }
+// compareDocuments wants two followers' to be the same, word for word. A rule's last all-clear waits for log time, so either may lack that.
+func (j *judge) compareDocuments(check Check, documents []*event) {
+	for _, own := range documents {
+		isLast := !slices.ContainsFunc(documents, func(d *event) bool { return d.Text == own.Text && d.Value > own.Value })
+		isShared := slices.ContainsFunc(documents, func(d *event) bool { return d.Count != own.Count && bytes.Equal(d.Bytes, own.Bytes) })
+		j.expect(check, isShared || isLast && own.Kind == record.AllClear, own, "only the %s has this document for index %d", record.Followers[own.Count], own.Value)
+	}
+}
 
 func (j *judge) documentsOf(followers ...record.Kind) []*event {
 	return kit.Filter(j.all(record.Alert, record.AllClear), func(e *event) bool { return slices.Contains(followers, record.Followers[e.Count]) })
@@ -35,7 +37,7 @@ func (j *judge) documentsOf(followers ...record.Kind) []*event {
 // previewMs is how long a flood behind a backlog may take to reach a gate: "a few seconds", and the gauge's and the follower's turns.
 const previewMs = 10_000
 
-// checkUnsealed judges what gates say once an outage has outlasted their states, and the documents that are not saved.
+// checkUnsealed judges what gates say once an outage has outlasted their states.
 func (j *judge) checkUnsealed() {
 	floodAt := never
 	for _, e := range j.all(record.Written) {
@@ -59,13 +61,16 @@ func (j *judge) checkUnsealed() {
 			}
 		}
 	}
+	j.checkStandingAlert()
+	j.compareFollowers(MarksUnsaved, record.Unsealed)
+}
+
+func (j *judge) checkUnsavedDocuments() {
 	for _, e := range j.all(record.UnsavedAlert, record.UnsavedAllClear) {
 		j.remark("documents: %s", e.Kind)
 		j.expect(MarksUnsaved, e.Kind == record.UnsavedAlert && e.IsMarked && record.Followers[e.Count] == record.Unsealed, e, "an all-clear, or unmarked, or unasked for")
 		j.expect(MarksUnsaved, e.Code == 3, e, "verify ends with %d", e.Code)
 	}
-	j.checkStandingAlert()
-	j.compareDocuments(MarksUnsaved, record.Unsealed)
 }
 
 // checkStandingAlert wants no clear after the packer's unsaved flood, until that is in the log. The audit sees a seal within a second.

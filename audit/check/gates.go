@@ -76,7 +76,13 @@ func (j *judge) checkGates() {
 
 // hasSettled says whether a gauge had been on one side for 5 s, in saved readings, with no other signed since.
 func (j *judge) hasSettled(sensor int, isHigh bool, e *event) bool {
-	saved := len(j.rowsOf(sensor, j.savedBy(e.From-stateLifeMs)))
+	asked := e.From
+	for _, p := range slices.Backward(j.periods) { // An alert that is not saved builds on the last view before the outage.
+		if e.IsMarked && p.isUntimely() && p.from < asked && asked <= p.to {
+			asked = p.from
+		}
+	}
+	saved := len(j.rowsOf(sensor, j.savedBy(asked-stateLifeMs)))
 	if saved == 0 {
 		return false
 	}

@@ -32,8 +32,10 @@ type judge struct {
 	finalLog
 	timeline
 	tides
+	shares
 
 	readings  []reading
+	dropped   int64              // the most entries that any node has
 	signedAt  map[string]float64 // of each honest payload
 	outOfTime map[*event]bool    // answers that say `overloaded` for want of time
 	slowLasts []bool             // of each request to /l under loss, whether it took longer than it may with no loss
@@ -49,11 +51,13 @@ func Judge(events []record.Event, roster *proof.Roster, setup *record.Setup) *Re
 	inParallel(j.events, j.checkProofs)
 	j.checkGrowth()
 	j.readReadings()
+	j.readFloors()
+	j.readShares()
 	for _, check := range []func(){
 		j.checkEntries, j.checkMarks, j.checkLogTime, j.checkChanges, j.checkProcesses, j.checkFences, j.checkSyncs, j.checkAnswers, j.checkLines,
 		j.checkSlowLasts, j.checkEchoes, j.checkSecondAnswers, j.checkHealth, j.checkGettingLevel, j.checkPeriods,
 		j.checkOldReceipts, j.checkGauge, j.checkFollower, j.checkStaleness, j.checkGates, j.checkLoggers,
-		j.checkSubscribers, j.checkTools, j.checkMistakes, j.checkOffice,
+		j.checkSubscribers, j.checkTools, j.checkMistakes, j.checkOffice, j.checkUnsavedDocuments, j.checkRetention,
 	} {
 		check()
 	}

@@ -21,6 +21,10 @@ func (j *judge) checkList(e *event) {
 		isWhole = j.listsJust(a, j.newestOfEach(a)) && a.Next == nil
 	case before == 0:
 		newest, next := j.newestOf(own, limit)
+		if count := len(a.Readings) + len(a.Gaps); 0 < count && count < len(newest) && newest[len(newest)-count-1].index < j.dropped {
+			newest = newest[len(newest)-count:] // Among dropped entries, a list goes on one at a time.
+			next = new(int64(newest[0].Last()))
+		}
 		isWhole = j.listsJust(a, newest) && reflect.DeepEqual(a.Next, next)
 	default:
 		earlier := kit.Filter(own, func(r row) bool { return r.IsReading() && r.Last() < before })
@@ -33,14 +37,19 @@ func (j *judge) checkList(e *event) {
 }
 
 // newestOfEach gives every sensor's last entry, or the reading that is listed in its place if only backfilled ones follow that.
+// A sensor whose last entry was dropped may be left out.
 func (j *judge) newestOfEach(a *record.Answer) (rows []row) {
 	listed := map[int]record.ListedReading{}
 	for _, r := range a.Readings {
 		listed[r.Reading.Sensor] = r
 	}
 	for sensor := range j.roster.Sensors {
+		_, isListed := listed[sensor]
+		isListed = isListed || slices.ContainsFunc(a.Gaps, func(g record.ListedGap) bool { return g.Gap.Sensor == sensor })
 		for _, r := range slices.Backward(j.rowsOf(sensor, a.Size)) {
-			if !r.IsReading() || r.TimeMs() >= listed[sensor].Reading.TimeMs {
+			if !isListed && r.index < j.dropped {
+				break
+			} else if !r.IsReading() || r.TimeMs() >= listed[sensor].Reading.TimeMs {
 				rows = append(rows, r)
 				break
 			}

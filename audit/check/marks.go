@@ -1,6 +1,8 @@
 package check
 
 import (
+	"math"
+
 	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
@@ -36,7 +38,7 @@ func (j *judge) endsInMark(head proof.Head) bool {
 // A mark's rounds that it calls dated were sealed within datedMs of its time. In a busy valley that time is within behindMaxMs of the truth.
 const datedMs, behindMaxMs = 5000, 10000
 
-// checkLogTime holds each mark's two bounds against the audit's own clock, which the nodes share unless theirs are made to jump.
+// checkLogTime holds each mark's two bounds against the audit's own clock, less what the plan has added to most nodes'.
 func (j *judge) checkLogTime() {
 	var signed tide // by round in place of time: when the newest reading up to there was signed
 	var newest float64
@@ -47,6 +49,7 @@ func (j *judge) checkLogTime() {
 		}
 		signed = signed.raised(float64(mark.Round), int64(newest))
 		seen, said := j.seenAt(int64(index)), mark.Time.UnixMs()
+		said -= j.skewOf(said, seen)
 		lateMs := float64(signed.before(float64(mark.Dated+1))) - said
 		j.expect(TrueTime, said <= seen, nil, "the mark at %d was sealed %.0f ms before its time", index, said-seen)
 		j.expect(TrueTime, mark.Dated == 0 || lateMs < datedMs, nil, "the mark at %d dates a reading that was signed %.0f ms after its time", index, lateMs)
@@ -54,6 +57,16 @@ func (j *judge) checkLogTime() {
 			j.expect(KeepsTime, said >= busy.from, nil, "at %.1f s the log time was %.0f ms behind", j.seconds(seen), seen-said)
 		}
 	}
+}
+
+// skewOf is the one that best explains a mark's time, of those that most clocks had in the 10 s before it was seen.
+func (j *judge) skewOf(said, seen float64) (best float64) {
+	for _, e := range j.clocks {
+		if skew := float64(e.Value); e.At < seen-behindMaxMs || e.At < seen && math.Abs(said-skew-seen) < math.Abs(said-best-seen) {
+			best = skew
+		}
+	}
+	return best
 }
 
 // isTimeProof says whether an answer proves the log time of the entry at an index. Its mark has been verified already.

@@ -13,7 +13,7 @@ func (j *judge) checkOffice() {
 	}
 	j.checkPacker()
 	j.checkArchive()
-	j.compareDocuments(LightFollows, record.Light)
+	j.compareFollowers(LightFollows, record.Light)
 	j.checkUnsealed()
 	for _, e := range j.all(record.History, record.Evidence) {
 		j.checkInquiry(e)
@@ -33,6 +33,7 @@ func (j *judge) checkPacker() {
 		j.expect(WholeBacklog, r.IsReading() && int64(r.Value()) == e.Value && r.TimeMs() == e.Count, e, "number %d, at index %d, is not that row", r.Last(), r.index)
 	}
 	packs := kit.Filter(j.bySensor[sensor], func(index int64) bool { return j.log[index].IsPack() })
+	j.expect(WholeBacklog, packs != nil || !j.Retains && j.Plan != "flood", nil, "nothing was packed, after a long outage")
 	j.figure("the packer's %d rows took %d entries, of which %d are packs", len(logged), len(j.bySensor[sensor]), len(packs))
 }
 
@@ -58,12 +59,13 @@ func (j *judge) checkInquiry(e *event) {
 	if !j.expect(TrueHistory, len(got.Readings) == len(wanted), e, "%d readings of sensor %d, where the log has %d", len(got.Readings), q.Sensor, len(wanted)) {
 		return
 	}
+	wereBehind := j.Erratic || slices.ContainsFunc(j.clocks, func(c *event) bool { return c.Value < 0 && c.At < e.At })
 	for i, r := range got.Readings {
 		w := wanted[i]
 		j.expect(TrueHistory, r.Index == w.index && j.holds(r.Index, r.Entry) && r.Number == w.Last() && r.Time.UnixMilli() == w.TimeMs(), e, "number %d is false, or out of turn", r.Number)
 		j.expect(TrueTime, r.LoggedAfter.IsZero() || r.LoggedAfter.UnixMilli() == j.logTimeMs(w.index), e, "number %d has another time than its mark", r.Number)
 		// These gauges date a reading before they sign it.
-		j.expect(TrueTime, j.Erratic || r.LoggedBefore.IsZero() || r.LoggedBefore.UnixMilli() >= w.TimeMs(), e, "number %d was logged before it was taken", r.Number)
+		j.expect(TrueTime, wereBehind || r.LoggedBefore.IsZero() || r.LoggedBefore.UnixMilli() >= w.TimeMs(), e, "number %d was logged before it was taken", r.Number)
 	}
 	if q.Sensor != record.FirstCheat && wanted != nil { // A cheat's values need not be plausible.
 		at := slices.IndexFunc(wanted, func(r row) bool { return len(got.Crests) == r.Measurements() && r.Last() == got.Crests[0].Number })

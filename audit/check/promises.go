@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Check is named as in docs/promises.md.
+// Check is named as in coverage.md.
 type Check string
 
 // However slow the machine is, it cannot break these.
@@ -51,6 +51,7 @@ const (
 	LightFollows Check = "light-follows"
 	TrueHistory  Check = "true-history"
 	TrueArchive  Check = "true-archive"
+	KeepsHistory Check = "keeps-history"
 	MarksUnsaved Check = "marks-unsaved"
 )
 
@@ -58,7 +59,7 @@ var timeless = []Check{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, TrueMarks, TrueTime, TrueChanges, NeedsQuorum, Drains, NeverBack,
 	CatchesUp, Fenced, NotStale, TrulyFresh, NoFalseLoss, NoFalseBan, SealSynced, EchoSynced, StaysUp, Bounded, WellFormed,
 	Idempotent, TrueRefusals, TellsOnce, SaysLag, TrueReads, TrueLists, CoapStale, CoapTrimmed, GaugeKeeps, FollowsAll, GateSafe,
-	WholeBacklog, LightFollows, TrueHistory, TrueArchive, MarksUnsaved,
+	WholeBacklog, LightFollows, TrueHistory, TrueArchive, KeepsHistory, MarksUnsaved,
 }
 
 // An untimed run leaves these out.
@@ -87,6 +88,7 @@ const (
 	GateTrue     Check = "gate-true"
 	TrueAlerts   Check = "true-alerts"
 	SameAlerts   Check = "same-alerts"
+	AlertsSoon   Check = "alerts-soon"
 	SeesUnsaved  Check = "sees-unsaved"
 	MQTTKeeps    Check = "mqtt-keeps"
 	MQTTOnce     Check = "mqtt-once"

@@ -47,7 +47,7 @@ func (j *judge) checkOutcomes(e *event, isCrowded func(int) bool) {
 			j.expect(NotStale, entry.Key() > last, e, "number %d is waiting in line %d, where its log had %d", entry.Last(), e.Line, last)
 		case "refused":
 			worst, anyIsLogged = max(worst, kit.If(outcome.Retry, 2, 3)), anyIsLogged || outcome.Logged != nil
-			j.checkRefusal(e, entry, outcome, follows, isCrowded(entry.Sensor()))
+			j.checkRefusal(e, entry, outcome, follows, isCrowded(entry.Sensor()) || j.isBeyondShare(e, entry))
 		default:
 			j.expect(WellFormed, outcome.State == "told" && e.Line > 0, e, "an entry is %q", outcome.State)
 		}

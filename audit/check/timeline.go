@@ -15,6 +15,7 @@ type timeline struct {
 	history     map[int][]*event // by process
 	weathers    []*event
 	machine     []*event
+	clocks      []*event
 	memberships []*event
 	twinnedAt   map[int]float64
 	periods     []period
@@ -23,6 +24,7 @@ type timeline struct {
 
 func (j *judge) readTimeline() {
 	j.history, j.twinnedAt, j.machine = map[int][]*event{}, map[int]float64{}, j.all(record.Machine)
+	j.clocks = j.all(record.Clocks)
 	early := func(e event) *event {
 		e.At = e.From
 		return &e

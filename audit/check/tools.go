@@ -43,7 +43,10 @@ func (j *judge) checkTools() {
 // isEasy says whether a quorum was up, and within the tools' reach, for a span and the 10 s before it.
 func (j *judge) isEasy(s span) bool {
 	wider := span{s.from - 10000, s.to}
-	return s.from > j.periods[0].from && !j.anyPeriod(wider, period.isUntimely) &&
+	killed := kit.Filter(j.Nodes(), func(node int) bool { // A blackout's stage begins only once all are dead.
+		return slices.ContainsFunc(j.history[node], func(h *event) bool { return h.Kind == record.Kill && span{s.to - slackMs, s.to}.holds(h.At) })
+	})
+	return s.from > j.periods[0].from && len(killed) < j.Quorum() && !j.anyPeriod(wider, period.isUntimely) &&
 		!slices.ContainsFunc(j.weathersIn(wider), (*record.Weather).Parts)
 }
 

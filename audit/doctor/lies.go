@@ -13,14 +13,17 @@ import (
 
 // lies are listed under the plan that has their cases.
 var lies = map[string][]lie{
-	"short":    slices.Concat(aboutTheLog, aboutMarks, aboutFreshness, aboutWaits, aboutReads, aboutSubmissions, aboutCoap, aboutNodes, aboutPrograms),
-	"outages":  inOutages,
-	"power":    aboutSyncs,
-	"field":    inTheField,
-	"liars":    aboutTools,
-	"rosters":  aboutChanges,
-	"flood":    inTheOffice,
-	"mistakes": aboutMistakes,
+	"short":     slices.Concat(aboutTheLog, aboutMarks, aboutFreshness, aboutWaits, aboutReads, aboutSubmissions, aboutCoap, aboutNodes, aboutPrograms),
+	"outages":   inOutages,
+	"power":     aboutSyncs,
+	"field":     inTheField,
+	"liars":     aboutTools,
+	"rosters":   aboutChanges,
+	"flood":     inTheOffice,
+	"retention": aboutRetention,
+	"clocks":    aboutClocks,
+	"rumours":   aboutRumours,
+	"mistakes":  aboutMistakes,
 }
 
 const coapWaiting, coapLogged = "\x00\x09\x00", "\x01\x09\x00"
@@ -152,6 +155,7 @@ var aboutSubmissions = []lie{
 	{check.TellsOnce, "a first line says told", last(func(e *event) bool { return e.Line == 1 }, func(e *event) { e.Answer.Outcomes[0].State = "told" })},
 	{check.TrueExcuses, "a saved entry is too far ahead", lastFew(9, replayed, refuses("too_far_ahead", 503))},
 	{check.TrueExcuses, "an idle node is overloaded", lastFew(9, replayed, refuses("overloaded", 503))},
+	{check.TrueExcuses, "it refuses what is within the share", lastFew(9, replayed, func(e *event) { refuses("overloaded", 503)(e); e.Answer.Share = 2 })},
 	{check.TrueExcuses, "a level node is not ready", last(replayed, refuses("not_ready", 503))},
 	{check.TrueRefusals, "a saved entry has a bad signature", last(replayed, refuses("bad_signature", 422))},
 	{check.TrueRefusals, "an entry has taken its own number", last(outcome(record.Rival, "number_taken"), func(e *event) { e.Sent[0] = e.Answer.Outcomes[0].Logged.Entry })},

@@ -47,6 +47,7 @@ var inTheOffice = []lie{
 
 	{check.LightFollows, "it misses an alert", first(document(record.Alert, record.Light), vanishes)},
 	{check.LightFollows, "it words its all-clears otherwise", every(document(record.AllClear, record.Light), func(e *event) { e.Bytes = nil })},
+	{check.AlertsSoon, "it writes an alert late", first(document(record.Alert, record.Light), func(e *event) { e.IsLate = true })},
 	{check.GateSafe, "its gate is always clear", every(is(record.LightGate), code(0))},
 
 	{check.TrueHistory, "a history lacks its first reading", last(answered(record.History), func(e *event) {
@@ -74,4 +75,18 @@ var inTheOffice = []lie{
 	{check.MarksUnsaved, "their document has a plain headline", last(is(record.UnsavedAlert), func(e *event) { e.IsMarked = false })},
 	{check.MarksUnsaved, "their document passes for saved", last(is(record.UnsavedAlert), func(e *event) { e.Kind = record.Alert })},
 	{check.SeesUnsaved, "a flood in an outage stays unknown", every(isMarked, func(e *event) { e.IsMarked, e.Code = false, 11 })},
+}
+
+var aboutRumours = []lie{
+	{check.GateTrue, "an old flood raises an alert", every(is(record.UnsealedGate), func(e *event) { e.IsMarked, e.Code = true, 10 })},
+}
+
+var aboutClocks = []lie{
+	{check.TrueTime, "a minority moves log time", every(is(record.Clocks), func(e *event) { e.Value = 0 })},
+	{check.KeepsTime, "log time stays behind the clocks", last(is(record.Clocks), func(e *event) { e.Value = 60_000 })},
+}
+
+var aboutRetention = []lie{
+	{check.KeepsHistory, "nodes drop while an archive ails", every(is(record.ArchiveSound), vanishes)},
+	{check.KeepsHistory, "they drop what is not a day old", every(is(record.Clocks), vanishes)},
 }

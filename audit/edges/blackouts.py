@@ -38,9 +38,8 @@ def check_nodes() -> None:
             )
 
 
-with Valley(GAUGES) as valley:
-    valley.start(0, 1, 2, 3, program=EARLIER)
-    valley.ready(0, 1, 2, 3)
+with Valley(GAUGES, maker=EARLIER) as valley:
+    valley.up(EARLIER)
     for node, process in valley.nodes.items():
         process.terminate()
         process.wait()

@@ -19,9 +19,9 @@ def now_ms() -> int:
     return int(time.time() * 1000)
 
 
-def seconds_until(rule: str, code: int) -> float:
+def seconds_until(rule: str, code: int, state: str = "state") -> float:
     began = time.time()
-    while valley.run("gate", rule, "--state", "state").returncode != code and time.time() < began + 20:
+    while valley.run("gate", rule, "--state", state).returncode != code and time.time() < began + 20:
         time.sleep(0.05)
     return time.time() - began
 
@@ -64,15 +64,16 @@ def flapping() -> None:
     while thief.is_alive():
         number += 1
         valley.save([reading(0, number, now_ms(), (1, 0, 5 - 5 * (number % 2)))])
-        waited = seconds_until("r0", 10 - 10 * (number % 2))
+        waited = seconds_until("r0", 10 - 10 * (number % 2), "whole-state")
         valley.need(waited < 1.5, "rations", f"another rule's state took {waited:.1f} s")
+        waited += seconds_until("r0", 10 - 10 * (number % 2))
+        valley.need(waited < 2.5, "rations", f"at a light follower it took {waited:.1f} s")
         time.sleep(0.3)
     time.sleep(3)
-    names = [file.name for file in (valley.dir / "alerts").glob("*.xml")]
-    valley.need(sum("-r1" in name for name in names) <= 256, "rations", f"{len(names)} files")
-    valley.need(
-        sum("-r0" in name for name in names) == number - 1, "rations", "another rule's documents are missing"
-    )
+    for folder in ("alerts", "whole-alerts"):
+        names = [file.name for file in (valley.dir / folder).glob("*.xml")]
+        valley.need(sum("-r1" in name for name in names) <= 256, "rations", f"{len(names)} files")
+        valley.need(sum("-r0" in name for name in names) == number - 1, "rations", f"{folder} lacks some")
 
 
 def page_and_defaults() -> None:
@@ -154,14 +155,16 @@ def audits() -> None:
 with Valley(2) as valley:
     valley.up()
     (valley.dir / "rules.toml").write_text(RULES)
-    follower = valley.spawn(
-        "follower", "follow", "--rules", "rules.toml", "--state", "state", "--alerts", "alerts"
-    )
+    follow = ["follow", "--rules", "rules.toml"]
+    follower = valley.spawn("follower", *follow, "--state", "state", "--alerts", "alerts")
     valley.save([reading(0, 1, now_ms(), (1, 0, 0))])
     seconds_until("r0", 0)
     pace_and_freshness()
+    whole = valley.spawn("whole", *follow, "--whole-log", "--state=whole-state", "--alerts=whole-alerts")
+    seconds_until("r0", 0, "whole-state")
     flapping()
     follower.kill()
+    whole.kill()
     page_and_defaults()
     another_roster()
     audits()

@@ -80,7 +80,7 @@ def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dic
     }
 
 
-with Valley(DISORDERLY + ORDERLY) as valley:
+with Valley(DISORDERLY + ORDERLY, maker=EARLIER) as valley:
     text = 'sender = "check@example.org"\n'
     for i, rule in enumerate(RULES):
         text += f'[[rule]]\nname = "each-{i}"\nheadline = "High"\n{rule}\n'
@@ -89,7 +89,7 @@ with Valley(DISORDERLY + ORDERLY) as valley:
             text += f'[[rule]]\nname = "two-{i}-{first}"\nheadline = "High"\nagree = 2\n'
             text += f"gauges = {{ {gauges} }}\n{rule}\n"
     (valley.dir / "rules.toml").write_text(text)
-    valley.up()
+    valley.up(EARLIER)
     start = int(time.time() * 1000) - 240 * MINUTE
     loggers, size = [samples(start, g >= DISORDERLY) for g in range(DISORDERLY + ORDERLY)], 0
     follow(valley, "steady")
@@ -99,8 +99,10 @@ with Valley(DISORDERLY + ORDERLY) as valley:
     unplugged = follow(valley, "unplugged", env={**power, **disk.until(-1)})
     for number in range(1, 241):
         if number == 120:
+            valley.need(upgraded.poll() is None, "stays-up", "the follower ended before its upgrade")
             upgraded.terminate()
             upgraded.wait()
+            valley.upgrade()
             upgraded = follow(valley, "upgraded")
         payloads = []
         for g, logger in enumerate(loggers):
@@ -131,6 +133,8 @@ with Valley(DISORDERLY + ORDERLY) as valley:
     steady, rules = documents(valley, "steady", size)
     for name in "restarted", "ailing", "unplugged", "late":
         found, own = documents(valley, name, size)
+        drafts = [file.name for file in (valley.dir / name).iterdir() if file.suffix != ".xml"]
+        valley.need(not drafts, "leaves-nothing", f"{name} has left {drafts}")
         for file in sorted(steady.keys() | found.keys()):
             valley.need(
                 steady.get(file) == found.get(file),

@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 import subprocess
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -16,7 +17,8 @@ from valley import EARLIER, PROGRAM, SEED, Measurement, Valley, parse, reading
 GAUGES = int(os.environ.get("GAUGES", 100))
 
 
-def trial(g: int) -> tuple[list[Measurement], list[Any], Disk, bool]:
+def trial(g: int) -> Iterator[tuple[list[Measurement], list[Any], Disk, bool]]:
+    """Yields after the first start, which needs nodes of its own program, and again at the end."""
     dice = random.Random(f"{SEED} {g}")
     disk, source = Disk(valley.dir / f"disk-{g}/spool"), valley.dir / f"rows-{g}"
     story: list[Any] = []
@@ -37,6 +39,7 @@ def trial(g: int) -> tuple[list[Measurement], list[Any], Disk, bool]:
             log.flush()
             env = {**power, **disk.until(cut_at)}
             args = ["--roster", roster, "--key", f"sensors/{g}.key", "--spool", disk.folder]
+            args += ["--pack"] * (g % 2 and program == PROGRAM)
             gauge = valley.spawn(f"gauge-{g}", "gauge", *args, stdin=rows_in, env=env, program=program)
         try:
             gauge.wait(patience)
@@ -66,27 +69,30 @@ def trial(g: int) -> tuple[list[Measurement], list[Any], Disk, bool]:
         disk.sync()
     for start in range(dice.randrange(1, 7)):
         roster = dice.choice(["roster.toml", "no-link.toml"])
-        if (
-            run(roster, dice.randrange(dice.choice([8, 20, 50])), 1.5, PROGRAM if start else EARLIER) >= 0
-            or is_logged()
-        ):
+        code = run(roster, dice.randrange(dice.choice([8, 20, 50])), 1.5, PROGRAM if start else EARLIER)
+        if not start:
+            yield rows, story, disk, is_old
+        if code >= 0 or is_logged():
             break
         if cuts and dice.random() < 0.7:
             story.append("power cut")
             disk.cut_power(dice)
     else:
         run("roster.toml", -1, 40)
-    return rows, story, disk, is_old
+    yield rows, story, disk, is_old
 
 
-with Valley(GAUGES) as valley:
-    valley.up()
+with Valley(GAUGES, maker=EARLIER) as valley:
+    valley.up(EARLIER)
     power, roster = valley.preload("synced"), (valley.dir / "roster.toml").read_text()
     (valley.dir / "no-link.toml").write_text(
         re.sub(r"http://127.0.0.1:\d(\d+)", r"http://127.0.0.77:1\1", roster)
     )
     with ThreadPoolExecutor(6) as pool:
-        trials = list(pool.map(trial, range(GAUGES)))
+        runs = [trial(g) for g in range(GAUGES)]
+        list(pool.map(next, runs))
+        valley.upgrade()
+        trials = list(pool.map(next, runs))
     log = [parse(entry) for entry in valley.log()]
     for g, (rows, story, disk, is_old) in enumerate(trials):
         logged = [

@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from packs import rows_of
 
 PROGRAM, SEED, PORT = os.path.realpath(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
-EARLIER = os.environ.get("EARLIER", PROGRAM)
+EARLIER = os.path.realpath(os.environ.get("EARLIER", PROGRAM))
 Measurement = tuple[int, ...]
 dice = random.Random(SEED)
 CALLS = [
@@ -67,7 +67,7 @@ def failing(dice: random.Random, most: int) -> list[str]:
 
 
 class Valley:
-    def __init__(self, sensors: int, port: int = PORT) -> None:
+    def __init__(self, sensors: int, port: int = PORT, maker: str = PROGRAM) -> None:
         self.dir, self.port = Path(tempfile.mkdtemp(prefix="edges-")), port
         self.nodes: dict[int, subprocess.Popen[Any]] = {}
         self.children: list[subprocess.Popen[Any]] = []
@@ -75,7 +75,7 @@ class Valley:
         self.cases: dict[str, int] = {}
         self.broken: list[str] = []
         self.env = {**os.environ, "TIDEWATCH_ROSTER": str(self.dir / "roster.toml")}
-        self.run("init", ".", "--sensors", sensors, "--port", port, check=True)
+        self.run("init", ".", "--sensors", sensors, "--port", port, check=True, executable=maker)
 
     def __enter__(self) -> Self:
         return self
@@ -139,9 +139,16 @@ class Valley:
             assert time.time() < deadline, f"nodes {nodes} are not ready"
             time.sleep(0.1)
 
-    def up(self) -> None:
-        self.start(0, 1, 2, 3)
+    def up(self, program: str = PROGRAM) -> None:
+        self.start(0, 1, 2, 3, program=program)
         self.ready(0, 1, 2, 3)
+
+    def upgrade(self) -> None:
+        if EARLIER != PROGRAM:
+            for process in self.nodes.values():
+                process.terminate()
+                process.wait()
+            self.up()
 
     def preload(self, name: str) -> dict[str, str]:
         """Builds one of the audit's libraries, and returns the environment that loads it."""
@@ -164,6 +171,8 @@ class Valley:
                 )
             except urllib.error.HTTPError as refusal:
                 answer = refusal
+            if answer.status == http.client.UPGRADE_REQUIRED:  # It comes before the API is reached.
+                return http.client.UPGRADE_REQUIRED, None
             self.network, text = bytes.fromhex(answer.headers["Tidewatch-Network"]), answer.read()
         except (OSError, http.client.HTTPException):
             return 0, None

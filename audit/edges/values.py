@@ -112,7 +112,7 @@ with Valley(2) as valley:
     # With no range, a value such as -99 would be taken for a code for a failure.
     ranges = [f"--declare=kind{kind}.range=[-1e10,1e10]" for kind in (0, 7, 255)]
     gauge = valley.run(
-        "gauge", "--key", "sensors/0.key", "--spool", "spool", *ranges, input="\n".join(lines) + "\n"
+        "gauge", "--key=sensors/0.key", "--spool=spool", "--pack", *ranges, input="\n".join(lines) + "\n"
     )
     named = {lines[int(number) - 1] for number in re.findall(r"(?m)^\D*line (\d+)", gauge.stderr)}
     valley.need(

@@ -56,12 +56,13 @@ func Start(v *valley.Valley, transport http.RoundTripper) *Fronts {
 	all.present.Store(behaves)
 	for _, node := range v.Fronted() {
 		f := &front{Fronts: all, node: node, past: map[string][]*record.Answer{}}
-		server := &http.Server{Handler: f, Protocols: new(http.Protocols)}
-		server.Protocols.SetHTTP1(true)
-		server.Protocols.SetUnencryptedHTTP2(true)
+		server := &http.Server{Handler: f, Protocols: plainProtocols()}
 		go server.Serve(kit.Must(net.Listen("tcp", valley.FrontHTTP(node))))
 		go f.serveCoap()
 		go f.keepSeals()
+		if v.Office {
+			go f.keepFloods()
+		}
 	}
 	go func() {
 		for dice := v.Dice(9051); ; kit.Sleep(300 + dice.IntN(3000)) {
@@ -70,6 +71,13 @@ func Start(v *valley.Valley, transport http.RoundTripper) *Fronts {
 		}
 	}()
 	return all
+}
+
+func plainProtocols() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
 }
 
 func (f *Fronts) mood() mood { return f.present.Load().(mood) }
@@ -82,13 +90,17 @@ func (f *front) note(how mood, where string) {
 
 // get gives the node's own answer, or nil.
 func (f *front) get(path string) *record.Answer {
+	answer := new(record.Answer)
+	return kit.If(f.fetch(path, answer), answer, nil)
+}
+
+func (f *front) fetch(path string, answer any) bool {
 	response, err := (&http.Client{Transport: f.transport, Timeout: time.Second}).Get(f.HTTP(f.node) + path)
 	if err != nil {
-		return nil
+		return false
 	}
 	defer response.Body.Close()
-	answer := new(record.Answer)
-	return kit.If(json.NewDecoder(response.Body).Decode(answer) == nil && response.StatusCode == http.StatusOK, answer, nil)
+	return json.NewDecoder(response.Body).Decode(answer) == nil && response.StatusCode == http.StatusOK
 }
 
 func (f *front) keepSeals() {

@@ -32,6 +32,10 @@ func (f *front) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case how == babbles:
 		babble(dice, w, request)
 		return
+	case isOfHistory(request):
+		lie = f.falseHistory(dice, how, request)
+	case subject == "unsealed":
+		lie = f.falseUnsealed(dice, how, request)
 	case (how == borrows || how == invents) && dice.IntN(2) == 0 && f.misreads(dice, request):
 		f.note(how, "by misreading "+subject)
 	case subject == "nonces":

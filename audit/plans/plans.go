@@ -44,10 +44,16 @@ var All = map[string]Plan{
 	"rosters":     {steps: (*Run).rosters, Setup: record.Setup{Load: record.Busy, Changes: true}},
 	"flood":       {steps: (*Run).flood, Setup: record.Setup{Load: record.Busy, Office: true}, HasTwins: true},
 	"restore":     {steps: (*Run).restore, Setup: record.Setup{Load: record.Busy, Office: true, Changes: true}},
+	"rumours":     {steps: (*Run).rumours, Setup: record.Setup{Load: record.Busy, Office: true, Liars: true}},
+	"clocks":      {steps: (*Run).clocks, Setup: record.Setup{Load: record.Busy, Office: true, Skews: true}},
+	"retention":   {steps: (*Run).retention, Setup: retaining},
+	"years":       {steps: (*Run).years, Setup: retaining, HasTwins: true},
 	"mistakes":    {steps: (*Run).mistakes, Setup: resting},
 }
 
 var busy, resting = record.Setup{Load: record.Busy}, record.Setup{Load: record.Resting}
+
+var retaining = record.Setup{Load: record.Busy, Office: true, Changes: true, Retains: true, Skews: true}
 
 // Gauges is the default for a plan that names no number. It falls as the valley grows, since all share one machine.
 func Gauges(setup *record.Setup) int {

@@ -36,6 +36,7 @@ type Run struct {
 	load     *clients.Clients
 	programs *programs.Programs
 	fronts   *fronts.Fronts
+	south    *fronts.Archive
 	all      []int
 	f, spare int         // how many nodes may be faulty, and how many absent
 	isStuck  atomic.Bool // a node did not mend, so more faults could add up past f

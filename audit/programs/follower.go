@@ -107,6 +107,7 @@ func (p *Programs) linger(ms int) {
 func (p *Programs) runSteadyFollower() {
 	follower := p.launch(record.Steady, p.follow("steady-", "--json", "--node", "0"))
 	p.askGate(9075, record.SteadyGate, levelRules, "--state", "valley/steady-state")
+	p.awaitDocuments("steady-alerts", "light-alerts")
 	follower.stop(syscall.SIGTERM)
 }
 
@@ -120,7 +121,7 @@ func (p *Programs) runGateFollower(id int, kind, gate record.Kind, option string
 		if isLast = p.isStopping.Load(); isLast {
 			kit.Await(p.Patience(30_000), 50, func() bool { return p.stateIndex(prefix) >= p.SavedEnd() })
 			kit.Sleep(2000) // The full follower's last documents may follow this state.
-			p.awaitDocuments(prefix+"alerts", "alerts")
+			p.awaitDocuments(prefix+"alerts", kit.If(p.Upgrade, "steady-alerts", "alerts"))
 		}
 		follower.stop(kit.If(isLast, syscall.SIGTERM, kit.Pick(dice, syscall.SIGKILL, syscall.SIGTERM)))
 	}
@@ -151,14 +152,25 @@ func (p *Programs) documents(folder string) []string {
 	return kit.Must(filepath.Glob(p.File(folder) + "/[^.]*.xml"))
 }
 
-// awaitDocuments lets a follower write those that another has. They may be late, but none may be skipped.
+// awaitDocuments lets a follower write those that another has, so that the judge can tell a late one from a lost one.
+// Both may be late, so it also waits until neither has written any for a while.
 func (p *Programs) awaitDocuments(own, other string) {
+	for _, path := range p.documents(own) {
+		p.punctual.Store(path, true)
+	}
+	stillMs := kit.If(p.Office, 5000.0, 0)
+	from, count := record.Now(), len(p.documents(own))+len(p.documents(other))
+	changedAt := from
 	kit.Await(p.Patience(90_000), 100, func() bool {
-		return !slices.ContainsFunc(p.documents(other), func(path string) bool {
+		if now := len(p.documents(own)) + len(p.documents(other)); now != count {
+			count, changedAt = now, record.Now()
+		}
+		return record.Now() >= changedAt+stillMs && !slices.ContainsFunc(p.documents(other), func(path string) bool {
 			_, err := os.Stat(filepath.Join(p.File(own), filepath.Base(path)))
 			return err != nil
 		})
 	})
+	p.Record.Add(record.Event{Kind: record.Remark, Text: fmt.Sprintf("the last of %s and %s took %.0f ms more", own, other, changedAt-from)})
 }
 
 // recordDocuments notes each alert and all-clear that a follower has written, with the index that tipped its rule.
@@ -179,6 +191,8 @@ func (p *Programs) recordDocuments() {
 			if bytes.Contains(text, []byte("AllClear")) {
 				event.Kind = record.AllClear
 			}
+			_, isPunctual := p.punctual.Load(path)
+			event.IsLate = !isPunctual
 			fmt.Sscan(string(match[1]), &event.Value)
 			p.Record.Add(event)
 		}

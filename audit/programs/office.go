@@ -12,6 +12,7 @@ import (
 
 	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
+	"tidewatch/audit/valley"
 )
 
 // startOffice runs what a flood authority has beside its gates. The earlier program has none of it.
@@ -29,6 +30,9 @@ func (p *Programs) startOffice() {
 	p.writers.Go(upgraded(p.keepArchive))
 	p.readers.Go(upgraded(func() { p.runGateFollower(9081, record.Light, record.LightGate, "--light") }))
 	p.readers.Go(upgraded(func() { p.runGateFollower(9082, record.Unsealed, record.UnsealedGate, "--unsealed") }))
+	if p.Upgrade {
+		p.readers.Go(upgraded(p.runSteadyFollower))
+	}
 }
 
 func date(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
@@ -40,11 +44,14 @@ func (p *Programs) firstNode(dice *rand.Rand) string {
 
 // inquire keeps asking for histories and evidence. Half of the spans end on multiples of 5 s, where log times and dates lie.
 func (p *Programs) inquire() {
-	began := int64(p.Record.Events()[0].At)
+	began, skews := int64(p.Record.Events()[0].At), []int64{}
 	for dice := p.Dice(9083); p.IsLoading(); kit.Sleep(dice.IntN(1000)) {
 		step := kit.Pick[int64](dice, 1, 5000)
 		q := &record.Inquiry{ByLogTime: dice.IntN(2) == 0, SinceMs: (began + dice.Int64N(int64(record.Now())-began)) / step * step}
 		q.Sensor = kit.Pick(dice, 0, record.SpooledSensor, record.FirstCheat, p.Sensor(record.PackerRule), p.Sensor(record.PackerRule))
+		if skews = append(skews, p.SkewMs.Load()); q.ByLogTime { // about the one of that time
+			q.SinceMs += skews[max(0, q.SinceMs-began)*int64(len(skews))/(1+int64(record.Now())-began)]
+		}
 		q.UntilMs = q.SinceMs + (5000+dice.Int64N(40000))/step*step
 		question := []string{fmt.Sprint(q.Sensor), "--node", p.firstNode(dice), "--clock", kit.If(q.ByLogTime, "log", "gauge"), "--since", date(q.SinceMs), "--until", date(q.UntilMs)}
 
@@ -80,23 +87,36 @@ func (p *Programs) forgeEvidence(dice *rand.Rand, text []byte) {
 	p.outcome(record.FalseEvidence, fmt.Sprintf("%s for %s", forged, entry), verify)
 }
 
-// keepArchive has two copiers write to one archive, and keeps killing them. At last it has the archive audited and exported.
+// keepArchive has two copiers write to one archive, or under a retention to one each. At last it has the first audited and exported.
 func (p *Programs) keepArchive() {
-	kit.Each([]int{9084, 9085}, func(id int) {
-		for dice := p.Dice(id); p.IsLoading(); {
-			p.Archiving.RLock()
-			copier := p.launch(record.Copier, p.command("archive", "copy", "--every", "1s", "--segment-entries", "512", "--node", p.firstNode(dice), p.Archive()))
-			kit.Sleep(dice.IntN(kit.Pick(dice, 300, 6000)))
-			copier.stop(syscall.SIGKILL)
-			p.Archiving.RUnlock()
-		}
-	})
+	if p.Retains {
+		go p.runCopier(9084, valley.North, true)
+		p.runCopier(9085, valley.South, false)
+	} else {
+		kit.Each([]int{9084, 9085}, func(id int) { p.runCopier(id, valley.North, false) })
+	}
 	from := record.Now()
 	p.Run(record.Archived, "copy", "archive", "copy", "--once", p.Archive())
 	p.Run(record.Archived, "audit", "audit", p.Archive())
 	event := p.list(record.Exported, "archive", "export", "--format", "json", p.Archive())
 	event.From = from
 	p.Record.Add(event)
+}
+
+// runCopier keeps killing it. But one that nodes depend on outlasts the load, and stops only while the plan wants all stopped.
+func (p *Programs) runCopier(id int, archive valley.Keeper, isNeeded bool) {
+	for dice := p.Dice(id); p.IsLoading(); p.Archiving.RUnlock() {
+		p.Archiving.RLock()
+		arguments := []string{"archive", "copy", "--every", "1s", "--segment-entries", "512", "--node", p.firstNode(dice), p.File(archive.Name)}
+		if p.Retains {
+			arguments = append(arguments, "--key", p.File("office/"+archive.Name+".key"), "--http", archive.Own)
+		}
+		copier := p.launch(record.Copier, p.command(arguments...))
+		for kit.Sleep(dice.IntN(kit.Pick(dice, 300, 6000))); isNeeded && p.Archiving.TryRLock(); kit.Sleep(50) {
+			p.Archiving.RUnlock()
+		}
+		copier.stop(syscall.SIGKILL)
+	}
 }
 
 // ArchiveSize is how many entries the archive says that it has.

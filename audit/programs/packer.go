@@ -20,7 +20,7 @@ func (p *Programs) runPacker() {
 	dice, disk, file := p.Dice(9080), p.newDisk("packer"), kit.Must(os.Create(p.File("packer.csv")))
 	key := p.key("packer", p.Sensor(record.PackerRule))
 	gauge := func(input ...string) *exec.Cmd {
-		return disk.mount(p.command(append([]string{"gauge", "--key", key, "--spool", "valley/packer", "--json", "--columns", "time,level,rain"}, input...)...))
+		return disk.mount(p.command(append([]string{"gauge", "--key", key, "--spool", "valley/packer", "--pack", "--json", "--columns", "time,level,rain"}, input...)...))
 	}
 	var logger sync.WaitGroup
 	logger.Go(func() { p.writeRows(file) })

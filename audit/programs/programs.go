@@ -30,6 +30,7 @@ type Programs struct {
 	writers, readers sync.WaitGroup
 	isStopping       atomic.Bool
 	followed         atomic.Int64 // the index after the last that the follower printed
+	punctual         sync.Map     // the paths of the documents that were not late
 	cuttingPower     sync.Mutex
 }
 

@@ -1,4 +1,4 @@
-// Package proof signs entries and verifies what nodes answer. It is written from docs/formats.md and docs/epochs.md
+// Package proof signs entries and verifies what nodes answer. It is written from docs/formats.md
 // alone, on libraries that the node does not use: gnark-crypto for BLS, ed25519consensus for ZIP-215, and tlog for RFC 6962.
 package proof
 

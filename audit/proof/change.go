@@ -13,7 +13,7 @@ import (
 
 const orderBytes, textLeafBytes = 140, 768
 
-// change is a [[change]] table of docs/epochs.md.
+// change is a [[change]] table of docs/formats.md.
 type change struct {
 	Text    string
 	Closing struct {

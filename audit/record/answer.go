@@ -8,6 +8,7 @@ type Answer struct {
 	Seal     *proof.Seal `json:",omitzero"`
 	Error    string      `json:",omitzero"`
 	Outcomes []Outcome   `json:",omitzero"`
+	Share    uint64      `json:",omitzero"`
 	LagMs    *uint32     `json:"lag_ms,omitzero"`
 
 	From, To int64         `json:",omitzero"`
@@ -27,8 +28,9 @@ type Answer struct {
 	Readings []ListedReading `json:",omitzero"`
 	Gaps     []ListedGap     `json:",omitzero"`
 
-	Condition, Summary string    `json:",omitzero"`
-	Protocol           *Protocol `json:",omitzero"`
+	Condition, Summary string                `json:",omitzero"`
+	Protocol           *Protocol             `json:",omitzero"`
+	Retention          struct{ Floor int64 } `json:",omitzero"`
 }
 
 // Outcome is what became of one entry.

@@ -60,22 +60,25 @@ const (
 
 // The course of the run.
 const (
-	Began      Kind = "began"      // with Setup
-	Roster     Kind = "roster"     // Text is the roster. A later one must go on from an earlier one
-	Applied    Kind = "applied"    // `roster apply` ended with Code, in the epoch Value
-	NewStage   Kind = "stage"      // with Stage, named by Text
-	NewWeather Kind = "weather"    // with Weather
-	TwinsEnd   Kind = "twins end"  // the twins are about to be killed for good
-	Due        Kind = "due"        // an honest reading was due at From, and signed at At
-	Wanted     Kind = "wanted"     // a gauge began to want these entries' receipts again
-	Machine    Kind = "machine"    // with Usage
-	Remark     Kind = "remark"     // Text is counted in the report, and not judged
-	Rested     Kind = "rested"     // a rest had Count rounds, and node 0 sent Value bytes
-	Reflected  Kind = "reflected"  // a stranger got a datagram of Value bytes
-	Copied     Kind = "copied"     // it sent one that it had overheard
-	Secret     Kind = "secret"     // a secret was repeated Count times
-	Mistake    Kind = "mistake"    // a command that must fail ended with Code, and changed the files Lacks
-	NoMistake  Kind = "no mistake" // the same command, with nothing wrong
+	Began        Kind = "began"         // with Setup
+	Roster       Kind = "roster"        // Text is the roster. A later one must go on from an earlier one
+	Applied      Kind = "applied"       // `roster apply` ended with Code, in the epoch Value
+	NewStage     Kind = "stage"         // with Stage, named by Text
+	NewWeather   Kind = "weather"       // with Weather
+	Clocks       Kind = "clocks"        // most nodes' are about to be Value ms ahead
+	ArchiveAils  Kind = "archive ails"  // one of the two, as Text says
+	ArchiveSound Kind = "archive sound" // it is about to be well again
+	TwinsEnd     Kind = "twins end"     // the twins are about to be killed for good
+	Due          Kind = "due"           // an honest reading was due at From, and signed at At
+	Wanted       Kind = "wanted"        // a gauge began to want these entries' receipts again
+	Machine      Kind = "machine"       // with Usage
+	Remark       Kind = "remark"        // Text is counted in the report, and not judged
+	Rested       Kind = "rested"        // a rest had Count rounds, and node 0 sent Value bytes
+	Reflected    Kind = "reflected"     // a stranger got a datagram of Value bytes
+	Copied       Kind = "copied"        // it sent one that it had overheard
+	Secret       Kind = "secret"        // a secret was repeated Count times
+	Mistake      Kind = "mistake"       // a command that must fail ended with Code, and changed the files Lacks
+	NoMistake    Kind = "no mistake"    // the same command, with nothing wrong
 )
 
 // What the project's own programs were given, and what they said.
@@ -145,6 +148,7 @@ type Event struct {
 	Count    int64   `json:",omitzero"`
 	Bytes    []byte  `json:",omitzero"`
 	IsMarked bool    `json:",omitzero"` // a gate or a headline said "(not saved)"
+	IsLate   bool    `json:",omitzero"` // a document came only after its follower had read the whole log
 
 	Path     string        `json:",omitzero"`
 	Sent     []proof.Entry `json:",omitzero"`

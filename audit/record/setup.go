@@ -49,6 +49,8 @@ type Setup struct {
 	Liars    bool // f nodes have fronts that lie to the project's programs
 	Office   bool // there are packs, light and unsealed followers, histories and an archive
 	Changes  bool // the roster changes
+	Retains  bool // nodes drop what two archives hold
+	Skews    bool // the plan sets the nodes' clocks
 	Upgrade  bool // the run begins with an earlier program
 	Forks    bool // there are more than f twins, and the log must fork
 	Hangs    bool // the nodes' disks can hang

@@ -15,9 +15,23 @@ import (
 // The authority works on a copy of the roster. Nodes and programs keep the first, and must find the changes for themselves.
 func (v *Valley) office() string { return v.File("office") }
 
-// appointHolders makes three, of whom two must sign.
+// appointHolders makes three, of whom two must sign, and the keys of any archives.
 func (v *Valley) appointHolders(parts string) {
 	kit.Sh(`mkdir %[1]s; cd %[1]s; for name in a b c; do '%s' keygen holder --key $name.key --name $name > %s/holder-$name.toml; done`, v.office(), v.Program, parts)
+	for _, archive := range kit.If(v.Retains, []Keeper{North, South}, nil) {
+		kit.Sh(`cd %s; '%s' keygen archive --key %s.key --name %[3]s --http http://%s > %[3]s.toml`, v.office(), v.Program, archive.Name, archive.Listed)
+	}
+}
+
+// Adopt gives an earlier program's roster its authority. Clients keep their old copies.
+func (v *Valley) Adopt() {
+	kit.Sh("cd %s; '%s' roster adopt holder-*.toml", v.office(), v.Program)
+	v.readRoster()
+	kit.Each(v.Processes(), v.giveRoster)
+}
+
+func (v *Valley) giveRoster(p int) {
+	kit.Sh(`cd %s; cp %s/roster.toml .; sed -i 's|^roster = .*|roster = "roster.toml"|' node.toml`, v.Home(p), v.office())
 }
 
 // Members are the processes of the present roster.
@@ -26,8 +40,8 @@ func (v *Valley) Members() []int { return *v.members.Load() }
 // Recruit starts a process under a key of its own, and gives the part that adds it to a roster.
 func (v *Valley) Recruit(p int) (part string) {
 	part = v.Home(p) + "/part.toml"
-	kit.Sh(`cd %s; cp %s/roster.toml .; sed -i 's|^roster = .*|roster = "roster.toml"|' node.toml
-		'%s' keygen node --key node.key --udp %s --km %d > part.toml; '%[3]s' init --config node.toml`, v.Home(p), v.office(), v.Program, v.UDP(p), p)
+	v.giveRoster(p)
+	kit.Sh(`cd %s; '%s' keygen node --key node.key --udp %s --km %d > part.toml; '%[2]s' init --config node.toml`, v.Home(p), v.Program, v.UDP(p), p)
 	v.Note(record.Outside, "", p)
 	v.Start(p)
 	return part
@@ -107,7 +121,8 @@ func (v *Valley) Restore(nodes []int) {
 	kit.Sh("cd %s; rm -f change.toml; '%s' restore propose --roster roster.toml %s", v.office(), v.Program, v.Archive())
 	v.amend()
 	for _, node := range nodes {
-		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s > vote-%d.json", v.office(), v.Program, v.Home(node), v.Archive(), node)
+		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
+		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), v.Archive(), also, node)
 	}
 	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
 	v.readRoster()

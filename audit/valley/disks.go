@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewatch/audit/kit"
-	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
@@ -183,24 +182,6 @@ func (v *Valley) Quicken(nodes ...int) {
 	for _, node := range nodes {
 		v.hosts[node].disk.Slow("", 0)
 	}
-}
-
-// unsettle draws each disk's speed and each clock anew, every few seconds.
-func (v *Valley) unsettle() {
-	const hour, year = 3600, 365 * 24 * 3600
-	var files []*os.File
-	for _, p := range v.Processes() {
-		files = append(files, kit.Must(os.Create(v.Home(p)+"/slow")))
-		kit.Must(files[p].Write(make([]byte, 16)))
-	}
-	go func() {
-		for dice := v.Dice(9080); ; kit.Sleep(dice.IntN(3000)) {
-			for _, file := range files {
-				syncMs, skew := kit.Pick[int64](dice, 0, 5, 20, 60), kit.Pick[int64](dice, 0, 1, -1, hour, -hour, 30*year, -30*year)
-				kit.Must(file.WriteAt(proof.Pack(syncMs, skew), 0))
-			}
-		}
-	}()
 }
 
 // IsDamaged says whether a process's files were ever harmed, so that it may have parts of its log to mend.

@@ -38,7 +38,7 @@ func (v *Valley) start(p int, h *host) {
 	switch {
 	case v.Hangs:
 		command.Env = append(os.Environ(), v.Preload("hang"), "HANG="+v.Home(p)+"/hang")
-	case v.Erratic:
+	case v.Erratic || v.Skews:
 		command.Env = append(os.Environ(), v.Preload("erratic"), "SLOW="+v.Home(p)+"/slow")
 	case v.Volatile:
 		started.mount = kit.Must(h.disk.Mount(v.Home(p) + "/mounted"))

@@ -19,7 +19,14 @@ type Site struct {
 	Roster           *proof.Roster
 
 	NodesAreEarlier, ToolsAreEarlier atomic.Bool
+	SkewMs                           atomic.Int64 // how far most nodes' clocks are ahead
 }
+
+// Keeper is an archive: its folder, where its copier listens, and where the roster says that it does.
+type Keeper struct{ Name, Own, Listed string }
+
+// South is there only under a retention, and has a front.
+var North, South = Keeper{"north", Hub + ":7801", Hub + ":7801"}, Keeper{"south", Hub + ":7802", Hub + ":7803"}
 
 func (s *Site) version(isEarlier *atomic.Bool) string {
 	return kit.If(isEarlier.Load(), s.Earlier, s.Program)
@@ -34,7 +41,7 @@ func (s *Site) Tool(command string) string {
 func (s *Site) File(name string) string { return filepath.Join(s.Folder, "valley", name) }
 
 // Archive is the folder of the log's archive.
-func (s *Site) Archive() string { return s.File("archive") }
+func (s *Site) Archive() string { return s.File(North.Name) }
 
 // Messages is the file that keeps what a program says.
 func (s *Site) Messages(name string) string { return filepath.Join(s.Folder, name+".log") }

@@ -48,6 +48,7 @@ type host struct {
 	startedAt atomic.Int64
 	isTwinned atomic.Bool
 	isDamaged bool
+	dials     *os.File
 	disk      *volatile.Disk // nil if it uses the machine's own
 }
 
@@ -73,8 +74,8 @@ func Install(setup *record.Setup, site *Site) *Valley {
 	if v.Wire || v.Delays {
 		v.tapWire()
 	}
-	if v.Erratic {
-		v.unsettle()
+	if v.makeDials(); v.Erratic {
+		go v.unsettle()
 	}
 	return v
 }
@@ -83,6 +84,7 @@ func Install(setup *record.Setup, site *Site) *Valley {
 func (v *Valley) Close() {
 	v.Crash(v.Running()...)
 	if v.Load == record.Bulk {
+		kit.Check(v.hosts[v.Cramped()].dials.Close())
 		kit.Sh("umount %s", v.Home(v.Cramped()))
 	}
 	kit.Sh("rm -rf %s || true", v.File("")) // A last gate or broker may still be writing there.
@@ -129,7 +131,7 @@ func (v *Valley) assembleRoster() {
 	}
 	v.GaugesPart("parts/gauges.toml", 0, v.Keys...)
 	if v.Changes {
-		v.appointHolders(parts)
+		v.appointHolders(kit.If(v.Upgrade, v.office(), parts))
 		defer kit.Sh("cp %s/roster.toml %s", v.Folder, v.office())
 	}
 	kit.Sh(`cd %s; '%s' roster assemble %s/*.toml --name audit-%d --out roster.toml %s

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"tidewatch/audit/proof"
 )
@@ -16,6 +17,8 @@ import (
 type tidewatchChoice struct {
 	Program string `json:"program"`
 	JSON    bool   `json:"json"`
+	// Each node's limits.memory_mb, if not the default. The peers have no such limit.
+	MemoryMB int `json:"memory_mb"`
 }
 
 func prepareTidewatch(program, folder string, made valley, t trial) (system, error) {
@@ -50,7 +53,20 @@ func prepareTidewatch(program, folder string, made valley, t trial) (system, err
 		text = bytes.ReplaceAll(text, []byte("[[sensor]]\n"), fmt.Appendf(nil, "[[sensor]]\nallowance = %d\n", perHour))
 		err = errors.Join(err, os.WriteFile(filepath.Join(folder, "roster.toml"), text, 0o600))
 	}
+	for node := 0; node < made.nodes && choice.MemoryMB > 0; node++ {
+		err = errors.Join(err, setMemory(filepath.Join(folder, fmt.Sprint("node-", node), "node.toml"), choice.MemoryMB))
+	}
 	return prepared, err
+}
+
+var memoryLimit = regexp.MustCompile(`(?m)^memory_mb = \d+`)
+
+func setMemory(config string, megabytes int) error {
+	text, err := os.ReadFile(config)
+	if !memoryLimit.Match(text) {
+		return errors.Join(fmt.Errorf("%s sets no memory_mb", config), err)
+	}
+	return os.WriteFile(config, memoryLimit.ReplaceAll(text, fmt.Append(nil, "memory_mb = ", megabytes)), 0o600)
 }
 
 // verifyReceipts uses the audit's verifier, which shares no code with the node.

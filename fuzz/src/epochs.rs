@@ -20,14 +20,14 @@ use crate::encode;
 const MOVES_MAX: usize = 48;
 
 /// A gauge is revoked, and then the last node is replaced.
-struct History {
+pub(crate) struct History {
     valley: Valley,
-    rosters: Vec<Arc<Roster>>,
+    pub(crate) rosters: Vec<Arc<Roster>>,
     transitions: Vec<Transition>,
     log: Vec<Entry>,
 }
 
-static HISTORY: LazyLock<History> = LazyLock::new(|| {
+pub(crate) static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let mut valley =
         Valley::new([1; 32], 4, 2).and_then(|it| it.with_authority(&[1; 32], 2, None)).expect("a valley");
     let (first, mut log) = (valley.roster.clone(), Vec::new());
@@ -125,11 +125,7 @@ fn answer(payload: &[u8], flips: &[(u16, u8)]) -> Vec<Vec<u8>> {
                 Subject::Seal => None,
             };
             let mut bytes = bytes.unwrap_or_default();
-            for &(at, bits) in flips {
-                if let Some(byte) = bytes.get_mut(usize::from(at)) {
-                    *byte ^= bits;
-                }
-            }
+            crate::flip(&mut bytes, flips);
             let count = bytes.len().div_ceil(PART_BYTES) as u8;
             let part = |(index, bytes): (u8, &[u8])| {
                 Letter::Part(Part { subject, index, count, bytes: bytes.into() })

@@ -6,9 +6,12 @@
 mod ed25519;
 mod epochs;
 mod files;
+mod folders;
 mod gauge;
+mod history;
 mod node;
 mod pairing;
+mod radio;
 mod store;
 mod updates;
 mod wire;
@@ -29,7 +32,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 28] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "sleeper", run: epochs::sleeper, seeds: epochs::sleeper_seeds },
     Target { name: "change", run: epochs::change, seeds: epochs::change_seeds },
@@ -38,6 +41,15 @@ pub const TARGETS: [Target; 19] = [
     Target { name: "proofs", run: wire::proofs, seeds: wire::proofs_seeds },
     Target { name: "api", run: wire::api, seeds: wire::api_seeds },
     Target { name: "updates", run: updates::run, seeds: updates::seeds },
+    Target { name: "frames", run: wire::frames, seeds: wire::frames_seeds },
+    Target { name: "history", run: history::run, seeds: history::seeds },
+    Target { name: "coap", run: radio::coap, seeds: radio::coap_seeds },
+    Target { name: "firmware", run: radio::firmware, seeds: radio::firmware_seeds },
+    Target { name: "archive", run: folders::archive, seeds: folders::splice_seeds },
+    Target { name: "columns", run: folders::columns, seeds: folders::columns_seeds },
+    Target { name: "spool", run: folders::spool, seeds: folders::splice_seeds },
+    Target { name: "bookmark", run: folders::bookmark, seeds: folders::bookmark_seeds },
+    Target { name: "follower", run: files::follower, seeds: files::follower_seeds },
     Target { name: "store", run: store::run, seeds: store::seeds },
     Target { name: "roster", run: files::roster, seeds: files::roster_seeds },
     Target { name: "settings", run: files::settings, seeds: files::settings_seeds },
@@ -70,4 +82,13 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
 
 fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// Flips these bits of the bytes at these places.
+fn flip(bytes: &mut [u8], flips: &[(u16, u8)]) {
+    for &(at, bits) in flips {
+        if let Some(byte) = bytes.get_mut(usize::from(at)) {
+            *byte ^= bits;
+        }
+    }
 }

@@ -72,7 +72,9 @@ def test_a_node_sensor_or_index_that_cannot_exist_is_refused(roster):
         lambda: Client(roster, node=len(roster.urls)),
         lambda: client.last_number(len(roster.sensor_keys)),
         lambda: client.last_number(-1),
+        lambda: client.watch([0, "weir"]),
         lambda: next(client.follow(-1)),
+        lambda: next(client.follow(1.07)),
     ):
         with pytest.raises(Invalid):
             attempt()

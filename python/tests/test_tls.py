@@ -38,9 +38,9 @@ def roster(tmp_path, monkeypatch):
 
 
 def with_token(roster):
-    return Client(
-        roster, tls=ssl.create_default_context(cafile="ca.pem"), token=Path("gate.token").read_text()
-    )
+    tls = ssl.create_default_context(cafile="ca.pem")
+    tls.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13 on.
+    return Client(roster, tls=tls, token=Path("gate.token").read_text())
 
 
 def test_a_token_or_a_certificate_reads_and_a_stranger_is_told_why_not(roster):

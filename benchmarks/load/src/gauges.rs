@@ -56,8 +56,14 @@ pub(crate) struct Record {
 
 impl Gauges {
     pub(crate) fn start(options: &Options, roster: &Roster, plan: &Arc<Plan>) -> Result<Self> {
-        let agenda = |first: usize| {
-            let own = plan.gauges.iter().enumerate().skip(first).step_by(options.threads);
+        // Each thread has a stretch of the river, as a gateway does, with an equal part of the readings.
+        let (readings, mut before) = (plan.gauges.iter().map(Vec::len).sum::<usize>().max(1), 0);
+        let threads = Vec::from_iter(plan.gauges.iter().map(|own| {
+            before += own.len();
+            (before - own.len()) * options.threads / readings
+        }));
+        let agenda = |thread: usize| {
+            let own = plan.gauges.iter().enumerate().filter(|&(gauge, _)| threads[gauge] == thread);
             let mut agenda =
                 Vec::from_iter(own.flat_map(|(gauge, all)| (0..all.len()).map(move |at| (gauge, at))));
             agenda.sort_by(|a, b| plan.gauges[a.0][a.1].due.total_cmp(&plan.gauges[b.0][b.1].due));

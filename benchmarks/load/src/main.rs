@@ -43,7 +43,7 @@ struct Options {
     #[arg(long, default_value_t = 4000)]
     gauges: usize,
     /// The readings a second of each run's surge.
-    #[arg(long, value_delimiter = ',', default_value = "2000")]
+    #[arg(long, value_delimiter = ',', default_value = "2000", action = clap::ArgAction::Set)]
     rates: Vec<f64>,
     /// The surge's length.
     #[arg(long, default_value_t = 8.0)]
@@ -54,6 +54,9 @@ struct Options {
     /// Offers the surge's rate before and after it too, so that the waits are those of a steady load.
     #[arg(long, conflicts_with = "calm")]
     steady: bool,
+    /// Counts the first seconds too, in which the gauges connect and trust no node yet.
+    #[arg(long, requires = "steady")]
+    cold: bool,
     /// The longest wait for the backlog's end, in seconds after the surge.
     #[arg(long, default_value_t = 30.0)]
     drain: f64,
@@ -128,9 +131,10 @@ async fn run(options: &Options, rate: f64) -> Result<Row> {
     let gauges = Gauges::start(options, &valley.roster, &plan)?;
     let until = async |time: f64| sleep(Duration::from_secs_f64((time - gauges.now()).max(0.0))).await;
 
-    let surge_end = WARM_UP_S + options.seconds;
-    until(WARM_UP_S).await;
+    let (counted_from, surge_end) = (if options.cold { 0.0 } else { WARM_UP_S }, WARM_UP_S + options.seconds);
+    until(counted_from).await;
     let before = nodes.counters().await?;
+    until(WARM_UP_S).await;
     nodes.pause_too_many(options.stall)?;
     until(surge_end).await;
     nodes.pause_too_many(false)?;
@@ -144,7 +148,7 @@ async fn run(options: &Options, rate: f64) -> Result<Row> {
     }
     let record = gauges.stop()?;
     check_log(&valley, &plan, record.receipts.len()).await?;
-    let row = Row::new(rate, WARM_UP_S..surge_end, end, is_drained, &plan, &record, &used);
+    let row = Row::new(rate, counted_from..surge_end, end, is_drained, &plan, &record, &used);
     if options.verbose {
         eprintln!("saved in each second: {:?}\n{}", record.saved_by_second(), nodes.logs()?);
     }

@@ -10,13 +10,13 @@ use crate::plan::Plan;
 /// The promised wait, in seconds.
 const PROMISE_S: f64 = 3.0;
 
-pub(crate) struct Row([f64; 15]);
+pub(crate) struct Row([f64; 16]);
 
 impl Row {
     /// `saved/s` is of the surge after its first second, and `drain/s` of the time from its start until its backlog's end.
     /// `calm s` is how long after that end a reading was still late. The figures from `requests` to `sent B` are for each reading
     /// saved, and those of checks and datagrams are one node's.
-    pub(crate) const HEADING: &str = "offered/s   saved/s   drain/s     p50 s     p99 s   drain s    calm s  requests    handed    checks    HTTP B    sent B  CPU ms/s    RSS MB    closed";
+    pub(crate) const HEADING: &str = "offered/s   saved/s   drain/s     p50 s     p99 s   drain s    calm s  requests    handed    checks    HTTP B    sent B  CPU ms/s   busiest    RSS MB    closed";
 
     /// The backlog was saved at `end`, or else given up then.
     pub(crate) fn new(
@@ -56,6 +56,7 @@ impl Row {
             used.sum("tidewatch_http_bytes_total") / all,
             used.mean("tidewatch_sent_bytes_total") / all,
             used.mean("process_cpu_seconds_total") * 1e3 / seconds,
+            used.max("process_cpu_seconds_total") * 1e3 / seconds,
             used.max("process_resident_memory_bytes") / 1e6,
             used.sum("tidewatch_http_evicted_total"),
         ])
@@ -64,7 +65,7 @@ impl Row {
 
 impl fmt::Display for Row {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        const DECIMALS: [usize; 15] = [0, 0, 0, 3, 3, 1, 1, 2, 2, 2, 0, 0, 0, 0, 0];
+        const DECIMALS: [usize; 16] = [0, 0, 0, 3, 3, 1, 1, 2, 2, 2, 0, 0, 0, 0, 0, 0];
         self.0
             .iter()
             .zip(DECIMALS)

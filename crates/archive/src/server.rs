@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture, Shared};
+use futures_util::future::{BoxFuture, OptionFuture, Shared, select_all};
 use rayon::prelude::*;
 use tidewatch_client::api::{Nonce, Problem, SENSOR_ENTRIES_MAX, archive as path};
 use tidewatch_proof::{
@@ -47,6 +47,8 @@ pub struct Server {
     key: OnceLock<[u8; 32]>,
     /// By their first indices, with the last used at the back.
     open: Mutex<VecDeque<(u64, Instant, Opening)>>,
+    /// The queue for room there. Nodes would take a refusal for a fault of the archive.
+    waiting_to_open: tokio::sync::Mutex<()>,
     /// Subtrees of whole segments, by their first and last indices.
     nodes: Mutex<BTreeMap<(u64, u64), Hash>>,
     searches: Semaphore,
@@ -94,11 +96,12 @@ impl Server {
             scrubbed_at: now,
         };
         known.note_holes(holes);
-        let (key, open, nodes) = Default::default();
+        let (key, open, waiting_to_open, nodes) = Default::default();
         Ok(Arc::new(Self {
             known: Mutex::new(known),
             key,
             open,
+            waiting_to_open,
             nodes,
             searches: Semaphore::new(SEARCHES_MAX),
         }))
@@ -225,22 +228,37 @@ impl Server {
                 "its segment from index {start} on is missing or damaged"
             )));
         }
-        let opening = {
-            let mut open = lock(&self.open);
-            open.retain(|(_, _, opening)| opening.clone().now_or_never().is_none_or(|it| it.is_ok()));
-            let found = open.iter().position(|(first, ..)| *first == start);
-            if found.is_none() && open.len() >= OPEN_MAX {
-                let done = open.iter().position(|(_, _, opening)| opening.peek().is_some());
-                open.remove(done.ok_or_else(|| Refusal::unavailable("it is too busy"))?);
+        if let Ok(opening) = self.try_to_open(start) {
+            return opening.await;
+        }
+        let turn = self.waiting_to_open.lock().await;
+        let opening = loop {
+            match self.try_to_open(start) {
+                Ok(opening) => break opening,
+                Err(under_way) => drop(select_all(under_way).await),
             }
-            let found = found.and_then(|place| open.remove(place));
-            let found =
-                found.filter(|(_, since, opening)| since.elapsed() < OPEN_FOR || opening.peek().is_none());
-            let used = found.unwrap_or_else(|| (start, Instant::now(), self.clone().begin_to_open(start)));
-            open.push_back(used.clone());
-            used.2
         };
+        drop(turn);
         opening.await
+    }
+
+    /// The read of a segment. If others leave no room for it, it gives those.
+    fn try_to_open(self: &Arc<Self>, start: u64) -> std::result::Result<Opening, Vec<Opening>> {
+        let mut open = lock(&self.open);
+        open.retain(|(_, _, opening)| opening.clone().now_or_never().is_none_or(|it| it.is_ok()));
+        let found = open.iter().position(|(first, ..)| *first == start);
+        if found.is_none() && open.len() >= OPEN_MAX {
+            let Some(done) = open.iter().position(|(_, _, opening)| opening.peek().is_some()) else {
+                return Err(open.iter().map(|(_, _, opening)| opening.clone()).collect());
+            };
+            open.remove(done);
+        }
+        let found = found.and_then(|place| open.remove(place));
+        let found =
+            found.filter(|(_, since, opening)| since.elapsed() < OPEN_FOR || opening.peek().is_none());
+        let used = found.unwrap_or_else(|| (start, Instant::now(), self.clone().begin_to_open(start)));
+        open.push_back(used.clone());
+        Ok(used.2)
     }
 
     fn begin_to_open(self: Arc<Self>, start: u64) -> Opening {

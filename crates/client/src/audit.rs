@@ -104,22 +104,27 @@ impl<'a> Audit<'a> {
 
     /// Checks a copy's seal. Every copy at least as long must then agree with it.
     pub fn admit(&mut self, name: &str, seal: &Seal) -> Result<Head, Flaw> {
-        self.admit_head(name, seal, seal.head)
+        self.admit_head(name, seal.head, seal.verify(self.roster))
     }
 
     /// The same for a copy that ends before its seal does.
     pub fn admit_prefix(&mut self, name: &str, prefix: &Prefix) -> Result<Head, Flaw> {
         prefix.verify_path().map_err(|_| Flaw::WrongRoot)?;
         let head = Head { size: prefix.tree.size(), root: prefix.tree.root(), ..prefix.seal.head };
-        self.admit_head(name, &prefix.seal, head)
+        self.admit_head(name, head, prefix.verify_seal(self.roster))
     }
 
-    fn admit_head(&mut self, name: &str, seal: &Seal, head: Head) -> Result<Head, Flaw> {
-        let epoch = tidewatch_proof::epoch_of(seal.head.round);
+    fn admit_head(
+        &mut self,
+        name: &str,
+        head: Head,
+        sealed: tidewatch_proof::Result<()>,
+    ) -> Result<Head, Flaw> {
+        let epoch = tidewatch_proof::epoch_of(head.round);
         if epoch > self.roster.params().epoch {
             return Err(Flaw::LaterRoster(epoch));
         }
-        seal.verify(self.roster).map_err(|_| Flaw::FalseSeal)?;
+        sealed.map_err(|_| Flaw::FalseSeal)?;
         let place = self.claims.partition_point(|claim| claim.head.size <= head.size);
         self.claims.insert(
             place,

@@ -46,11 +46,11 @@ pub struct Draw {
 #[derive(Default)]
 pub(crate) struct Proofs(VecDeque<Proof>);
 
-struct Proof {
-    drawn_at: Duration,
+pub(crate) struct Proof {
+    pub(crate) drawn_at: Duration,
     /// The index of its mark, and that mark's round.
-    index: u64,
-    round: Round,
+    pub(crate) index: u64,
+    pub(crate) round: Round,
 }
 
 impl Freshness {
@@ -132,6 +132,10 @@ impl Proofs {
             self.0.push_back(Proof { drawn_at, index, round });
         }
         is_newest
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Proof> {
+        self.0.iter()
     }
 
     pub(crate) fn proved_at(&self) -> Option<Duration> {

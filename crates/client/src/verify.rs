@@ -184,7 +184,7 @@ impl SensorLast {
         let (Some(state), Some(fresh)) = (&self.state, &self.fresh) else { return false };
         state.sensor == sensor
             && state.state.last == self.receipt.as_ref().map_or(0, |receipt| receipt.entry.number())
-            && state.mark.index >= fresh.mark.index
+            && fresh.is_covered_by(&state.mark.seal.head)
             && state.verify_paths().is_ok()
             && verifier.is_fresh(fresh, nonce)
             && verifier.seal(&state.mark.seal).is_some()

@@ -54,3 +54,23 @@ fn a_late_answer_is_taken_if_the_nodes_have_not_changed() {
     let (first, client, _) = after(|change| change.lanes = Some(4));
     assert_eq!(taken(&first, &client), [true; 5]);
 }
+
+#[test]
+fn a_state_from_a_longer_log_that_was_lost_is_not_the_last_beside_a_proof_from_the_restored_one() {
+    let valley = Valley::new([0; 32], 4, 1).unwrap();
+    let last_of = |round, size: u64| {
+        let entry = Mark { round, nonces: NONCE, ..Mark::default() }.to_entry();
+        let leaves = vec![entry.leaf(); size as usize];
+        let seal = valley.seal(Head { round, size, root: merkle::root(&leaves) });
+        Receipt { entry, index: size - 1, path: leaves[1..].to_vec(), seal }
+    };
+    let (client, sensor, restored) = (SealCache::new(Arc::new(valley.roster.clone())), SensorId(0), 1 << 40);
+    let is_last = [9, restored + 9].map(|round| {
+        let state =
+            StateProof { sensor, state: SensorState::default(), path: Vec::new(), mark: last_of(round, 2) };
+        let fresh = Some(FreshProof { steps: Vec::new(), mark: last_of(restored + 1, 1) });
+        SensorLast { sensor, last: 0, receipt: None, state: Some(state), fresh }
+            .is_last(sensor, &NONCE, &client)
+    });
+    assert_eq!(is_last, [false, true]);
+}

@@ -93,6 +93,7 @@ impl Follower {
         {
             extract.entries.iter().for_each(|dated| seen.add(dated));
         }
+        assert!(!self.light.is_forked(), "a follower believes in a fork after {now:?}");
         seen.followed.bytes = self.light.bytes();
         let next = self.light.position().unwrap_or(0);
         let view = View { at: millis(now), next, complete_at: self.light.complete_at().map(millis) };

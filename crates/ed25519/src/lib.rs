@@ -16,8 +16,11 @@ mod lanes {
         std::iter::empty()
     }
 }
+mod total;
 
+use std::iter::zip;
 use std::ops::Neg;
+use std::ptr;
 use std::sync::OnceLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
@@ -25,6 +28,8 @@ use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use sha2::{Digest, Sha512};
+
+use crate::total::{Total, is_below_order};
 
 /// A public key. It is decompressed on first use and kept so, since that costs a third of a batched check.
 #[derive(Clone)]
@@ -78,28 +83,25 @@ impl Key {
 pub struct Claim<'a> {
     key: &'a Key,
     r: [u8; 32],
-    s: Scalar,
-    k: Scalar,
+    /// It is below the group's order.
+    s: [u8; 32],
+    /// R, the key and the message, whose hash is k.
+    hashed: Vec<u8>,
 }
 
 impl<'a> Claim<'a> {
     /// `None` if s is out of range.
     pub fn new(key: &'a Key, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
-        let (r, s) = (signature.first_chunk()?, signature.last_chunk()?);
-        let challenge =
-            Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message).finalize();
-        Some(Self {
-            key,
-            r: *r,
-            s: Scalar::from_canonical_bytes(*s).into_option()?,
-            k: Scalar::from_bytes_mod_order_wide(&challenge.into()),
-        })
+        let (r, s) = (*signature.first_chunk()?, *signature.last_chunk()?);
+        is_below_order(&s).then(|| Self { key, r, s, hashed: [&r, &key.bytes, message].concat() })
     }
 
     /// Whether the signature is valid.
     pub fn holds(&self) -> bool {
         let Some(key) = self.key.point() else { return false };
-        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-key, &self.s);
+        let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(&self.hashed).into());
+        let s = Scalar::from_bytes_mod_order(self.s);
+        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &-key, &s);
         CompressedEdwardsY(self.r).decompress().is_some_and(|claimed| (r - claimed).is_small_order())
     }
 }
@@ -118,19 +120,31 @@ pub struct Sum<'a> {
 pub struct Backend {
     /// What it runs on.
     pub name: &'static str,
-    /// Safe code, but for the CPU features that it names.
+    /// These are safe code, but for the CPU features that they name.
+    hashes: unsafe fn(&[&[u8]]) -> Vec<Hash>,
     has_small_order: unsafe fn(&Sum) -> bool,
 }
+
+type Hash = [u8; 64];
+
+const LIBRARY: Backend = Backend { name: "curve25519-dalek", hashes, has_small_order };
 
 impl Backend {
     /// Those that this CPU can run, quickest first. The last is `curve25519-dalek`, which runs anywhere.
     pub fn available() -> impl Iterator<Item = Self> {
-        lanes::available().chain([Self { name: "curve25519-dalek", has_small_order }])
+        lanes::available().chain([LIBRARY])
     }
 
     /// Whether every claim holds, by this backend alone.
     pub fn all_hold(self, claims: Vec<Claim>) -> bool {
-        self.has_small_order(&combine(claims))
+        self.has_small_order(&combine(self, &claims))
+    }
+
+    /// Each message's SHA-512.
+    #[allow(unsafe_code)]
+    pub fn hashes(self, messages: &[&[u8]]) -> Vec<Hash> {
+        // SAFETY: a backend that needs CPU features is made only once the CPU has been found to have them.
+        unsafe { (self.hashes)(messages) }
     }
 
     /// Whether all the encodings are points, and the sum has small order.
@@ -146,9 +160,8 @@ pub fn all_hold(claims: Vec<Claim>) -> bool {
     if claims.len() <= 1 {
         return claims.iter().all(Claim::holds);
     }
-    let sum = combine(claims);
     // Only the library may refuse a batch, so that a slip in our own arithmetic cannot.
-    lanes::available().next().is_some_and(|own| own.has_small_order(&sum)) || has_small_order(&sum)
+    lanes::available().take(1).chain([LIBRARY]).any(|it| it.has_small_order(&combine(it, &claims)))
 }
 
 /// Does now what the first batch under each of these keys would have to, which costs twice as much as its check.
@@ -167,28 +180,34 @@ pub fn prepare(keys: &[Key]) {
 ///
 /// The weights are hashed from the whole batch, so a forger cannot choose errors that cancel, and
 /// the check needs no randomness. Claims under one key share a term.
-fn combine(mut claims: Vec<Claim>) -> Sum {
-    claims.sort_by_key(|claim| &claim.key.bytes);
-    // `k` is itself a hash of R, the key and the message.
-    let transcript = Vec::from_iter(claims.iter().flat_map(|claim| [claim.k.to_bytes(), claim.s.to_bytes()]));
+fn combine<'a>(backend: Backend, claims: &[Claim<'a>]) -> Sum<'a> {
+    let hashes = backend.hashes(&Vec::from_iter(claims.iter().map(|claim| &claim.hashed[..])));
     let mut weights = vec![[0; 16]; claims.len()];
     let mut hasher = blake3::Hasher::new_derive_key("tidewatch/1/batch");
-    hasher.update(transcript.as_flattened()).finalize_xof().fill(weights.as_flattened_mut());
-    let mut weights = weights.into_iter().map(i128::from_le_bytes);
+    hasher.update(hashes.as_flattened());
+    hasher.update(Vec::from_iter(claims.iter().map(|claim| claim.s)).as_flattened());
+    hasher.finalize_xof().fill(weights.as_flattened_mut());
 
-    let (mut sum, mut base_weight) = (Sum::default(), Scalar::ZERO);
-    for run in claims.chunk_by(|a, b| a.key.bytes == b.key.bytes) {
-        let mut key_weight = Scalar::ZERO;
-        for (claim, weight) in run.iter().zip(&mut weights) {
-            let scalar = signed(weight, Scalar::from(weight.unsigned_abs()));
-            base_weight -= scalar * claim.s;
-            key_weight += scalar * claim.k;
+    // A roster's keys lie in the order in which vertices have their entries, so this finds long runs.
+    let mut terms = Vec::from_iter(zip(claims, zip(&hashes, &weights)));
+    terms.sort_by_key(|(claim, _)| ptr::from_ref(claim.key));
+    let (mut sum, mut base_weight) = (Sum::default(), Total::ZERO);
+    for run in terms.chunk_by(|(a, _), (b, _)| ptr::eq(a.key, b.key)) {
+        let mut key_weight = Total::ZERO;
+        for &(claim, (k, &weight)) in run {
+            let weight = i128::from_le_bytes(weight);
+            base_weight.add(weight, &claim.s);
+            key_weight.add(weight, k);
             sum.points.push((weight, claim.r));
         }
-        sum.keys.push((key_weight, run[0].key));
+        sum.keys.push((key_weight.reduce(), run[0].0.key));
     }
-    sum.keys.push((base_weight, &BASE));
+    sum.keys.push((-base_weight.reduce(), &BASE));
     sum
+}
+
+fn hashes(messages: &[&[u8]]) -> Vec<Hash> {
+    messages.iter().map(|message| Sha512::digest(message).into()).collect()
 }
 
 fn has_small_order(sum: &Sum) -> bool {

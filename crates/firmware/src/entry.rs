@@ -10,6 +10,7 @@ const SHORT: u8 = 0x80;
 /// The next says that each value has two bytes, and not one.
 const WIDE: u8 = 0x40;
 const MEASUREMENTS_MAX: usize = 16;
+const GAP_LENGTH_MAX: u64 = 1 << 20;
 const SIGNATURE_BYTES: usize = 64;
 
 /// The longest entry: a reading of 16 measurements.
@@ -75,8 +76,9 @@ impl Entry {
         Some(Unsigned(entry))
     }
 
-    pub(crate) fn gap(sensor: u32, number: u64) -> Unsigned {
-        Unsigned(Self::of(&[&[GAP], &sensor.to_le_bytes(), &number.to_le_bytes(), &number.to_le_bytes()]))
+    pub(crate) fn gap(sensor: u32, from: u64, to: u64) -> Unsigned {
+        let to = to.min(from + (GAP_LENGTH_MAX - 1));
+        Unsigned(Self::of(&[&[GAP], &sensor.to_le_bytes(), &from.to_le_bytes(), &to.to_le_bytes()]))
     }
 
     pub(crate) fn payload(&self) -> &[u8] {

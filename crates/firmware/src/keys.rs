@@ -12,8 +12,19 @@ use crate::Entry;
 
 const ENTRY_TAG: &[u8] = b"\x11tidewatch/1/entry";
 const ECHO_TAG: &[u8] = b"\x10tidewatch/1/echo";
+const PLACE_TAG: &[u8] = b"\x11tidewatch/2/place";
 const SEAL_TAG: &[u8] = b"\x10tidewatch/1/seal";
 const SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// The tag for the node at this place in the gauge's list. It names that place, modulo 16, and nodes keep each place's
+/// allowance apart. So a liar that passes another node's challenge off as its own gets a tag that takes nothing from the gauge.
+pub fn tag_for(keys: &impl Keys, node: u16, node_key: &[u8; 32], echo: [u8; 8]) -> Option<[u8; 8]> {
+    let place = (node % 16) as u8;
+    let bound = Sha256::new().chain_update(PLACE_TAG).chain_update([place]).chain_update(echo).finalize();
+    let mut tag = keys.tag(node_key, *bound.first_chunk()?)?;
+    tag[0] = place;
+    Some(tag)
+}
 
 /// A gauge's signatures. [`SoftwareKeys`] does all of it; a secure element or a simulator can take its place.
 pub trait Keys {

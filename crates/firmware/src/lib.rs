@@ -24,7 +24,7 @@ use core::time::Duration;
 
 pub use self::entry::{ENTRY_BYTES_MAX, Entry, Measurement};
 pub use self::gauge::Gauge;
-pub use self::keys::{Edition, KeyStore, Keys, Seal, SoftwareKeys, Valley, VoteKey, expand_key};
+pub use self::keys::{Edition, KeyStore, Keys, Seal, SoftwareKeys, Valley, VoteKey, expand_key, tag_for};
 pub use self::receipt::Verifier;
 
 /// The longest request.

@@ -86,10 +86,10 @@ impl<S: Spool> Queue<S> {
         is_astray
     }
 
-    /// Whether the log may lack this number though the oldest run has passed it. An entry that could not be read may have
+    /// Whether the log may lack a number that the oldest run has passed. An entry that could not be read may have
     /// been given up under a wrong number, and the log then waits for its true one. That takes a jump.
-    pub(crate) fn may_have_skipped(&self, number: u64) -> bool {
-        self.offset > 0 && number <= self.released()
+    pub(crate) fn may_have_skipped(&self) -> bool {
+        self.offset > 0
     }
 
     /// Whether the log's end was learned after the oldest entry was signed. If not, a copy's number may be taken too.

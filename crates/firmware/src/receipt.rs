@@ -86,6 +86,11 @@ impl Verifier {
         self.index
     }
 
+    /// The next proof must come whole.
+    pub(crate) fn forget(&mut self) {
+        self.index = None;
+    }
+
     /// The seal in `proof`, if that shows that a quorum has sealed a log that holds `entry`.
     pub fn verify<'a>(&mut self, keys: &impl Keys, entry: &Entry, proof: &'a [u8]) -> Option<Seal<'a>> {
         self.verify_leaf(keys, entry.bytes(), proof)

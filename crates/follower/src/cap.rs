@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
-use tidewatch_proof::{Receipt, Roster, SensorId};
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{LogTime, Receipt, Roster, SensorId, TimeProof};
 use tidewatch_rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION};
 
 use crate::export::{TIME_MS_MAX, gauge_name, timestamp};
@@ -24,6 +24,8 @@ const NAMED_MAX: usize = 16;
 const CIRCLES_MAX: usize = 64;
 /// Documents of rules from this version on have an expiry, a shape and a receipt among their parameters.
 const FULL_SINCE: u32 = 3;
+/// A reading is late if it was logged after one part in so many of its document's life.
+const LATE_PARTS: u64 = 10;
 /// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
 pub const INHERITED: u64 = u64::MAX;
 
@@ -67,6 +69,8 @@ pub struct Received {
     pub receipts: Vec<Receipt>,
     /// Whether a forwarder has.
     pub is_stripped: bool,
+    /// When the tipping reading was logged, if that was late.
+    pub logged: Option<TimeProof>,
     pub(crate) elements: Vec<Element>,
 }
 
@@ -74,6 +78,16 @@ pub struct Received {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("this is not a follower's CAP alert: {0}")]
 pub struct NotAnAlert(String);
+
+/// The parameter `receipt`.
+#[derive(Serialize, Deserialize)]
+struct Tipping {
+    #[serde(flatten)]
+    receipt: Receipt,
+    /// That of the mark which dates a late reading.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mark: Option<Receipt>,
+}
 
 // CAP fixes the order of elements, and these fields are in that order.
 #[derive(Serialize)]
@@ -161,14 +175,21 @@ impl Draft {
         self.origin.map(|(_, from)| from).filter(|from| *from != INHERITED)
     }
 
-    /// Its document, with the receipts of its evidence.
+    /// Its document, with the receipts of its evidence. Unless the tipping reading [is known to be timely](may_be_late), it needs
+    /// that of the `mark` which dates it.
     ///
     /// # Panics
     /// If its rule is not among `rules`.
-    pub fn message(&self, roster: &Roster, rules: &Rules, receipts: &[Receipt]) -> Message {
+    pub fn message(
+        &self,
+        roster: &Roster,
+        rules: &Rules,
+        receipts: &[Receipt],
+        mark: Option<&Receipt>,
+    ) -> Message {
         let rule = rules.rules.iter().find(|rule| rule.name == self.rule).expect("the caller has its rule");
         let summary = format!("{}. {}", headline(rule, !self.clears.is_empty()), self.description);
-        let xml = write(roster, rules, rule, self, receipts);
+        let xml = write(roster, rules, rule, self, receipts, mark);
         Message { identifier: identifier(roster, rule, self.at, self.clears.is_empty()), summary, xml }
     }
 }
@@ -189,11 +210,13 @@ impl Received {
             let pair = elements.windows(2).find(|pair| pair[0].name == "valueName" && pair[0].text == name);
             pair.map(|pair| &*pair[1].text).ok_or_else(|| format!("it has no parameter `{name}`"))
         };
-        let receipts: Vec<Receipt> = match (text("derefUri"), parameter("receipt")) {
-            (Some(encoded), _) => serde_json::from_slice(&STANDARD.decode(encoded)?)?,
-            (None, Ok(json)) => vec![serde_json::from_str(json)?],
-            (None, Err(_)) => Vec::new(),
+        let tipping: Option<Tipping> = parameter("receipt").ok().map(serde_json::from_str).transpose()?;
+        let receipts: Vec<Receipt> = match text("derefUri") {
+            Some(encoded) => serde_json::from_slice(&STANDARD.decode(encoded)?)?,
+            None => tipping.iter().map(|it| it.receipt.clone()).collect(),
         };
+        let logged =
+            tipping.and_then(|it| Some(TimeProof { receipt: it.receipt, mark: it.mark?, later: None }));
         let clears = text("references").unwrap_or_default().split_whitespace().map(referred_to);
         let claim = Draft {
             rule: parameter("rule")?.into(),
@@ -212,7 +235,7 @@ impl Received {
             },
         };
         let is_stripped = text("derefUri").is_none();
-        Ok(Self { claim, receipts, is_stripped, elements })
+        Ok(Self { claim, receipts, is_stripped, logged, elements })
     }
 }
 
@@ -233,7 +256,14 @@ fn millis(cap_time: &str) -> Option<u64> {
     Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
-fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &[Receipt]) -> String {
+fn write(
+    roster: &Roster,
+    rules: &Rules,
+    rule: &Rule,
+    draft: &Draft,
+    receipts: &[Receipt],
+    mark: Option<&Receipt>,
+) -> String {
     let (at, network, cleared) = (draft.at, hex::encode(roster.params().network), !draft.clears.is_empty());
     let reference = |at: &Moment| {
         format!("{},{},{}", rules.sender, identifier(roster, rule, *at, true), cap_time(at.time_ms))
@@ -244,9 +274,12 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, draft: &Draft, receipts: &
         vec![("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
+    let logged_ms = mark.and_then(|it| it.entry.mark()?.time.unix_ms()).filter(|ms| is_late(rule, at, *ms));
+    let tipping =
+        |receipt: &Receipt| Tipping { receipt: receipt.clone(), mark: logged_ms.and(mark).cloned() };
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
-    parameters.extend(receipts.first().filter(|_| is_full).map(|tipping| ("receipt", json(tipping))));
-    let expires = cap_time(at.time_ms.saturating_add(life_ms(rule, at.index, receipts)));
+    parameters.extend(receipts.first().filter(|_| is_full).map(|it| ("receipt", json(tipping(it)))));
+    let expires = cap_time(logged_ms.unwrap_or(at.time_ms).saturating_add(life_ms(rule, at.index, receipts)));
     let receipts = json(receipts);
     let info = Info {
         response_type: cleared.then_some("AllClear"),
@@ -315,6 +348,16 @@ impl<'a> Info<'a> {
             area,
         }
     }
+}
+
+/// Whether a document's life counts from when its reading was logged, and not from its date. The gauge's clock may be far behind.
+fn is_late(rule: &Rule, at: Moment, logged_ms: u64) -> bool {
+    logged_ms.saturating_sub(at.time_ms) > rule.expires_after_ms as u64 / LATE_PARTS
+}
+
+/// Whether it can have been, if it was logged by this log time. An earlier era's seconds may have been any.
+pub fn may_be_late(rule: &Rule, at: Moment, logged_by: LogTime) -> bool {
+    logged_by.era() > 0 || logged_by.unix_ms().is_none_or(|ms| is_late(rule, at, ms))
 }
 
 /// An alert of silence bears the date of the last reading before it, and must outlast that silence.

@@ -149,7 +149,7 @@ impl<'a> Logged<'a> {
 
     /// Its rows, each followed by `more`. A gap is one row of kind `gap`, whose value is the first number that it covers.
     pub fn write_csv(&self, rows: &mut csv::Writer<Vec<u8>>, more: &[Option<String>]) -> io::Result<()> {
-        let (index, sensor, number) = (self.index, self.entry.sensor(), self.number());
+        let (index, sensor, number) = (&self.index.to_string(), self.entry.sensor(), self.number());
         let gauge = &as_cell(self.gauge());
         match &self.payload {
             Payload::Gap(gap) => {

@@ -6,12 +6,13 @@ mod world;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use tidewatch_follower::cap::{Draft, INHERITED, Received};
+use tidewatch_follower::cap::{self, Draft, INHERITED, Received};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
 use tidewatch_proof::{
-    Entry, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
+    Entry, Extract, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
 };
+use tidewatch_rules::dating::Stretch;
 use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, VERSION, Watch};
 
 use self::world::{Clock, Logger, Truth};
@@ -85,7 +86,8 @@ impl Log {
     fn xml(&self, alert: &Alert) -> String {
         let draft = Draft::new(&VALLEY.roster, self.watch.rule(), alert.clone());
         let receipts = Vec::from_iter(draft.evidence.iter().map(|index| self.receipt(*index)));
-        draft.message(&VALLEY.roster, &self.rules, &receipts).xml
+        let mark = (draft.at.index..).map(|index| self.receipt(index)).find(|it| it.entry.is_mark());
+        draft.message(&VALLEY.roster, &self.rules, &receipts, mark.as_ref()).xml
     }
 
     /// `None` if it is false.
@@ -111,7 +113,7 @@ impl Log {
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
             let alert = Alert { gauge: None, at, clears, gauges, evidence: vec![at.index], from: None };
             let draft = Draft { origin, ..Draft::new(&VALLEY.roster, self.watch.rule(), alert) };
-            self.verdict(&draft.message(&VALLEY.roster, &self.rules, &[self.receipt(at.index)]).xml)
+            self.verdict(&draft.message(&VALLEY.roster, &self.rules, &[self.receipt(at.index)], None).xml)
         })
     }
 }
@@ -132,7 +134,7 @@ fn a_document_that_names_no_first_index_is_as_it_was_released() {
         draft.at.index = index as u64;
         draft.origin = None;
         assert_eq!(
-            draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts).xml,
+            draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts, None).xml,
             xml
         );
     }
@@ -272,11 +274,22 @@ fn a_document_has_an_expiry_and_the_shape_of_its_gauges_or_of_its_rule() {
         let file = format!("sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 1\n{keys}");
         let rules = Rules::from_toml(&file, &roster).unwrap();
         let alert = Alert { gauge: gauge.map(SensorId), ..log.documents[0].clone() };
-        let xml = Draft::new(&roster, &rules.rules[0], alert).message(&roster, &rules, &[log.receipt(0)]).xml;
+        let xml =
+            Draft::new(&roster, &rules.rules[0], alert).message(&roster, &rules, &[log.receipt(0)], None).xml;
         let xml = String::from_iter(xml.lines().map(str::trim));
         assert!(xml.contains(&format!("</areaDesc>{shape}</area>")), "{xml}");
         assert!(xml.contains("</certainty><expires>2027-01-18T08:00:00-00:00</expires><headline>"), "{xml}");
     }
+}
+
+#[test]
+fn a_node_cannot_hasten_an_all_clear_by_opening_an_extract_with_an_old_time() {
+    let mut log = Log::new(LEVEL).read(0, &[(0, 4.0)]);
+    let low = Log::new(LEVEL).read(0, &[(1, 1.0)]).entries[0].payloads().next();
+    log.append(LogTime::from_bits(START_SECONDS + 60), low.as_ref());
+    let extract = Extract { from: 5, time_before: LogTime::from_bits(START_SECONDS), entries: Vec::new() };
+    assert!(Stretch::all_in(extract).iter().all(|stretch| stretch.run(&mut log.watch, 0).is_empty()));
+    assert!(log.watch.is_pending(3));
 }
 
 fn expiry(xml: &str) -> &str {
@@ -293,10 +306,11 @@ fn an_alert_of_a_long_silence_has_not_expired_when_it_is_raised() {
 }
 
 #[test]
-#[should_panic(expected = "it has expired")]
-fn known_issue_an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised() {
+fn an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised() {
     let log = Log::new(LEVEL).read(1, &[(7 * 24 * 60, 1.0)]).read(0, &[(0, 4.0)]);
-    assert!(expiry(&log.xml(&log.documents[0])) > "2027-01-22T08", "it has expired");
+    let xml = log.xml(&log.documents[0]);
+    assert_eq!((expiry(&xml), log.verdict(&xml)), ("2027-01-25T08:00:05", Some(Whole)));
+    assert_eq!(log.verdict(&xml.replace("<expires>2027", "<expires>2028")), None);
 }
 
 /// A log with one round of a gauge's readings, a minute apart.
@@ -344,4 +358,12 @@ fn each_flood_in_a_pack_has_the_documents_that_it_would_have_unpacked() {
         }
         assert_eq!(packed.verdict(&documents[0].replace("-0.1", "-0.2")), None);
     }
+}
+
+#[test]
+fn after_the_clocks_are_set_back_the_present_does_not_show_that_a_reading_was_timely() {
+    let rule = toml::from_str("name = 'r'\nkind = 'level'\nabove = 1").unwrap();
+    let at = Moment::from_bits(7, 1_800_000_000_000);
+    let may_be_late = |era| cap::may_be_late(&rule, at, LogTime::new(era, 1_800_000_000).unwrap());
+    assert_eq!([0, 1].map(may_be_late), [false, true]);
 }

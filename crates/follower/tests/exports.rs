@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewatch_follower::export::{Format, Logged};
-use tidewatch_proof::{Entry, Gap, Payload, Reading, SensorId, Valley};
+use tidewatch_proof::{Entry, Gap, Pack, Payload, Reading, SensorId, Valley};
 
 const NOW_MS: u64 = 1_800_000_000_000;
 
@@ -102,4 +102,17 @@ fn senml_passes_no_reading_from_a_clock_that_was_never_set_off_as_one_from_now()
             json!(["tidewatch:gauge-0:misdated:", null, time])
         );
     }
+}
+
+#[test]
+fn the_places_in_a_pack_rise_in_csv_both_as_text_and_as_numbers() {
+    let (valley, mut out) = (Valley::new([1; 32], 4, 1).unwrap(), Vec::new());
+    let Payload::Reading(first) = reading(0, NOW_MS, "level=1") else { unreachable!() };
+    let rows = Vec::from_iter((1..=21).map(|number| Reading { number, ..first.clone() }));
+    let pack = valley.sensors[0].sign(&[0; 32], &Pack::of_first(&rows).unwrap()).unwrap();
+    Logged::all(&valley.roster, 7, &pack).for_each(|it| Format::Csv.write(&mut out, &it).unwrap());
+    let places =
+        Vec::from_iter(str::from_utf8(&out).unwrap().lines().filter_map(|row| row.split(',').next()));
+    assert_eq!([places[0], places[9], places[19]], ["7.01", "7.10", "7.20"]);
+    assert!(places.is_sorted_by(|a, b| a < b && a.parse::<f64>().unwrap() < b.parse().unwrap()));
 }

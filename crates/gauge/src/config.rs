@@ -20,6 +20,7 @@ struct File {
     declaration: Option<PathBuf>,
     #[serde(deserialize_with = "broker")]
     mqtt: Option<Broker>,
+    pack: bool,
     gauge: BTreeMap<Spanned<String>, Settings>,
 }
 
@@ -59,6 +60,7 @@ impl File {
     fn complete(&self, name: &str, gauge: &mut Settings, folder: &Path) -> Result<(), &'static str> {
         gauge.spool = gauge.spool.take().or_else(|| Some(self.spools.as_ref()?.join(name)));
         gauge.mqtt = gauge.mqtt.take().or_else(|| self.mqtt.clone());
+        gauge.pack |= self.pack;
         if gauge.declaration.is_none() && gauge.columns.is_none() {
             gauge.declaration.clone_from(&self.declaration);
         }
@@ -99,6 +101,7 @@ mod tests {
         let Config(gauges) = Config::load(&path, None).unwrap();
         assert_eq!(gauges["ford"].spool.as_deref(), Some(Path::new("/var/lib/tidewatch-gauge/ford")));
         assert_eq!(gauges.values().find_map(|gauge| gauge.declaration().err()), None);
+        assert!(gauges.values().all(|gauge| gauge.pack));
     }
 
     #[test]

@@ -83,7 +83,7 @@ pub struct Gauge {
     client: Client,
     reader: Reader,
     in_flight: FuturesOrdered<BoxFuture<'static, Vec<Outcome>>>,
-    /// The spool asks it how to sign. Its times count from `started`.
+    /// A spool that packs asks it how to sign. Its times count from `started`.
     pacer: Arc<Mutex<Pacer>>,
     started: Instant,
     /// What has come of it, and is not settled yet.
@@ -110,10 +110,8 @@ impl Gauge {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
-        let mut spool = open_spool(folder, network, sensor)?;
+        let spool = open_spool(folder, network, sensor)?;
         let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
-        let shared = pacer.clone();
-        spool.signing = Box::new(move |rows| shared.lock().signing(started.elapsed(), rows));
         Ok(Self {
             client: reader.client(),
             reader,
@@ -132,6 +130,14 @@ impl Gauge {
             pacer,
             started,
         })
+    }
+
+    /// Has it sign what has waited as packs. That drains a backlog about ten times sooner, but is off by default: a pack's
+    /// readings share an index, so a program that drops repeats by an integer index would lose them. Turn it on once every
+    /// reader of the log knows of packs. See `journal/packs.md`.
+    pub fn pack_backlogs(&self) {
+        let (pacer, started) = (self.pacer.clone(), self.started);
+        self.spool.lock().signing = Box::new(move |rows| pacer.lock().signing(started.elapsed(), rows));
     }
 
     /// A name for this gauge that no other has, in this valley or another.

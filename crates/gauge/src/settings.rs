@@ -56,6 +56,9 @@ pub struct Settings {
     /// The topic to take them from
     #[arg(long, requires = "mqtt", group = "source")]
     pub(crate) topic: Option<String>,
+    /// Sign a backlog as packs, which drain about ten times sooner. All programs that read the log must know of packs
+    #[arg(long)]
+    pub pack: bool,
 }
 
 impl Settings {

@@ -1,6 +1,6 @@
 // All that is wrong with the equipment, in words, the gravest first.
 
-import { $, count, make, plural, some, write } from "./words.js";
+import { $, count, make, nodeName, plural, some, write } from "./words.js";
 
 const ALL_WELL = ["", "The equipment works", "This says nothing of floods, which the river's view shows."];
 let shown = "";
@@ -22,7 +22,7 @@ export function showConcerns(view) {
 
 function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }) {
   const listed = (tone, names, noun, what) => names.length > 0 && [tone, `${plural(names.length, noun)} ${what}`, some(names)];
-  const nodesThatAre = (state) => nodes.filter((node) => node.state === state).map((node) => `node ${node.id}`);
+  const nodesThatAre = (state) => nodes.filter((node) => node.state === state).map((node) => `node ${nodeName(node)}`);
   const gaugesThatAre = (state) => gauges.filter((gauge) => gauge.state === state).map((gauge) => gauge.name);
   return [
     isStale && ["bad", "This view is not current", "The river may be higher than it is shown."],
@@ -32,6 +32,6 @@ function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }
     disk.damaged_pieces > 0 && ["bad", "This node's log is damaged", `${count(disk.damaged_pieces)} of its pieces must be fetched again.`],
     listed(margin > 0 ? "warn" : "bad", nodesThatAre("silent"), "node", "silent"),
     listed("", gaugesThatAre("revoked"), "gauge", "with a revoked key"),
-    listed("", nodes.filter((node) => !node.isFounder).map((node) => `node ${node.id}`), "node", "new since the first roster"),
+    listed("", nodes.filter((node) => !node.isFounder).map((node) => `node ${nodeName(node)}`), "node", "new since the first roster"),
   ];
 }

@@ -120,7 +120,7 @@ function reveal(gauge) {
 
 function begin(roster) {
   const unknown = { state: "unheard", level: null, warning: null, excess: -Number.MAX_VALUE };
-  view.nodes = roster.nodes.map(([url, km, isFounder], id) => ({ id, url, km, isFounder }));
+  view.nodes = roster.nodes.map(([url, km, isFounder, name], id) => ({ id, name, url, km, isFounder }));
   view.gauges = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
   parts = [
     () => showAlerts(view, reveal),

@@ -1,7 +1,7 @@
 // What must be read at a glance: the banner, the header, and the nodes' three figures.
 
 import { colour, easel, line, scale } from "./canvas.js";
-import { $, ago, count, duration, write } from "./words.js";
+import { $, ago, count, duration, nodeName, write } from "./words.js";
 
 /** The promise on the 99th percentile. */
 const WAIT_MS_MAX = 3000;
@@ -39,7 +39,8 @@ export function summary(view) {
   return () => {
     const { status } = view;
     write("#valley", status.valley);
-    write("#viewpoint", `as node ${status.node ?? "-"} sees it · up ${duration(status.uptime_ms)} · version ${status.version}`);
+    const node = nodeName({ id: status.node, name: status.name });
+    write("#viewpoint", `as node ${node} sees it · up ${duration(status.uptime_ms)} · version ${status.version}`);
     showLog(view);
     showMargin(view);
     showWaits(view);

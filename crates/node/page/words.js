@@ -4,6 +4,7 @@ export const $ = (selector) => document.querySelector(selector);
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const metres = (level) => (level === null ? "no level" : `${level.toFixed(2)} m`);
+export const nodeName = ({ id, name }) => `${id ?? "-"}${name ? ` (${name})` : ""}`;
 
 export function duration(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;

@@ -11,22 +11,24 @@ use std::thread;
 use tidewatch_proof::Entry;
 use tidewatch_protocol::Verdict;
 
-use crate::bridge::Bell;
-
-/// A thread is given no fewer entries than this. Smaller batches cost more for each, and are over in 2 ms.
-pub(crate) const PART_ENTRIES_MIN: usize = 512;
+/// A smaller batch than this is over in 2 ms, and is not worth handing to a thread.
+pub(crate) const BATCH_ENTRIES_MIN: usize = 512;
+/// A batch is not cut into smaller parts than this, since they cost more for each entry.
+const PART_ENTRIES_MIN: usize = 1024;
 /// So many check more than the protocol's thread can order.
-const THREADS_MAX: usize = 8;
+pub(crate) const THREADS_MAX: usize = 8;
 
 static CHECKERS: LazyLock<Checkers> = LazyLock::new(Checkers::start);
 
 struct Checkers {
-    /// It holds only vertices that the engine holds too, which bounds it. Parts of any others are skipped.
+    /// It holds only one group of requests, and vertices and offers that the engine holds too, which bounds it.
+    /// Parts of any others are skipped.
     parts: Sender<(Arc<Job>, Range<usize>)>,
     threads: usize,
 }
 
 type Check = Box<dyn Fn(&[Entry]) -> bool + Send + Sync>;
+type Ring = Box<dyn Fn() + Send + Sync>;
 
 struct Job {
     entries: Vec<Entry>,
@@ -35,16 +37,16 @@ struct Job {
     unchecked: AtomicUsize,
     has_failed: AtomicBool,
     verdict: Weak<OnceLock<bool>>,
-    bell: Arc<Bell>,
+    ring: Ring,
 }
 
-/// Has `check` judge the entries part by part, and rings the bell once the verdict is in.
-pub(crate) fn begin(entries: Vec<Entry>, check: Check, bell: Arc<Bell>) -> Verdict {
+/// Has `check` judge the entries on up to so many threads, and rings once the verdict is in.
+pub(crate) fn begin(entries: Vec<Entry>, threads: usize, check: Check, ring: Ring) -> Verdict {
     let (verdict, count) = (Verdict::default(), entries.len());
     let (unchecked, has_failed) = (count.into(), false.into());
     let job =
-        Arc::new(Job { entries, check, unchecked, has_failed, verdict: Arc::downgrade(&verdict), bell });
-    let parts = (count / PART_ENTRIES_MIN).min(CHECKERS.threads).max(1);
+        Arc::new(Job { entries, check, unchecked, has_failed, verdict: Arc::downgrade(&verdict), ring });
+    let parts = (count / PART_ENTRIES_MIN).min(threads).min(CHECKERS.threads).max(1);
     for part in (0..parts).map(|at| at * count / parts..(at + 1) * count / parts) {
         if CHECKERS.parts.send((job.clone(), part.clone())).is_err() {
             job.run(part);
@@ -79,7 +81,7 @@ impl Job {
         }
         if self.unchecked.fetch_sub(entries.len(), SeqCst) == entries.len() {
             verdict.get_or_init(|| !self.has_failed.load(SeqCst));
-            self.bell.ring();
+            (self.ring)();
         }
     }
 }
@@ -90,6 +92,7 @@ mod tests {
     use tidewatch_proof::{Gap, Payload, SensorId};
 
     use super::*;
+    use crate::bridge::Bell;
 
     /// The verdict on so many entries when one number is false, and how many were looked at.
     fn judge(count: u64, forged: u64) -> (bool, usize) {
@@ -100,14 +103,15 @@ mod tests {
             counter.fetch_add(entries.len(), SeqCst);
             entries.iter().all(|entry| entry.number() != forged)
         };
-        let verdict = begin((1..=count).map(gap).collect(), Box::new(check), bell.clone());
+        let (entries, rung) = ((1..=count).map(gap).collect(), bell.clone());
+        let verdict = begin(entries, THREADS_MAX, Box::new(check), Box::new(move || rung.ring()));
         poll(&mut [PollFd::new(&*bell, PollFlags::IN)], None).unwrap();
         (*verdict.get().expect("the bell rang before the verdict"), seen.load(SeqCst))
     }
 
     #[test]
     fn each_entry_is_checked_once_and_a_forgery_in_any_part_fails_the_whole() {
-        for count in [1, 512, 1023, 1025, 4099] {
+        for count in [1, 512, 2047, 2049, 4099] {
             assert_eq!(judge(count, 0), (true, count as usize));
             for forged in [1, count.div_ceil(2), count / 2 + 1, count] {
                 assert!(!judge(count, forged).0, "number {forged} of {count}");

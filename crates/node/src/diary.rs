@@ -88,7 +88,8 @@ impl Diary {
         let (condition, sentence) = place.condition(&status);
         let unchanged = self.written == Some(condition);
         let every = if condition == Condition::CatchingUp { PROGRESS_EVERY } else { REMINDER_EVERY };
-        if unchanged && (condition == Condition::Healthy || now < self.written_at + every) {
+        let is_sound = status.outsized_author.is_none();
+        if unchanged && (condition == Condition::Healthy && is_sound || now < self.written_at + every) {
             return;
         }
         (self.written, self.written_at) = (Some(condition), now);
@@ -97,6 +98,7 @@ impl Diary {
             Condition::JournalsLost => error!("{sentence}"),
             Condition::Stale | Condition::DiskStuck => warn!("{sentence}"),
             Condition::Asking | Condition::Rejoining if unchanged => warn!("{sentence}"),
+            _ if !is_sound => warn!("{sentence}"),
             _ => info!("{sentence}"),
         }
     }

@@ -39,6 +39,11 @@ pub enum Error {
         "the roster has no node with this key: check that `roster` and `secret` belong to one valley. A node that is yet to join needs `udp` in its config"
     )]
     NotInRoster,
+    /// The first roster has a revoked sensor. No signature covers that, so nodes could differ on it.
+    #[error(
+        "the roster's file says that sensor {0} is revoked, but no signed change does, so other nodes may take its readings. Delete its `status` line, and use `tidewatch roster revoke`"
+    )]
+    RevokedByHand(tidewatch_proof::SensorId),
     /// An address cannot be listened on.
     #[error(
         "cannot listen on {address}: {cause}. Free that address, or set `{key}` in the config to another"

@@ -98,11 +98,17 @@ impl Keys for SharedKeys {
     }
 
     fn begin_check(&self, entries: Vec<Entry>) -> Verdict {
-        if entries.len() < checkers::PART_ENTRIES_MIN {
+        if entries.len() < checkers::BATCH_ENTRIES_MIN {
             return Arc::new(self.check_entries(&entries).into());
         }
+        let (keys, bell) = (self.keys.clone(), self.bell.clone());
+        let check = Box::new(move |part: &[Entry]| check_anew(&keys, part));
+        checkers::begin(entries, checkers::THREADS_MAX, check, Box::new(move || bell.ring()))
+    }
+
+    fn check_ahead(&self, entries: Vec<Entry>) -> Verdict {
         let keys = self.keys.clone();
-        checkers::begin(entries, Box::new(move |part| check_anew(&keys, part)), self.bell.clone())
+        checkers::begin(entries, 1, Box::new(move |part| check_anew(&keys, part)), Box::new(|| {}))
     }
 }
 

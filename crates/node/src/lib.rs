@@ -23,6 +23,7 @@ mod layout;
 mod node;
 mod paths;
 mod place;
+mod pressure;
 mod proofs;
 mod release;
 mod strangers;

@@ -1,11 +1,14 @@
 //! How datagrams come and go.
+//!
+//! Each is sent by itself. Segmentation offload (GSO) is cheaper, but the host's queues and filters then drop a whole run of
+//! shards together, and parity helps only against losses that are apart.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmsg};
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustix::net::sockopt;
 use tidewatch_proof::{Directory, NodeId};
 use tidewatch_protocol::Time;
@@ -13,13 +16,10 @@ use tidewatch_protocol::Time;
 /// Longer datagrams are cut to this, and then fail their link tag. It is a little more than the
 /// protocol sends, so that a transport built on [`Udp`] has room for a header.
 const DATAGRAM_BYTES_MAX: usize = 1280;
-/// Datagrams moved by one system call.
+/// Datagrams read by one system call.
 const BATCH: usize = 32;
-/// Datagrams that wait for a flush. Among so many, those for one peer can be found and sent together.
+/// Datagrams that wait for a flush.
 const QUEUE_MAX: usize = 256;
-/// So many datagrams of one size for one peer go through the kernel as one, at a fifth of the cost. A shorter run may
-/// be a message and its copy, or all of a small vertex, which a queue must not drop together.
-const RUN_MIN: usize = 16;
 /// Batches taken in before the protocol gets a turn, so that a flood cannot starve its timers.
 const BATCHES_MAX: usize = 32;
 /// Asked of the kernel, which cuts it to `net.core.rmem_max`: input piles up during a long step.
@@ -88,9 +88,6 @@ impl Udp {
 
     /// Returns whether every datagram had a route.
     fn send_queue(&mut self) -> bool {
-        if self.queue.len() >= RUN_MIN {
-            self.send_runs();
-        }
         let mut were_routed = true;
         for (to, range) in &self.queue {
             match self.socket.send_to(&self.queued_bytes[range.clone()], to) {
@@ -102,25 +99,6 @@ impl Udp {
             }
         }
         were_routed
-    }
-
-    /// Has the kernel cut long runs into their datagrams (GSO). The rest stay in their order, and so does a run that
-    /// the kernel or the device refuses.
-    fn send_runs(&mut self) {
-        let kind = |(to, range): &(SocketAddr, Range<usize>)| (*to, range.len());
-        self.queue.sort_by_key(kind);
-        let runs = self.queue.chunk_by_mut(|a, b| kind(a) == kind(b)).flat_map(|run| run.chunks_mut(BATCH));
-        for run in runs.filter(|run| run.len() >= RUN_MIN) {
-            let slices =
-                Vec::from_iter(run.iter().map(|(_, range)| IoSlice::new(&self.queued_bytes[range.clone()])));
-            let (to, bytes) = (SockaddrStorage::from(run[0].0), run[0].1.len() as u16);
-            let cut = [ControlMessage::UdpGsoSegments(&bytes)];
-            if sendmsg(self.socket.as_raw_fd(), &slices, &cut, MsgFlags::empty(), Some(&to)).is_ok() {
-                run.iter_mut().for_each(|(_, range)| *range = 0..0);
-            }
-        }
-        self.queue.retain(|(_, range)| !range.is_empty());
-        self.queue.sort_unstable_by_key(|(_, range)| range.start);
     }
 
     /// Returns how many datagrams there were.
@@ -217,6 +195,20 @@ mod tests {
         sent.sort();
         received.sort();
         assert_eq!(received, sent);
+    }
+
+    /// With GRO, a socket gets what the host's queues and filters see.
+    #[test]
+    fn the_host_sees_each_datagram_of_a_run_apart() {
+        use nix::sys::socket::{setsockopt, sockopt::UdpGroSegment};
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        // A kernel that lacks the option never joins datagrams for a socket.
+        _ = setsockopt(&receiver, UdpGroSegment, &true);
+        receiver.set_read_timeout(Some(Time::from_secs(60))).unwrap();
+        let mut sender = Udp::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        (0..32).for_each(|_| sender.send(Time::ZERO, NodeId(0), receiver.local_addr().unwrap(), &[0; 1000]));
+        sender.flush(Time::ZERO);
+        assert_eq!(receiver.recv(&mut [0; 2000]).unwrap(), 1000);
     }
 
     #[test]

@@ -62,7 +62,7 @@ pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
 pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
-pub use tagger::Tagger;
+pub use tagger::{Addressee, Tagger};
 pub use unsealed::Unsealed;
 pub use update::{Cursor, Extract, Rows, States, Update};
 pub use valley::Valley;

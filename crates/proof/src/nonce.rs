@@ -111,9 +111,10 @@ impl FreshProof {
         self
     }
 
-    /// Whether a sealed head takes in the mark, and so all that was saved before the nonce was drawn.
+    /// Whether a sealed head takes in the mark, and so all that was saved before the nonce was drawn. Its size alone
+    /// would not do, since a log that was lost can be longer than the restored one.
     pub fn is_covered_by(&self, head: &Head) -> bool {
-        head.size > self.mark.index
+        head.size > self.mark.index && head.round >= self.mark.entry.number()
     }
 }
 

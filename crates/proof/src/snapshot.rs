@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{self, Frontier};
-use crate::{Entry, Error, Hash, LogState, Result, Roster, Seal, SensorId, SensorState};
+use crate::{Entry, Error, Hash, LogState, Result, Roster, Seal, SensorId, SensorState, Transition};
 
 /// Proof that the sealed log begins with some tree, which need not end where a seal does.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,20 @@ impl Prefix {
     /// Checks the proof and the seal.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
         self.verify_path()?;
-        self.seal.verify(roster)
+        self.verify_seal(roster)
+    }
+
+    /// Checks the seal alone.
+    ///
+    /// A restore ends the epoch where an archive's tree does, and so cuts off the later seal that the archive has kept.
+    /// That still vouches for a tree from before the closing's order and mark. Retired keys gain nothing by this, since
+    /// they could as well seal such a tree in an earlier round.
+    pub fn verify_seal(&self, roster: &Roster) -> Result<()> {
+        let precedes = |end: &Transition| self.tree.size() < end.closing.mark.index;
+        match self.seal.verify(roster) {
+            Err(Error::PastClosing(epoch)) if roster.transition(epoch).is_some_and(precedes) => Ok(()),
+            verdict => verdict,
+        }
     }
 
     /// Checks the proof alone, for a caller that checks the seal itself.

@@ -168,6 +168,28 @@ fn retired_keys_cannot_carry_an_epoch_on_past_its_end() {
 }
 
 #[test]
+fn a_seal_that_a_restore_cut_off_vouches_only_for_what_precedes_the_order() {
+    let mut story = Story::new();
+    story.save(0, &secret(0));
+    let mut lost = Story::new();
+    let seal = [0, 1, 1, 1].map(|id| lost.save(id, &secret(0)).seal)[3].clone();
+    story.enact(|_| ());
+    let leaves = Vec::from_iter(lost.log.iter().map(Entry::leaf));
+    let subtree = |it: std::ops::Range<u64>| Some(merkle::root(&leaves[it.start as usize..it.end as usize]));
+    let verdict = |size: usize, seal: Seal| {
+        let mut tree = merkle::Frontier::default();
+        leaves[..size].iter().for_each(|leaf| tree.push(*leaf));
+        let proof = merkle::consistency_proof(tree.size(), 4, subtree).unwrap_or_default();
+        Prefix { tree, proof, seal }.verify(story.roster())
+    };
+    assert_eq!(verdict(1, seal.clone()), Ok(()));
+    for size in 2..=4 {
+        assert_eq!(verdict(size, seal.clone()), Err(Error::PastClosing(1)));
+    }
+    assert_eq!(verdict(1, Seal { head: Head { round: 99, ..seal.head }, ..seal }), Err(Error::ForgedSeal));
+}
+
+#[test]
 fn an_order_needs_enough_holders_its_purpose_and_its_epoch() {
     let mut story = Story::new();
     let roster = story.first.clone();

@@ -28,6 +28,10 @@ pub trait Keys: Send + Sync {
     fn begin_check(&self, entries: Vec<Entry>) -> Verdict {
         Arc::new(self.check_entries(&entries).into())
     }
+    /// Begins a check that nothing waits for. If its verdict is not in when it is needed, the caller checks again.
+    fn check_ahead(&self, entries: Vec<Entry>) -> Verdict {
+        self.begin_check(entries)
+    }
 }
 
 /// BLS votes and Ed25519 headers and entries, under the keys of a roster.

@@ -1,13 +1,14 @@
 //! Signatures that a script or a fuzzer can make for anyone: one is valid if its first byte is zero.
 
 use tidewatch_proof::{Entry, NodeId, NodeSignature, Signers, VoteSignature};
-use tidewatch_protocol::Keys;
+use tidewatch_protocol::{Keys, Verdict};
 
 use crate::PARAMS;
 
 pub(crate) const VOTE: VoteSignature = VoteSignature([0; 48]);
 
-pub(crate) struct Credulous;
+/// The keys of every node in the puppet's valley.
+pub struct Credulous;
 
 impl Keys for Credulous {
     fn sign_vote(&self, _: &[u8]) -> VoteSignature {
@@ -34,5 +35,10 @@ impl Keys for Credulous {
         let is_known =
             |entry: &Entry| entry.sensor().index() < PARAMS.sensors || entry.order_body().is_some();
         entries.iter().all(|entry| is_known(entry) && entry.signature()[0] == 0)
+    }
+
+    /// The slowest host there can be. The simulator's is the quickest.
+    fn check_ahead(&self, _: Vec<Entry>) -> Verdict {
+        Verdict::default()
     }
 }

@@ -18,6 +18,7 @@ use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup,
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, encode_piece, piece};
+pub use self::keys::Credulous;
 pub use self::peers::{
     author, certificate, head, marked, probe, reading, shards, shards_in, slot, ticket, timeout_vote,
 };

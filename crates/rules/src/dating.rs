@@ -115,6 +115,10 @@ impl Stretch {
         from: u64,
         mut look: impl FnMut(&Watch, Record<'_>),
     ) -> Vec<Alert> {
+        // A light follower with no cursor learns the time before its start from any earlier mark that its node chooses.
+        if self.entries.is_empty() && self.time < watch.time() {
+            return Vec::new();
+        }
         let mut alerts = watch.pass(self.time);
         for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
             if !watch.rule().watches(entry.sensor()) {

@@ -332,6 +332,10 @@ impl Watch {
         news
     }
 
+    pub(crate) fn time(&self) -> LogTime {
+        self.known.time
+    }
+
     pub(crate) fn gauge(&self, sensor: SensorId) -> Option<&Gauge> {
         self.gauges.get(&sensor)
     }

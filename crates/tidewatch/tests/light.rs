@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidewatch_client::api::{Page, Updated};
+use tidewatch_client::api::{Page, UpdateQuery, Updated};
 use tidewatch_client::{Event, FollowOptions, Light, Reply, Verifier, Want};
 use tidewatch_node::light_answers;
 use tidewatch_proof::{
@@ -276,4 +276,94 @@ fn a_correct_node_that_is_a_round_behind_is_left_for_lagging_and_not_for_lying()
     let left = events.find(|event| matches!(event, Event::Left { .. }));
     let why = "it lags behind what other nodes have sealed".into();
     assert_eq!(left, Some(Event::Left { node: NodeId(0), why }));
+}
+
+/// Has a follower draw three nonces, and read what it wants.
+fn run(follower: &mut Light, world: &mut World, now: &mut Duration) {
+    let (mut random, round) = (StdRng::seed_from_u64(now.as_secs()), world.mark.round);
+    while world.mark.round < round + 3 && !follower.is_forked() {
+        *now = follower.deadline().max(*now);
+        for ask in follower.poll(*now, &mut random).0 {
+            *now += Duration::from_millis(10);
+            follower.hear(*now, &ask, Ok(world.answer(&ask.want)), &AnySeal);
+        }
+    }
+}
+
+#[test]
+fn no_proof_from_another_log_completes_a_view_whatever_the_length_of_that_log() {
+    let valley = Valley::new([1; 32], 4, SENSORS + 1).unwrap();
+    // The last gauge never reports. A valley that is restored from an archive goes on in a new epoch, and one from backups does not.
+    for (gauge, leap) in [0, SENSORS as u32].into_iter().flat_map(|gauge| [(gauge, 0), (gauge, 1 << 40)]) {
+        for rounds in 0..12 {
+            let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
+            let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
+            let mut follower = Light::new(&[SensorId(gauge)].into(), vec![NodeId(0)], options);
+            let mut now = Duration::ZERO;
+            (0..5).for_each(|_| lost.round([0; 32]));
+            run(&mut follower, &mut lost, &mut now);
+            assert!(follower.complete_at().is_some());
+
+            // The same readings make the logs equally long after equally many rounds.
+            restored.round([0; 32]);
+            restored.mark.round += leap;
+            (0..rounds).for_each(|_| restored.round([1; 32]));
+            run(&mut follower, &mut restored, &mut now);
+            assert_eq!(
+                (follower.is_forked(), follower.complete_at()),
+                (true, None),
+                "{gauge} {leap} {rounds}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_proof_that_a_liar_holds_back_until_the_follower_has_passed_it_shows_no_fork() {
+    let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
+    let (mut world, mut now) = (World::new(&valley, 0), Duration::ZERO);
+    let mut follower =
+        Light::new(&[SensorId(0)].into(), vec![NodeId(0), NodeId(1)], FollowOptions::default());
+    let mut late = Vec::new();
+    for seed in 100..110 {
+        now = follower.deadline().max(now) + Duration::from_secs(3);
+        let asks = follower.poll(now, &mut StdRng::seed_from_u64(seed)).0;
+        late.extend(asks.into_iter().map(|ask| (world.answer(&ask.want), ask)));
+        run(&mut follower, &mut world, &mut now);
+        for (reply, ask) in &late {
+            follower.hear(now, ask, Ok(reply.clone()), &AnySeal);
+        }
+    }
+    assert!(!follower.is_forked() && follower.complete_at().is_some());
+}
+
+/// Rounds repeat, as after backups. The liar has each nonce sealed by the restored valley, and shows more of the lost log first.
+#[test]
+#[should_panic(expected = "fresh on a lost log")]
+fn known_issue_a_liar_that_kept_a_lost_log_keeps_no_follower_fresh_where_rounds_repeat() {
+    let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
+    let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
+    let mut follower = Light::new(&[SensorId(0)].into(), vec![NodeId(0)], FollowOptions::default());
+    let (mut now, mut random, mut proofs) = (Duration::ZERO, StdRng::seed_from_u64(99), Vec::new());
+    (0..100).for_each(|_| lost.round([0; 32]));
+    run(&mut follower, &mut lost, &mut now);
+    let restored_at = now;
+    while now < restored_at + Duration::from_secs(20) {
+        now = follower.deadline().max(now);
+        for ask in follower.poll(now, &mut random).0 {
+            now += Duration::from_millis(100);
+            if let Want::Update(UpdateQuery { nonce: Some(nonce), .. }) = ask.want {
+                restored.round(nonce.0);
+                let mark = restored.store.reader().receipt(restored.log.len() as u64 - 1).unwrap();
+                proofs.push((ask, FreshProof { steps: Vec::new(), mark }));
+                continue;
+            }
+            lost.round([0; 32]);
+            follower.hear(now, &ask, Ok(lost.answer(&ask.want)), &AnySeal);
+            for (ask, proof) in proofs.drain(..) {
+                follower.hear(now, &ask, Ok(Reply::Update(Updated::Proof(proof.into()))), &AnySeal);
+            }
+        }
+    }
+    assert!(follower.complete_at() <= Some(restored_at), "fresh on a lost log");
 }

@@ -5,7 +5,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 
 from .client import Client, NumberTaken
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
-from .errors import Invalid
+from .errors import Forked, Invalid
 from .gauges import Gauge
 from .history import History
 from .light import View
@@ -15,6 +15,7 @@ from .roster import Roster, Sensor
 __all__ = [
     "Client",
     "Entry",
+    "Forked",
     "Gap",
     "Gauge",
     "History",

@@ -40,6 +40,7 @@ class Edition:
         self.threshold: int = authority["threshold"]
         self.holder_keys = [self._possessed(it["key"], it["possession"]) for it in authority["holder"]]
         self.sensor_keys = [bytes.fromhex(sensor["key"]) for sensor in sensors]
+        self.sensor_names: list[str] = [sensor["name"] for sensor in sensors]
         self.revoked = {number for number, it in enumerate(sensors) if it.get("status", "active") != "active"}
 
         self._node_keys = [bytes.fromhex(node[field]) for node in nodes for field in ("key", "vote_key")]

@@ -2,12 +2,19 @@
 
 import re
 import struct
-from collections.abc import Iterator
-from contextlib import contextmanager
+
+_MALFORMED = ArithmeticError, LookupError, RecursionError, TypeError, ValueError, struct.error
 
 
 class Invalid(ValueError):
     """An entry, roster or proof is malformed or false."""
+
+
+class Forked(Invalid):
+    """The valley's log is not the one that was being read, as after a restore that lost entries."""
+
+    def __init__(self, size: int) -> None:
+        super().__init__(f"the log has forked: its first {size} entries are not those that were seen sealed")
 
 
 def without_seeds(text: str) -> str:
@@ -20,12 +27,19 @@ def require(condition: object, otherwise: str) -> None:
         raise Invalid(otherwise)
 
 
-@contextmanager
-def decoding(what: str) -> Iterator[None]:
-    """Turns whatever goes wrong with a stranger's data into `Invalid`."""
-    try:
-        yield
-    except Invalid:
-        raise
-    except (ArithmeticError, LookupError, RecursionError, TypeError, ValueError, struct.error) as error:
-        raise Invalid(f"malformed {what}: {type(error).__name__}: {without_seeds(str(error))}") from None
+class decoding:  # noqa: N801
+    """Turns whatever goes wrong with a stranger's data into `Invalid`.
+
+    It is entered four times for each entry of a history, and a `contextmanager` is slower.
+    """
+
+    def __init__(self, what: str) -> None:
+        self._what = what
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        if error is not None and isinstance(error, _MALFORMED) and not isinstance(error, Invalid):
+            why = f"{type(error).__name__}: {without_seeds(str(error))}"
+            raise Invalid(f"malformed {self._what}: {why}") from None

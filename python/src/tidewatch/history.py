@@ -1,12 +1,11 @@
 """One sensor's readings in a span, with proof that none is left out."""
 
-import hashlib
-import struct
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
+from .chains import State, time_bits
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
 from .errors import decoding, require
 from .proofs import Receipt, Seal, StateProof
@@ -103,20 +102,20 @@ class Search:
             start = self._start(LogTime(era, max(span.since_ms - _AHEAD_MS - _PERIOD_MS, 0) // 1000))
             start = max(start, reached, key=_index)
             last = LogTime(era, span.logged_by_ms // 1000)
-            end = self._state("after", f"time={_bits(last)}") if last < now else None
-            end = end if end and _bits(end.mark.entry.time) > _bits(last) else self.newest
+            end = self._state("after", f"time={time_bits(last)}") if last < now else None
+            end = end if end and time_bits(end.mark.entry.time) > time_bits(last) else self.newest
             if _index(start) < _index(end):
                 yield from self._between(sensor, start, end, span)
                 reached = end
 
     def _start(self, time: LogTime) -> StateProof | None:
         """A state that was sealed before the period after `time` ended."""
-        if not (dating := self._state("before", f"time={_bits(time)}")):
+        if not (dating := self._state("before", f"time={time_bits(time)}")):
             return None
         mark = dating.mark.entry
         start = self._state("before", f"round={mark.dated}")
         is_early = not start or start.mark.entry.round <= mark.dated
-        require(is_early and _bits(mark.time) <= _bits(time), "the history begins too late")
+        require(is_early and time_bits(mark.time) <= time_bits(time), "the history begins too late")
         return start
 
     def _state(self, side: str, point: str) -> StateProof | None:
@@ -132,21 +131,19 @@ class Search:
     def _between(
         self, sensor: int, start: StateProof | None, end: StateProof, span: Span
     ) -> Iterator[tuple[int, Entry]]:
-        last, chain = (start.last, start.chain) if start else (0, bytes(32))
-        for is_unmarked, index, entry in self._pages(sensor, _index(start), _index(end)):
+        state, indices = start.state if start else State(), range(_index(start), _index(end))
+        for is_unmarked, index, entry in self._pages(sensor, indices.start, indices.stop):
             payload = entry.payload
-            follows = payload.first - 1 <= last < payload.last <= end.last
+            follows = payload.first - 1 <= state.last < payload.last <= end.last
             require(follows and payload.sensor == sensor, "an entry is left out, or out of order")
-            last = payload.last
             if is_unmarked:
                 require(not start and not entry.logged, "an entry is kept out of its chain")
                 self._check_unmarked(index, entry, span)
+                state = state._replace(last=payload.last)
             else:
-                with decoding("entry"):
-                    place = struct.pack("<QQ", index, _bits(entry.logged))
-                chain = hashlib.sha256(b"\x03" + chain + place + bytes(payload)).digest()
+                state = state.after(sensor, indices, index, entry)
             yield index, entry
-        require((last, chain) == (end.last, end.chain), "the entries do not lead to the sealed state")
+        require(state == end.state, "the entries do not lead to the sealed state")
 
     def _check_unmarked(self, index: int, entry: Entry, span: Span) -> None:
         """An entry that is older than the log's first mark is in no chain."""
@@ -174,10 +171,6 @@ class Search:
 
 def _index(state: StateProof | None) -> int:
     return state.mark.index if state else 0
-
-
-def _bits(time: LogTime | None) -> int:
-    return time.era << 48 | time.seconds if time else 0
 
 
 def _unix_ms(time: datetime | None) -> int:

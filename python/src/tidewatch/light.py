@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 
 from .entry import Entry
 from .errors import Invalid, require
+from .held import Held
 from .marks import Mark
 from .proofs import FreshnessProof
 from .updates import Cursor, Update, parse_answer
@@ -46,6 +47,7 @@ class LightFollower:
     def __init__(self, client: Client, sensors: list[int], start: int) -> None:
         self._client, self._sensors, self._next = client, sensors, start
         self._cursor: Cursor | None = None
+        self._held = Held(client._roster)
         self._patience, self._bytes = client._patience, 0
 
     def views(self) -> Iterator[View]:
@@ -70,11 +72,12 @@ class LightFollower:
         answer = self._ask(self._cursor, nonce=nonce.hex(), limit=128 + 4 * len(self._sensors))
         if isinstance(answer, FreshnessProof):
             answer.verify(self._client._roster, nonce)
+            self._held.check_nonce(answer.mark.index)
             return drawn, answer.mark.index + 1, []
         if not (self._cursor and answer.states):
             raise Invalid("its entries have no proof")
         answer.require_nonce(nonce)
-        return drawn, 0, self._move(*self._cursor.after(answer, self._next))
+        return drawn, 0, self._move(answer, *self._cursor.after(answer, self._next))
 
     def _step(self) -> list[tuple[int, Entry]]:
         """Reads from one node up to a proof that is of use. The time for that doubles when it runs out."""
@@ -98,12 +101,15 @@ class LightFollower:
                 self._patience = max(self._client._patience, 3 * (time.monotonic() - began))
                 # A liar could make true steps just too slowly to ever arrive.
                 self._client._order.rotate(-1 if self._cursor else 0)
-                return self._move(cursor, entries)
+                return self._move(update, cursor, entries)
         self._patience *= 2
         raise Invalid("it is too slow to prove its entries")
 
-    def _move(self, cursor: Cursor, entries: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:
+    def _move(
+        self, update: Update, cursor: Cursor, entries: list[tuple[int, Entry]]
+    ) -> list[tuple[int, Entry]]:
         self._cursor, self._next = cursor, cursor.next
+        self._held.seal = update.seal
         return entries
 
     def _unmarked(self) -> Iterator[View]:
@@ -129,5 +135,6 @@ class LightFollower:
             raise Invalid("it lags behind what is sealed")
         seal = answer.seal if isinstance(answer, Update) else answer.mark.seal
         client._learn_changes(node, seal)
+        self._held.check_roster()
         seal.verify(client._roster)
         return answer

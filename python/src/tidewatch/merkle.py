@@ -15,8 +15,10 @@ def leaf_hash(entry: SupportsBytes) -> bytes:
     return hashlib.sha256(b"\x00" + bytes(entry)).digest()
 
 
-def range_root(start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size: int) -> bytes:
-    """The root to which a range proof ties these leaves."""
+def range_root(
+    start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size: int, prefix: int | None = None
+) -> bytes:
+    """The root to which a range proof ties these leaves, or that of a prefix which ends among them."""
     end, unused = start + len(leaves), list(reversed(proof))
     require(0 <= start < end <= size, "the index is past the end of the sealed log")
 
@@ -34,7 +36,7 @@ def range_root(start: int, leaves: Sequence[bytes], proof: Sequence[bytes], size
             right, left = walk(middle, high), sibling()
         else:
             left, right = walk(low, middle), walk(middle, high)
-        return hashlib.sha256(b"\x01" + left + right).digest()
+        return left if prefix and prefix <= middle else hashlib.sha256(b"\x01" + left + right).digest()
 
     root = walk(0, size)
     require(not unused, "the proof is too long")

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar, cast
 
+from .chains import State
 from .editions import epoch_of
 from .entry import Entry, LogTime
 from .errors import decoding, require
@@ -170,14 +171,17 @@ class StateProof:
                 MarkReceipt.from_json(json["mark"]),
             )
 
+    @property
+    def state(self) -> State:
+        return State(self.last, self.index, self.chain, self.payload_chain)
+
     def verify(self, roster: Roster, *, is_past: bool = False) -> None:
         missing = _STATE_TREE_HEIGHT - len(self.path)
         require(self.sensor < 2**_STATE_TREE_HEIGHT and missing >= 0, "the tree has no such place")
         require(
             is_past or self.mark.index == self.mark.seal.size - 1, "the mark is not the last under its seal"
         )
-        state = struct.pack("<QQ", self.last, self.index) + self.chain + self.payload_chain
-        node = state_root({self.sensor: state}, self.path + (_ZEROS,) * missing)
+        node = state_root({self.sensor: bytes(self.state)}, self.path + (_ZEROS,) * missing)
         require(node == self.mark.entry.state, "the mark does not hold this state")
         self.mark.verify(roster)
 

@@ -72,9 +72,15 @@ class Roster:
         self.hash = edition.hash
         self.urls, self.likely_ips = edition.urls, edition.likely_ips
         self.quorum, self.pace_ms = edition.quorum, edition.pace_ms
-        self.sensor_keys = edition.sensor_keys
+        self.sensor_keys, self.sensor_names = edition.sensor_keys, edition.sensor_names
         self.revoked = edition.revoked
         self.epoch = edition.epoch
+
+    def sensor_id(self, sensor: int | str) -> int:
+        """The id of the sensor that has this id or name."""
+        ids = range(len(self.sensor_names))
+        require(sensor in ids or sensor in self.sensor_names, "the roster has no such sensor")
+        return self.sensor_names.index(sensor) if isinstance(sensor, str) else sensor
 
     def message(self, payload: Payload) -> bytes:
         """What a sensor signs."""
@@ -98,6 +104,11 @@ class Roster:
             fits = seal.size < closing.seal.size if seal.round < closing.entry.round else is_same
             require(fits, "the seal contradicts the end of its epoch")
         return self._editions[epoch - 1]
+
+    def cuts_off(self, seal: Seal) -> bool:
+        """Whether the seal's epoch has ended with a shorter log."""
+        epoch = epoch_of(seal.round)
+        return epoch <= len(self._closings) and self._closings[epoch - 1].seal.size < seal.size
 
     def refuse_outdated(self, seal: Seal) -> None:
         """Raises `Invalid` for a seal that retired keys could forge. Only a kept receipt may rest on one."""

@@ -2,13 +2,12 @@
 
 from __future__ import annotations
 
-import hashlib
-import struct
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple, Self, TypeVar
 
+from .chains import PLACE, STATE, State
 from .entry import Entry, LogTime
 from .errors import Invalid, decoding, require
 from .marks import Mark, leaf_from_hex
@@ -19,8 +18,6 @@ T = TypeVar("T")
 
 _STEP_S_MAX = 60
 _ZEROS = bytes(32)
-_PLACE = struct.Struct("<QQ")
-_STATE = struct.Struct("<QQ32s32s")
 
 
 class _Source:
@@ -57,15 +54,8 @@ class _Source:
         return self.many(lambda: (b"", self.take()) if self.number(1) else (self.take(), b""))
 
 
-class _State(NamedTuple):
-    last: int = 0
-    at: int = 0
-    chain: bytes = _ZEROS
-    payload_chain: bytes = _ZEROS
-
-
 class _States(NamedTuple):
-    whole: tuple[_State, ...]
+    whole: tuple[State, ...]
     unchained: tuple[int, ...]
     siblings: tuple[bytes, ...]
 
@@ -93,7 +83,7 @@ def parse_answer(data: bytes) -> Update | FreshnessProof | None:
     it = _Source(data)
 
     def states() -> _States:
-        whole = it.many(lambda: _State(*_STATE.unpack(it.take(_STATE.size))))
+        whole = it.many(lambda: State(*STATE.unpack(it.take(STATE.size))))
         return _States(whole, it.many(it.number), it.many(lambda: it.maybe(it.take) or _ZEROS))
 
     match it.number(1):
@@ -115,11 +105,11 @@ class Cursor:
     next: int
     peaks: Peaks
     time: LogTime | None
-    states: dict[int, _State]
+    states: dict[int, State]
 
     @classmethod
     def open(cls, sensors: Iterable[int], opening: Update) -> Self:
-        cursor = cls(0, {}, None, dict.fromkeys(sorted(sensors), _State()))._moved_by(opening)
+        cursor = cls(0, {}, None, dict.fromkeys(sorted(sensors), State()))._moved_by(opening)
         if opening.marks[-1][1].previous is not None:  # All chains begin at the log's first mark.
             whole = opening.states.whole if opening.states else ()
             cursor.states.update(zip(list(cursor.states), whole, strict=False))
@@ -135,13 +125,11 @@ class Cursor:
         for (sensor, state), rows in zip(self.states.items(), update.rows, strict=False):
             for row in _rows(rows):
                 with decoding("row"):
-                    (index, bits), payload = _PLACE.unpack_from(row), row[_PLACE.size :]
+                    (index, bits), payload = PLACE.unpack_from(row), row[PLACE.size :]
                 entry = Entry.from_hex((payload + bytes(64)).hex())
-                fits = entry.payload.sensor == sensor and max(self.next, state.at + 1) <= index < cursor.next
-                require(fits, "a row is out of place")
-                chains = (b"\x03" + state.chain + row, b"\x02" + state.payload_chain + payload)
-                state = _State(entry.payload.last, index, *(hashlib.sha256(it).digest() for it in chains))
-                entries.append((index, replace(entry, logged=LogTime.from_bits(bits))))
+                entry = replace(entry, logged=LogTime.from_bits(bits))
+                state = state.after(sensor, range(self.next, cursor.next), index, entry)
+                entries.append((index, entry))
             cursor.states[sensor] = state
         if update.states:
             cursor._prove(update)
@@ -160,7 +148,7 @@ class Cursor:
         unchained = [sensor for sensor, state in self.states.items() if state.at == 0]
         for sensor, last in zip(unchained, lasts, strict=False):
             self.states[sensor] = self.states[sensor]._replace(last=last)
-        root = state_root({sensor: _STATE.pack(*state) for sensor, state in self.states.items()}, siblings)
+        root = state_root({sensor: bytes(state) for sensor, state in self.states.items()}, siblings)
         require(root == update.marks[-1][1].state, "the entries do not lead to the sealed states")
 
 

@@ -4,6 +4,7 @@
 //! of an hour ago at the usual pace. So the follower also has nonces sealed. Once it has read as far as a nonce's
 //! mark, its view is complete **as of the moment at which it drew that nonce**. Only its own clocks are involved.
 
+mod held;
 mod light;
 mod paging;
 mod prover;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId};
 use tokio::time::{Instant, timeout};
 
+use self::held::Held;
 pub use self::light::{Ask, Light, Reply, Want};
 pub use self::view::Stale;
 use self::view::{Standing, View};
@@ -94,8 +96,18 @@ impl Follower {
     #[must_use]
     pub fn resuming(mut self, held: Option<Head>, cursor: Option<Cursor>) -> Self {
         match &mut self.feed {
-            Feed::Whole(whole) => whole.held = held,
+            Feed::Whole(whole) => whole.held = Held::resumed(held),
             Feed::Light(light) => light.resume(held, cursor),
+        }
+        self
+    }
+
+    /// Takes word that the sealed log has this size, and so reads that far without waiting for a proof.
+    #[must_use]
+    pub fn knowing_size(mut self, size: u64) -> Self {
+        match &mut self.feed {
+            Feed::Whole(whole) => whole.know_size(size),
+            Feed::Light(light) => light.know_size(size),
         }
         self
     }
@@ -104,7 +116,7 @@ impl Follower {
     ///
     /// After a fork every node may have forgotten the first log. Then only its readers can tell.
     pub fn held(&self) -> Option<Head> {
-        self.feed.look(|it| it.held)
+        self.feed.look(|it| it.held.head())
     }
 
     /// A light follower's place. Without it, the next must begin at an earlier mark.
@@ -130,7 +142,7 @@ impl Follower {
 
     /// For how much longer the entries reported so far may be taken for the whole log, or why they may not.
     pub fn fresh_for(&mut self) -> Result<Duration, Stale> {
-        self.feed.look(|it| self.view.fresh_for(it, self.reader.roster().params().nodes))
+        self.feed.look(|it| self.view.fresh_for(it, &self.reader.roster()))
     }
 
     /// The latest moment at which this round is proved not to have been sealed.

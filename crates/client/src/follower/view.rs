@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use tidewatch_proof::{Head, NodeId};
+use tidewatch_proof::{NodeId, Roster};
 use tokio::time::Instant;
 
 use super::Event;
+use super::held::Held;
 use crate::HttpError;
 use crate::freshness::{PERIODS, Proofs};
 
@@ -40,7 +41,7 @@ pub enum Stale {
     /// Every node answers, and slowly.
     #[error("this follower's own link is slow: entries or answers are arriving, but too late")]
     SlowLink,
-    /// Two seals contradict each other, which takes more faults than the valley can bear. Nothing more is passed on.
+    /// Two seals contradict each other, which takes a restore, or more faults than the valley can bear. Nothing more is passed on.
     #[error("the log has forked: its first {0} entries are not those that this follower saw sealed")]
     Forked(u64),
 }
@@ -50,9 +51,7 @@ pub(super) struct Standing<'a> {
     pub(super) next: Option<u64>,
     /// The largest size under any seal seen.
     pub(super) sealed_size: u64,
-    /// A head that the log must pass through, and whether the log has contradicted it.
-    pub(super) held: Option<Head>,
-    pub(super) is_forked: bool,
+    pub(super) held: &'a Held,
     /// Whether its own link is slow.
     pub(super) is_slow: bool,
     pub(super) proofs: &'a Proofs,
@@ -70,21 +69,30 @@ pub(super) struct View {
     clocks: (SystemTime, Instant),
     woke: Option<Instant>,
     told: Option<Result<(), Stale>>,
+    is_forked: bool,
 }
 
 impl View {
     pub(super) fn new(stale_after: Duration) -> Self {
         let started = Instant::now();
-        Self { stale_after, started, clocks: (SystemTime::now(), started), woke: None, told: None }
+        Self {
+            stale_after,
+            started,
+            clocks: (SystemTime::now(), started),
+            woke: None,
+            told: None,
+            is_forked: false,
+        }
     }
 
-    pub(super) fn fresh_for(&mut self, it: &Standing, nodes: usize) -> Result<Duration, Stale> {
+    pub(super) fn fresh_for(&mut self, it: &Standing, roster: &Roster) -> Result<Duration, Stale> {
         // The monotonic clock stands still while the machine is suspended, and the wall clock does not.
         let (wall, monotonic) = std::mem::replace(&mut self.clocks, (SystemTime::now(), Instant::now()));
         if self.clocks.0 > wall + (self.clocks.1 - monotonic) + self.stale_after / PERIODS {
             self.woke = Some(self.clocks.1);
         }
-        if let Some(held) = it.held.filter(|_| it.is_forked) {
+        self.is_forked |= it.held.is_contradicted(it.proofs) || it.held.is_cut_off(roster);
+        if let Some(held) = it.held.head().filter(|_| self.is_forked) {
             return Err(Stale::Forked(held.size));
         }
         let next = it.next.unwrap_or(0);
@@ -92,7 +100,7 @@ impl View {
         match it.proofs.proved_at() {
             Some(at) if (self.started + at).elapsed() < self.stale_after => {}
             None if it.failures.0.is_empty() => return Err(or_link(Stale::Unreachable)),
-            _ => return Err(or_link(it.failures.trouble(nodes))),
+            _ => return Err(or_link(it.failures.trouble(roster.params().nodes))),
         }
         if next > it.sealed_size {
             return Err(Stale::PastEnd(next));

@@ -11,6 +11,7 @@ use tidewatch_proof::{Head, NodeId, Round};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
+use super::held::Held;
 use super::paging::{Paging, pause_after};
 use super::prover::{self, Report};
 use super::view::Standing;
@@ -44,9 +45,8 @@ pub(super) struct Whole {
     proved_at: Option<Instant>,
     /// The largest size under any seal seen.
     sealed_size: u64,
-    /// A sealed head that covers all entries so far, and whether the log has contradicted it.
-    pub(super) held: Option<Head>,
-    is_forked: bool,
+    /// It covers all entries so far.
+    pub(super) held: Held,
     lagged_at: Option<Instant>,
     ticks: Interval,
     started: Instant,
@@ -92,20 +92,25 @@ impl Whole {
             newest: None,
             proved_at: None,
             sealed_size: 0,
-            held: None,
-            is_forked: false,
+            held: Held::default(),
             lagged_at: None,
             ticks,
             started,
         }
     }
 
+    pub(super) fn know_size(&mut self, size: u64) {
+        self.newest = Some(Head { round: 0, size, root: [0; _] });
+        self.sealed_size = size;
+        self.ask(Duration::ZERO);
+    }
+
     pub(super) fn look<T>(&self, look: impl FnOnce(&Standing) -> T) -> T {
-        let (report, &Self { next, sealed_size, held, is_forked, .. }) = (self.reports.borrow(), self);
+        let (report, &Self { next, sealed_size, ref held, .. }) = (self.reports.borrow(), self);
         let (proofs, failures, is_slow) = (&report.freshness.proofs, &report.failures, self.paging.is_slow());
         // A proof may have come since the last step.
         let sealed_size = report.newest.map_or(0, |head| head.size).max(sealed_size);
-        look(&Standing { next, sealed_size, held, is_forked, is_slow, proofs, failures })
+        look(&Standing { next, sealed_size, held, is_slow, proofs, failures })
     }
 
     /// Waits for anything to happen. Nothing is lost if the wait is cancelled.
@@ -135,7 +140,6 @@ impl Whole {
             return Some(self.leave("it sent entries that do not verify".into()));
         };
         if !self.hold(&page) {
-            self.is_forked = true;
             self.source.pages = stream::pending().boxed();
             return None;
         }
@@ -161,13 +165,15 @@ impl Whole {
     /// Returns whether a verified page agrees with the head that is held. Once the log has passed that, the page's is held.
     fn hold(&mut self, page: &Page) -> bool {
         let end = page.from + page.entries.len() as u64;
-        if page.entries.is_empty() || self.held.is_some_and(|held| end < held.size) {
+        if self.held.is_cut_off(&self.reader.roster()) {
+            return false;
+        }
+        if page.entries.is_empty() || self.held.head().is_some_and(|held| end < held.size) {
             return true;
         }
-        let agrees =
-            self.held.is_none_or(|held| page.root_at(held.size).is_none_or(|root| root == held.root));
+        let agrees = self.held.compare(page);
         if agrees {
-            self.held = Some(page.seal.head);
+            self.held.advance(self.started.elapsed(), page.seal.head);
         }
         agrees
     }
@@ -203,6 +209,7 @@ impl Whole {
         }
         // Left to choose where the log ends, a liar would pass old readings off as new.
         self.next = self.next.or(Some(newest.size));
+        self.held.begin(self.started.elapsed(), newest);
         if self.source.request == Request::None {
             self.ask(Duration::ZERO);
         }

@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewatch_proof::{
-    Evidence, History, Point, Receipt, SensorId, SpanClock, StateProof, Stretch, TimeSpan,
+    Evidence, History, Point, Receipt, SensorId, SpanClock, StateProof, Stretch, TimeSpan, epoch_of,
 };
 
 use self::fill::Filler;
 pub use self::plan::plan_stretches;
 use crate::api::{PastState, Side, path};
-use crate::reader::{Needs, PATIENCE, unproven};
+use crate::reader::{NONCE_PATIENCE, Needs, PATIENCE, unproven};
 use crate::{ReadError, Reader, Verifier};
 
 /// A liar can name states that lie far apart. So several nodes are asked before more numbers than this are read.
@@ -86,10 +86,17 @@ impl Reader {
     /// A nonce waits for a round. So the log is read meanwhile, and what has come since is added.
     async fn gather(&self, sensors: &[SensorId], span: TimeSpan, keep: Keep) -> Result<Answered, ReadError> {
         let filler = &Filler::new(self, span, keep);
-        let known = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
-        let known = known.buffered(SENSORS_AT_ONCE).try_collect::<(Vec<History>, Vec<Receipt>)>();
-        let ((mut histories, marks), newest) =
-            tokio::try_join!(known, async { Ok(self.newest_mark().await) })?;
+        let known = || {
+            let each = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
+            each.buffered(SENSORS_AT_ONCE).try_collect::<(Vec<History>, Vec<Receipt>)>()
+        };
+        let epoch = self.roster().params().epoch;
+        let (first, newest) = tokio::join!(known(), self.newest_mark());
+        // The proof's roster may rule out a lost log that this was read from. A new log gets its first mark from the nonce.
+        let holds =
+            |it: &Receipt| self.roster().params().epoch == epoch || self.seals.seal(&it.seal).is_some();
+        let stands = first.as_ref().is_ok_and(|(all, _)| all.iter().flat_map(History::receipts).all(holds));
+        let (mut histories, marks) = if stands || newest.is_err() { first? } else { known().await? };
         let is_current = newest.is_ok();
         let as_of = newest.or_else(|why| marks.into_iter().max_by_key(|mark| mark.index).ok_or(why))?;
         for history in histories.iter_mut().filter(|it| it.check_reach(&span, &as_of).is_err()) {
@@ -102,6 +109,17 @@ impl Reader {
         }
         let changes = self.roster().transitions().cloned().collect();
         Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
+    }
+
+    /// The receipt of a mark that follows all that was saved before this call. The roster has then reached its epoch.
+    async fn newest_mark(&self) -> Result<Receipt, ReadError> {
+        let nonce = rand::random();
+        let ask = |node| async move {
+            let mark = self.prove(node, nonce).await?.mark;
+            let is_reached = epoch_of(mark.entry.number()) <= self.roster().params().epoch;
+            is_reached.then_some(mark).ok_or_else(unproven)
+        };
+        Ok(self.survey(Needs::Any(NONCE_PATIENCE), ask).await?.swap_remove(0))
     }
 
     /// A sensor's history as far as one node's log goes, and the mark at which that ends.

@@ -15,17 +15,13 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::spacing::Spacing;
 use super::{Http, lock};
 use crate::api::{BATCH_ENTRIES_MAX, Outcome, Submitted};
 use crate::{Answers, Request};
 
 /// The requests to one node that may be unanswered. More would only wait at the node, and fewer for the round trip.
 const UNANSWERED_MAX: usize = 4;
-
-/// After a request for so many sensors that still had room, the next waits this long for more. That takes a thousand readings a
-/// second for one node, which would otherwise spend more time on the requests than on their readings.
-const CROWD_SENSORS_MIN: usize = 8;
-const GATHERING: Duration = Duration::from_millis(8);
 
 /// What submissions must have in common to share a request: the node, the wait, and whether they are copies.
 type Kind = (NodeId, Duration, bool);
@@ -34,7 +30,8 @@ type Kind = (NodeId, Duration, bool);
 #[derive(Default)]
 pub(super) struct Batches {
     queues: Mutex<HashMap<Kind, Queue>>,
-    gathering_until: Mutex<HashMap<NodeId, Instant>>,
+    /// For each node, and for its copies.
+    spacings: Mutex<HashMap<(NodeId, bool), Spacing>>,
 }
 
 #[derive(Default)]
@@ -96,23 +93,31 @@ impl Http {
         result
     }
 
+    fn with_spacing<T>(&self, (to, _, are_copies): Kind, change: impl FnOnce(&mut Spacing) -> T) -> T {
+        change(lock(&self.batches.spacings).entry((to, are_copies)).or_default())
+    }
+
     async fn send_batch(self, mut sender: Sender) {
         let kind @ (to, wait, _) = sender.kind;
-        let gathering = lock(&self.batches.gathering_until).remove(&to);
+        let gathering = self.with_spacing(kind, |spacing| spacing.next_at);
         if let Some(until) = gathering.filter(|&until| until > Instant::now()) {
             sleep_until(until).await;
         }
         let mut batch = self.with_queue(kind, Queue::take_batch);
-        if batch.starts.len() >= CROWD_SENSORS_MIN && batch.entries.len() < BATCH_ENTRIES_MAX / 2 {
-            lock(&self.batches.gathering_until).insert(to, Instant::now() + GATHERING);
-        }
         sender.sensors = Some(batch.starts.clone());
         if batch.entries.is_empty() {
             return;
         }
+        let (sent_at, first) = (Instant::now(), batch.entries[0].sensor());
+        self.with_spacing(kind, |spacing| {
+            spacing.sent(first, batch.starts.len(), batch.entries.len(), sent_at)
+        });
         let mut lines = self.post_entries(to, batch.entries.clone(), wait, batch.age);
         // After so long a silence, the next request takes a new connection.
         let first = timeout(PATIENCE_MIN, lines.next()).await;
+        if let Ok(Some(_)) = first {
+            self.with_spacing(kind, |spacing| spacing.answered(sent_at.elapsed()));
+        }
         if first.is_ok() {
             self.with_queue(kind, |queue| {
                 queue.waiting.retain(|(request, lines)| !batch.adopt(request, lines))

@@ -3,6 +3,7 @@
 mod batch;
 mod pieces;
 mod pool;
+mod spacing;
 
 use std::collections::BTreeMap;
 use std::error::Error;

@@ -56,7 +56,9 @@ pub enum Refused {
     #[error("the log holds something else for this number, at index {}", .0.index)]
     NumberTaken(Box<Receipt>),
     /// The client's own check of the signature failed.
-    #[error("the entry is not signed with the key that the roster has for its sensor")]
+    #[error(
+        "the entry is not signed with the key that the roster has for its sensor, or that key is revoked"
+    )]
     Invalid,
     /// The client did not take it.
     #[error(transparent)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tidewatch_proof::{Change, Directory, NodeId, NodeRecord, Order, Params, Purpose, Roster, Staging};
 use tokio::sync::watch;
@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::courier::{Parcel, Report, json};
-use super::{Next, next};
+use super::{Next, STATUS_TIME_MAX, next};
 use crate::api::{OrderSubmission, RosterStatus, path};
 use crate::{Http, HttpError};
 
@@ -29,6 +29,10 @@ const GRACE: Duration = Duration::from_secs(5);
 /// The order goes to so many more nodes this often, since a liar may sit on it.
 const ORDER_COPIES: usize = 3;
 const ORDER_PAUSE: Duration = Duration::from_millis(500);
+/// The nodes that are being waited for are named after this long without progress.
+const NAME_AFTER: Duration = Duration::from_secs(3);
+/// The new URLs that are tried at once.
+const TRIED_AT_ONCE: usize = 256;
 /// A timeout names so many of the nodes that it waited for.
 const NAMED_MAX: usize = 8;
 
@@ -74,6 +78,8 @@ pub struct Progress {
     pub needed: usize,
     /// The entries that the newcomers have copied between them, and would have with the whole log.
     pub copied: (u64, u64),
+    /// Once it has stood still for some seconds: some of the nodes that it waits for, each with the reason.
+    pub laggards: Vec<String>,
 }
 
 /// Why a change was not applied to the end.
@@ -86,12 +92,10 @@ pub enum ApplyError {
     #[error("another change came into force first, so this one never will: propose and sign it again")]
     Overtaken,
     /// Too few nodes took a step.
-    #[error("{} of the {} nodes that are needed {}\n{}", .progress.done, .progress.needed, .progress.step.failure(), .laggards.join("\n"))]
+    #[error("{} of the {} nodes that are needed {}\n{}", .progress.done, .progress.needed, .progress.step.failure(), .progress.laggards.join("\n"))]
     Stuck {
         /// How far it came.
         progress: Progress,
-        /// Some of the nodes that it waited for, each with the reason.
-        laggards: Vec<String>,
     },
 }
 
@@ -102,7 +106,7 @@ struct Application<P> {
     /// The numbers of the nodes before the change, and after it.
     old: Vec<NodeId>,
     new: Vec<NodeId>,
-    /// The keys of those that get another address. Nothing shows that it works, so they never count as ready.
+    /// The [`unproven_movers`], which never count as ready.
     movers: BTreeSet<[u8; 32]>,
     /// The log's recent sizes, oldest first.
     sizes: VecDeque<(Instant, u64)>,
@@ -123,16 +127,13 @@ pub async fn apply(
     let (mut directory, is_in_force) = (Directory::clone(roster.directory()), roster.hash() == terms.roster);
     let Change { protocol, nodes, .. } =
         Change::from_text(&change.staging.text).map_err(ApplyError::Refused)?;
-    let is_moved = |new: &&NodeRecord| {
-        roster.nodes().iter().any(|old| old.keys == new.keys && (old.udp, &old.http) != (new.udp, &new.http))
-    };
-    let movers = BTreeSet::from_iter(nodes.values().filter(is_moved).map(|node| node.keys.key));
     if !is_in_force {
         change.order.verify(&roster, Purpose::Enact).map_err(ApplyError::Refused)?;
         directory.expect(
             &change.staging.clone().verify(&roster).map_err(ApplyError::Refused)?.successor.file.nodes,
         );
     }
+    let movers = unproven_movers(&roster, nodes.into_values().collect()).await;
     let mut run = Application::start(roster, directory, change, options.patience, tell);
     run.movers.clone_from(&movers);
     let (old, new) = (run.params(&run.old), run.params(&run.new));
@@ -168,6 +169,22 @@ pub async fn apply(
         run.wait(Step::Releasing, needed, |it, _| has_crossed(it) && it.damaged_pieces == 0).await?;
     }
     Ok(newest.borrow().clone())
+}
+
+/// The keys of the nodes that get an address which has not been seen to work. Only a URL can be tried from here.
+async fn unproven_movers(roster: &Roster, changed: Vec<NodeRecord>) -> BTreeSet<[u8; 32]> {
+    let unless_proven = |new: NodeRecord| async move {
+        let old = roster.nodes().iter().find(|old| old.keys == new.keys)?;
+        let answers_there = async {
+            let http = Http::of([&new]).in_network(roster.params().network);
+            let status = timeout(STATUS_TIME_MAX, http.roster_status(NodeId(0))).await;
+            matches!(status, Ok(Ok(status)) if status.key == new.keys.key)
+        };
+        let is_proven = old.udp == new.udp && (old.http == new.http || answers_there.await);
+        (!is_proven).then_some(new.keys.key)
+    };
+    let tried = stream::iter(changed).map(unless_proven).buffer_unordered(TRIED_AT_ONCE);
+    tried.filter_map(std::future::ready).collect().await
 }
 
 impl<P: FnMut(&Progress)> Application<P> {
@@ -253,20 +270,21 @@ impl<P: FnMut(&Progress)> Application<P> {
             let (done, waited): (Vec<_>, Vec<_>) = statuses.iter().partition(|it| has_taken(it, level));
             let learners = waited.iter().filter(|_| level < u64::MAX);
             let copied = learners.fold((0, 0), |sum, it| (sum.0 + it.log_size.min(level), sum.1 + level));
-            let progress = Progress { step, done: done.len(), needed, copied };
-            (self.tell)(&progress);
-            if progress.done >= needed {
-                return Ok(());
-            }
+            let mut progress = Progress { step, done: done.len(), needed, copied, laggards: Vec::new() };
             let lacking = Some(copied.1 - copied.0).filter(|&lacking| lacking > 0).unwrap_or(u64::MAX);
             if progress.done > best.0 || lacking < best.1 {
                 (best, moved_at) = ((progress.done.max(best.0), lacking), Instant::now());
             }
-            if moved_at.elapsed() >= self.patience {
-                return Err(ApplyError::Stuck {
-                    progress,
-                    laggards: self.laggards(&nodes, |it| has_taken(it, level)),
-                });
+            let still_for = moved_at.elapsed();
+            if still_for >= NAME_AFTER.min(self.patience) {
+                progress.laggards = self.laggards(&nodes, |it| has_taken(it, level));
+            }
+            (self.tell)(&progress);
+            if progress.done >= needed {
+                return Ok(());
+            }
+            if still_for >= self.patience {
+                return Err(ApplyError::Stuck { progress });
             }
             sleep(LOOK_EVERY).await;
         }

@@ -16,31 +16,12 @@ fn simulate(scenario: &Scenario, real_signatures: bool) -> Report {
     sim::run(scenario, &Options { real_signatures, ..Options::default() }, &mut |_| {}).unwrap().report
 }
 
+/// But for the two that need nonces, which have tests of their own.
 fn every_act() -> impl Iterator<Item = Act> {
-    Act::KINDS.into_iter().chain([
-        Act::Lurk,
-        Act::Starve,
-        Act::Padding,
-        Act::LeanStarve,
-        Act::LeanPadding,
-        Act::TardyStarve,
-        Act::FalseClock,
-        Act::FalseJitter,
-        Act::Oust,
-        Act::FalseTrip,
-        Act::FalseTime,
-        Act::Fickle,
-        Act::Drag,
-        Act::Poison,
-        Act::Overwork,
-        Act::Burst,
-        Act::Restless,
-        Act::InTurn,
-        Act::Rip,
-        Act::FalseBase,
-        Act::FarCall,
-        Act::Worst,
-    ])
+    Act::KINDS
+        .into_iter()
+        .chain(Act::CONCERTED)
+        .filter(|act| !matches!(act, Act::DropNonces | Act::FalseNonces))
 }
 
 /// A node returns late enough to fetch history, which gives `spoof` its occasion.

@@ -21,6 +21,15 @@ pub struct Sharing {
     pub machines: NonZero<usize>,
     /// The cores of each.
     pub cores: f64,
+    /// Those of the first, if it has other work too.
+    pub first_cores: Option<f64>,
+}
+
+impl Sharing {
+    /// Machines that all have so many cores.
+    pub fn new(machines: NonZero<usize>, cores: f64) -> Self {
+        Self { machines, cores, first_cores: None }
+    }
 }
 
 pub(super) struct Cores {
@@ -36,10 +45,10 @@ struct Machine {
 }
 
 impl Cores {
-    pub(super) fn new(scenario: &Scenario, Sharing { machines, cores }: Sharing) -> Self {
+    pub(super) fn new(scenario: &Scenario, Sharing { machines, cores, first_cores }: Sharing) -> Self {
         let mut rng = scenario.rng("machines", 0);
-        let draw = |_| Machine {
-            speed: cores / rng.random_range(1.0..SPEED_RANGE),
+        let draw = |at| Machine {
+            speed: first_cores.filter(|_| at == 0).unwrap_or(cores / rng.random_range(1.0..SPEED_RANGE)),
             worked: Duration::ZERO,
             free_at: Duration::ZERO,
         };

@@ -29,6 +29,8 @@ const LOW_OFFSET: f64 = 1.5 * INTEGERS;
 type Vector = __m256i;
 
 use {_mm256_add_epi64 as add, _mm256_and_si256 as and, _mm256_sub_epi64 as sub};
+use {_mm256_or_si256 as or, _mm256_xor_si256 as xor};
+use {_mm256_sllv_epi64 as shift_left, _mm256_srlv_epi64 as shift_right};
 
 #[inline]
 #[target_feature(enable = "avx2,fma")]

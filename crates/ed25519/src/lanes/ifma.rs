@@ -18,6 +18,8 @@ type Vector = __m512i;
 
 use {_mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_sub_epi64 as sub};
 use {_mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low};
+use {_mm512_or_si512 as or, _mm512_xor_si512 as xor};
+use {_mm512_sllv_epi64 as shift_left, _mm512_srlv_epi64 as shift_right};
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]

@@ -10,7 +10,7 @@ pub(crate) type Addend = [[u64; 5]; 3];
 /// Where a key's weight is cut. Both halves are then positive as numbers of 128 bits.
 pub(super) const CUT_BIT: usize = 127;
 
-/// Defines the sum, with its points and its field, in a module that has the operations on vectors.
+/// Defines the sum, with its points, its field and its hash, in a module that has the operations on vectors.
 macro_rules! for_cpus_with {
     ($features:literal) => {
         mod field {
@@ -19,6 +19,10 @@ macro_rules! for_cpus_with {
 
         mod point {
             crate::lanes::point::for_cpus_with!($features);
+        }
+
+        pub(super) mod sha512 {
+            crate::lanes::sha512::for_cpus_with!($features);
         }
 
         use self::point::{Affine, Point};

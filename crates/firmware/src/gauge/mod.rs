@@ -192,7 +192,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             return Some((node, head.prepend(datagram, entries_bytes)));
         }
         if let Some(number) = self.session.hole.take() {
-            let gap = self.gap(number);
+            let gap = self.gap(number, released.max(number));
             datagram[..gap.bytes().len()].copy_from_slice(gap.bytes());
             let head = Head { id: self.next_id(), receipt: None, echo: self.session.echo, is_spare: false };
             return Some((self.retry.node(), head.prepend(datagram, gap.bytes().len())));
@@ -275,6 +275,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
                 self.retry.leave(now);
                 if answer == BadAnswer::FalseReceipt {
                     self.begin_walk();
+                    // The kept hashes may be of a log that a restore has lost.
+                    if self.retry.is_in_outage() {
+                        self.verifier.forget();
+                    }
                 }
             })?,
         }
@@ -492,7 +496,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         // A tag is slow to make, and a liar can repeat its answers at will. Only a request's challenge counts just once.
         if !self.session.has_new_tag || matches!((&answer, &request), (Answer::Challenge(_), Some(_))) {
-            let tag = tag_key.zip(echo).and_then(|(key, echo)| self.keys.tag(key, echo));
+            let tag = tag_key
+                .zip(echo)
+                .and_then(|(key, echo)| crate::tag_for(&self.keys, self.retry.node(), key, echo));
             self.session.echo = tag.or(echo).or(self.session.echo);
             self.session.has_new_tag = tag.is_some();
         }
@@ -549,8 +555,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.session.handed = logged.unwrap_or(u64::MAX).min(passed).max(self.session.proved);
         self.session.always_needs_echo = !request.wants_receipt;
         let awaited = logged.and_then(|logged| logged.checked_add(1));
-        self.session.hole =
-            awaited.filter(|&number| self.retry.failures() > 0 && self.queue.may_have_skipped(number));
+        // Only a valley that has been restored can lack a number that it has proved. All its nodes then fail the gauge.
+        let may_lack =
+            self.retry.is_in_outage() || self.retry.failures() > 0 && self.queue.may_have_skipped();
+        self.session.hole = awaited.filter(|&number| may_lack && number <= self.queue.released());
         self.correct(now);
     }
 
@@ -711,11 +719,11 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     }
 
     fn entry(&self, number: u64) -> Entry {
-        self.queue.read(number).unwrap_or_else(|| self.gap(number))
+        self.queue.read(number).unwrap_or_else(|| self.gap(number, number))
     }
 
-    fn gap(&self, number: u64) -> Entry {
-        Entry::gap(self.settings.sensor, number).signed(&self.keys)
+    fn gap(&self, from: u64, to: u64) -> Entry {
+        Entry::gap(self.settings.sensor, from, to).signed(&self.keys)
     }
 }
 

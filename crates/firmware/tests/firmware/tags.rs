@@ -76,6 +76,7 @@ fn a_flood_of_keys_costs_a_gauge_one_multiplication_for_each_request() {
             gauge.receive(now, 0, &packet.to_bytes().unwrap()).unwrap();
         }
         assert_eq!(gauge.keys().1.get(), usize::from(turn));
-        (now, tag) = (gauge.deadline().unwrap(), keys(1).tag(&[9; 32], [turn; 8]));
+        (now, tag) =
+            (gauge.deadline().unwrap(), tidewatch_firmware::tag_for(&keys(1), 0, &[9; 32], [turn; 8]));
     }
 }

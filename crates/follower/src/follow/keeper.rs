@@ -69,7 +69,7 @@ impl Keeper {
         let cache_bytes = self.cache_bytes.clone();
         let every = Duration::from_secs(cache_bytes.load(Relaxed) / CACHE_BYTES_PER_S).min(AGE_MAX);
         let is_due = self.cached_at.is_none_or(|at| at.elapsed() >= every) && !watches.all.is_empty();
-        let cache = bookmark.next.filter(|_| is_due).map(|next| watches.cache(bookmark, next));
+        let cache = bookmark.next.filter(|_| is_due).and_then(|next| watches.cache(bookmark, next));
         if cache.is_some() {
             self.cached_at = Some(Instant::now());
         }

@@ -65,11 +65,11 @@ pub(super) fn upgrade(body: &[u8], roster: &Roster, rules: Option<&[Rule]>) -> i
     }
     let (rules, mut told) = (rules.unwrap_or_default(), BTreeMap::new());
     for (place, mut standing) in standings {
-        let rule = &rules[place];
+        let rule = rule_at(rules, place)?;
         standing.raised.retain(|gauge, _| gauge.is_none() == rule.agree.is_some());
         told.insert(rule.name.clone(), Told::new(rule, standing));
     }
-    let [outbox, unfiled] = [outbox, unfiled].map(|old| upgrade_outbox(old, roster, rules));
+    let (outbox, unfiled) = (upgrade_outbox(outbox, roster, rules)?, upgrade_outbox(unfiled, roster, rules)?);
     let new = Bookmark::new(network, from);
     Ok(Some(Bookmark { start: start.unwrap_or(0), next, unexported, told, outbox, unfiled, ..new }))
 }
@@ -89,20 +89,27 @@ fn standings<G, H>((rules, _): Memory<G, H>) -> Vec<(usize, Standing)> {
     standings
 }
 
-fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> Outbox {
+fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> io::Result<Outbox> {
     let draft = |(place, gauge, at, clears, figures, evidence): OldAlert| {
         let gauges = figures.into_iter().map(|(gauge, figure)| (gauge, Millionths(figure))).collect();
         let clears = Vec::from_iter(clears.map(moment));
         let alert = Alert { gauge, at: moment(at), clears, gauges, evidence, from: None };
-        Draft { origin: None, ..Draft::new(roster, &rules[place], alert) }
+        rule_at(rules, place).map(|rule| Draft { origin: None, ..Draft::new(roster, rule, alert) })
     };
     let mut outbox = Outbox::default();
     for (place, gauge, waiting, spent, sent) in old {
-        let waiting = waiting.into_iter().map(|(alert, left_out)| (draft(alert), left_out)).collect();
+        let waiting = waiting
+            .into_iter()
+            .map(|(alert, left_out)| Ok((draft(alert)?, left_out)))
+            .collect::<io::Result<_>>()?;
         let subject = Subject { waiting, is_sending: false, spent, sent: sent.into() };
-        outbox.subjects.insert((rules[place].name.clone(), gauge), subject);
+        outbox.subjects.insert((rule_at(rules, place)?.name.clone(), gauge), subject);
     }
-    outbox
+    Ok(outbox)
+}
+
+fn rule_at(rules: &[Rule], place: usize) -> io::Result<&Rule> {
+    rules.get(place).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 fn moment((index, time_ms): At) -> Moment {

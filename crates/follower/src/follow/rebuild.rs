@@ -1,6 +1,7 @@
 //! Rules that read the log again, because they are new or edited, or their cache is behind or lost.
 //!
-//! No flood may wait for that. So a stand-in, which knows only what the bookmark says, serves the log's head meanwhile.
+//! No flood may wait long for that. So a stand-in, which knows only what the bookmark says, serves the log's head once the
+//! rebuild has had its head start. Its documents can differ from other followers'.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,8 @@ pub(super) struct Source {
     reader: Reader,
     /// The only gauges to read, if not the whole log.
     gauges: Option<BTreeSet<SensorId>>,
+    /// Whether the head waits for it, so that it need leave no room on the link.
+    is_awaited: bool,
     pages: Pages,
     head: Receiver<u64>,
     is_at_ease: Receiver<bool>,
@@ -60,10 +63,8 @@ impl Rebuild {
     /// Reads as far as the follower has by now.
     pub(super) async fn read_on(mut self: Box<Self>) -> Box<Self> {
         let (end, mut dater) = (*self.source.head.borrow(), Dater::new(self.next));
-        if let Some(gauges) = &self.source.gauges {
-            let options = FollowOptions { from: Some(self.next), ..FollowOptions::default() };
-            let follower = Follower::light(self.source.reader.clone(), options, gauges);
-            return self.read_lightly(follower, dater, end).await;
+        if let Some(follower) = self.source.follower(self.next) {
+            return self.follow(follower.knowing_size(end), dater, end).await;
         }
         while dater.end() < end {
             let page = self.source.read(dater.end(), end).await;
@@ -73,15 +74,13 @@ impl Rebuild {
         self
     }
 
-    async fn read_lightly(
-        mut self: Box<Self>,
-        mut follower: Follower,
-        mut dater: Dater,
-        end: u64,
-    ) -> Box<Self> {
+    async fn follow(mut self: Box<Self>, mut follower: Follower, mut dater: Dater, end: u64) -> Box<Self> {
         while self.next < end {
             let stretches = match follower.next().await {
-                Event::Entries { entries, .. } => dater.push(entries, false),
+                Event::Entries { entries, .. } => {
+                    let is_last = dater.end() + entries.len() as u64 >= end;
+                    dater.push(entries, is_last)
+                }
                 Event::Extract(extract) => Stretch::all_in(extract),
                 _ => continue,
             };
@@ -111,10 +110,21 @@ impl Source {
     pub(super) fn new(
         reader: Reader,
         gauges: Option<BTreeSet<SensorId>>,
+        is_awaited: bool,
         head: Receiver<u64>,
         is_at_ease: Receiver<bool>,
     ) -> Self {
-        Self { pages: Pages::new(reader.clone()), reader, gauges, head, is_at_ease }
+        Self { pages: Pages::new(reader.clone()), reader, gauges, is_awaited, head, is_at_ease }
+    }
+
+    /// A follower of its own, unless it must read the whole log in pages that give way to the head.
+    fn follower(&self, from: u64) -> Option<Follower> {
+        let (reader, options) =
+            (self.reader.clone(), FollowOptions { from: Some(from), ..FollowOptions::default() });
+        match &self.gauges {
+            Some(gauges) => Some(Follower::light(reader, options, gauges)),
+            None => self.is_awaited.then(|| Follower::new(reader, options)),
+        }
     }
 
     /// A page, however many tries that takes. The follower itself says when nodes fail.

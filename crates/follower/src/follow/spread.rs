@@ -2,7 +2,7 @@
 //!
 //! A broker takes only so many unacknowledged messages from one connection: Mosquitto takes 20, which is a few hundred a
 //! second at 60 ms. A lower QoS would lose entries, and several in one message would change the topics. So when one
-//! connection would be slow, the gauges are shared out among more. Each gauge's entries keep their order.
+//! connection would be slow, the gauges can be shared out among more. Each gauge's entries keep their order.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,7 +68,8 @@ impl Spread {
     /// How many connections so many entries get, the first included.
     fn open_for(&mut self, first: &Publisher, entries: usize) -> usize {
         let link = *first.link().borrow();
-        let Some((round_trip, in_flight)) = link.round_trip.filter(|it| *it > NEAR).zip(link.in_flight_max)
+        let Some((round_trip, in_flight)) =
+            link.round_trip.filter(|it| self.mqtt.spreads && *it > NEAR).zip(link.in_flight_max)
         else {
             return 1;
         };

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tidewatch_proof::{Cursor, LogTime};
 use tidewatch_rules::{Alert, Rule, Watch};
 
 use super::bookmark::{Bookmark, Told};
@@ -17,7 +18,11 @@ pub(super) struct Watches {
     pub(super) all: Vec<Watch>,
     /// The names of those that stand in for a rebuild.
     stand_ins: Vec<String>,
+    /// Those among them whose rebuild goes on from the cache.
+    cached: Vec<String>,
     recent: VecDeque<Stretch>,
+    /// The log time at the head. A light rebuild may have passed over the mark that brought it.
+    pub(super) time: LogTime,
 }
 
 /// The rules that must read the log again.
@@ -47,13 +52,21 @@ impl Watches {
         }
         let rebuilt = behind.cached.1.iter().map(Watch::rule).chain(&behind.unknown);
         watches.stand_ins = rebuilt.map(|rule| rule.name.clone()).collect();
+        watches.cached = behind.cached.1.iter().map(|it| it.rule().name.clone()).collect();
+        watches.time =
+            bookmark.cursor.as_ref().filter(|it| it.next() == next).map(Cursor::time).unwrap_or_default();
         (watches, behind)
     }
 
-    /// The cache for this bookmark, which has reached `next`.
-    pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Cache {
+    /// The cache for this bookmark, which has reached `next`, unless another restart would still need the old one.
+    pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Option<Cache> {
         let settled = self.all.iter().filter(|it| !self.stand_ins.contains(&it.rule().name));
-        Cache { id: bookmark.id, next, watches: settled.cloned().collect() }
+        (!self.needs_cache()).then(|| Cache { id: bookmark.id, next, watches: settled.cloned().collect() })
+    }
+
+    /// Whether a rebuild that goes on from the cache is under way.
+    pub(super) fn needs_cache(&self) -> bool {
+        self.cached.iter().any(|name| self.stand_ins.contains(name))
     }
 
     pub(super) fn told(&self) -> impl Iterator<Item = (String, Told)> {
@@ -68,6 +81,7 @@ impl Watches {
         for watch in &mut self.all {
             stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
         }
+        self.time = self.time.max(stretch.time);
         if self.is_rebuilding() {
             self.recent.push_back(stretch.clone());
             self.recent.drain(..self.recent.partition_point(|it| it.end() + RECENT_MAX < stretch.end()));
@@ -84,6 +98,9 @@ impl Watches {
         let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
         for (mut watch, mut last) in rebuild.watches {
+            if self.time != LogTime::NONE {
+                last.extend(watch.pass(self.time).into_iter().map(|alert| (alert.gauge, alert)));
+            }
             let name = watch.rule().name.clone();
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");

@@ -83,8 +83,8 @@ impl fmt::Display for Backlog {
             measurements.iter().try_for_each(|measurement| write!(f, " {measurement}"))?;
         }
         match self.waiting.saturating_sub(self.oldest.len() as u64) {
-            0 => Ok(()),
-            more => write!(f, "\n  and {more} more"),
+            more @ 1.. if !self.oldest.is_empty() => write!(f, "\n  and {more} more"),
+            _ => Ok(()),
         }
     }
 }

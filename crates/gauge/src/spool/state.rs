@@ -1,4 +1,12 @@
-//! All that a spool holds, as one value, and how that lies in the head and the pages. `docs/spool.md` has the format.
+//! All that a spool holds, as one value, and how that lies in the head and the pages.
+//!
+//! Pages have 4,096 bytes, in Borsh. A checksum is the first 8 bytes of a BLAKE3 hash, and a link is a page's place and checksum.
+//!
+//! - Pages 0 and 1 are the heads: a checksum, the version, the count of commits, and the state. A state that outgrows the
+//!   head goes into other pages.
+//! - The index has the cursors of earlier inputs, and for each page of rows its link, which rows it has, and the span of their times.
+//! - A page of rows has, for each, its time, its count of values with two flags, its kinds unless they are those of the
+//!   row before, and each value's exponent and digits.
 //!
 //! What changes with each reading is in the head, so that a reading which comes alone writes no other page.
 

@@ -1,7 +1,8 @@
-//! The signatures of small requests are checked together, since one alone costs seven times what it does in a batch.
+//! The signatures of requests are checked together, since one alone costs seven times what it does in a batch.
 //!
 //! A request joins the next group, which is checked as soon as the thread has no further request to add. Only a node that
-//! is handed over a thousand entries a second lets them gather, for a few milliseconds.
+//! is handed over a thousand entries a second lets them gather. The longer its checks take, the longer they do, since a
+//! signature among thousands costs half of what it does among a hundred.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -10,17 +11,21 @@ use tidewatch_proof::Entry;
 use tidewatch_protocol::Keys;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
-use crate::heap;
+use crate::{checkers, heap};
 
-/// A request of so many entries is a good batch by itself, and a group of so many is checked at once.
+/// So many entries of one sensor are a good batch by themselves.
 const ALONE_ENTRIES_MIN: usize = 64;
-const GROUP_ENTRIES_MAX: usize = 256;
+/// A request that finds so many in the group is checked in its sender's own turn.
+const GROUP_ENTRIES_MAX: usize = 8192;
 /// Entries gather once they come more often than this, after a burst that is worth so long.
 const CALM_GAP: Duration = Duration::from_millis(1);
 const CALM_BURST: Duration = Duration::from_millis(200);
-const GATHERING: Duration = Duration::from_millis(8);
+/// They gather for so many times as long as the last check took, within these bounds. Clients take 70 ms for silence.
+const GATHERING_CHECKS: u32 = 6;
+const GATHERING_MIN: Duration = Duration::from_millis(8);
+const GATHERING_MAX: Duration = Duration::from_millis(24);
 /// A forgery has all of its group checked again. For so long after one, no groups are formed.
 const WARY_FOR: Duration = Duration::from_millis(250);
 
@@ -37,19 +42,20 @@ struct State<K> {
 }
 
 struct Group<K> {
+    opened_at: Instant,
     keys: Arc<K>,
     entries: Vec<Entry>,
     members: Vec<oneshot::Sender<()>>,
 }
 
-impl<K: Keys> Groups<K> {
+impl<K: Keys + Send + Sync + 'static> Groups<K> {
     pub(super) fn new() -> Self {
         let state = State { open: None, calm_at: Instant::now(), wary_until: Instant::now() };
         Self { state: Mutex::new(state), has_opened: Notify::new() }
     }
 
     /// Whether these keys have found the entries true in a group. If not, the caller must check them itself.
-    pub(super) async fn clear(&self, keys: &Arc<K>, entries: &[Entry]) -> bool {
+    pub(super) async fn clear(&self, keys: &Arc<K>, entries: &[&Entry]) -> bool {
         match heap::uncharged(|| self.join(keys, entries)) {
             Some(cleared) => cleared.await.is_ok(),
             None => false,
@@ -58,38 +64,52 @@ impl<K: Keys> Groups<K> {
 
     /// Checks each group when it is due, for ever.
     pub(super) async fn run(&self) {
+        let mut gathering = GATHERING_MIN;
         loop {
             self.has_opened.notified().await;
+            let Some(opened_at) = self.state().open.as_ref().map(|group| group.opened_at) else { continue };
             if self.state().calm_at > Instant::now() + CALM_BURST {
-                sleep(GATHERING).await;
+                sleep_until(opened_at + gathering).await;
             }
             let mut members = 0;
             while let Some(now) = self.members().filter(|&now| now > members) {
                 members = now;
                 yield_now().await;
             }
-            self.state().check();
+            let began = Instant::now();
+            self.check().await;
+            gathering = (GATHERING_CHECKS * began.elapsed()).clamp(GATHERING_MIN, GATHERING_MAX);
         }
     }
 
-    fn join(&self, keys: &Arc<K>, entries: &[Entry]) -> Option<oneshot::Receiver<()>> {
+    async fn check(&self) {
+        let Some(Group { keys, entries, members, .. }) = self.state().open.take() else { return };
+        if are_signed(keys, entries).await {
+            // A member's client may have left.
+            members.into_iter().for_each(|member| _ = member.send(()));
+        } else {
+            // Those who have joined the next group meanwhile must check their own, too.
+            let mut state = self.state();
+            (state.open, state.wary_until) = (None, Instant::now() + WARY_FOR);
+        }
+    }
+
+    fn join(&self, keys: &Arc<K>, entries: &[&Entry]) -> Option<oneshot::Receiver<()>> {
         let (mut state, now) = (self.state(), Instant::now());
-        if !(1..ALONE_ENTRIES_MIN).contains(&entries.len()) || now < state.wary_until {
+        let is_one_run = entries.first()?.sensor() == entries.last()?.sensor();
+        if is_one_run && entries.len() >= ALONE_ENTRIES_MIN || now < state.wary_until {
             return None;
         }
         state.calm_at = (state.calm_at.max(now) + CALM_GAP * entries.len() as u32).min(now + 2 * CALM_BURST);
         let group = state.open.get_or_insert_with(|| {
             self.has_opened.notify_one();
-            Group { keys: keys.clone(), entries: Vec::new(), members: Vec::new() }
+            Group { opened_at: now, keys: keys.clone(), entries: Vec::new(), members: Vec::new() }
         });
         // The roster may have changed since the group opened.
-        Arc::ptr_eq(&group.keys, keys).then_some(())?;
+        (Arc::ptr_eq(&group.keys, keys) && group.entries.len() < GROUP_ENTRIES_MAX).then_some(())?;
         let (member, cleared) = oneshot::channel();
-        group.entries.extend_from_slice(entries);
+        group.entries.extend(entries.iter().copied().cloned());
         group.members.push(member);
-        if group.entries.len() >= GROUP_ENTRIES_MAX {
-            state.check();
-        }
         Some(cleared)
     }
 
@@ -102,16 +122,16 @@ impl<K: Keys> Groups<K> {
     }
 }
 
-impl<K: Keys> State<K> {
-    fn check(&mut self) {
-        let Some(Group { keys, entries, members }) = self.open.take() else { return };
-        if keys.check_entries(&entries) {
-            // A member's client may have left.
-            members.into_iter().for_each(|member| _ = member.send(()));
-        } else {
-            self.wary_until = Instant::now() + WARY_FOR;
-        }
+/// A large group goes to one checker, which leaves this thread to the requests, and the other checkers to vertices.
+async fn are_signed<K: Keys + Send + Sync + 'static>(keys: Arc<K>, entries: Vec<Entry>) -> bool {
+    if entries.len() < checkers::BATCH_ENTRIES_MIN {
+        return keys.check_entries(&entries);
     }
+    let has_ended = Arc::new(Notify::new());
+    let (check, ended) = (Box::new(move |part: &[Entry]| keys.check_entries(part)), has_ended.clone());
+    let verdict = checkers::begin(entries, 1, check, Box::new(move || ended.notify_one()));
+    has_ended.notified().await;
+    verdict.get() == Some(&true)
 }
 
 #[cfg(test)]
@@ -119,6 +139,7 @@ mod tests {
     use futures_util::future::join_all;
     use tidewatch_proof::{Gap, Payload, SensorId, Valley};
     use tidewatch_protocol::RosterKeys;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -133,7 +154,7 @@ mod tests {
 
     /// Makes a request of each entry, all at once.
     async fn cleared(groups: &Groups<RosterKeys>, requests: &[(&Arc<RosterKeys>, &Entry)]) -> Vec<bool> {
-        let all = requests.iter().map(|&(keys, entry)| groups.clear(keys, std::slice::from_ref(entry)));
+        let all = requests.iter().map(|(keys, entry)| groups.clear(keys, std::slice::from_ref(entry)));
         tokio::select! { verdicts = join_all(all) => verdicts, () = groups.run() => unreachable!() }
     }
 
@@ -146,6 +167,23 @@ mod tests {
         assert_eq!(cleared(&groups, &honest).await, [false; 2]);
         sleep(WARY_FOR).await;
         assert_eq!(cleared(&groups, &honest).await, [true; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_large_group_is_bounded_and_one_forgery_in_it_clears_nobody() {
+        let ((keys, entries), (_, forged)) = (valley(1, 1), valley(2, 1));
+        let mut requests = vec![(&keys, &entries[0]); GROUP_ENTRIES_MAX + 9];
+        let count = async |requests: &[(_, &Entry)]| {
+            let groups = Groups::new();
+            let members =
+                Vec::from_iter(requests.iter().filter_map(|&(keys, entry)| groups.join(keys, &[entry])));
+            let verdicts =
+                tokio::select! { all = join_all(members) => all, () = groups.run() => unreachable!() };
+            verdicts.iter().flatten().count()
+        };
+        assert_eq!(count(&requests).await, GROUP_ENTRIES_MAX);
+        requests[4000].1 = &forged[0];
+        assert_eq!(count(&requests).await, 0);
     }
 
     #[tokio::test(start_paused = true)]
@@ -162,6 +200,9 @@ mod tests {
             (cleared(&groups, &requests[..190]).await, began.elapsed()),
             (vec![true; 190], Duration::ZERO)
         );
-        assert_eq!((cleared(&groups, &requests[190..]).await, began.elapsed()), (vec![true; 20], GATHERING));
+        assert_eq!(
+            (cleared(&groups, &requests[190..]).await, began.elapsed()),
+            (vec![true; 20], GATHERING_MIN)
+        );
     }
 }

@@ -37,8 +37,8 @@ const FILES: [(&str, &str); 14] = [
 /// The roster, without its keys.
 #[derive(Serialize)]
 struct Valley<'a> {
-    /// Each node's URL and kilometre, and whether the first roster had it.
-    nodes: Vec<(&'a str, f64, bool)>,
+    /// Each node's URL and kilometre, whether the first roster had it, and its name.
+    nodes: Vec<(&'a str, f64, bool, Option<&'a str>)>,
     /// Each sensor's name, kilometre, latitude and longitude.
     sensors: Vec<(&'a str, f64, Option<f64>, Option<f64>)>,
 }
@@ -82,7 +82,7 @@ async fn valley(State(api): State<Arc<Api>>) -> Response {
         .nodes()
         .iter()
         .zip(founders)
-        .map(|(it, is_founder)| (it.http.as_str(), it.km, is_founder))
+        .map(|(it, is_founder)| (it.http.as_str(), it.km, is_founder, it.name.as_deref()))
         .collect();
     let sensors =
         roster.sensors().iter().map(|it| (it.name.as_str(), it.km, it.latitude, it.longitude)).collect();

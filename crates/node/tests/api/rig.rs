@@ -262,6 +262,7 @@ pub(crate) fn well() -> Status {
         voters: (0..4).map(NodeId).collect(),
         banned: vec![],
         equivocating_sensors: vec![],
+        outsized_author: None,
         round_trip_ms: 0.0,
         patience: Default::default(),
         send_rate: 0.0,

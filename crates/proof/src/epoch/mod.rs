@@ -1,4 +1,4 @@
-//! How a roster changes. `docs/epochs.md` gives every byte.
+//! How a roster changes. `docs/formats.md` gives every byte.
 //!
 //! A [`Change`] is a text. The [`Authority`] signs an [`Order`] that names it, and the log takes that order like any
 //! entry. The mark that follows ends the epoch, and its receipt is a [`Closing`]. With the text, that is a

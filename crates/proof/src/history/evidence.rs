@@ -110,7 +110,8 @@ impl History {
         is_whole.then_some(()).ok_or(Error::ShortOfSpan)
     }
 
-    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+    /// All the receipts that it rests on.
+    pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
         let of_stretches = self.stretches.iter().flat_map(|it| {
             it.start.iter().chain([&it.end]).map(|state| &state.mark).chain(&it.dating).chain(&it.receipts)
         });
@@ -160,8 +161,7 @@ impl Stretch {
         }
         let receipts = self.receipts.iter().map(|it| (it.index, &it.entry));
         let is_whole = chained.first().is_none_or(|first| first.entry.follows(state.last))
-            && chained.iter().fold(state, |state, it| state.after(it.index, it.time, &it.entry))
-                == self.end.state
+            && state.after_all(sensor, self.indices(), chained)? == self.end.state
             && self.unmarked_in(span).map(|it| (it.index, &it.entry)).eq(receipts);
         is_whole.then_some(()).ok_or(Error::BrokenChain)?;
         let is_signed = |run: &[Dated]| roster.check_at(run.iter().map(|it| (it.index, &it.entry)));

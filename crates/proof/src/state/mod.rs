@@ -3,13 +3,15 @@
 mod log;
 mod tree;
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::log::LogState;
 pub use self::tree::StateTree;
-use crate::{Entry, Error, Hash, LogTime, Mark, Receipt, Result, Roster, SensorId, hex_list};
+use crate::{Dated, Entry, Error, Hash, LogTime, Mark, Receipt, Result, Roster, SensorId, hex_list};
 
 const PAYLOAD_CHAIN: u8 = 2;
 const CHAIN: u8 = 3;
@@ -50,6 +52,15 @@ impl SensorState {
             chain: link(CHAIN, &self.chain, [index, time.to_bits()].map(u64::to_le_bytes).as_flattened()),
             payload_chain: link(PAYLOAD_CHAIN, &self.payload_chain, &[]),
         }
+    }
+
+    /// The state after what a node gives as all of this sensor's entries among some indices. If a mark at their end holds
+    /// that state, none was withheld, added, moved or redated. Histories and light followers both rest on this.
+    pub(crate) fn after_all(self, sensor: SensorId, indices: Range<u64>, entries: &[Dated]) -> Result<Self> {
+        entries.iter().try_fold(self, |state, Dated { index, time, entry }| {
+            let is_in_place = entry.sensor() == sensor && state.index < *index && indices.contains(index);
+            is_in_place.then(|| state.after(*index, *time, entry)).ok_or(Error::BrokenChain)
+        })
     }
 
     /// Its hash in the [`StateTree`].

@@ -67,11 +67,9 @@ impl StateTree {
 
     /// The root of the tree in which a sensor has this state and this [`StateTree::path`].
     pub fn root_by_path(sensor: SensorId, state: &SensorState, path: &[Hash]) -> Option<Hash> {
-        let climb = |hash, level| {
-            let sibling = path.get(level as usize).unwrap_or(&EMPTY);
-            if place(sensor, level).is_multiple_of(2) { join(&hash, sibling) } else { join(sibling, &hash) }
-        };
-        (has_leaf(sensor) && path.len() <= HEIGHT as usize).then(|| (0..HEIGHT).fold(state.leaf(), climb))
+        let mut siblings = Vec::from_iter(path.iter().copied().map(Some));
+        siblings.resize(path.len().max(HEIGHT as usize), None);
+        Self::root_by_siblings(&[(sensor, *state)], &siblings)
     }
 
     /// What joins some sensors' leaves to the root, level by level and from left to right. `None` stands for an empty subtree.

@@ -49,6 +49,11 @@ impl Cursor {
         self.tree.size()
     }
 
+    /// Its mark's log time.
+    pub fn time(&self) -> LogTime {
+        self.time
+    }
+
     /// The root of the log up to there.
     pub fn root(&self) -> Hash {
         self.tree.root()
@@ -75,14 +80,9 @@ impl Cursor {
             entries.push(Dated { index: *index, time: mark.time, entry: entry.clone() });
         }
         for ((sensor, state), rows) in cursor.sensors.iter_mut().zip(&update.rows) {
-            for row in rows.decode().ok_or(Error::Entry("a row is cut short or malformed"))? {
-                let free = self.next().max(state.index + 1)..cursor.tree.size();
-                if row.entry.sensor() != *sensor || !free.contains(&row.index) {
-                    return Err(Error::WrongState);
-                }
-                *state = state.after(row.index, row.time, &row.entry);
-                entries.push(row);
-            }
+            let rows = rows.decode().ok_or(Error::Entry("a row is cut short or malformed"))?;
+            *state = state.after_all(*sensor, self.next()..cursor.tree.size(), &rows)?;
+            entries.extend(rows);
         }
         if let Some((states, (_, mark))) = update.states.as_ref().zip(marks.last()) {
             cursor.prove(states, mark)?;

@@ -136,7 +136,11 @@ impl Track {
         let vote = Message::Vote(statement.clone(), signature);
         // An aggregator that must make the certificate alone needs nearly every vote. A quiet valley saves the copy if
         // it can spare a fifth of them.
-        if is_one_level && cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()) {
+        let is_copied = match is_one_level {
+            true => cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()),
+            false => self.attempts == 0 && cx.needs_the_unlucky(),
+        };
+        if is_copied {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
@@ -155,7 +159,10 @@ impl Track {
         // Under overload a vote is more likely to wait in a queue than to be lost. Liars can slow the quorum, hence the cap.
         let queued = usual.max((cx.timers.voting() * 3 / 2).min(retry * 8)) + cx.timers.lateness() * 2;
         let first = if cx.is_overloaded() { queued } else { usual };
-        first * (self.attempts as u32 / 2).clamp(1, 4)
+        // With two levels, a third attempt costs several times what the first did, and a slow voter is the likelier cause.
+        let failures =
+            if self.route.groups() == 1 { self.attempts / 2 } else { (2 * self.attempts).saturating_sub(1) };
+        first * (failures as u32).clamp(1, 4)
     }
 
     /// As an aggregator: whether to send the group's aggregate now. The first waits until the group has had time to

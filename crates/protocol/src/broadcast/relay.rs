@@ -12,7 +12,7 @@ use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
 use crate::peers::wariness::Check;
-use crate::tuning::{DOUBLED_SHARDS_MAX, FIRST_RELAYS, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
+use crate::tuning::{DOUBLED_SHARDS_MAX, FIRST_RELAYS, HEADERS_AMPLE, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
 use crate::wire::message::{Bare, Hop, Message};
 use crate::wire::vertex::Header;
 
@@ -122,7 +122,8 @@ fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<Nod
     let Some(shard) = assembly.shard(index).filter(|_| !cx.is_sync_only) else { return };
     let Header { slot, shape, .. } = assembly.signed.header;
     // The first few shards, and ever fewer of the rest, bring the header. Relays always get the proof, so they push no forgery.
-    let brings_header = (index + 1).is_power_of_two() || shape.needed == 1;
+    let brings_header =
+        (index + 1).is_power_of_two() || shape.needed == 1 || index < HEADERS_AMPLE && cx.needs_the_unlucky();
     let message = match hop == Hop::Push && !brings_header && cx.wariness.check(cx.now) == Check::Unverified {
         true => Message::Bare(Bare { slot, tag: assembly.tag(), index, data: shard.data }),
         false => Message::Shard(hop, assembly.signed.clone(), shard),
@@ -147,15 +148,20 @@ mod tests {
         }
     }
 
-    /// Launches an empty vertex, and returns its shards.
-    fn launch_small(cx: &mut Context) -> usize {
+    fn empty_vertex(cx: &Context) -> Assembly {
         let params = cx.params;
         let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
         let body =
             Body::new(Edges::choose(&Dag::new(&params, vec![cx.me]), 1, 0).unwrap(), Vec::new(), false);
         let (vertex, coded) = Vertex::build(seat, body, 1.0, &params, &*cx.keys);
-        launch(cx, &Assembly::whole(&vertex, Some(coded), Time::ZERO));
-        vertex.header().shape.total.into()
+        Assembly::whole(&vertex, Some(coded), Time::ZERO)
+    }
+
+    /// Launches an empty vertex, and returns its shards.
+    fn launch_small(cx: &mut Context) -> usize {
+        let assembly = empty_vertex(cx);
+        launch(cx, &assembly);
+        assembly.signed.header.shape.total.into()
     }
 
     fn flush(cx: &mut Context) -> usize {
@@ -169,6 +175,21 @@ mod tests {
         let mut cx = Context { lossy: false, ..Context::first_of_seven(Time::ZERO) };
         let shards = launch_small(&mut cx);
         assert_eq!(flush(&mut cx), 2 * shards);
+    }
+
+    #[test]
+    fn a_late_shard_counts_as_lost_unless_this_nodes_own_wait_as_long() {
+        let has_counted = [0, 500].map(|queued| {
+            let mut cx = Context::first_of_seven(Time::ZERO);
+            let mut assembly = empty_vertex(&cx);
+            (0..queued).for_each(|_| launch(&mut cx, &assembly));
+            flush(&mut cx);
+            cx.now = cx.inflow.retry(&cx.timers) * 3;
+            flush(&mut cx);
+            (1..7).for_each(|relay| pass_on(&mut cx, &mut assembly, 0, Hop::Push, NodeId(relay)));
+            assembly.pushed.count() == 1
+        });
+        assert_eq!(has_counted, [false, true]);
     }
 
     /// A queue lengthened the round trip, so ever larger vertices went twice, and lengthened the queue.

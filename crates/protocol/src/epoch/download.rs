@@ -60,10 +60,10 @@ impl Downloads {
         let now = post.now;
         self.active.retain(|download| wanted.contains(&download.subject));
         let is_over = |it: &mut Download| {
-            post.is_due((it.heard_at + DOWNLOAD_SILENCE_MAX).min(it.began_at + DOWNLOAD_TIME_MAX))
+            post.is_due((it.heard_at + TARGET_EXPIRY).min(it.began_at + DOWNLOAD_TIME_MAX))
         };
         for failed in Vec::from_iter(self.active.extract_if(.., is_over)) {
-            self.rest(failed.peer, now + DAWDLER_REST);
+            self.rest(failed.peer, now + TARGET_EXPIRY);
         }
         for (place, &subject) in wanted.iter().enumerate() {
             let copies = || self.active.iter().filter(|download| download.subject == subject);
@@ -94,7 +94,7 @@ impl Downloads {
         let (retry, download) = (self.retry(), &mut self.active[at]);
         if part.index >= part.count || u32::from(part.count) > u128::BITS {
             self.active.remove(at);
-            self.sources.entry(from).or_default().free_at = now + DECLINER_REST;
+            self.sources.entry(from).or_default().free_at = now + *SOURCE_REST.start();
             return None;
         }
         let took = now - download.began_at;

@@ -1,4 +1,4 @@
-//! A node across the changes of its roster. `docs/epochs.md` has the safety argument.
+//! A node across the changes of its roster. `docs/protocol.md` has the safety argument.
 //!
 //! A [`Machine`] lives for one epoch, and a [`Member`] has one rule for starting it: **a node takes its seat once the
 //! roster is on its disk, and its log durably holds the closing before it.** At any other time it is a learner. So a

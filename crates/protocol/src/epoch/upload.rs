@@ -39,7 +39,7 @@ impl Uploads {
         if sending.or(self.taken.map(|it| (it.from, it.subject))) == Some(key) {
             return Ok(());
         }
-        let allowance = UPLOAD_COPIES_MAX * log_size * ENTRY_BYTES_USUAL
+        let allowance = LOG_COPIES as u64 * log_size * ENTRY_BYTES_USUAL
             + UPLOAD_BYTES_FIRST
             + UPLOAD_BYTES_PER_S * request.at.as_secs();
         if let Some(earlier) = self.queue.iter_mut().find(|it| (it.from, it.subject) == key) {
@@ -77,7 +77,7 @@ impl Uploads {
             post.send(to, Letter::Part(part));
         }
         // A peer repeats its request while it waits. To serve one that has given up would only keep others waiting too long.
-        self.queue.retain(|request| post.now < request.at + UPLOAD_REQUEST_LIFE);
+        self.queue.retain(|request| post.now < request.at + DATAGRAM_EXPIRY);
         if self.taken.is_some()
             || !self.parts.is_empty()
             || self.queue.is_empty()
@@ -137,7 +137,7 @@ mod tests {
         let (mut uploads, size) = (Uploads::default(), crate::PIECE_ENTRIES);
         let (subject, bytes) = (Subject::Piece { start: 0, size }, size * ENTRY_BYTES_USUAL);
         let request = Request { from: NodeId(1), subject, wanted: 0, at: Time::ZERO };
-        let paid_for = (UPLOAD_COPIES_MAX * bytes + UPLOAD_BYTES_FIRST).div_ceil(READING_COST_BYTES as u64);
+        let paid_for = (LOG_COPIES as u64 * bytes + UPLOAD_BYTES_FIRST).div_ceil(READING_COST_BYTES as u64);
         let mut reads = 0;
         while uploads.on_ask(request, size).is_ok()
             && let Some(taken) = uploads.queue.pop_front()

@@ -9,7 +9,7 @@ use tidewatch_proof::NodeId;
 
 use crate::Time;
 use crate::safety::wal::Position;
-use crate::tuning::{DISK_TRIAL_AFTER, ROLL_CALL_WAIT, TURNOUT_WINDOW};
+use crate::tuning::{DISK_TRIAL_AFTER, LIVE_FOR, ROLL_CALL_WAIT};
 use crate::wire::message::Probe;
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ impl DiskTrial {
 
     /// Whether the last sync is too old to speak for the node, as a peer's vote of that age would be.
     pub(crate) fn is_missing(&self, now: Time) -> bool {
-        now >= self.synced_at + TURNOUT_WINDOW
+        now >= self.synced_at + LIVE_FOR
     }
 
     /// Keeps a question until the trial ends. Returns whether it is that peer's first.

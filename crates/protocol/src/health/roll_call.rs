@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::election::Election;
 use crate::safety::dag::Dag;
 use crate::tuning::{
-    ROLL_CALL_AFTER, ROLL_CALL_PAUSE, ROLL_CALL_PROBES_MAX, ROLL_CALL_WAIT, TURNOUT_WINDOW, recount_pause,
+    LIVE_FOR, PROBE_PAUSE, ROLL_CALL_AFTER, ROLL_CALL_PROBES_MAX, ROLL_CALL_WAIT, recount_pause,
 };
 use crate::wire::message::{Message, Probe};
 
@@ -158,7 +158,7 @@ impl RollCall {
             if peer == cx.me || is_counted && self.peers[peer.index()].was_fit(ROLL_CALL_AFTER, now) {
                 continue;
             }
-            let is_missing = !self.peers[peer.index()].was_fit(TURNOUT_WINDOW, now);
+            let is_missing = !self.peers[peer.index()].was_fit(LIVE_FOR, now);
             let Peer { seen_at, question, .. } = &mut self.peers[peer.index()];
             // A roll call that ended before this question had had its tries has shown nothing. And a peer that has been
             // seen since, if only to abstain, may be free to vote by now.
@@ -168,7 +168,7 @@ impl RollCall {
             if room > 0 && question.is_none_or(|question| question.repeat_at <= now) {
                 let new = || Question { nonce: None, asked_at: now, repeat_at: now };
                 let Question { nonce, repeat_at, .. } = question.get_or_insert_with(new);
-                (*repeat_at, room) = (now + ROLL_CALL_PAUSE, room - 1);
+                (*repeat_at, room) = (now + PROBE_PAUSE, room - 1);
                 let offices = dag.elections().iter().map(Election::office).collect();
                 let (nonce, _) = *nonce.get_or_insert_with(|| (cx.rng.random(), now));
                 let probe = Probe { nonce, sealed: dag.sealed(), offices, from: 0, known: Vec::new() };

@@ -14,7 +14,7 @@ use super::roll_call::RollCall;
 use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
-use crate::tuning::{TURNOUT_ROUNDS, TURNOUT_WINDOW, VERIFY_PAUSE};
+use crate::tuning::{LIVE_FOR, TURNOUT_ROUNDS, VERIFY_PAUSE};
 use crate::wire::vote::{Stage, Statement};
 
 pub(crate) struct Turnout {
@@ -33,7 +33,7 @@ struct LastVote {
 
 impl Turnout {
     pub(crate) fn new(params: &Params) -> Self {
-        let window = TURNOUT_WINDOW.max(Time::from_millis(params.pace_ms.into()) * TURNOUT_ROUNDS);
+        let window = LIVE_FOR.max(Time::from_millis(params.pace_ms.into()) * TURNOUT_ROUNDS);
         Self {
             window,
             last: vec![Default::default(); params.nodes],

@@ -54,6 +54,7 @@ impl Machine {
                     self.behind.lost_touch(since);
                 }
                 self.pace.sealed(head.round, cx.now);
+                self.pace.growth.sealed(&cx.params, *head, cx.now);
                 self.health.seal_age.sealed(self.prober.answered_at(), cx.now);
                 self.retention.sealed(head.round, cx.now);
                 self.demand.sealed(&cx.params, head);

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tidewatch_proof::merkle::prefix_root;
-use tidewatch_proof::{Entry, Hash, Head, NodeId, Round, Seal};
+use tidewatch_proof::{Head, NodeId, Round, Seal};
 
 use super::Machine;
 use crate::safety::wal::{Position, Record};
+use crate::sync::reads::{Comparison, is_foreign};
 use crate::tuning::{SEAL_SYNC_PACES, SEALS_MAX};
 use crate::wire::message::Span;
 use crate::wire::vote::{Aggregate, Certificate, Statement};
@@ -54,6 +54,17 @@ impl Forks {
 }
 
 impl Machine {
+    /// Goes on with the reads for peers, and acts on the seals that they were to compare.
+    pub(super) fn read_for_peers(&mut self) -> io::Result<()> {
+        while let Some(comparison) = self.reads.poll(&mut self.cx, &mut *self.storage)? {
+            match comparison {
+                Comparison::Prefix(head) => self.forks.note_agreed(head),
+                Comparison::Fork(seals) => self.on_fork(seals.0, seals.1),
+            }
+        }
+        Ok(())
+    }
+
     /// The seal of this node's that another cannot stand beside, if there is one. The other may be unchecked.
     ///
     /// A longer log cannot be judged yet. If it does not begin with this node's, its first piece will show that. One that
@@ -133,13 +144,6 @@ impl Machine {
             self.forks.unsynced = None;
         }
     }
-}
-
-/// Whether the log of `own` does not begin with that of a shorter head, going by the entry that follows that.
-/// `None` if the entry's proof is false, so that damage to the disk cannot pass for a fork.
-pub(super) fn is_foreign(head: &Head, own: &Seal, entries: &[Entry], proof: &[Hash]) -> Option<bool> {
-    let leaves = Vec::from_iter(entries.iter().map(Entry::leaf));
-    Some(prefix_root(head.size, &leaves, proof, own.head.size, &own.head.root)? != head.root)
 }
 
 /// Whether the heads alone show that they are not of one log.

@@ -8,7 +8,8 @@ use crate::context::Progress;
 use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
-    FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes, unsealed_rounds_max,
+    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
+    unsealed_rounds_max,
 };
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
@@ -130,7 +131,13 @@ impl Machine {
             let seat = Seat { slot, term: self.dag.election(slot.lane).term_of(slot.round), author: cx.me };
             // Whatever ended the last term may have spoiled the links too, and all that has waited rides on these vertices.
             let is_first = self.dag.is_new_term(slot.lane) && cx.congestion.has_headroom();
-            let shard_yield = self.broadcast.shard_yield() * if is_first { FIRST_YIELD_SHARE } else { 1.0 };
+            let is_small = body.entry_bytes() < crowded_bytes(&cx.params);
+            let share = match is_first {
+                true => FIRST_YIELD_SHARE,
+                false if is_small && cx.needs_the_unlucky() => BARE_YIELD_SHARE,
+                false => 1.0,
+            };
+            let shard_yield = self.broadcast.shard_yield() * share;
             let (vertex, coded) =
                 Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
             self.broadcast.push(cx, &vertex, coded);

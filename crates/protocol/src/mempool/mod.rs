@@ -137,8 +137,7 @@ impl Mempool {
         let run = self.runs.open(entry.sensor());
         let rival = run.rival(&entry);
         self.len += usize::from(rival.is_none());
-        if rival.is_some_and(|rival| rival.contradicts(&entry) || rival.gap() != entry.gap())
-            && self.equivocators.len() < EQUIVOCATORS_MAX
+        if rival.is_some_and(|rival| rival.contradicts(&entry)) && self.equivocators.len() < EQUIVOCATORS_MAX
         {
             self.equivocators.insert(entry.sensor());
         }
@@ -204,7 +203,7 @@ impl Mempool {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::{Kind, Measurement, Payload, Reading};
+    use tidewatch_proof::{Gap, Kind, Measurement, Payload, Reading};
 
     use super::*;
 
@@ -244,11 +243,34 @@ mod tests {
         assert_eq!(mempool.admits(&reading(400), 0), Err(Refusal::Overloaded));
     }
 
+    /// The firmware begins a gap where a node says that the log ends, so a liar can get two.
+    #[test]
+    fn two_gaps_that_end_at_one_number_accuse_no_sensor() {
+        let mut mempool = Mempool::default();
+        for from in [5, 3] {
+            let gap = Payload::Gap(Gap { sensor: SensorId(0), from, to: 9 });
+            mempool.insert(Entry::new(&gap, [0; 64]).unwrap(), 2, true, Time::ZERO);
+        }
+        assert_eq!(mempool.runs.get(SensorId(0)).unwrap().reach(2), 9);
+        assert!(mempool.equivocators.is_empty());
+    }
+
     #[test]
     fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
         let mempool = Mempool::default();
         assert_eq!(mempool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
         assert!(mempool.admits_offer(&reading(1024), 0));
         assert!(!mempool.admits_offer(&reading(RUN_NUMBERS_MAX + 1), 0));
+    }
+
+    #[test]
+    fn offers_that_run_ahead_hold_at_most_4096_entries_of_a_sensor() {
+        let mut mempool = Mempool::default();
+        for entry in (2_000..RUN_NUMBERS_MAX).step_by(20).map(reading) {
+            if mempool.admits_offer(&entry, 0) {
+                mempool.insert(entry, 0, true, Time::ZERO);
+            }
+        }
+        assert_eq!(mempool.len(), 4096);
     }
 }

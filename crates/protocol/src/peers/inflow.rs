@@ -120,13 +120,18 @@ impl Inflow {
         self.window
     }
 
-    /// How many of so many datagrams the window has room for.
-    pub(crate) fn room_for(&mut self, datagrams: usize, timers: &Timers, now: Time) -> usize {
+    /// How many more datagrams may be asked for.
+    pub(crate) fn room(&mut self, timers: &Timers, now: Time) -> usize {
         let retry = self.retry(timers);
         // An overdue request is kept for a while, since its late answer still shows the link's rate.
         self.requests.retain(|_, request| now < request.due_at(retry) + QUEUE_HISTORY);
         let in_flight = self.requests.values().filter(|request| request.is_in_flight(retry, now));
-        let room = self.window.saturating_sub(in_flight.map(|request| request.awaited).sum());
+        self.window.saturating_sub(in_flight.map(|request| request.awaited).sum())
+    }
+
+    /// How many of so many datagrams the window has room for.
+    pub(crate) fn room_for(&mut self, datagrams: usize, timers: &Timers, now: Time) -> usize {
+        let room = self.room(timers, now);
         if room < datagrams {
             self.filled_at = Some(now);
         }

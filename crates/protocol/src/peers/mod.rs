@@ -16,7 +16,9 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
-use crate::tuning::{AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR};
+use crate::tuning::{
+    AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR, UNLUCKY_ONE_IN,
+};
 use crate::wire::message::Message;
 
 pub(crate) struct Peers {
@@ -126,6 +128,11 @@ impl Peers {
     /// How many nodes have lately voted. Liars can be active and cast no votes.
     pub(crate) fn voting(&self) -> usize {
         self.voting
+    }
+
+    /// Whether a quorum of those voters needs even the few that are unlucky in each round.
+    pub(crate) fn is_bare(&self, quorum: usize) -> bool {
+        self.voting.saturating_sub(quorum) < self.voting / UNLUCKY_ONE_IN
     }
 
     /// How many nodes were active at the last certificate, this one included.

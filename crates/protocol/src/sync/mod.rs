@@ -3,7 +3,9 @@
 
 pub(crate) mod behind;
 pub(crate) mod fetch;
+pub(crate) mod gap;
 pub(crate) mod probe;
+pub(crate) mod reads;
 pub(crate) mod rejoin;
 pub(crate) mod retention;
 pub(crate) mod seals;

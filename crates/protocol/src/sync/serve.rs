@@ -1,20 +1,16 @@
 //! Serving pieces of the log to peers, each within its share. A node that cannot serve a piece says so.
 
-use tidewatch_proof::{Entry, NodeId};
+use tidewatch_proof::NodeId;
 
 use crate::context::Context;
 use crate::peers::outbox::Reply;
 use crate::tuning::{ENTRY_BYTES_USUAL, READING_COST_BYTES};
+use crate::wire::fragments::{self, FRAGMENT_BYTES};
 use crate::wire::message::{Excerpt, Fragment, Message, Span, encode};
 use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Read, Rejected};
 
-/// The bytes of a piece in one datagram.
-const FRAGMENT_BYTES: usize = 1144;
-
-// A request has a bit for each fragment, even if delta coding adds an eighth and the proof is at its longest.
-const _: () = assert!(PIECE_ENTRIES as usize * Entry::BYTES_MAX * 9 / 8 + 4096 <= 128 * FRAGMENT_BYTES);
-
 /// A peer's request for the fragments of a piece whose bits are set.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Request {
     pub(crate) from: NodeId,
     pub(crate) span: Span,
@@ -23,7 +19,7 @@ pub(crate) struct Request {
 }
 
 /// Whether a piece is of use to a peer without its proof.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Proof {
     Needed,
     IfAny,
@@ -87,10 +83,7 @@ impl Request {
                 return self.decline(cx);
             }
         };
-        let bytes = encode(&piece);
-        let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
-        let parts = (0..).zip(bytes.chunks(FRAGMENT_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1);
-        let fragments = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+        let fragments = fragments::cut(span, &encode(&piece), wanted);
         cx.serve(from, kind, READING_COST_BYTES, fragments.map(Message::Fragment));
         Ok(())
     }

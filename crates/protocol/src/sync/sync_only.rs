@@ -1,8 +1,11 @@
-//! Sync-only mode: a node whose link keeps it behind leaves the rounds, and only fetches the log.
+//! Sync-only mode: a node whose link or processor keeps it behind leaves the rounds, and only fetches the log.
 //!
 //! Peers push shards, votes and certificates at their own rates, and those take several times the bytes of the log. If they
 //! fill a node's link, its fetch gets no more through than they do. So it stops voting and relaying, and its peers pass
 //! over it as they do over a dead one. That takes no message, and is the same in a valley of any size.
+//!
+//! The same goes for a node that is short of processor time. In the rounds it checks the signature of every entry, while
+//! an entry that it fetches costs only a hash.
 //!
 //! A node that lacks sealed rounds signs no newer seal, so each new seal shows a quorum without it. Only such a seal
 //! begins the mode or prolongs it. When seals stop, the quorum may need the node, and it goes back to the rounds.
@@ -10,6 +13,7 @@
 use crate::Time;
 use crate::context::Context;
 use crate::tuning::{REPAIR_ROUND_TRIPS, SAMPLE_LIFE, SILENT_FOR};
+use crate::wire::message::Message;
 
 #[derive(Default)]
 pub(crate) struct SyncOnly {
@@ -41,11 +45,17 @@ impl SyncOnly {
         self.late_at.is_some()
     }
 
+    /// Whether a message is left unread in this mode. Pushed shards save bytes, but cost more work than a fetch.
+    pub(crate) fn ignores(&self, cx: &Context, message: &Message) -> bool {
+        self.is_on()
+            && (message.is_work() || message.shard_slot().is_some() && cx.timers.has_run_late(cx.now))
+    }
+
     /// Begins or ends the mode. Returns whether the node should find out if its link has a queue.
     pub(crate) fn step(&mut self, cx: &mut Context, standing: Standing) -> bool {
         let Standing { owed_since, sealed_at, lacks_most, is_far } = standing;
         let path = self.path(cx, owed_since.is_none() && sealed_at == cx.now);
-        let wait = path * REPAIR_ROUND_TRIPS + SILENT_FOR / 2;
+        let wait = time_to_repair(path);
         let mut is_in_doubt = false;
         if let Some(since) = owed_since {
             // Prompt answers rule out a queue, so liars cannot put a node out of the rounds by keeping vertices from it.
@@ -55,15 +65,26 @@ impl SyncOnly {
             } else {
                 is_queued && lacks_most && cx.inflow.is_uneven_since(since)
             };
-            if is_link_full && sealed_at >= since + wait {
+            let behind_for = sealed_at.saturating_sub(since);
+            if is_link_full && behind_for >= wait || self.is_overworked(cx, behind_for) {
                 self.late_at = Some(sealed_at);
             }
             is_in_doubt = is_queued && cx.is_due(since + wait / 2);
         }
-        // Its peers take this long to pass over it, and its queue to drain.
-        let stay = SILENT_FOR + cx.timers.pace() * 2 + cx.inflow.retry(&cx.timers);
+        // Its peers take this long to pass over it, and its queue to drain. One that is far behind could sign no seal
+        // anyway, and on full links it hears of seals only now and then.
+        let retries = if is_far { REPAIR_ROUND_TRIPS } else { 1 };
+        let stay = SILENT_FOR + cx.timers.pace() * 2 + cx.inflow.retry(&cx.timers) * retries;
         self.late_at.take_if(|at| cx.is_due(*at + stay));
         is_in_doubt && !self.is_on()
+    }
+
+    /// Whether its processor keeps it behind. A flood makes all nodes a little late, so that counts only after twice the wait.
+    fn is_overworked(&self, cx: &Context, behind_for: Time) -> bool {
+        // Its own round trip includes its lateness.
+        let wait = time_to_repair(cx.timers.trip.of_peers().min(cx.timers.round_trip()));
+        (self.is_on() || behind_for >= wait) && cx.timers.is_out_of_step()
+            || cx.timers.has_run_late(cx.now) && behind_for >= wait * 2
     }
 
     /// The round trip that answers are held against. Leaving the rounds is no cure for a delay that most peers have too.
@@ -79,6 +100,11 @@ impl SyncOnly {
         self.path = (!known.is_zero()).then_some(known);
         known.max(cx.timers.trip.of_peers().min(cx.timers.round_trip()))
     }
+}
+
+/// How long a log may lack a sealed round before the node leaves the rounds.
+fn time_to_repair(path: Time) -> Time {
+    path * REPAIR_ROUND_TRIPS + SILENT_FOR / 2
 }
 
 #[cfg(test)]
@@ -139,5 +165,17 @@ mod tests {
         let mut node = laggard();
         node.2.lacks_most = false;
         assert!(!run(&mut node, 600, true));
+    }
+
+    #[test]
+    fn a_laggard_whose_steps_are_late_stays_out_of_the_rounds_only_while_they_are_sealed_without_it() {
+        let mut node = laggard();
+        let is_on = [false, true, false].map(|seals| {
+            let cx = &mut node.0;
+            cx.timers.stepped(cx.now - TICK * 6, cx.now);
+            cx.timers.weigh_lateness(cx.inflow.path(), cx.now);
+            run(&mut node, 40, seals)
+        });
+        assert_eq!(is_on, [false, true, false]);
     }
 }

@@ -33,6 +33,11 @@ pub(crate) const YIELD_AFTER_REPAIR: f64 = 0.75;
 /// A term's first vertices have parity for this share of the measured yield, which is as much as relays pass on.
 pub(crate) const FIRST_YIELD_SHARE: f64 = 0.7;
 
+/// While the quorum needs the unlucky, a small vertex has parity for this share of the yield, and so many of its first
+/// shards all bring the header.
+pub(crate) const BARE_YIELD_SHARE: f64 = 0.85;
+pub(crate) const HEADERS_AMPLE: u16 = 8;
+
 /// The fewest shards of a vertex, even on links that lose nothing. When loss sets in, a lone shard often leaves every
 /// node with no sign of its author, who is then dismissed. Nor can the yield be measured on it.
 pub(crate) const SHARDS_MIN: usize = 3;

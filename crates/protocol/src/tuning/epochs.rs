@@ -1,4 +1,4 @@
-//! The edge between two epochs, and nodes without a seat.
+//! The edge between two epochs, and nodes without a seat. Their downloads also go by the limits of `fetch` and `peers`.
 
 use std::time::Duration;
 
@@ -26,24 +26,18 @@ pub(crate) const DOWNLOAD_HEDGE_MIN: Duration = Duration::from_millis(100);
 /// The peers that are asked for one thing at once.
 pub(crate) const DOWNLOAD_COPIES_MAX: usize = 4;
 
-/// A peer is given up after this much silence, or this much time in all.
-pub(crate) const DOWNLOAD_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A peer is given up after this much time, though it is not silent.
 pub(crate) const DOWNLOAD_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// More pieces are asked for at once while each takes less than this, up to a limit.
 pub(crate) const DOWNLOAD_TIME_USUAL: Duration = Duration::from_millis(300);
 pub(crate) const DOWNLOADS_MAX: usize = 64;
 
-/// How long a peer is left alone after it has declined, has been given up, or has sent what is false.
-pub(crate) const DECLINER_REST: Duration = Duration::from_millis(50);
-pub(crate) const DAWDLER_REST: Duration = Duration::from_secs(2);
+/// How long a peer is left alone after it has sent what is false.
 pub(crate) const FORGER_REST: Duration = Duration::from_secs(60);
 
 /// The requests of one peer that a node queues.
 pub(crate) const PEER_UPLOADS_MAX: usize = 4;
-
-/// A request that has not been repeated for this long has been given up.
-pub(crate) const UPLOAD_REQUEST_LIFE: Duration = Duration::from_secs(1);
 
 /// Uploads go only while the link's queue is shorter than this, which leaves all other traffic ahead of them.
 pub(crate) const UPLOAD_QUEUE_MAX: Duration = Duration::from_millis(4);
@@ -54,7 +48,6 @@ pub(crate) const UPLOAD_DOUBLED_PARTS_MAX: usize = 4;
 /// The least time between two reads for uploads.
 pub(crate) const UPLOAD_PAUSE: Duration = Duration::from_millis(2);
 
-/// What one peer can draw from a node: so many copies of the log, enough for the changes' texts, and a trickle.
-pub(crate) const UPLOAD_COPIES_MAX: u64 = 3;
+/// What one peer can draw from a node beside its copies of the log: enough for the changes' texts, and a trickle.
 pub(crate) const UPLOAD_BYTES_FIRST: u64 = 4 << 20;
 pub(crate) const UPLOAD_BYTES_PER_S: u64 = 5_000;

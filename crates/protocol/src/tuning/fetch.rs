@@ -20,10 +20,6 @@ pub(crate) const RATE_SPAN: Duration = Duration::from_millis(250);
 /// The latest answers, whose delays are compared. With more, a queue would show late, and with fewer, liars could feign one.
 pub(crate) const ANSWERS_MAX: usize = 9;
 
-/// The last few fragments of a piece, and a piece of no more, are asked for twice, and so are sent twice. That costs little, while one more loss
-/// would hold up all the pieces that follow. While the link has room, it goes for three times as many.
-pub(crate) const TAIL_FRAGMENTS_MAX: usize = 4;
-
 /// The size of an entry with two measurements, once it is delta coded, for guesses.
 pub(crate) const ENTRY_BYTES_USUAL: u64 = 80;
 
@@ -49,9 +45,11 @@ pub(crate) const MEND_TRIES_MAX: u32 = 256;
 pub(crate) const SOURCE_REST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(10);
 
 /// A target that no peer serves for this long gives way to the newest seal. No piece waits longer for a peer to ask, either.
+/// A node that knows no round trip gives a silent peer this long, and a learner then leaves that peer alone for as long.
 pub(crate) const TARGET_EXPIRY: Duration = Duration::from_secs(2);
 
-/// A node whose log has been unable to go on for this long syncs the seals that it learns of.
+/// A node whose log has been unable to go on for this long syncs the seals that it learns of. If it lacks a sealed
+/// round it fetches that, however long overload has made its other waits.
 pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// Once a fetch has brought nothing for this long, the node also asks for vertices. The entries may be in no log yet.

@@ -7,15 +7,13 @@ use tidewatch_proof::{Params, Round};
 /// The rounds of the DAG in a status, which bounds its size.
 pub(crate) const ROUNDS_SHOWN: Round = 24;
 
-/// A vote counts toward the margin for this long, or for this many rounds if that is longer. One certificate holds only
-/// the quickest voters.
-pub(crate) const TURNOUT_WINDOW: Duration = Duration::from_secs(3);
+/// A vote counts toward the margin while it shows its voter live, or for this many rounds if that is longer. One
+/// certificate holds only the quickest voters.
 pub(crate) const TURNOUT_ROUNDS: u32 = 4;
 
 /// A roll call asks a peer that has not been seen for this long, so that whoever keeps asking for the status need not
-/// wait for the answer. It asks again after the pause, which gives it five tries in its wait.
+/// wait for the answer. It asks again after a probe's pause, which gives it five tries in its wait.
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(2);
-pub(crate) const ROLL_CALL_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) const ROLL_CALL_WAIT: Duration = Duration::from_secs(1);
 /// The most peers that it asks at once, so that their answers fit the socket.
 pub(crate) const ROLL_CALL_PROBES_MAX: usize = 64;

@@ -38,6 +38,8 @@ pub(crate) const HEAD_START_TURNS: usize = 2;
 
 /// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
 pub(crate) const OFFER_BATCH_ENTRIES: usize = 256;
+/// So many such batches may wait for other threads to check them. Beyond that an author checks the oldest itself.
+pub(crate) const OFFER_BATCHES_MAX: usize = 8;
 
 // ---- What gauges are entitled to: `mempool/allowance` ----
 

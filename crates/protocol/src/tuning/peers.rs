@@ -12,6 +12,9 @@ pub(crate) const LIVE_FOR: Duration = Duration::from_secs(3);
 pub(crate) const SILENT_CERTIFICATES: usize = 8;
 pub(crate) const SILENT_FOR: Duration = Duration::from_millis(600);
 
+/// With the usual parity, about one node in so many has to ask for shards in a round.
+pub(crate) const UNLUCKY_ONE_IN: usize = 16;
+
 /// Links are authenticated and correct nodes verify before they send, so only a liar sends a forgery. Finding
 /// each forger costs every node a few pairings, which the liars can make it spend again once their bans end.
 pub(crate) const BANNED_FOR: Duration = Duration::from_secs(3600);

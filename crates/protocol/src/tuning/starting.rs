@@ -25,6 +25,3 @@ pub(crate) const FENCE_GRACE: Duration = Duration::from_millis(500);
 
 /// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
 pub(crate) const HELLOS_MAX: usize = 160;
-
-/// The longest pause between batches of hellos, so that a quorum which returns is found soon.
-pub(crate) const HELLO_PAUSE_MAX: Duration = Duration::from_millis(200);

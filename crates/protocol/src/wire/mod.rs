@@ -4,6 +4,7 @@ pub mod coding;
 mod delta;
 pub mod envelope;
 pub(crate) mod erasure;
+pub(crate) mod fragments;
 pub mod link;
 pub mod message;
 pub(crate) mod ticket;

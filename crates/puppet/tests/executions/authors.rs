@@ -1,6 +1,6 @@
 //! Terms, timeout certificates, and vertices from those who are not in office.
 
-use tidewatch_proof::{Round, VoteSignature};
+use tidewatch_proof::{Entry, Round, VoteSignature};
 use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
@@ -113,6 +113,21 @@ fn an_empty_offer_gets_no_reply() {
         assert_eq!(node.hear(node.peers()[0], &Message::Offer(entries)), outcome);
         assert_eq!(node.said.iter().any(|(_, said)| matches!(said, Message::Taken(..))), outcome.is_ok());
     }
+}
+
+/// An entry that was taken for a vertex and is left out makes its author look like a censor.
+#[test]
+fn offers_whose_check_is_late_are_in_the_vertex_all_the_same_and_a_forgery_among_them_is_not() {
+    let mut node = elected();
+    let (honest, liar) = (node.peers()[0], node.peers()[1]);
+    node.hear(liar, &Message::Offer(vec![Entry::new(&reading(1, 1), [1; 64]).unwrap()])).unwrap();
+    // Those of the last sensor only fill the batch, since its first is missing.
+    let entries = (1..=100).map(|number| reading(0, number)).chain((2..200).map(|number| reading(2, number)));
+    for entries in Vec::from_iter(entries).chunks(10) {
+        node.hear(honest, &Message::Offer(entries.into())).unwrap();
+    }
+    wait_until(&mut node, |node| written(node, NEXT).is_some());
+    assert_eq!(written(&node, NEXT), Some(100 * reading(0, 1).bytes().len() as u32));
 }
 
 /// Authors that lie and hold sensor keys could otherwise fill the disks as fast as rounds can go.

@@ -1,11 +1,11 @@
 //! Timers that cast only timeout votes, and the timeout certificates and proofs that make a node give up.
 
 use tidewatch_proof::{NodeId, VoteSignature};
-use tidewatch_protocol::message::Message;
+use tidewatch_protocol::message::{Bare, Message};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Digest, Stage, Statement, Term};
-use tidewatch_puppet::{PARAMS, Puppet, head, reading, shards, slot, timeout_vote};
+use tidewatch_puppet::{PARAMS, Puppet, author, certificate, head, reading, shards, slot, timeout_vote};
 
 use crate::{FAILED, JOINED, NEXT, certify_round, elected, entered, has_voted_timeout, wait_until, written};
 
@@ -20,6 +20,21 @@ fn version(term: Term, sensor: u32) -> (Digest, SignedHeader) {
 
 fn told_of_headers(node: &Puppet) -> Vec<NodeId> {
     node.said.iter().filter(|(_, said)| matches!(said, Message::Header(_))).map(|&(peer, _)| peer).collect()
+}
+
+/// Among 1,000 nodes, dozens miss a header in every round. They asked 170 ms late, and a bare quorum waited for them.
+#[test]
+fn a_node_that_gets_only_bare_shards_asks_for_their_header_long_before_the_vertex_is_overdue() {
+    let [unseen, bare] = [false, true].map(|has_shard| {
+        let (mut node, slot) = (entered(), slot(NEXT, 0));
+        if has_shard {
+            let shard = Bare { slot, tag: [0; 4], index: 2, data: vec![0; 100] };
+            node.hear(node.peers()[0], &Message::Bare(shard)).unwrap();
+        }
+        let is_request = |said: &Message| matches!(said, Message::Want(want) if want.slot == slot);
+        wait_until(&mut node, |node| node.said.iter().any(|(_, said)| is_request(said)))
+    });
+    assert!(0 < bare && 4 * bare < unseen, "after {bare} and {unseen} ms");
 }
 
 /// Where every correct node is needed, one nil would sink the slot, and get a correct author dismissed.
@@ -100,6 +115,22 @@ fn split_echoes_of_an_orphan_cost_one_short_wait_and_no_other_lane() {
         assert_eq!((node.vote(Stage::Ready, slot(NEXT, 0)), node.has_signed(&apart)), (Some(None), true));
         assert_eq!(node.vote(Stage::Ready, slot(NEXT, 1)), None);
     }
+}
+
+/// After a third of 1,000 nodes had died, the rest signed three statements in each such round, and passed its slot.
+#[test]
+fn the_nil_echoes_for_a_dead_author_get_longer_to_find_their_quorum() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(node.status().patience.silent_ms + 1);
+    let living = Vec::from_iter(node.peers().into_iter().filter(|&peer| peer != author(slot(NEXT, 0), 0)));
+    node.hear(living[0], &certificate(DISMISSAL, &living)).unwrap();
+    let patience = node.status().patience;
+    let waited_ms = wait_until(&mut node, |node| node.vote(Stage::Ready, slot(NEXT, 0)).is_some());
+    assert!(2 * patience.together_ms < waited_ms && waited_ms < 1000, "{waited_ms} ms");
+    // The living author is not dismissed before the votes apart have had their time.
+    let waited_ms = wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(NEXT, 1), 0)));
+    assert!(waited_ms + patience.together_ms + 1 >= patience.stuck_ms, "{waited_ms} ms");
 }
 
 /// Some nodes have probably echoed that vertex, so the wait for a certificate of nils would be in vain.

@@ -256,3 +256,75 @@ fn censors_get_three_rounds_on_a_long_path() {
     };
     assert_eq!((LATER..LATER + 10).position(is_blamed), Some(3));
 }
+
+/// Beside crowded vertices there is no room for copies, so the reading must move.
+#[test]
+fn a_reading_leaves_an_unseen_author_though_the_other_lane_is_crowded() {
+    let mut node = Puppet::serving(JOINED);
+    node.submit(reading(0, 1)).unwrap();
+    wait_until(&mut node, |node| !offered_to(node).is_empty());
+    let (dead, crowd) = (offered_to(&node)[0], Vec::from_iter((1..250).map(|number| reading(1, number))));
+    let lane = (0..PARAMS.lanes).find(|&lane| author(slot(NEXT, lane), 0) == dead).unwrap();
+    for round in NEXT..NEXT + OVERLAP {
+        wait_until(&mut node, |node| node.status().round >= round);
+        let digest = node.propose((slot(round, 1 - lane), 0), Puppet::body(NEXT, &crowd));
+        node.certify_slot(Stage::Echo, slot(round, 1 - lane), Some(digest));
+    }
+    wait_until(&mut node, |node| has_voted_timeout(node, lane));
+    let waited = wait_until(&mut node, |node| offered_to(node).iter().any(|&to| to != dead));
+    assert!(waited < 2 * node.status().round_trip_ms as u64, "{waited} ms");
+}
+
+/// A better ticket shortens the wait to two of the peers' round trips.
+#[test]
+fn a_far_node_waits_as_long_for_the_certificate_of_a_contested_slot() {
+    let mut node = afar(Puppet::serving(JOINED), 10_000, 2);
+    node.certify(timeout_vote(slot(LATER - OVERLAP, 0), 0));
+    let show = |node: &mut Puppet, term, ranks| {
+        let holder = author(slot(LATER, 0), term);
+        node.hear(holder, &Message::Ticket(ticket(0, 1, holder, ranks))).unwrap();
+    };
+    show(&mut node, 1, 0.1..0.2);
+    wait_until(&mut node, |node| node.status().round >= LATER);
+    node.propose((slot(LATER, 0), 1), Puppet::body(LATER, &[]));
+    node.propose((slot(LATER, 1), 0), Puppet::body(LATER, &[]));
+    wait_until(&mut node, |node| node.vote(Stage::Echo, slot(LATER, 0)).is_some());
+    show(&mut node, 2, 0.0..0.1);
+    let waited = wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(LATER, 0), 1)));
+    assert!((2 * FAR_MS..4 * FAR_MS).contains(&waited), "{waited} ms");
+}
+
+/// Until a reply shows that the links are as quick as they were, a late vertex may be no fault of its author's.
+#[test]
+fn a_node_whose_quick_peers_all_fall_silent_is_slower_to_blame_an_author() {
+    let answer = |node: &mut Puppet| {
+        for (peer, message) in std::mem::take(&mut node.said) {
+            if let Message::Probe(probe) = message {
+                _ = node.hear(peer, &Message::Probed { nonce: probe.nonce, clock_us: 0, round_trip_ms: 2 });
+            }
+        }
+    };
+    let [answered, unanswered] = [true, false].map(|is_answered| {
+        let mut node = Puppet::serving(JOINED);
+        for round in NEXT..NEXT + 30 {
+            for _ in 0..PARAMS.pace_ms {
+                node.wait_ms(1);
+                answer(&mut node);
+            }
+            for slot in (0..PARAMS.lanes).map(|lane| slot(round, lane)) {
+                let digest = node.propose((slot, 0), Puppet::body(round, &[]));
+                node.certify_slot(Stage::Ready, slot, Some(digest));
+            }
+            node.certify(Statement::Seal(head(round, &[])));
+        }
+        let has_blamed = |_| {
+            if is_answered {
+                answer(&mut node);
+            }
+            node.wait_ms(1);
+            has_voted_timeout(&node, 0)
+        };
+        (0..5_000).position(has_blamed).unwrap()
+    });
+    assert!(answered + 500 < unanswered, "{answered} ms with replies, and {unanswered} ms without");
+}

@@ -248,6 +248,20 @@ fn calls_for_nonces_get_sixty_rounds_at_once_and_then_two_a_second() {
     assert_eq!([(); 5].map(|()| wait_for_round()), [500; 5]);
 }
 
+/// Pleas would end the terms too, but later, and one at a time.
+#[test]
+fn a_node_whose_nonces_are_dropped_votes_against_every_lane_as_it_first_pleads() {
+    let mut valley = Valley::new();
+    let has_pleaded = (1..=8).any(|byte| {
+        valley.ask(byte);
+        let path = valley.seal_round(OTHERS);
+        valley.send(0, path);
+        valley.node.wait_ms(500);
+        valley.node.said.iter().any(|(_, said)| matches!(said, Message::NoncePlea(_)))
+    });
+    assert_eq!((has_pleaded, [0, 1].map(|lane| has_voted_timeout(&valley.node, lane))), (true, [true; 2]));
+}
+
 /// The nonce is a client's, or the node draws it on a peer's plea.
 #[test]
 fn authors_that_drop_nonces_are_voted_out_and_those_that_carry_them_are_not() {

@@ -1,5 +1,6 @@
 //! Votes for a seal that stand in for readies.
 
+use tidewatch_protocol::message::{Message, Want};
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, head, marked, reading, shards, slot};
 
@@ -74,4 +75,23 @@ fn seals_that_are_handed_out_late_do_not_hide_how_long_rounds_wait() {
         node.certify(Statement::Seal(head(round, &[])));
     }
     assert_eq!((node.status().stall_ms, node.status().unsealed_ms / 1000), (0, 6));
+}
+
+/// A small valley seals dozens of rounds in a far peer's round trip.
+#[test]
+fn a_vertex_of_many_seals_ago_is_served_if_those_came_quickly() {
+    let is_served = [0, 100].map(|pause_ms| {
+        let (mut node, log) = (Puppet::serving(JOINED), [reading(0, 1)]);
+        node.seal_round(NEXT, &[], &log);
+        for round in NEXT + 1..=NEXT + 24 {
+            node.wait_ms(pause_ms);
+            node.seal_round(round, &log, &[]);
+        }
+        node.said.clear();
+        let want = Want { slot: slot(NEXT, 0), digest: None, count: 1, first: 0, held: Vec::new() };
+        node.hear(node.peers()[0], &Message::Want(want)).unwrap();
+        node.wait_ms(500);
+        node.said.iter().any(|(_, said)| said.shard_slot() == Some(slot(NEXT, 0)))
+    });
+    assert_eq!(is_served, [true, false]);
 }

@@ -348,3 +348,10 @@ fn a_clock_that_is_behind_does_not_make_a_drowned_gauge_count_as_low() {
     assert_eq!([report(1_100, 1, 4), report(1_101, 0, 1)].concat(), "..");
     assert_eq!([report(1_102, 2, 1), report(1_103, 0, 1)].concat(), ".o");
 }
+
+#[test]
+fn a_clock_that_is_set_back_in_a_downpour_and_is_still_ahead_hides_no_rain() {
+    let mut log = Log::new(SUM);
+    assert_eq!(log.live(240, &[(1_230, 0.0), (1_240, 20.0)]), "..");
+    assert_eq!(log.live(120, &[(1_125, 20.0)]), "!");
+}

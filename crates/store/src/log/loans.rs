@@ -58,8 +58,12 @@ impl Loans {
         Some(used.1)
     }
 
+    /// A reading is always the first entry to cover its number, so its piece is enough. A gap may overlap earlier entries.
     pub(super) fn index(&self, sensor: SensorId, number: u64) -> Option<u64> {
-        self.indices.iter().rfind(|(key, _)| *key == (sensor, number)).map(|(_, index)| *index)
+        let holds_it = |it: &Entry| it.gap().is_none() && (it.first_number()..=it.number()).contains(&number);
+        let mut own = self.pieces.iter().rev().flat_map(|(at, loan)| loan.piece.of_sensor(*at, sensor));
+        let lent = self.indices.iter().rfind(|(key, _)| *key == (sensor, number)).map(|(_, index)| *index);
+        lent.or_else(|| own.find(|(_, entry)| holds_it(entry)).map(|(index, _)| index))
     }
 }
 

@@ -15,6 +15,9 @@ use super::layout::{PIECE_HEIGHT, entries_of};
 use super::lookup::Lookup;
 use crate::error::ReadError::{self, NotSealed};
 
+/// One scan looks for this many entries at most among the borrowed pieces.
+const BORROWED_MAX: usize = 512;
+
 /// Asks for the entry that took a sensor's number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Wanted {
@@ -83,11 +86,17 @@ impl Reader {
         Some(Found { entry: entry.clone(), index: *index, path })
     }
 
-    /// Answers the first of `wanted`, and all others that it finds in the same span of the log. The answers are
-    /// keyed by their places in `wanted`.
+    /// Answers the first of `wanted`, and all others that it finds in the same span of the log. All that is below the
+    /// floor counts as one span. The answers are keyed by their places in `wanted`.
     pub fn scan(&self, wanted: &[Wanted]) -> BTreeMap<usize, Result<Found, ReadError>> {
         let (mut answers, mut lookup) = (BTreeMap::new(), self.lookup());
         let Some(&first) = wanted.first() else { return answers };
+        let floor = self.shared.volumes.floor();
+        let is_dropped = |it: &Wanted| it.number <= floor.number(it.sensor);
+        if is_dropped(&first) {
+            let dropped = wanted.iter().enumerate().filter(|(_, it)| is_dropped(it)).take(BORROWED_MAX);
+            return dropped.map(|(place, &it)| (place, self.find_alone(&mut lookup, it))).collect();
+        }
         let mut places = BTreeMap::<_, Vec<_>>::new();
         for (place, wanted) in wanted.iter().enumerate() {
             places.entry((wanted.sensor, wanted.number)).or_default().push(place);
@@ -104,11 +113,13 @@ impl Reader {
             }
         }
         // The first is still missing if its number lies inside a gap, or its piece is damaged.
-        answers.entry(0).or_insert_with(|| {
-            let (index, _) = lookup.find(first.sensor, first.number).ok_or_else(|| lookup.failure())?;
-            self.prove(&mut lookup, index, first.size)
-        });
+        answers.entry(0).or_insert_with(|| self.find_alone(&mut lookup, first));
         answers
+    }
+
+    fn find_alone(&self, lookup: &mut Lookup, wanted: Wanted) -> Result<Found, ReadError> {
+        let (index, _) = lookup.find(wanted.sensor, wanted.number).ok_or_else(|| lookup.failure())?;
+        self.prove(lookup, index, wanted.size)
     }
 
     pub(super) fn prove(&self, lookup: &mut Lookup, index: u64, size: u64) -> Result<Found, ReadError> {

@@ -201,3 +201,19 @@ impl View {
 fn is_near(node: Node, first_hot: u64) -> bool {
     node.position + 1 >= first_hot >> node.level
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_stay_in_memory_until_they_are_written() {
+        let mut view = View::new(&Frontier::default(), Piece::new(Vec::new()), 1);
+        (0..5).for_each(|_| view.tail_stored());
+        let first_hot = [2, 5].map(|written| {
+            view.note_written(written);
+            view.first_hot()
+        });
+        assert_eq!(first_hot, [2, 4]);
+    }
+}

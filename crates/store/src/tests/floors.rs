@@ -267,6 +267,30 @@ fn nothing_false_is_adopted_or_borrowed() {
 }
 
 #[test]
+fn one_scan_finds_every_reading_of_a_lent_piece_and_takes_no_gap_on_trust() {
+    let (disk, (tree, snapshot)) = (MemoryDisk::new(), snapshot(7));
+    let mut store = create(&disk).unwrap();
+    store.adopt(&tree, &snapshot).and_then(|()| grow(&mut store, 900)).unwrap();
+    let (reader, (entries, path)) = (store.reader(), archived(&tree, 1));
+    assert!(reader.lend_piece(1, entries.clone(), &path));
+
+    let lent = Vec::from_iter(entries.iter().filter(|entry| entry.is_of_sensor()));
+    let want =
+        |entry: &Entry| Wanted { sensor: entry.sensor(), number: entry.first_number(), size: reader.size() };
+    let answers = reader.scan(&Vec::from_iter(lent.iter().map(|entry| want(entry))));
+    let expected = lent.iter().map(|entry| {
+        let Wanted { sensor, number, .. } = want(entry);
+        let own = HISTORY.of_sensor(sensor, reader.floor());
+        let (index, holder) = own.iter().find(|(_, it)| it.number() >= number).unwrap();
+        let is_shown = index / PIECE_ENTRIES == 1 && holder.gap().is_none();
+        if is_shown { Ok(*index) } else { Err(ReadError::Archived(Want::Index(sensor, number))) }
+    });
+    let found = answers.into_values().map(|answer| answer.map(|found| found.index));
+    assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));
+    assert!(entries.iter().any(|entry| entry.gap().is_some()));
+}
+
+#[test]
 fn a_real_folder_skips_ten_years_and_takes_no_room_for_them() {
     let (folder, (_, mut snapshot)) = (tempfile::TempDir::new().unwrap(), snapshot(7));
     let size = (600 << 30) + 12_345 * PIECE_ENTRIES;

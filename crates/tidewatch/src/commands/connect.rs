@@ -4,9 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tidewatch_client::{Http, Reader, SealCache};
-use tidewatch_proof::{NodeId, Roster, SensorPublic};
+use tidewatch_proof::{NodeId, Roster, SensorPublic, redact};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::roster::copy;
@@ -18,8 +18,8 @@ pub(crate) struct Connect {
     #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
     roster: PathBuf,
     /// The node to try first [default: a sensor's nearest, or else any]
-    #[arg(long, value_name = "ID")]
-    node: Option<u16>,
+    #[arg(long, value_name = "ID|NAME")]
+    node: Option<String>,
 }
 
 impl Connect {
@@ -52,7 +52,12 @@ impl Connect {
         let nodes = roster.nodes();
         let distance = |node: usize, km: f64| (nodes[node].km - km).abs();
         let nearest = |km| (0..nodes.len()).min_by(|a, b| distance(*a, km).total_cmp(&distance(*b, km)));
-        let chosen = self.node.map(usize::from).or_else(|| km.and_then(nearest));
+        let named = |name: &str| nodes.iter().position(|node| node.name.as_deref() == Some(name));
+        let find = |text: &str| {
+            let found = text.parse().ok().or_else(|| named(text));
+            found.with_context(|| format!("the roster has no node {}", redact::quoted(text)))
+        };
+        let chosen = self.node.as_deref().map(find).transpose()?.or_else(|| km.and_then(nearest));
         let home = chosen.unwrap_or_else(|| rand::random_range(0..nodes.len()));
         ensure!(home < nodes.len(), "the roster has no node {home}: its nodes are 0 to {}", nodes.len() - 1);
         Ok(NodeId(home as u16))

@@ -37,13 +37,13 @@ impl Args {
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
             None => self.urls.clone(),
         };
-        let asking = ask(urls, roster.map(|roster| roster.params().network));
+        let asking = ask(urls, roster.as_ref().map(|roster| roster.params().network));
         let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking);
 
         let lines = match &asked[..] {
             _ if self.json => asked.iter().map(as_json).collect(),
             [(_, Ok(status))] => in_full(status),
-            _ => as_table(&asked),
+            _ => with_names(as_table(&asked), &names(&asked, roster.as_ref())),
         };
         for line in lines {
             // A node's words are not to steer the terminal.
@@ -89,8 +89,9 @@ fn as_json((url, status): &Asked) -> String {
 
 fn in_full(status: &NodeStatus) -> Vec<String> {
     let NodeStatus { protocol, disk, .. } = status;
+    let name = status.name.as_ref().map(|name| format!(" ({name})")).unwrap_or_default();
     let mut lines = vec![
-        format!("Node {} of {}: {}", seat(status.status.node), status.valley, status.condition.name()),
+        format!("Node {}{name} of {}: {}", seat(status.status.node), status.valley, status.condition.name()),
         status.summary.clone(),
         String::new(),
         format!("log       {} entries, and {} waiting", protocol.log_size, protocol.waiting),
@@ -140,6 +141,22 @@ fn as_table(asked: &[Asked]) -> Vec<String> {
         Err(error) => format!("{url:width$}     -  no answer: {error}"),
     });
     std::iter::once(header).chain(rows).collect()
+}
+
+/// The roster also names the nodes that do not answer.
+fn names<'a>(asked: &'a [Asked], roster: Option<&'a Roster>) -> Vec<Option<&'a str>> {
+    match roster {
+        Some(roster) => roster.nodes().iter().map(|node| node.name.as_deref()).collect(),
+        None => asked.iter().map(|(_, status)| status.as_ref().ok()?.name.as_deref()).collect(),
+    }
+}
+
+/// Puts a column of names before a table, unless no node has one.
+fn with_names(table: Vec<String>, names: &[Option<&str>]) -> Vec<String> {
+    let Some(longest) = names.iter().flatten().map(|name| name.chars().count()).max() else { return table };
+    let width = longest.max("name".len());
+    let cells = std::iter::once("name").chain(names.iter().map(|name| name.unwrap_or("-")));
+    cells.zip(table).map(|(name, line)| format!("{name:width$}  {line}")).collect()
 }
 
 fn seat(node: Option<NodeId>) -> String {

@@ -140,6 +140,19 @@ def test_a_node_alone_says_that_it_has_no_quorum(page, node):
     expect(page.locator("#verdict-title")).to_have_text("The river is unknown")
 
 
+def test_nodes_are_called_by_their_names(page: Page, node: str) -> None:
+    def serve_names(route: Route) -> None:
+        valley = route.fetch().json()
+        valley["nodes"][1][3] = MARKUP
+        route.fulfill(json=valley)
+
+    page.route("**/page/valley.json", serve_names)
+    rewrite_status(page, lambda status, _: status.update(name="mill"))
+    open_page(page, node)
+    expect(page.locator("#viewpoint")).to_contain_text("(mill) sees it")
+    expect(page.locator("#concerns")).to_contain_text(f"node 1 ({MARKUP})")
+
+
 def test_catching_up_shows_how_far_it_has_come(page, node):
     def behind(status, protocol):
         status.update(condition="catching_up")

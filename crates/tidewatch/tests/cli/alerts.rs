@@ -14,7 +14,9 @@ pub(crate) fn file_of(announcement: &str) -> String {
 
 /// In the order of their indices, since one rule's alerts do not wait for another's.
 fn alerts(follower: &Program) -> Vec<String> {
-    let mut alerts: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with("ALERT")).collect();
+    let is_labelled =
+        |line: &String| line.starts_with(if line.contains("All clear") { "ENDED " } else { "ALERT " });
+    let mut alerts: Vec<_> = follower.lines().into_iter().filter(is_labelled).collect();
     alerts.sort_by_key(|line| line.split('-').nth(2).and_then(|index| index.parse::<u64>().ok()));
     alerts
 }
@@ -162,4 +164,17 @@ fn a_revoked_gauge_is_believed_no_longer() {
     wait_for_answer(&site, "ford-high --state state", CLEAR, "");
     enact(&site, "revoke gauge-0");
     wait_for_answer(&site, "ford-high --state state", UNKNOWN, "is revoked");
+}
+
+#[test]
+fn a_follower_removes_the_drafts_that_no_other_is_writing() {
+    let site = Site::laid_out();
+    fs::create_dir(site.path("alerts")).unwrap();
+    let [left, held] = [1, 2].map(|tag| format!(".tidewatch-a.xml.{tag:016x}.part"));
+    let names = [&left, &held, "tidewatch-a.xml", "notes.part", "tidewatch-a.xml.part"];
+    let paths = names.map(|name| site.path("alerts").join(name));
+    let files = paths.each_ref().map(|path| fs::File::create(path).unwrap());
+    files[1].lock().unwrap();
+    site.spawn("follow --rules rules.toml --alerts alerts").wait_for("STALE");
+    assert_eq!(paths.map(|path| path.exists()), [false, true, true, true, true]);
 }

@@ -56,8 +56,9 @@ async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()
     Ok(())
 }
 
-/// Checks that each gauge's entries all arrive in order. Returns the number of connections, and the follower's notices.
-fn export(each: u64, limit: usize) -> (usize, Vec<String>) {
+/// Checks that each gauge's entries all arrive in order, and with no options in the log's.
+/// Returns the number of connections, and the follower's notices.
+fn export(each: u64, limit: usize, options: &str) -> (usize, Vec<String>) {
     let (mut site, runtime) = (Site::with_sensors(4, GAUGES as usize), Runtime::new().expect("a runtime"));
     site.start_all();
     for number in 1..=each {
@@ -71,29 +72,36 @@ fn export(each: u64, limit: usize) -> (usize, Vec<String>) {
     let (near, count) = (listener.local_addr().expect("it is bound"), Arc::new(AtomicUsize::new(0)));
     runtime.spawn(relay(listener, broker.address, count.clone(), limit));
 
-    let (subscriber, follower) = (broker.subscribe(), site.spawn(&format!("follow --mqtt {near}")));
+    let (subscriber, follower) = (broker.subscribe(), site.spawn(&format!("follow --mqtt {near}{options}")));
     let entries =
         || Vec::from_iter(subscriber.lines().into_iter().filter(|it| it.starts_with("tidewatch/log/")));
     let all = || Some(entries()).filter(|it| it.len() as u64 >= each * u64::from(GAUGES));
-    let mut numbers = BTreeMap::<_, Vec<_>>::new();
+    let (mut numbers, mut indices) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for line in eventually(|| format!("{} entries: {:#?}", entries().len(), follower.lines()), all) {
         let (topic, entry) = line.split_once(' ').expect("a topic and a message");
-        let number = serde_json::from_str::<Value>(entry).expect("JSON")["number"].as_u64();
-        numbers.entry(topic.to_owned()).or_default().extend(number);
+        let entry: Value = serde_json::from_str(entry).expect("JSON");
+        indices.push(entry["index"].as_u64().expect("an integer"));
+        numbers.entry(topic.to_owned()).or_default().extend(entry["number"].as_u64());
     }
     assert!(numbers.values().all(|it| it.iter().copied().eq(1..=each)), "{numbers:?}");
+    assert!(!options.is_empty() || indices.is_sorted(), "{indices:?}");
     (count.load(Relaxed), follower.lines())
 }
 
 #[test]
+fn by_default_a_far_broker_gets_the_logs_own_order() {
+    export(4, usize::MAX, "");
+}
+
+#[test]
 fn a_far_broker_gets_each_gauges_entries_in_order_over_many_connections() {
-    let (connections, notices) = export(32, usize::MAX);
+    let (connections, notices) = export(32, usize::MAX, " --spread");
     assert!(connections > 10, "{connections}: {notices:#?}");
 }
 
 #[test]
 fn a_far_broker_that_takes_few_connections_misses_no_entry() {
-    let (_, notices) = export(12, 3);
+    let (_, notices) = export(12, 3, " --spread");
     assert!(notices.iter().any(|it| it.contains("the export may fall behind")), "{notices:#?}");
 }
 

@@ -6,6 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 use tidewatch_proof::Seal;
 
+use crate::archives::load;
 use crate::harness::Site;
 use crate::light_followers::{FOLLOW, name_gauges};
 
@@ -70,6 +71,30 @@ fn light_followers_that_meet_another_log_say_so() {
     let restarted = site.spawn(FOLLOW);
     while ![&running, &restarted].iter().all(|follower| follower.has_said("the log has forked")) {
         assert!(site.submit(1, "level=2")["index"].as_u64() < Some(lost + 2_000), "{:#?}", restarted.lines());
+    }
+}
+
+/// Each nonce's mark is then beyond all that they have read, so only the root can tell.
+#[test]
+fn followers_that_come_back_to_a_longer_log_say_that_it_is_another() {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| back_up(&site, node));
+    site.start_all();
+    name_gauges(&site, [1, 2]);
+    let commands = ["follow --bookmark whole", FOLLOW];
+    for mut follower in commands.map(|command| site.spawn(command)) {
+        follower.wait_for("fresh");
+        follower.stop();
+    }
+
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| restore(&site, node));
+    site.start_all();
+    load(&site, 120);
+    for mut follower in commands.map(|command| site.spawn(command)) {
+        follower.wait_for("the log has forked");
+        assert!(!follower.has_said("fresh"), "{:#?}", follower.lines());
     }
 }
 

@@ -16,7 +16,6 @@ use tidewatch_proof::Receipt;
 use crate::bad_disk::{Fault, KILLED, heads, on_bad_disk};
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, waiting};
 use crate::harness::{Program, Site, eventually};
-use crate::packs::unpackable;
 
 fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
     Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().expect("a copy"))
@@ -364,7 +363,7 @@ fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
     let site = Site::start();
     let (mut gauge, _unread) = Program::spawn_with_output(&mut site.command(&format!("{GAUGE} --json")));
     // More receipts than the pipe and the queue for it hold.
-    unpackable(6_000).lines().for_each(|row| gauge.type_line(row));
+    (0..6_000).for_each(|_| gauge.type_line("1"));
     last_reading(&site, 6_000);
     gauge.wait_for("nobody reads the output");
     gauge.stop();
@@ -374,7 +373,7 @@ fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
 #[test]
 fn a_reader_that_comes_late_gets_every_receipt() {
     let site = Site::start();
-    site.write("rows.csv", &unpackable(300));
+    site.write("rows.csv", &"1\n".repeat(300));
     let mut command = site.command(&format!("{GAUGE} --json"));
     let gauge =
         command.stdin(File::open(site.path("rows.csv")).unwrap()).stdout(std::process::Stdio::piped());

@@ -75,7 +75,9 @@ impl Night {
 
     fn check(&self, site: &Site, log: &MadeUpLog) {
         let asked = site.run(&format!("history gauge-1 2 0 --roster first.toml --json {}", self.words()), "");
+        std::fs::remove_file(site.path("night.json")).ok();
         site.run(&format!("evidence gauge-1 2 0 --out night.json {}", self.words()), "");
+        assert!(site.fail("evidence 0 --out night.json", "").contains("night.json exists"));
         for report in [asked, site.run("verify --roster first.toml --json night.json", "")] {
             let gauges = report.parse::<Value>().expect("JSON")["gauges"].take();
             for (place, sensor) in [1, 2, 0].into_iter().enumerate() {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use crate::bookmarks::log_levels;
 use crate::harness::{Site, eventually};
 use crate::liar::{Liars, Lie};
 
@@ -90,4 +91,15 @@ fn a_liar_can_fake_neither_a_last_number_nor_a_receipt() {
     let alert = site.spawn(&format!("{FOLLOW} --rules rules.toml --alerts alerts")).wait_for("ALERT");
     let verdict = site.run(&format!("verify --rules rules.toml {}", crate::alerts::file_of(&alert)), "");
     assert!(verdict.matches("saved").count() == 1 && verdict.contains("level=2.6"), "{verdict}");
+}
+
+#[test]
+fn a_node_that_serves_the_log_and_holds_receipts_back_does_not_delay_document_after_document() {
+    let site = Site::start();
+    let liar = Liars::start(&site, 1, Lie::HoldsReceipts);
+    log_levels(&site, (0..21).map(|step| (1_700_000_000 + 60 * step, if step % 2 == 0 { 3 } else { 1 })));
+    site.write("rules.toml", "sender = 'a@b'\n[[rule]]\nname = 'high'\nkind = 'level'\nabove = 2");
+    let mut follower = site.spawn("follow --rules rules.toml --roster lying.toml --node 0");
+    (0..21).for_each(|_| _ = follower.wait_for("-high:"));
+    assert!(liar.receipts.load(Ordering::Relaxed) < 21);
 }

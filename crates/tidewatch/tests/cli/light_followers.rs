@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use tidewatch_follower::cap::Received;
 use tidewatch_proof::SensorId;
 
+use crate::alerts::file_of;
 use crate::changes::{enact, pilot};
 use crate::flapping::flood;
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
-use crate::harness::{Site, eventually};
+use crate::gauges::restart_nodes;
+use crate::harness::{Program, Site, eventually};
+use crate::liar::{Liars, Lie};
 use crate::retention::Guided;
 
 pub(crate) const FOLLOW: &str = "follow --rules named.toml --state state --bookmark kept --alerts light";
@@ -71,6 +75,62 @@ fn its_documents_are_a_full_followers_through_a_restart_and_edited_rules() {
     light = site.spawn(FOLLOW);
     light.wait_for("the rules have read the log again");
     wait_for_answer(&site, "both --state state", ALERT, "gauge-4");
+}
+
+/// Leaves a follower's files as a crash does, with the cache a shower behind the bookmark. A third shower then tips a sum.
+#[cfg(test)]
+fn crash_between_showers(follow: &str) -> Site {
+    let site = Site::start();
+    let rule =
+        "name = 'wet'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '1h'\nabove = 30";
+    site.write("named.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}"));
+    let [older, _] = ["rain=11", "rain=12"].map(|shower| {
+        site.submit(0, shower);
+        let mut follower = site.spawn(follow);
+        follower.wait_for("fresh:");
+        follower.stop();
+        fs::read(site.path("kept.cache")).unwrap()
+    });
+    fs::write(site.path("kept.cache"), older).unwrap();
+    site.submit(0, "rain=13");
+    site.submit(0, "rain=20");
+    site
+}
+
+#[test]
+fn its_documents_are_a_full_followers_after_restarts_in_a_blackout_however_slowly_the_past_comes() {
+    let mut site = crash_between_showers(FOLLOW);
+    let _fronts = Liars::start(&site, 4, Lie::DawdlesOverThePast);
+    site.nodes.fill_with(|| None);
+    let (follow, cache) =
+        (format!("{FOLLOW} --roster lying.toml"), fs::read(site.path("kept.cache")).unwrap());
+    fs::remove_file(site.path("state")).unwrap();
+    let mut light = site.spawn(&follow);
+    eventually(|| "a state".into(), || site.path("state").exists().then_some(()));
+    light.stop();
+    let is_cache_whole = fs::read(site.path("kept.cache")).unwrap() == cache;
+
+    light = site.spawn(&follow);
+    light.wait_for("STALE");
+    restart_nodes(&mut site);
+    let full = site.spawn("follow --rules named.toml --whole-log --alerts full");
+    let claim = |mut follower: Program, folder| {
+        let file = file_of(&follower.wait_for("-wet:")).replace("alerts", folder);
+        Received::parse(&site.read(&file)).unwrap().claim
+    };
+    assert_eq!(claim(light, "light"), claim(full, "full"));
+    assert!(is_cache_whole);
+}
+
+#[test]
+fn rules_read_the_log_again_from_a_node_that_has_no_quorum() {
+    for options in ["--light", "--whole-log"] {
+        let follow = format!("{FOLLOW} {options}");
+        let mut site = crash_between_showers(&follow);
+        site.readings(4);
+        site.nodes[1..].fill_with(|| None);
+        site.spawn(&follow).wait_for("the rules have read the log again");
+    }
 }
 
 #[test]

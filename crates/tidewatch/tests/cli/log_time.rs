@@ -4,8 +4,12 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use tidewatch_follower::cap::Received;
+use tidewatch_follower::export::timestamp;
 use tidewatch_follower::state::{Answer, Clocks, State};
+use tidewatch_proof::{LogTime, Mark};
 
+use crate::alerts::file_of;
 use crate::bookmarks::log_levels;
 use crate::gates::{ALERT, FORD, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
@@ -170,4 +174,27 @@ fn a_gauge_is_believed_for_silent_after_less_a_views_age_and_for_no_longer() {
         }
     }
     assert!(judged.iter().all(|count| *count > 0), "{judged:?}");
+}
+
+#[test]
+fn an_alert_from_a_clock_that_is_years_behind_expires_by_a_log_time_that_it_proves_offline() {
+    let site = Site::start();
+    let mut follower = site.spawn(FOLLOW);
+    report_until(&site, 1, Answer::Clear);
+    log_levels(&site, [(1_500_000_000, 4)]);
+    let xml = site.read(&file_of(&follower.wait_for("-ford-high:")));
+    let now = timestamp(Clocks::now().time_ms);
+    assert!(xml.contains("<sent>2017") && xml.split_once("<expires>").unwrap().1 > &*now, "{xml}");
+    let verify = "verify --offline --rules rules.toml";
+    site.run(verify, &xml);
+
+    // The mark is given another time, and the expiry is moved with it.
+    let entry = Received::parse(&xml).unwrap().logged.unwrap().mark.entry;
+    let mark = entry.mark().unwrap();
+    let later = Mark { time: LogTime::from_bits(mark.time.to_bits() + 86_400), ..mark.clone() };
+    let expiry = |it: &Mark| timestamp(it.time.unix_ms().unwrap() + 72 * 3_600_000)[..19].to_owned();
+    let forged = xml.replace(&expiry(&mark), &expiry(&later));
+    let hex = |entry| serde_json::json!(entry).as_str().unwrap().to_owned();
+    assert!(site.fail(verify, &forged).contains("<expires>"));
+    assert!(!site.fail(verify, &forged.replace(&hex(entry), &hex(later.to_entry()))).contains("<expires>"));
 }

@@ -8,9 +8,11 @@ use serde_json::Value;
 
 use crate::alerts::file_of;
 use crate::bad_disk::copy_folder;
-use crate::gauges::{GAUGE, logged, restart_nodes, store_during_an_outage, waiting};
+use crate::gauges::{self, logged, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Site, eventually};
 use crate::light_followers::name_gauges;
+
+const GAUGE: &str = "gauge --key sensors/0.key --spool spool --pack";
 
 /// Each row's level is its number in thousandths, and has as many decimals as it needs.
 fn level(number: u64) -> String {
@@ -20,14 +22,6 @@ fn level(number: u64) -> String {
 fn rows(numbers: RangeInclusive<u64>) -> String {
     let rows = numbers.map(|number| format!("{},{}\n", 1_700_000_000 + 60 * number, level(number)));
     format!("time,level\n{}", String::from_iter(rows))
-}
-
-/// Rows of which no two fit in a pack, for a test that needs many entries.
-pub(crate) fn unpackable(count: usize) -> String {
-    let cells = |row: usize| {
-        Vec::from_iter((0..8).map(|it| format!("kind{}={}", 200 + row % 2 + it, 1_070_000 * (row + 1))))
-    };
-    String::from_iter((0..count).map(|row| cells(row % 2_000).join(",") + "\n"))
 }
 
 fn objects(lines: &str) -> Vec<Value> {
@@ -40,6 +34,20 @@ fn numbers<'a>(readings: impl IntoIterator<Item = &'a Value>) -> Vec<u64> {
 
 fn listed(answer: &Value) -> Vec<u64> {
     numbers(answer["readings"].as_array().expect("a list"))
+}
+
+#[test]
+fn by_default_each_reading_of_a_backlog_has_its_own_receipt_and_that_receipts_integer_index() {
+    let site = Site::start();
+    let receipts = objects(&site.run(&format!("{} --json", gauges::GAUGE), &rows(1..=200)));
+    let indices =
+        |all: &[Value]| Vec::from_iter(all.iter().map(|it| it["index"].as_u64().expect("an integer")));
+    let saved = indices(&receipts);
+    assert!(saved.len() == 200 && saved.is_sorted_by(|a, b| a < b), "{saved:?}");
+    assert_eq!(indices(&objects(&site.run("tail --from 0 --once --json", ""))), saved);
+    let rest = site.run(&format!("tail --from {} --once --format csv", saved[99] + 1), "");
+    let cells = rest.lines().skip(1).map(|row| row.split(',').next().unwrap().parse::<u64>().unwrap());
+    assert_eq!(Vec::from_iter(cells), saved[100..]);
 }
 
 #[test]
@@ -121,7 +129,7 @@ fn an_old_copy_of_a_spool_neither_loses_nor_doubles_a_packed_row() {
     copy_folder(&site, "spool", "copy");
     store_during_an_outage(&mut site, &Vec::from_iter(rows(2..=4).lines().skip(1)));
     site.write("rows.csv", &rows(2..=200));
-    let copy = "gauge --key sensors/0.key --spool copy --file rows.csv";
+    let copy = "gauge --key sensors/0.key --spool copy --pack --file rows.csv";
     let cut_off = site.spawn(copy);
     eventually(|| "numbers".into(), || site.run("backlog copy", "").contains("number 2 ").then_some(()));
     drop(cut_off);

@@ -4,16 +4,18 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewatch_archive::{Archive, Copier, MadeUpLog, Place, Source};
 use tidewatch_client::api::{Nonce, archive as path};
+use tidewatch_client::{Http, Reader, SealCache};
 use tidewatch_node::{Condition, NodeStatus, RetentionStatus, free_addresses};
-use tidewatch_proof::{ArchiveSecret, Entry, Holding, Receipt, Roster, secret_file};
+use tidewatch_proof::{ArchiveSecret, Entry, Holding, NodeId, Receipt, Roster, secret_file};
 
 use crate::archives::load;
 use crate::changes::{enact, pilot, prepare_newcomer};
@@ -33,7 +35,7 @@ pub(crate) struct Guided {
 }
 
 impl Guided {
-    fn new(site: Site) -> Self {
+    pub(crate) fn new(site: Site) -> Self {
         Self { site, archives: free_addresses(2).expect("free ports"), started: Vec::new() }
     }
 
@@ -73,7 +75,7 @@ impl Guided {
         (guided, log, told)
     }
 
-    fn restore(&mut self) -> String {
+    pub(crate) fn restore(&mut self) -> String {
         (0..4).for_each(|node| {
             fs::remove_dir_all(self.site.path(&format!("node-{node}/data"))).expect("it is there")
         });
@@ -213,6 +215,33 @@ fn a_valley_that_lost_every_disk_is_rebuilt_and_cannot_pass_for_the_old_one() {
 }
 
 #[test]
+fn an_archive_outlives_a_restore_though_its_seal_is_from_the_lost_rounds() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    let kept = site.submit(1, "level=1");
+    site.submit(1, "level=2");
+    // The log has grown between the copier's look at its end and the proof of that.
+    let size = kept["seal"]["head"]["size"].as_u64().expect("a size");
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.status.log_size > size));
+    let roster = Arc::new(Roster::load(&site.path("roster.toml")).expect("a sound roster"));
+    tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+        let archive = Archive::open_or_create(&Place::Folder(site.path("north")), roster.clone(), 512).await;
+        let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+        let reader = Reader::new(Http::new(roster.clone()), Arc::new(SealCache::new(roster)), NodeId(0));
+        assert!(copier.copy_towards(&reader, size).await.expect("the nodes answer"));
+    });
+    (0..4).for_each(|node| site.node(node).stop());
+
+    guided.restore();
+    let site = &guided.site;
+    site.run("audit north --node 0", "");
+    site.submit(1, "level=3");
+    site.run("archive copy --once north", "");
+    let exported = site.run("archive export north", "");
+    assert_eq!(["level=1", "level=2", "level=3"].map(|it| exported.contains(it)), [true, false, true]);
+}
+
+#[test]
 fn dropped_history_frees_the_disk_and_is_still_served() {
     let (mut guided, log) = Guided::old();
     let (logged, before) =
@@ -270,6 +299,33 @@ fn dropped_history_frees_the_disk_and_is_still_served() {
         .expect("it is there");
     guided.wait_for_retention(2, |it| it.sound() == 1);
     assert_eq!(status_of(&guided.site, 2, "/v1/receipts/1600"), 200);
+}
+
+#[test]
+fn a_crowd_that_asks_for_dropped_history_is_served_and_not_refused() {
+    let (mut guided, log) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_drops(0..1);
+    let (node, archive, log) = (guided.site.address(0), guided.archives[0], &log);
+    let hand_in_again = move |sensor| {
+        let own = log.entries.iter().enumerate().filter(|(_, entry)| entry.sensor().0 == sensor);
+        let (indices, entries): (Vec<_>, Vec<_>) = own.skip(200 * sensor as usize).take(64).unzip();
+        let request = ureq::post(format!("http://{node}/v1/entries?wait_ms=30000"));
+        let response =
+            request.content_type("application/json").send(json!({ "entries": entries }).to_string());
+        let text = response.expect("receipts").into_body().read_to_string().expect("a body");
+        let outcomes = text.parse::<Value>().expect("JSON")["outcomes"].take();
+        let saved_at = outcomes.as_array().expect("a list").iter().map(|it| it["index"].clone());
+        assert_eq!(Vec::from_iter(saved_at), indices);
+    };
+    let sample = move |piece| {
+        let path = path::PIECE.replace("{piece}/{height}", &format!("{piece}/9"));
+        ureq::get(format!("http://{archive}{path}")).call().expect("a piece");
+    };
+    std::thread::scope(|scope| {
+        (1..7).for_each(|sensor| drop(scope.spawn(move || hand_in_again(sensor))));
+        (0..24).for_each(|piece| drop(scope.spawn(move || sample(piece))));
+    });
 }
 
 fn status_of_any(site: &Site, node: usize, path: &str) -> Option<u16> {

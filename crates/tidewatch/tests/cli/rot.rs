@@ -3,7 +3,6 @@
 use std::fs;
 
 use crate::harness::Site;
-use crate::packs::unpackable;
 
 /// Without its index a node can prove no old piece until its own rotten one is back.
 #[test]
@@ -27,8 +26,8 @@ fn nodes_that_have_lost_their_index_and_hold_one_piece_each_mend_each_other() {
 #[cfg(test)]
 fn mend_each_other(rotten_pieces: [&[usize]; 4]) {
     let (mut site, entries) = (Site::start(), 4 * 512);
-    site.write("levels", &unpackable(entries));
-    let mut gauge = site.command("gauge --key sensors/0.key --spool spool");
+    site.write("levels", &String::from_iter((0..entries).map(|value| format!("{value}\n"))));
+    let mut gauge = site.command("gauge --key sensors/0.key --spool spool --columns kind200");
     assert!(gauge.stdin(fs::File::open(site.path("levels")).unwrap()).output().unwrap().status.success());
     let last = site.index(entries - 1);
     for node in 0..4 {

@@ -3,7 +3,6 @@
 use serde_json::Value;
 
 use crate::harness::Site;
-use crate::packs::unpackable;
 
 fn places(site: &Site, options: &str) -> Vec<usize> {
     let index = |line| serde_json::from_str::<Value>(line).ok()?["index"].as_u64();
@@ -17,7 +16,7 @@ fn tail_finds_a_sensors_entries_however_far_back_they_are() {
     site.submit(2, "level=1");
     site.submit(2, "level=2");
     // More than a page of the log lies between the sensor's entries.
-    site.run("gauge --key sensors/0.key --spool spool", &unpackable(2100));
+    site.run("gauge --key sensors/0.key --spool spool", &"1\n".repeat(2100));
     site.submit(2, "level=3");
     site.run("gauge --key sensors/0.key --spool spool", &"1\n".repeat(20));
 

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use crate::certificates::TLS;
+use crate::changes::follow_guide;
 use crate::harness::{Site, eventually};
 use crate::mosquitto::Mosquitto;
 
@@ -303,4 +304,21 @@ fn a_gauge_a_follower_and_a_gate_use_a_broker_through_tls() {
         .wait_for("not trusted");
     site.spawn(&format!("follow {mqtt} --prefix other --rules rules.toml --secret secret"))
         .wait_for("not trusted");
+}
+
+#[test]
+fn one_change_moves_a_running_valley_to_tls_and_a_missing_token_is_named_while_it_waits() {
+    let mut site = Site::with_certificates();
+    follow_guide(&mut site, "A valley that has no authority", 0);
+    for node in 0..4 {
+        site.configure(node, &format!("{TLS}{TOKENS}tls.allow_plain = true"));
+        site.start_node(node as u16);
+        site.run(&format!("roster set-node {node} --http https://{}", site.address(node)), "");
+    }
+    site.run("roster sign --key holder-0.key --yes", "");
+    (0..4).for_each(|node| drop(site.node(node).wait_for("Serving")));
+    site.spawn("roster apply --ca ca.pem --timeout 1h").wait_for("--token-file");
+
+    site.run(&format!("roster apply {READER}"), "");
+    comes_to_say(&site, &format!("status {READER}"), &format!("https://{}     3  healthy", site.address(3)));
 }

@@ -1,8 +1,11 @@
 //! How far a light follower has come: what it asks for next, and what it makes of the answers.
 
+use std::time::Duration;
+
 use tidewatch_proof::{Cursor, Extract, Head, SensorId, Update};
 
 use crate::api::{Page, UpdateQuery};
+use crate::follower::held::Held;
 use crate::{Event, Verifier};
 
 /// The most entries that wait for the states that prove them.
@@ -27,15 +30,14 @@ pub(super) struct Course {
     pub(super) cursor: Option<Cursor>,
     /// What one node has sent beyond the cursor, and has yet to prove.
     unproved: Option<(Cursor, Extract)>,
-    /// A head that the log must pass through, whether an answer may have contradicted it, and whether one has.
-    pub(super) held: Option<Head>,
+    pub(super) held: Held,
+    /// Whether an answer may have contradicted that.
     is_in_doubt: bool,
-    pub(super) is_forked: bool,
 }
 
 impl Course {
     pub(super) fn new(sensors: Vec<SensorId>, next: Option<u64>) -> Self {
-        Self { sensors, next, cursor: None, unproved: None, held: None, is_in_doubt: false, is_forked: false }
+        Self { sensors, next, cursor: None, unproved: None, held: Held::default(), is_in_doubt: false }
     }
 
     /// Goes on from what an earlier follower had. A cursor of other sensors, or at another place, is of no use.
@@ -43,7 +45,7 @@ impl Course {
         let fits =
             |it: &Cursor| Some(it.next()) == self.next && it.sensors().eq(self.sensors.iter().copied());
         self.cursor = cursor.filter(fits);
-        self.held = held;
+        self.held = Held::resumed(held);
         self.is_in_doubt = held.is_some() && self.cursor.is_none();
     }
 
@@ -60,7 +62,7 @@ impl Course {
     /// The request that leads on from here, and the cursor to check its answer with.
     pub(super) fn step(&self, limit: u32) -> (Want, Option<Cursor>) {
         let unmarked = self.next.zip(self.cursor.as_ref().map(Cursor::next)).filter(|(next, end)| next < end);
-        match (self.held.filter(|_| self.is_in_doubt), unmarked) {
+        match (self.held.head().filter(|_| self.is_in_doubt), unmarked) {
             (Some(held), _) => (Want::Page(held.size.saturating_sub(1), 1), None),
             (_, Some((next, end))) => (Want::Page(next, (end - next).min(limit.into()) as u32), None),
             _ => {
@@ -88,14 +90,16 @@ impl Course {
     }
 
     /// A follower that starts at the log's end takes no opening of a log shorter than `size`.
-    pub(super) fn open(&mut self, opening: &Update, size: u64) -> Result<(), Unproven> {
+    pub(super) fn open(&mut self, now: Duration, opening: &Update, size: u64) -> Result<(), Unproven> {
         let cursor = Cursor::open(&self.sensors, opening).or(Err(Unproven))?;
         let is_first =
             opening.marks.last().and_then(|it| it.1.mark()).is_some_and(|it| it.previous.is_none());
         if !self.next.map_or(cursor.next() >= size, |next| cursor.next() <= next || is_first) {
             return Err(Unproven);
         }
-        self.next.get_or_insert(cursor.next());
+        if *self.next.get_or_insert(cursor.next()) == cursor.next() {
+            self.held.advance(now, head_at(&cursor, opening));
+        }
         self.cursor = Some(cursor);
         Ok(())
     }
@@ -103,13 +107,14 @@ impl Course {
     /// Takes an update under a verified seal. It `goes_on` if it answers [`Self::step`].
     pub(super) fn take(
         &mut self,
+        now: Duration,
         base: &Cursor,
         update: &Update,
         goes_on: bool,
     ) -> Result<Option<Event>, Unproven> {
         let next = self.next.ok_or(Unproven)?;
         let Ok((cursor, mut extract)) = base.after(update, next) else {
-            self.is_in_doubt = self.held.is_some();
+            self.is_in_doubt = self.held.head().is_some();
             return Err(Unproven);
         };
         if let Some((_, mut earlier)) = self.unproved.take_if(|_| goes_on) {
@@ -125,8 +130,7 @@ impl Course {
         if self.cursor.as_ref().is_some_and(|own| own.next() >= cursor.next()) {
             return Ok(None);
         }
-        let head = Head { size: cursor.next(), root: cursor.root(), ..update.seal.head };
-        self.held = self.held.filter(|held| held.size > head.size).or(Some(head));
+        self.held.advance(now, head_at(&cursor, update));
         self.next = Some(next.max(cursor.next()));
         self.cursor = Some(cursor);
         self.unproved = None;
@@ -142,12 +146,17 @@ impl Course {
     ) -> Result<Option<Event>, Unproven> {
         let is_whole = page.from == from && page.entries.len() == limit as usize;
         let seal = page.verify(verifier).filter(|_| is_whole).ok_or(Unproven)?;
-        if let Some(held) = self.held.filter(|_| std::mem::take(&mut self.is_in_doubt)) {
-            self.is_forked = page.root_at(held.size).is_some_and(|root| root != held.root);
+        if std::mem::take(&mut self.is_in_doubt) {
+            self.held.compare(&page);
         } else if self.next == Some(from) && self.cursor.is_some() {
             self.next = Some(from + u64::from(limit));
             return Ok(Some(Event::Entries { from, entries: page.entries, seal }));
         }
         Ok(None)
     }
+}
+
+/// The log up to a cursor, in the round of the update that has led there.
+fn head_at(cursor: &Cursor, update: &Update) -> Head {
+    Head { size: cursor.next(), root: cursor.root(), ..update.seal.head }
 }

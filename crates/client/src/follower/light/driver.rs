@@ -49,6 +49,10 @@ impl Driver {
         self.light.course.resume(held, cursor);
     }
 
+    pub(in crate::follower) fn know_size(&mut self, size: u64) {
+        self.light.owed = size;
+    }
+
     pub(in crate::follower) fn cursor(&self) -> Option<&Cursor> {
         self.light.course.cursor.as_ref()
     }
@@ -62,8 +66,7 @@ impl Driver {
         Standing {
             next: course.next,
             sealed_size: course.cursor.as_ref().map_or(0, Cursor::next).max(*owed),
-            held: course.held,
-            is_forked: course.is_forked,
+            held: &course.held,
             is_slow: paging.is_slow() && !course.has_reached(*owed),
             proofs,
             failures: &self.failures,

@@ -34,7 +34,7 @@ pub struct Light {
     period: Duration,
     /// Its own node, and then the others in the order in which they help.
     nodes: VecDeque<NodeId>,
-    /// The size that proofs have shown the log to have.
+    /// The size that the log is known to have, which is 0 until a proof or the caller has shown one.
     owed: u64,
     /// When its node last brought a proof, and a helper that has brought one since.
     served_at: Duration,
@@ -114,7 +114,12 @@ impl Light {
 
     /// The latest moment at which all that was saved of its sensors is proved to have been reported.
     pub fn complete_at(&self) -> Option<Duration> {
-        self.proofs.complete_at(self.course.next?)
+        self.proofs.complete_at(self.course.next?).filter(|_| !self.is_forked())
+    }
+
+    /// Whether the answers have proved that the valley's log is not the one that it has read.
+    pub fn is_forked(&self) -> bool {
+        self.course.held.is_contradicted(&self.proofs)
     }
 
     /// The first index that has not been reported, once that is known.
@@ -130,7 +135,7 @@ impl Light {
     /// When to poll next.
     pub fn deadline(&self) -> Duration {
         let turn_ends = self.turn.map(|since| since + self.patience);
-        let draw_at = Some(self.thrift.draw_at).filter(|_| self.read != Some(Read::Step));
+        let draw_at = Some(self.thrift.draw_at).filter(|_| self.may_draw());
         [self.next_read().map(|(at, _)| at), turn_ends, draw_at]
             .into_iter()
             .flatten()
@@ -151,7 +156,7 @@ impl Light {
             event = Some(self.leave(now, "it brings no proof, and other nodes do"));
             self.nodes.make_contiguous().sort_by_key(|&node| node != helper);
         }
-        if self.read != Some(Read::Step)
+        if self.may_draw()
             && let Some(helpers) = self.thrift.draw(now, self.proofs.proved_at())
         {
             asks = self.draw(now, helpers, Nonce(random.random()));
@@ -207,9 +212,18 @@ impl Light {
         asks
     }
 
-    /// Nothing is read before the first proof, since a log may have no mark until then.
+    /// A node without a quorum fails every nonce, and must not be left for that while it serves what was sealed before.
+    fn may_draw(&self) -> bool {
+        let is_in_the_past =
+            self.proofs.proved_at().is_none() && self.owed > 0 && !self.course.has_reached(self.owed);
+        self.read != Some(Read::Step) && !is_in_the_past
+    }
+
+    /// Nothing is read before a size is known, since a log may have no mark until the first proof.
     fn next_read(&self) -> Option<(Duration, Read)> {
-        self.proofs.proved_at().filter(|_| self.read != Some(Read::Step))?;
+        if self.owed == 0 || self.read == Some(Read::Step) {
+            return None;
+        }
         if !self.course.has_reached(self.owed) {
             return Some((self.read_at, Read::Step));
         }
@@ -261,15 +275,16 @@ impl Light {
         let (holder, event) = match (answer, query.nonce, &ask.base) {
             (Updated::Nothing, ..) if query.wait => return Ok(None),
             (Updated::Proof(proof), Some(Nonce(nonce)), _) if verifier.is_fresh(proof, &nonce) => {
+                self.course.held.begin(now, proof.mark.seal.head);
                 ((proof.mark.index, proof.mark.entry.number()), None)
             }
             (Updated::Update(update), ..) if verifier.seal(&update.seal).is_none() => return Err(Unproven),
             (Updated::Update(update), None, None) => {
-                return self.course.open(update, self.owed).map(|()| None);
+                return self.course.open(now, update, self.owed).map(|()| None);
             }
-            (Updated::Update(update), None, Some(base)) => return self.course.take(base, update, true),
+            (Updated::Update(update), None, Some(base)) => return self.course.take(now, base, update, true),
             (Updated::Update(update), Some(Nonce(nonce)), Some(base)) => {
-                (update.holder_of(&nonce).ok_or(Unproven)?, self.course.take(base, update, false)?)
+                (update.holder_of(&nonce).ok_or(Unproven)?, self.course.take(now, base, update, false)?)
             }
             _ => return Err(Unproven),
         };

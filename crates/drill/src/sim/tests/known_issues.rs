@@ -82,13 +82,13 @@ fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
     assert_timely("satellite-three", SOMETIMES);
 }
 
-/// In about one seed of 75, a far node's log stands still for 3 s.
+/// In about one seed of seven, a far node's log stands still for 3 s. At 5% loss that is too rare to count on.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_node_whose_path_turns_long_serves_readings_in_time() {
     let rest = "
         load = { sensors = 200 }
-        network = { loss = 0.05, delay_ms = [1, 2] }
+        network = { loss = 0.2, delay_ms = [1, 2] }
         event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
         expect = { seen_p99_ms = 3000 }";
     assert_timely_with(&scenario(7, 10, rest), &Options::default(), 2 * SOMETIMES);
@@ -174,7 +174,7 @@ fn known_issue_a_siege_delays_no_reading() {
 
 #[test]
 fn a_backlog_on_thin_links_delays_no_later_reading() {
-    assert_timely("thin-backlog", SOMETIMES);
+    assert_timely_with(&shipped("thin-backlog"), &Options::default(), SOMETIMES);
 }
 
 #[test]
@@ -277,7 +277,10 @@ fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_node_of_a_large_valley_that_loses_its_bandwidth_serves_readings_in_time() {
-    assert_timely("large-and-thin", OFTEN);
+    assert_timely_if("known-issues/large-and-thin", |it| {
+        let Effect::Weather(weather) = &mut it.events[0].effect else { unreachable!() };
+        weather.uplink_mbit = Some(0.35);
+    });
 }
 
 #[test]
@@ -373,7 +376,7 @@ fn known_issue_a_quorum_that_needs_a_slow_disk_is_timely() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_burst_on_too_few_cores_is_timely() {
-    let sharing = Some(Sharing { machines: NonZero::<usize>::MIN, cores: 0.5 });
+    let sharing = Some(Sharing::new(NonZero::<usize>::MIN, 0.5));
     assert_timely_with(&shipped("known-issues/burst"), &Options { sharing, ..Options::default() }, OFTEN);
 }
 

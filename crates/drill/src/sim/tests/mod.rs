@@ -3,6 +3,8 @@ mod epochs;
 mod followers;
 mod gates;
 mod known_issues;
+mod laggards;
+mod large_vertices;
 mod log_time;
 mod long_paths;
 mod packs;
@@ -85,7 +87,7 @@ fn a_slow_disk_that_the_quorum_can_spare_delays_no_reader() {
 fn too_few_shared_cores_cost_time_and_the_same_on_any_number_of_threads() {
     let scenario = scenario(10, 3, "load = { sensors = 400 }");
     let on = |cores, threads| {
-        let sharing = Some(Sharing { machines: NonZero::new(2).unwrap(), cores });
+        let sharing = Some(Sharing::new(NonZero::new(2).unwrap(), cores));
         simulate(&scenario, &Options { sharing, threads, ..Options::default() })
     };
     let own = simulate(&scenario, &Options::default()).report.saved_ms.p50;

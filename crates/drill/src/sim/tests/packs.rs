@@ -39,7 +39,8 @@ fn overlapping_packs_and_packing_thieves_break_no_promise() {
 #[test]
 fn the_largest_backlogs_of_the_swarm_drain_in_time() {
     [167_477, 11_029_221, 2_029_930].into_par_iter().for_each(|seed| {
-        let trial = Trial::draw(seed, Valleys::default());
+        let mut trial = Trial::draw(seed, Valleys::default());
+        trial.scenario.load.packs = true;
         let report = crate::sim::run(&trial.scenario, &trial.options, &mut |_| {}).unwrap().report;
         assert!(report.passed, "{report}");
     });

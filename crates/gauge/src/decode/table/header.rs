@@ -17,6 +17,9 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
         pass.state.table.stage = Stage::Head;
         return true;
     }
+    if pass.state.table.has_number(pass.declaration, cells) {
+        return false;
+    }
     if has_names(pass.declaration) {
         by_declared_names(pass, line, cells) || units(pass, cells) || preamble(pass, line, cells)
     } else {

@@ -70,7 +70,7 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
         Err("it is full of zero bytes: if it is UTF-16, declare its `encoding`".into())
     } else if is_own_form && cells[..width(&cells)].iter().all(|cell| cell.contains('=')) {
         named_cells(&cells).map(|cells| pass.take_row(cells, origin.clone()))
-    } else if !pass.state.table.has_number(declaration, &cells) && header::read(pass, line, &cells) {
+    } else if header::read(pass, line, &cells) {
         Ok(())
     } else {
         read_row(pass, line, &cells, origin.clone())
@@ -269,7 +269,7 @@ impl Table {
         }
     }
 
-    /// Whether a number stands where a value should, as it does in no header.
+    /// Whether a number stands where a value should, as it does in no line of names or units.
     fn has_number(&self, declaration: &Declaration, cells: &[Cow<'_, str>]) -> bool {
         self.columns(declaration).is_some_and(|columns| {
             columns

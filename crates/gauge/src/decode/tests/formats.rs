@@ -293,3 +293,14 @@ fn a_header_in_a_comment_ends_with_the_next() {
     read(declaration, format!("{first}# Date,Batt,Flow\n1800000000,12,20\n"))
         .is(&["level=1"], &["no header"]);
 }
+
+/// The last download's header still holds then, and the logger's serial number stands where that has a value.
+#[test]
+fn the_first_line_of_a_second_toa5_download_is_no_row() {
+    let input = "\"TOA5\",\"Weir\",\"CR300\",\"4417\",\"Std.10\",\"CPU:weir.CR300\",\"31877\",\"Min15\"\n\
+                 \"TIMESTAMP\",\"RECORD\",\"H\",\"P\"\n\"TS\",\"RN\",\"m\",\"mm\"\n\"\",\"\",\"Avg\",\"Tot\"\n\
+                 \"2027-01-15 08:00:00\",7,1.5,2\n";
+    let declaration = "format = 'toa5'\ntime.zone = 'UTC'\nrain.from = 'P'\nlevel.from = 'H'";
+    read_each(declaration, &[input; 2]).is(&["level=1.5 rain=2"; 2], &[]);
+    read(declaration, input.repeat(2)).is(&["level=1.5 rain=2"; 2], &[]);
+}

@@ -21,7 +21,7 @@ use self::remote::Remote;
 use crate::bridge::Bridge;
 
 /// The reads that may borrow at once. More would push each other's pieces out of the store's memory.
-const BORROWERS_MAX: usize = 4;
+pub(super) const BORROWERS_MAX: usize = 4;
 /// The searches of one sensor's history that may ask archives at once.
 const SEARCHERS_MAX: usize = 2;
 

@@ -10,12 +10,13 @@
 //! A gauge that is new to the node must get through the crowd once for that. So a node that has lately turned somebody away
 //! offers a key with each Echo value. A gauge that repeats its *tag* of the value, in place of the value, has shown its
 //! sensor's key for the price of a hash. It has a further allowance, which does not depend on who was first.
+//! Each node that the gauge makes tags for has another, so a liar that passes this node's challenge on spends only its own.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidewatch_proof::{SensorId, Tagger};
+use tidewatch_proof::{Addressee, SensorId, Tagger};
 
 use crate::http::client::address_of;
 
@@ -54,15 +55,15 @@ pub(super) struct Offer {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Pass {
     Known(SensorId),
-    Tagged(SensorId),
+    Tagged(SensorId, Addressee),
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Sender {
     pub(super) peer: SocketAddr,
     pub(super) is_proved: bool,
-    /// Whether it has proved itself with the tag of the sensor that it speaks for.
-    pub(super) is_tagged: bool,
+    /// Its pass, if it has proved itself with the tag of the sensor that it speaks for.
+    pub(super) tagged: Option<Pass>,
     /// Whose earnings pay for the request, if its address cannot.
     pub(super) earner: Option<Pass>,
     /// Whether its Echo value is in its last period.
@@ -74,7 +75,7 @@ pub(super) struct Admission {
     /// For each allowance, the time until which it is spent, as in the generic cell rate algorithm.
     unproved: Duration,
     proved: Vec<Duration>,
-    /// At most two for each sensor in the roster.
+    /// At most 18 for each sensor in the roster, and two unless it has made tags for several nodes.
     known: HashMap<Pass, Known>,
     pub(super) tagger: Option<Tagger>,
     /// When a proved sender was last turned away.
@@ -121,13 +122,7 @@ impl Admission {
         let is_of = |period| echo.is_some_and(|echo| is_same(echo, self.hash(period, peer)));
         let is_fresh = is_of(period(now));
         let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
-        Sender {
-            peer,
-            is_proved: is_fresh || needs_fresh_echo,
-            is_tagged: false,
-            earner: None,
-            needs_fresh_echo,
-        }
+        Sender { peer, is_proved: is_fresh || needs_fresh_echo, tagged: None, earner: None, needs_fresh_echo }
     }
 
     /// The sender, if `tag` is the sensor's of an Echo value that holds for `peer`.
@@ -140,19 +135,20 @@ impl Admission {
     ) -> Option<Sender> {
         let echoes = [0, 1].map(|age| self.hash(period(now) - age, peer));
         let tagger = self.tagger.as_mut().filter(|_| self.crowded_at.is_some())?;
-        let age =
-            echoes.iter().position(|&echo| tagger.tag(sensor, echo).is_some_and(|it| is_same(it, tag)))?;
+        let (age, addressee) =
+            (0..2).find_map(|age| Some((age, tagger.addressee(sensor, echoes[age], tag)?)))?;
+        let pass = Pass::Tagged(sensor, addressee);
         // It starts with full savings, for a backlog. Its debts follow it from port to port.
         let fresh = Known { peer, number: 0, arrival: 0, spent_until: now };
-        self.known.entry(Pass::Tagged(sensor)).or_insert(fresh);
-        Some(Sender { peer, is_proved: true, is_tagged: true, earner: None, needs_fresh_echo: age > 0 })
+        self.known.entry(pass).or_insert(fresh);
+        Some(Sender { peer, is_proved: true, tagged: Some(pass), earner: None, needs_fresh_echo: age > 0 })
     }
 
     /// The ways in which the sender has shown that it is this sensor's gauge.
     pub(super) fn passes(&self, sender: Sender, sensor: SensorId) -> [Option<Pass>; 2] {
         let known =
             self.known.get(&Pass::Known(sensor)).filter(|it| sender.is_proved && it.peer == sender.peer);
-        [known.map(|_| Pass::Known(sensor)), sender.is_tagged.then_some(Pass::Tagged(sensor))]
+        [known.map(|_| Pass::Known(sensor)), sender.tagged]
     }
 
     /// Notes true entries that the log lacked. Those that somebody has brought before earn nothing.
@@ -164,8 +160,8 @@ impl Admission {
         number: u64,
         arrival: u64,
     ) {
-        let tagged = self.known.get_mut(&Pass::Tagged(sensor));
-        if let Some(tagged) = tagged.filter(|it| sender.is_tagged && number > it.number) {
+        let tagged = sender.tagged.and_then(|pass| self.known.get_mut(&pass));
+        if let Some(tagged) = tagged.filter(|it| number > it.number) {
             tagged.number = number;
             tagged.spent_until = tagged.spent_until.saturating_sub(EARNING_PERIOD * EARNED_ENTRIES);
         }
@@ -209,7 +205,7 @@ impl Admission {
     fn charge(&mut self, now: Duration, sender: Sender, entries: u32) {
         if let Some(pass) = sender.earner {
             // The time that has passed since the saving was full earns nothing.
-            let is_payer = |known: &&mut Known| matches!(pass, Pass::Tagged(_)) || known.peer == sender.peer;
+            let is_payer = |known: &&mut Known| matches!(pass, Pass::Tagged(..)) || known.peer == sender.peer;
             let known = self.known.get_mut(&pass).filter(is_payer);
             return known
                 .into_iter()
@@ -286,7 +282,7 @@ mod tests {
                 let sender = Sender {
                     peer: peer(host(turn), turn as u16),
                     is_proved,
-                    is_tagged: false,
+                    tagged: None,
                     earner: None,
                     needs_fresh_echo: false,
                 };

@@ -1,6 +1,6 @@
 //! Keeping searches of history from slowing the node's other work.
 //!
-//! They take turns at one of the disk's threads, by address. Beyond a first second they get a fifth of its time.
+//! They take turns at one of the disk's threads, by address. Beyond their first seconds they get a fifth of its time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,10 @@ use crate::http::failure::Failure;
 
 /// The time that must pass for each unit of work.
 const COST: u32 = 5;
-const BURST: Duration = Duration::from_secs(1);
+/// The work that may be done before it is paid for. One gauge's night takes 0.8 s of it, and people ask about several.
+const BURST: Duration = Duration::from_secs(4);
+/// The most that one step is charged, so that a read which hung does not shut searches out for long.
+const STEP_MAX: Duration = Duration::from_secs(1);
 
 /// When the work so far will have been paid for.
 pub(in crate::http) struct Pace(Arc<Mutex<Instant>>);
@@ -43,7 +46,7 @@ impl Api {
         // The thread itself charges the work, so a client that leaves is charged too.
         let charged = move |api: &Self| {
             let (began, done) = (Instant::now(), work(api));
-            *paid_at = began.max(*paid_at) + began.elapsed().min(BURST) * COST;
+            *paid_at = began.max(*paid_at) + began.elapsed().min(STEP_MAX) * COST;
             Ok(done)
         };
         self.on_disk(charged).await

@@ -6,7 +6,18 @@
 //! correct nodes have signed its statement.
 //!
 //! [`search`] tries every execution within small bounds, and [`walk`] tries random ones within larger bounds.
-//! Both hold them to the [`facts`]. `docs/attacks.md` lists the properties, and what the model leaves out.
+//! Both hold them to the [`facts`].
+//! In every state:
+//!
+//! - no slot is certified twice, certified and empty, or committed and passed, and no round has two seals;
+//! - no two nodes decide a slot or a head differently, and a seal keeps a passed slot only if an anchor exists;
+//! - once a head closes its epoch, every later head has the same root;
+//! - no correct node signs two conflicting votes in all its lives, or readies a vertex that is not certified;
+//! - a node that has lost its disk signs nothing in or below the highest round in which it signed before;
+//! - a node that calls itself sound never answers a hello with a height below a round in which it has signed.
+//!
+//! The liar stays while disks are lost, so these hold with more faults than the promises allow. `docs/testing.md` says
+//! what the model leaves out.
 
 mod disk;
 mod facts;

@@ -45,9 +45,8 @@ impl Copies {
         &mut self,
         params: &Params,
         peer: NodeId,
-        bytes: &[u8],
+        Excerpt(entries, proof): Excerpt,
     ) -> Result<Option<Candidate>, Rejected> {
-        let Excerpt(entries, proof) = borsh::from_slice(bytes).or(Err(Rejected::Forged))?;
         if entries.len() as u64 != PIECE_ENTRIES || !proof.is_empty() {
             return Err(Rejected::Forged);
         }

@@ -2,6 +2,8 @@
 //! arrives. A liar can therefore only be slow, and a slow peer is dropped.
 //!
 //! The [window](crate::peers::inflow) decides how much is asked for at once, and the oldest piece has the first claim on it.
+//! Room that is left goes to [parity](crate::wire::fragments), and to the pieces of newer seals, so that the link is not
+//! idle while a loss is made good.
 
 mod copies;
 mod piece;
@@ -26,8 +28,10 @@ use crate::{Basis, Log, Rejected, Time};
 
 #[derive(Default)]
 pub(crate) struct Fetch {
-    /// The seal that the log is being fetched up to.
-    target: Option<Seal>,
+    /// The seals that the log is being fetched up to, oldest first. It is published as it reaches each.
+    targets: VecDeque<Seal>,
+    /// When the last of them was added.
+    aimed_at: Time,
     progress_at: Time,
     /// The pieces that follow the log, in order.
     pieces: VecDeque<Piece>,
@@ -42,23 +46,42 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
+    /// The last of its targets.
     pub(crate) fn target(&self) -> Option<Head> {
-        self.target.as_ref().map(|seal| seal.head)
+        self.targets.back().map(|seal| seal.head)
     }
 
     /// Whether there is no target, or one that nobody serves.
     pub(crate) fn needs_target(&self, now: Time) -> bool {
-        self.target.is_none() || now >= self.progress_at + TARGET_EXPIRY
+        self.targets.is_empty() || now >= self.progress_at + TARGET_EXPIRY
     }
 
     /// Fetches the log up to this seal. Pieces that have been asked for stay good, as the tree only grows.
     pub(crate) fn aim(&mut self, cx: &Context, seal: Seal) {
-        (self.target, self.progress_at) = (Some(seal), cx.now);
+        self.targets.clear();
+        self.progress_at = cx.now;
+        self.extend(cx, seal);
+    }
+
+    /// Whether all its pieces have been asked for, so that the link would stand idle while the last of them come.
+    /// Each target costs a proof and a checkpoint, so there is one for each round trip at most.
+    pub(crate) fn has_room(&self, cx: &Context) -> bool {
+        let is_last = |piece: &Piece| {
+            self.target().is_some_and(|head| head.size == piece.span.end)
+                && !matches!(piece.state, State::Unassigned)
+        };
+        cx.now >= self.aimed_at + cx.inflow.retry(&cx.timers) && self.pieces.back().is_some_and(is_last)
+    }
+
+    /// Goes on to this seal after its other targets.
+    pub(crate) fn extend(&mut self, cx: &Context, seal: Seal) {
+        self.targets.push_back(seal);
+        self.aimed_at = cx.now;
     }
 
     /// Gives up the target, since the log has moved on without it.
     pub(crate) fn cancel(&mut self) {
-        self.target = None;
+        self.targets.clear();
         self.pieces.clear();
     }
 
@@ -75,30 +98,39 @@ impl Fetch {
         newest: Option<Head>,
     ) -> io::Result<bool> {
         self.mend(log, newest)?;
+        let mut is_reached = self.publish(log)?;
         while let Some(Piece { root, state: State::Checked(entries, leaves, before), .. }) =
             self.pieces.front()
+            && !is_reached
             && !log.is_backed_up()
         {
             if *before != Some(log.frontier().root()) {
                 // A piece of an earlier target says nothing of the present one, and is asked for again.
-                self.foreign = self.target.take_if(|seal| seal.head.root == *root);
+                self.foreign = self.targets.iter().find(|seal| seal.head.root == *root).cloned();
+                if self.foreign.is_some() {
+                    self.targets.clear();
+                }
                 self.pieces.clear();
                 break;
             }
             log.append(entries, leaves)?;
             self.pieces.pop_front();
             self.progress_at = cx.now;
-        }
-        let frontier = log.frontier();
-        let is_reached =
-            |seal: &mut Seal| seal.head.size == frontier.size() && seal.head.root == frontier.root();
-        if let Some(seal) = self.target.take_if(is_reached) {
-            log.publish(seal)?;
-            return Ok(true);
+            is_reached = self.publish(log)?;
         }
         self.plan(log.frontier().size());
         self.ask(cx);
-        Ok(false)
+        Ok(is_reached)
+    }
+
+    /// Publishes the log if it stands at the first target.
+    fn publish(&mut self, log: &mut dyn Log) -> io::Result<bool> {
+        let frontier = log.frontier();
+        let is_reached =
+            |seal: &mut Seal| seal.head.size == frontier.size() && seal.head.root == frontier.root();
+        let Some(seal) = self.targets.pop_front_if(is_reached) else { return Ok(false) };
+        log.publish(seal)?;
+        Ok(true)
     }
 
     pub(crate) fn on_fragment(
@@ -185,9 +217,10 @@ impl Fetch {
 
     /// Lists the next pieces up to the target.
     fn plan(&mut self, log_size: u64) {
-        let Some(head) = self.target() else { return };
         let mut start = self.pieces.back().map_or(log_size, |piece| piece.span.end);
-        while start < head.size && self.pieces.len() < PIECES_MAX {
+        while let Some(&Seal { head, .. }) = covering(&self.targets, start + 1)
+            && self.pieces.len() < PIECES_MAX
+        {
             let end = piece_end(start).min(head.size);
             self.pieces.push_back(Piece::new(start, end, head, None));
             start = end;
@@ -196,7 +229,14 @@ impl Fetch {
 
     /// Sends the requests that are due, as far as the window allows.
     fn ask(&mut self, cx: &mut Context) {
-        let (head, holders) = (self.target(), self.target.as_ref().map(|seal| &seal.signers));
+        // Parity only saves time, so it gets what room is left when every piece has had its own.
+        let needed: usize = self.pieces.iter().filter_map(|piece| piece.need(cx)).sum();
+        let has_spare = self.pieces.len() < PIECES_MAX && !cx.inflow.has_queue(&cx.timers);
+        let mut spare = if has_spare && needed > 0 {
+            cx.inflow.room(&cx.timers, cx.now).saturating_sub(needed)
+        } else {
+            0
+        };
         let (mut is_full, mut has_sources) = (false, true);
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
         for (place, piece) in self.mending.iter_mut().enumerate().chain(self.pieces.iter_mut().enumerate()) {
@@ -213,12 +253,21 @@ impl Fetch {
                 continue;
             }
             if !is_assigned {
-                match self.sources.choose(cx, holders, piece, place == 0) {
-                    Some(peer) => piece.assign(peer, head, cx.now),
+                let target = covering(&self.targets, piece.span.end);
+                match self.sources.choose(cx, target.map(|seal| &seal.signers), piece, place == 0) {
+                    Some(peer) => piece.assign(peer, target.map(|seal| seal.head), cx.now),
                     None => has_sources = false,
                 }
             }
-            piece.ask(cx, if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room });
+            // All other pieces wait for the rest of the first.
+            let parity = piece.parity(need, if place == 0 && piece.has_begun() { usize::MAX } else { spare });
+            spare = spare.saturating_sub(parity);
+            piece.ask(cx, parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room });
         }
     }
+}
+
+/// The first of these seals whose log has so many entries.
+fn covering(targets: &VecDeque<Seal>, size: u64) -> Option<&Seal> {
+    targets.iter().find(|seal| seal.head.size >= size)
 }

@@ -1,5 +1,8 @@
 //! One piece of the log on its way in: the peer that has been asked, the fragments that have come, and their check.
 
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
 use tidewatch_proof::merkle::prefix_root;
 use tidewatch_proof::{Entry, Hash, Head, NodeId};
 
@@ -7,7 +10,8 @@ use super::copies::Copies;
 use crate::context::Context;
 use crate::peers::inflow::Subject;
 use crate::sync::serve::usual_fragments;
-use crate::tuning::{QUEUE_MIN, TAIL_FRAGMENTS_MAX, TARGET_EXPIRY};
+use crate::tuning::{QUEUE_MIN, TARGET_EXPIRY};
+use crate::wire::fragments::{join, parity_for, with_parity};
 use crate::wire::message::{Excerpt, Fragment, Message, Span};
 use crate::{Rejected, Time};
 
@@ -18,10 +22,10 @@ pub(super) struct Piece {
     pub(super) failures: u32,
     /// The peers in a row that have sent none of it.
     misses: u32,
-    /// What has come so far. It is kept when the piece goes to another peer.
-    fragments: Vec<Option<Vec<u8>>>,
-    /// Whether some of that came from an earlier peer, so that nobody can be blamed if it is false.
-    is_mixed: bool,
+    /// What has come so far, by index, and from whom. It is kept when the piece goes to another peer.
+    fragments: BTreeMap<usize, (NodeId, Vec<u8>)>,
+    /// How many of them it takes. That is a guess until one has come.
+    count: usize,
     /// Only a piece that is being mended has these.
     pub(super) copies: Option<Copies>,
     pub(super) state: State,
@@ -48,13 +52,14 @@ pub(super) struct Transfer {
 
 impl Piece {
     pub(super) fn new(start: u64, end: u64, head: Head, copies: Option<Copies>) -> Self {
+        let span = Span { start, end, size: head.size };
         Self {
-            span: Span { start, end, size: head.size },
+            span,
             root: head.root,
             failures: 0,
             misses: 0,
-            fragments: Vec::new(),
-            is_mixed: false,
+            fragments: BTreeMap::new(),
+            count: usual_fragments(span),
             copies,
             state: State::Unassigned,
         }
@@ -78,13 +83,23 @@ impl Piece {
                 .is_none_or(|at| cx.is_due(at)),
             State::Checked(..) => false,
         };
-        is_due.then(|| self.missing().count())
+        is_due.then(|| self.count - self.fragments.len())
     }
 
-    /// The fragments that have yet to arrive. Their number is a guess until one has.
-    fn missing(&self) -> impl Iterator<Item = usize> {
-        let count = if self.has_begun() { self.fragments.len() } else { usual_fragments(self.span) };
-        (0..count).filter(|&index| self.fragments.get(index).is_none_or(Option::is_none))
+    /// How many fragments of parity to ask for, if the window has so many to spare. After a loss there are always a few.
+    pub(super) fn parity(&self, need: usize, spare: usize) -> usize {
+        let (least, most) = (self.awaited().div_ceil(4), parity_for(need).min(self.lacking().count() - need));
+        if self.copies.is_some() { 0 } else { spare.max(least).min(most) }
+    }
+
+    /// How many fragments of the latest request have yet to come.
+    fn awaited(&self) -> usize {
+        let wanted = self.transfer().map_or(0, |transfer| transfer.wanted);
+        self.lacking().filter(|index| wanted >> index & 1 == 1).count()
+    }
+
+    fn lacking(&self) -> impl Iterator<Item = usize> {
+        (0..with_parity(self.count)).filter(|index| !self.fragments.contains_key(index))
     }
 
     /// Gives the piece to a peer. If none of it is here it follows the `target`, in case nobody serves the old one.
@@ -103,9 +118,14 @@ impl Piece {
         }
         // Once nothing is kept, the piece can move to a newer target.
         if self.misses > 3 {
-            self.fragments.clear();
+            self.forget();
         }
-        (self.is_mixed, self.state) = (self.has_begun(), State::Unassigned);
+        self.state = State::Unassigned;
+    }
+
+    fn forget(&mut self) {
+        self.fragments.clear();
+        self.count = usual_fragments(self.span);
     }
 
     /// Notes that the window holds back its next request, which is no fault of its peer.
@@ -119,15 +139,17 @@ impl Piece {
     /// node's own link.
     pub(super) fn expire(&mut self, cx: &mut Context) -> Option<Transfer> {
         let transfer = self.transfer()?;
-        let retry = cx.inflow.retry(&cx.timers);
-        let patience = |retries| (retry * retries + QUEUE_MIN) * (1 + (self.failures / 2).min(8));
-        let mut ends_at = (transfer.since + patience(12)).min(transfer.heard_at + patience(4));
+        // Where links are full, the answer may be waiting at its peer, and a second peer's would add to the load.
+        let retry = cx.inflow.retry(&cx.timers) * if cx.inflow.has_headroom(cx.now) { 1 } else { 3 };
+        let patience = |wait: Time| (wait + QUEUE_MIN) * (1 + (self.failures / 2).min(8));
+        let mut ends_at =
+            (transfer.since + patience(retry * 5)).min(transfer.heard_at + patience(retry * 5 / 4));
         if !cx.timers.trip.is_measured() {
             // On long links the first guess of the round trip would fail every peer before any could answer.
             ends_at = ends_at.max(transfer.since + TARGET_EXPIRY);
         }
         if cx.peers.is_banned(transfer.peer, cx.now) {
-            self.fragments.clear();
+            self.forget();
         } else if !cx.is_due(ends_at) {
             return None;
         }
@@ -136,14 +158,13 @@ impl Piece {
         Some(transfer)
     }
 
-    /// Asks its peer for the first `count` of the missing fragments.
+    /// Asks its peer for so many of the fragments that it lacks.
     pub(super) fn ask(&mut self, cx: &mut Context, count: usize) {
-        let missing = Vec::from_iter(self.missing());
-        let State::Asked(transfer) = &mut self.state else { return };
-        let wanted = match self.fragments.is_empty() && count >= missing.len() {
+        let wanted = match count >= with_parity(self.count) {
             true => u128::MAX,
-            false => missing.iter().take(count).fold(0, |wanted, index| wanted | 1 << index),
+            false => self.lacking().take(count).fold(0, |wanted, index| wanted | 1 << index),
         };
+        let State::Asked(transfer) = &mut self.state else { return };
         // A liar may have given a false count, and left only fragments to ask for that do not exist.
         transfer.wanted = wanted | u128::from(!transfer.has_answered);
         let request = match self.copies.as_ref().is_some_and(Copies::are_wanted) {
@@ -151,50 +172,54 @@ impl Piece {
             false => Message::Fetch(self.span, transfer.wanted),
         };
         cx.outbox.send(transfer.peer, &request);
-        let has_room = cx.inflow.has_headroom(cx.now)
-            && !cx.inflow.was_full_since(cx.now.saturating_sub(cx.timers.retry()));
-        let tail = TAIL_FRAGMENTS_MAX * if has_room { 3 } else { 1 };
-        if missing.len() <= tail {
-            cx.outbox.send_copy([transfer.peer], &request);
-        }
+        cx.outbox.send_copy([transfer.peer], &request);
         cx.inflow.asked(Subject::Fragments(transfer.peer, self.span.start), count, cx.now);
     }
 
-    /// Takes a fragment from its peer, and checks the piece if that was the last.
+    /// Takes a fragment from its peer, and checks the piece if that makes enough.
     pub(super) fn add(&mut self, cx: &mut Context, fragment: Fragment) -> Result<(), Rejected> {
         let State::Asked(transfer) = &mut self.state else { return Ok(()) };
-        if fragment.index >= fragment.count || u32::from(fragment.count) > u128::BITS {
+        let (index, count) = (usize::from(fragment.index), usize::from(fragment.count));
+        if index.max(count - 1) >= with_parity(count) {
             return Err(Rejected::Forged);
         }
         transfer.has_answered = true;
-        let Transfer { peer, wanted, .. } = *transfer;
-        if self.fragments.len() != usize::from(fragment.count) {
-            (self.fragments, self.is_mixed) = (vec![None; fragment.count.into()], false);
+        let peer = transfer.peer;
+        if std::mem::replace(&mut self.count, count) != count {
+            self.fragments.clear();
         }
-        self.fragments[usize::from(fragment.index)] = Some(fragment.bytes);
-        let awaited = self.missing().filter(|index| wanted >> index & 1 == 1).count();
-        cx.inflow.revise(Subject::Fragments(peer, self.span.start), 1 + awaited);
-        if self.fragments.iter().any(Option::is_none) {
+        // A peer may regain its proof between two requests to mend a piece, and the parity of those does not fit together.
+        if index < count || self.copies.is_none() {
+            self.fragments.insert(index, (peer, fragment.bytes));
+        }
+        cx.inflow.revise(Subject::Fragments(peer, self.span.start), 1 + self.awaited());
+        if self.fragments.len() < count { Ok(()) } else { self.check(cx, peer) }
+    }
+
+    /// Checks the piece that this peer has completed. It is blamed only for one that is all its own.
+    fn check(&mut self, cx: &Context, peer: NodeId) -> Result<(), Rejected> {
+        let parts = self.fragments.iter().map(|(&index, (_, bytes))| (index, bytes.as_slice())).collect();
+        let bytes = join(self.count, &parts).unwrap_or_default();
+        let excerpt = Excerpt::deserialize(&mut bytes.as_slice()).ok();
+        if let Some(checked) = excerpt.as_ref().and_then(|excerpt| self.verify(excerpt)) {
+            self.fragments.clear();
+            self.state = checked;
             return Ok(());
         }
-        let bytes = Vec::from_iter(std::mem::take(&mut self.fragments).into_iter().flatten()).concat();
-        match self.verify(&bytes) {
-            Some(checked) => self.state = checked,
-            None if self.is_mixed => (self.state, self.is_mixed) = (State::Unassigned, false),
-            None => {
-                let agreed = self.copies.as_mut().ok_or(Rejected::Forged)?.add(&cx.params, peer, &bytes)?;
-                let checked = |(entries, leaves)| State::Checked(entries, leaves, None);
-                self.state = agreed.map_or(State::Unassigned, checked);
-            }
+        self.fragments.retain(|_, (sender, _)| *sender == peer);
+        if self.fragments.len() == self.count {
+            self.forget();
+            let (copies, excerpt) = self.copies.as_mut().zip(excerpt).ok_or(Rejected::Forged)?;
+            let checked = |(entries, leaves)| State::Checked(entries, leaves, None);
+            self.state = copies.add(&cx.params, peer, excerpt)?.map_or(State::Unassigned, checked);
         }
         Ok(())
     }
 
-    fn verify(&self, bytes: &[u8]) -> Option<State> {
-        let Excerpt(entries, proof) = borsh::from_slice(bytes).ok()?;
+    fn verify(&self, Excerpt(entries, proof): &Excerpt) -> Option<State> {
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
         let Span { start, end, size } = self.span;
-        let before = prefix_root(start, &leaves, &proof, size, &self.root)?;
-        (leaves.len() as u64 == end - start).then_some(State::Checked(entries, leaves, Some(before)))
+        let before = prefix_root(start, &leaves, proof, size, &self.root)?;
+        (leaves.len() as u64 == end - start).then(|| State::Checked(entries.clone(), leaves, Some(before)))
     }
 }

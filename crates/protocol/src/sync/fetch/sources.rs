@@ -1,6 +1,6 @@
 //! Whom to ask for a piece of the log.
 //!
-//! Each peer gives only its share, so peers take turns. One that declines a piece or lets it time out *rests* for twice
+//! Each peer gives only its share, so peers take turns. One that declines a piece or lets it time out *rests* for four times
 //! the time that it has wasted, and for twice as long again each further time. A rest only puts others first: nothing
 //! tells a liar from a correct peer whose answers were lost, so it is short, and never leaves the node with nobody to ask.
 
@@ -67,7 +67,8 @@ impl Sources {
     pub(super) fn failed(&mut self, peer: NodeId, since: Time, now: Time) {
         // All that it was asked for at one time may be declined or lost together, which counts once.
         if let Some(source) = self.of(peer).filter(|source| since >= source.failed_at) {
-            source.rest = (source.rest.max(now - since) * 2).clamp(*SOURCE_REST.start(), *SOURCE_REST.end());
+            source.rest =
+                (source.rest * 2).max((now - since) * 4).clamp(*SOURCE_REST.start(), *SOURCE_REST.end());
             source.failed_at = now;
         }
     }

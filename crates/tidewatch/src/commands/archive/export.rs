@@ -84,5 +84,6 @@ impl Args {
 }
 
 fn parse_second(text: &str) -> anyhow::Result<u64> {
-    Ok(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_secs())
+    let time = humantime::parse_rfc3339(text).context("write a time in UTC, such as 2027-01-07T18:00:00Z")?;
+    Ok(time.duration_since(UNIX_EPOCH)?.as_secs())
 }

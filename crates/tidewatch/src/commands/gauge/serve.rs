@@ -143,6 +143,9 @@ impl Job {
             opened.with_context(|| format!("cannot start on {}", spool.display()))
         };
         let gauge = spawn_blocking(open).await??;
+        if self.settings.pack {
+            gauge.pack_backlogs();
+        }
         let source = self.settings.source(Some(gauge.client_id()))?;
         Ok(gauge.run(source, self.declaration.clone(), stop).await?)
     }

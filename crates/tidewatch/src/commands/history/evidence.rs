@@ -22,13 +22,16 @@ pub(in crate::commands) const BYTES_MAX: u64 = 256 << 20;
 pub(crate) struct Args {
     #[command(flatten)]
     question: Question,
-    /// The file to write [default: standard output]
+    /// The file to write, which must not exist [default: standard output]
     #[arg(long, value_name = "FILE", value_parser = not_a_key)]
     out: Option<PathBuf>,
 }
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
+        if let Some(path) = self.out.as_ref().filter(|path| path.exists()) {
+            bail!("{} exists, and may be earlier evidence: give another --out, or remove it", path.display());
+        }
         block_on(async {
             let (reader, Answered { mut evidence, is_current }) = self.question.ask(Keep::Proof).await?;
             for history in &mut evidence.histories {

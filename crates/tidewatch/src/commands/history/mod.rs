@@ -96,6 +96,9 @@ impl Question {
     fn span(&self) -> anyhow::Result<TimeSpan> {
         let now = jiff::Zoned::now();
         let since = self.since.last_by(&now).context("--since")?;
+        if let Some(until) = &self.until {
+            moment::check_one_span(&self.since, until, &now)?;
+        }
         let later = |moment: &Option<Moment>, name: &'static str| {
             let Some(moment) = moment else { return Ok(None) };
             let time = moment.first_after(&since, &now).context(name)?;

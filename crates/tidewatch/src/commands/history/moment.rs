@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use jiff::civil::{DateTime, Time};
 use jiff::{Timestamp, Zoned};
 
@@ -56,6 +56,18 @@ impl Moment {
     }
 }
 
+/// At 19:00, two times of day such as 18:00 and 06:00 may mean last night, or the one that has just begun.
+pub(super) fn check_one_span(since: &Moment, until: &Moment, now: &Zoned) -> anyhow::Result<()> {
+    let (Moment::OfDay(_), Moment::OfDay(_)) = (since, until) else { return Ok(()) };
+    let start = since.last_by(now)?;
+    ensure!(
+        until.first_after(&start, now)? <= *now,
+        "those hours have not ended yet. For the present ones leave out --until, and for the last that have ended write --since {}",
+        start.yesterday()?.strftime("%FT%R")
+    );
+    Ok(())
+}
+
 pub(super) fn unix_ms(time: &Zoned) -> u64 {
     time.timestamp().as_millisecond().try_into().unwrap_or(0)
 }
@@ -86,6 +98,16 @@ mod tests {
         assert!(since("2026-10-25T02:30").is_err());
         for text in ["18", "20270107", "2027-01", "2027-13-01", "18:00+02:00", "25:00", ""] {
             assert!(text.parse::<Moment>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_night_that_is_under_way_does_not_pass_for_last_night() {
+        let [dusk, dawn] = ["18:00", "06:00"].map(|text| text.parse::<Moment>().unwrap());
+        let at = |now: &str| check_one_span(&dusk, &dawn, &now.parse::<Timestamp>()?.to_zoned(TimeZone::UTC));
+        assert!(at("2027-01-08T06:00Z").is_ok() && at("2027-01-08T17:59Z").is_ok());
+        for now in ["2027-01-08T18:55Z", "2027-01-09T03:00Z"] {
+            assert!(at(now).unwrap_err().to_string().ends_with("--since 2027-01-07T18:00"));
         }
     }
 }

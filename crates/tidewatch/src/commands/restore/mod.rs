@@ -109,7 +109,7 @@ async fn propose(place: &Place, change: &Path, path: &Path) -> anyhow::Result<()
     copy::extend(path, roster)?;
     ChangeFile::new(Change::to(roster).to_text()?).save(change)?;
     Ok(say(format!(
-        "{}\nNext: have the holders run `tidewatch roster sign` on {}.",
+        "{}\nNext: have the holders run `tidewatch roster sign` on {}. Then run `tidewatch restore node`, and not `roster apply`.",
         end.account(roster),
         change.display()
     ))?)

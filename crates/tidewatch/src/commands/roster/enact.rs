@@ -155,11 +155,15 @@ impl Apply {
             file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?;
         let (options, spinner) =
             (ApplyOptions { spare: self.spare, patience: self.timeout }, ProgressBar::new_spinner());
-        let mut told = None;
+        let (mut told, mut blamed) = (None, None);
         let tell = |progress: &Progress| {
             spinner.set_message(progress_line(progress));
             if progress.done >= progress.needed && told.replace(progress.step) != Some(progress.step) {
                 spinner.suspend(|| warn(progress_line(progress)));
+            }
+            if !progress.laggards.is_empty() && blamed.replace(progress.step) != Some(progress.step) {
+                let (line, laggards) = (progress_line(progress), progress.laggards.join("\n"));
+                spinner.suspend(|| warn(format!("{line} Still waiting for:\n{laggards}")));
             }
         };
         let applied = roster::apply(roster, &change, options, tell).await;
@@ -181,7 +185,7 @@ async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize)> {
     Ok((roster, witnesses))
 }
 
-fn progress_line(&Progress { step, done, needed, copied: (copied, whole) }: &Progress) -> String {
+fn progress_line(&Progress { step, done, needed, copied: (copied, whole), .. }: &Progress) -> String {
     let what = match step {
         Step::Staging => "have the change",
         Step::CatchingUp => "of the next roster are ready",

@@ -63,6 +63,11 @@ struct RosterPath {
 
 impl RosterPath {
     fn load(&self) -> anyhow::Result<Roster> {
+        anyhow::ensure!(
+            self.roster.try_exists().unwrap_or(true),
+            "there is no {}, and this needs the valley's present roster: copy it here, or give --roster",
+            self.roster.display()
+        );
         Ok(Roster::load(&self.roster)?)
     }
 }
@@ -76,7 +81,7 @@ pub(super) struct Settings {
     /// How many authors write in each round [default: 3 to 5, by the valley's size]
     #[arg(long)]
     lanes: Option<u8>,
-    /// About how far apart rounds start [default: 20 to 200, by the valley's size]
+    /// About how far apart rounds start [default: 20 to 160, by the valley's size]
     #[arg(long)]
     pace_ms: Option<u32>,
     /// How many of the authority's holders must sign a change [default: a majority]
@@ -133,7 +138,7 @@ impl Settings {
 pub(super) fn describe(roster: &Roster, path: &Path) -> String {
     let params = roster.params();
     format!(
-        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nRoster: {}\nAuthority: {}\nNames: {}\nNetwork: {}",
+        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nRoster: {}\nAuthority: {}\nAllowances: {} readings an hour\nNames: {}\nNetwork: {}",
         path.display(),
         roster.name(),
         params.nodes,
@@ -145,6 +150,7 @@ pub(super) fn describe(roster: &Roster, path: &Path) -> String {
             "none, so this roster cannot be changed (see `tidewatch roster adopt`)".into(),
             describe_authority
         ),
+        params.allowance,
         names_digest(roster),
         hex::encode(params.network)
     )
@@ -169,6 +175,7 @@ pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
         "name": roster.name(),
         "network": hex::encode(params.network),
         "names": names_digest(roster),
+        "allowances": params.allowance,
         "epoch": params.epoch,
         "authority": roster.authority().map(describe_authority),
         "nodes": params.nodes,

@@ -1,6 +1,6 @@
 //! How short of processor time a node is, and how far it slows down for that.
 //!
-//! The sign is the share of time in which the protocol's thread could have run and had no core. A slow log would not
+//! The sign is the share of time in which a thread could have run and had no core. A slow log would not
 //! do, since liars can slow the log of an idle valley.
 
 use std::fs::File;
@@ -17,9 +17,11 @@ const WAITING_SHARE: f64 = 0.35;
 /// second, and is forgotten 6 s after all waiting has ended.
 const RISE: f64 = 3.0;
 const FALL: f64 = 0.5;
+/// How far below zero a calm spell takes the slowdown. A brief shortage only uses this up, and so delays no round.
+const RESERVE: f64 = 0.4;
 
 /// Follows one thread's wait for the processor.
-pub(super) struct Pressure {
+pub(crate) struct Pressure {
     /// Without the kernel's figures, a node never slows down.
     schedstat: Option<File>,
     /// When it last looked, and how long the thread had waited by then.
@@ -29,17 +31,17 @@ pub(super) struct Pressure {
 
 impl Pressure {
     /// For the thread that calls it.
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), last: None, slowdown: 0.0 }
     }
 
     /// From 0, for full speed, to 1.
-    pub(super) fn slowdown(&self) -> f64 {
-        self.slowdown
+    pub(crate) fn slowdown(&self) -> f64 {
+        self.slowdown.max(0.0)
     }
 
     /// Looks again if it is time to.
-    pub(super) fn measure(&mut self, now: Time) {
+    pub(crate) fn measure(&mut self, now: Time) {
         if self.last.is_none_or(|(at, _)| now >= at + MEASURE_EVERY) {
             self.note(now, self.waited().unwrap_or_default());
         }
@@ -49,7 +51,7 @@ impl Pressure {
         let Some((at, before)) = self.last.replace((now, waited)) else { return };
         let excess = waited.saturating_sub(before).as_secs_f64() - (now - at).as_secs_f64() * WAITING_SHARE;
         let rate = if excess > 0.0 { RISE } else { FALL };
-        self.slowdown = (self.slowdown + excess * rate).clamp(0.0, 1.0);
+        self.slowdown = (self.slowdown + excess * rate).clamp(-RESERVE, 1.0);
     }
 
     fn waited(&self) -> Option<Duration> {
@@ -79,6 +81,12 @@ mod tests {
 
     #[test]
     fn only_a_long_wait_for_the_processor_slows_a_node_and_only_while_it_lasts() {
-        assert_eq!(after([(60, 0.3), (1, 0.8), (600, 0.9), (6, 0.0)]), [0.0, 1.0, 1.0, 0.0]);
+        assert_eq!(after([(60, 0.3), (1, 0.85), (600, 0.9), (6, 0.0)]), [0.0, 1.0, 1.0, 0.0]);
+    }
+
+    #[test]
+    fn a_brief_shortage_slows_no_calm_node() {
+        let [_, first, second] = after([(10, 0.2), (1, 0.45), (1, 0.45)]);
+        assert!(first == 0.0 && second > 0.0, "{first} and {second}");
     }
 }

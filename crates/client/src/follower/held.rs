@@ -1,0 +1,100 @@
+//! The head that a follower's log must pass through, and the signs that the valley has another log.
+//!
+//! A valley that is restored from an archive or from backups proves nonces as well as ever, but for a log that may lack what the
+//! follower has read. Each sign here takes two verified seals that no one log can have, so no f liars can feign it.
+
+use std::time::Duration;
+
+use tidewatch_proof::{Head, Roster, epoch_of};
+
+use crate::api::Page;
+use crate::freshness::{Proof, Proofs};
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// Its round may be that of a later seal, if that vouched for it.
+    head: Option<Head>,
+    /// A moment by which it was sealed, or `None` if that was before the follower's start.
+    since: Option<Duration>,
+    has_other_root: bool,
+}
+
+impl Held {
+    /// What an earlier follower held.
+    pub(super) fn resumed(head: Option<Head>) -> Self {
+        Self { head, ..Self::default() }
+    }
+
+    pub(super) fn head(&self) -> Option<Head> {
+        self.head
+    }
+
+    /// Takes a proof's head if none is held, since a follower's start can rest on it before anything is read.
+    pub(super) fn begin(&mut self, now: Duration, head: Head) {
+        if self.head.is_none() {
+            self.advance(now, head);
+        }
+    }
+
+    /// Takes a head that has been verified by `now`, unless the held one reaches as far.
+    pub(super) fn advance(&mut self, now: Duration, head: Head) {
+        if self.head.is_none_or(|held| held.size < head.size) {
+            self.head = Some(head);
+            self.since = Some(now);
+        }
+    }
+
+    /// Returns whether a verified page agrees with the head, as far as it shows.
+    pub(super) fn compare(&mut self, page: &Page) -> bool {
+        let differs = |held: Head| page.root_at(held.size).is_some_and(|root| root != held.root);
+        self.has_other_root |= self.head.is_some_and(differs);
+        !self.has_other_root
+    }
+
+    /// Whether a page or a nonce has shown another log. No mark under the head is of a later round, or holds a later nonce.
+    /// A mark beyond the head counts only once the follower has read that far, which takes it past the head's root.
+    pub(super) fn is_contradicted(&self, proofs: &Proofs) -> bool {
+        let Some(head) = self.head else { return false };
+        let is_later = |proof: &Proof| proof.round > head.round || Some(proof.drawn_at) > self.since;
+        self.has_other_root || proofs.iter().any(|proof| proof.index < head.size && is_later(proof))
+    }
+
+    /// Whether its epoch has ended short of it.
+    pub(super) fn is_cut_off(&self, roster: &Roster) -> bool {
+        self.head.is_some_and(|head| {
+            let end = roster.transitions().nth(epoch_of(head.round) as usize - 1);
+            end.is_some_and(|end| end.closing.size() < head.size)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Change, Valley};
+
+    use super::*;
+
+    #[test]
+    fn a_mark_under_the_head_contradicts_it_only_with_a_later_nonce_or_round() {
+        let mut held = Held::default();
+        held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
+        let contradicts = |(drawn_s, index, round)| {
+            let mut proofs = Proofs::default();
+            proofs.add(Duration::from_secs(drawn_s), index, round);
+            held.is_contradicted(&proofs)
+        };
+        assert_eq!([(4, 50, 10), (5, 99, 20), (6, 100, 21), (4, 100, 21)].map(contradicts), [false; 4]);
+        assert_eq!([(6, 50, 10), (6, 99, 20), (4, 99, 21)].map(contradicts), [true; 3]);
+    }
+
+    #[test]
+    fn a_closing_cuts_off_only_a_longer_head_of_its_own_epoch() {
+        let mut valley = Valley::new([0; 32], 4, 1).unwrap().with_authority(&[0; 32], 1, None).unwrap();
+        let end = valley.enact(&Change::to(&valley.roster), 100, &mut Vec::new()).unwrap().closing.size();
+        let is_cut_off = |(round, size)| {
+            Held::resumed(Some(Head { round, size, root: [0; 32] })).is_cut_off(&valley.roster)
+        };
+        let heads = [(101, end - 1), (101, end), (valley.roster.params().base() + 1, end + 1), (50, end + 1)];
+        assert_eq!(heads.map(is_cut_off), [false, false, false, true]);
+    }
+}

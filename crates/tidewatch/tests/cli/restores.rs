@@ -1,0 +1,107 @@
+//! Clients of a valley that is restored from an archive, and has lost the end of its log.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tidewatch_node::free_addresses;
+
+use crate::archives::load;
+use crate::changes::pilot;
+use crate::gates::{CLEAR, UNKNOWN, wait_for_answer};
+use crate::harness::{Site, eventually};
+use crate::light_followers::name_gauges;
+use crate::retention::Guided;
+
+/// Archives a calm river, and then logs more than a valley at rest would in the whole test. Returns the last index.
+fn outgrow_the_archive(site: &Site) -> u64 {
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    load(site, 240);
+    site.write("old.toml", &site.read("roster.toml"));
+    let last = site.submit(1, "level=1.25")["index"].as_u64().expect("an index");
+    site.wait_for_status(3, |node| node.status.log_size > last);
+    last
+}
+
+#[test]
+fn no_follower_of_the_lost_log_is_fresh_while_the_restored_one_is_shorter() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    name_gauges(site, [2, 3]);
+    let follow = |name: &str| {
+        let mode = if name.contains("light") { "--light" } else { "--whole-log" };
+        format!("follow --rules named.toml --from 0 --state {name} --bookmark {name}.kept {mode}")
+    };
+    let lost = outgrow_the_archive(site);
+    let names = ["light", "whole", "light-again", "whole-again"];
+    let [light, whole, stopped @ ..] = names.map(|name| site.spawn(&follow(name)));
+    let mut tail = site.spawn("tail -n 1");
+    tail.wait_for("level=1.25");
+    names.iter().for_each(|name| wait_for_answer(site, &format!("ford --state {name}"), CLEAR, ""));
+    stopped.into_iter().for_each(|mut follower| follower.stop());
+
+    site.nodes.fill_with(|| None);
+    guided.restore();
+    let site = &guided.site;
+    site.submit(0, "level=4");
+    let [light_again, whole_again] = [names[2], names[3]].map(|name| site.spawn(&follow(name)));
+    for (name, mut follower) in names.into_iter().zip([light, whole, light_again, whole_again]) {
+        follower.wait_for("the log has forked");
+        wait_for_answer(site, &format!("ford --state {name}"), UNKNOWN, "forked");
+        assert!(!(name.ends_with("again") && follower.has_said("fresh")), "{:#?}", follower.lines());
+    }
+    tail.wait_for("the log has forked");
+    assert_eq!(tail.exit_code(), Some(1));
+    assert!(site.get(0, "/v1/status")["log_size"].as_u64() < Some(lost));
+}
+
+#[test]
+fn a_follower_that_has_read_nothing_that_is_lost_goes_on() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    name_gauges(site, [2, 3]);
+    let commands =
+        ["light", "whole-log"].map(|it| format!("follow --rules named.toml --bookmark {it} --{it}"));
+    for mut follower in commands.each_ref().map(|command| site.spawn(command)) {
+        follower.wait_for("fresh");
+        follower.stop();
+    }
+    site.run("archive copy --once north", "");
+    site.submit(1, "level=1");
+    site.nodes.fill_with(|| None);
+    guided.restore();
+    guided.site.submit(0, "level=4");
+    for follower in commands.map(|command| guided.site.spawn(&command)) {
+        let is_right = || (follower.has_said("fresh") && follower.has_said("ALERT")).then_some(());
+        eventually(|| format!("an alert: {:#?}", follower.lines()), is_right);
+    }
+}
+
+#[test]
+fn a_node_that_has_kept_the_lost_log_cannot_pass_its_history_off_as_current() {
+    let mut site = pilot();
+    outgrow_the_archive(&site);
+
+    // Node 3 runs on. It hides from the restore, and the restored nodes talk on other ports.
+    site.node(3).signal(Signal::STOP);
+    site.nodes[..3].fill_with(|| None);
+    site.run("restore propose north", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    for node in 0..3 {
+        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
+        let vote = site.run(&format!("restore node --config node-{node}/node.toml north"), "");
+        site.write(&format!("vote-{node}"), &vote);
+    }
+    site.run("restore seal vote-0 vote-1 vote-2", "");
+    let mut roster = site.read("roster.toml");
+    for (node, address) in free_addresses(4).unwrap().iter().enumerate() {
+        roster = roster.replace(&format!("\"{}\"", site.address(node)), &format!("\"{address}\""));
+    }
+    site.write("nodes.toml", &roster);
+    (0..3).for_each(|node| site.start_node(node));
+    site.node(3).signal(Signal::CONT);
+    site.run("submit --key sensors/1.key --node 0 --timeout 90s level=4.75", "");
+
+    let history = site.run("history 1 --roster old.toml --node 3 --format csv", "");
+    assert!(history.contains(",4.75,") && !history.contains(",1.25,"), "{history}");
+}

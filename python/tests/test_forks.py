@@ -1,0 +1,80 @@
+"""Following a valley that has lost the end of its log."""
+
+import shutil
+import subprocess
+from itertools import islice
+from pathlib import Path
+
+import pytest
+from test_light import up_to_now
+from test_valley import NODES, nodes, roster, tidewatch
+
+from tidewatch import Client, Forked, Invalid, Roster
+from tidewatch.merkle import range_root
+
+__all__ = ["nodes", "roster"]
+
+Nodes = list[subprocess.Popen[bytes]]
+
+
+def report(sensor: int, count: int) -> None:
+    tidewatch(f"gauge --key sensors/{sensor}.key --spool {sensor}", "level=1\n" * count)
+
+
+def stop(nodes: Nodes) -> None:
+    for node in nodes:
+        node.terminate()
+        node.wait()
+
+
+def start(nodes: Nodes) -> None:
+    nodes[:] = [subprocess.Popen(["tidewatch", "node", "-c", f"node-{it}/node.toml"]) for it in range(NODES)]
+
+
+@pytest.mark.parametrize("source", ["archive", "backups"])
+def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
+    nodes: Nodes, roster: Roster, source: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 1)
+    tidewatch("archive copy --once archive")
+    stop(nodes)
+    for node in range(NODES):
+        shutil.copytree(f"node-{node}/data", f"backup-{node}")
+    start(nodes)
+    report(1, 150)
+    logs = [Client(Roster.load("roster.toml"), patience=3).follow() for _ in range(2)]
+    assert [len(list(islice(log, 151))) for log in logs] == [151, 151]
+    views = Client(roster).watch([0])
+    up_to_now(views)
+
+    stop(nodes)
+    for node in range(NODES):
+        shutil.rmtree(f"node-{node}/data")
+    if source == "archive":
+        tidewatch("restore propose archive")
+        tidewatch("roster sign --key holder-0.key --yes")
+        for node in range(NODES):
+            Path(f"vote-{node}").write_text(tidewatch(f"restore node -c node-{node}/node.toml archive"))
+        tidewatch("restore seal vote-0 vote-1 vote-2")
+    else:
+        for node in range(NODES):
+            shutil.move(f"backup-{node}", f"node-{node}/data")
+    start(nodes)
+    for follower in views, logs[0]:
+        with pytest.raises(Forked):
+            next(follower)
+    report(2, 400)
+    with pytest.raises(Invalid, match="has forked"):  # Programs that were written for 0.1.0 catch this.
+        next(logs[1])
+
+
+def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() -> None:
+    leaves = [bytes([it]) * 32 for it in range(7)]
+
+    def root(start: int, end: int) -> bytes:
+        return range_root(0, leaves[start:end], [], end - start)
+
+    proof = [root(2, 3), root(0, 2), root(6, 7)]
+    for size in range(3, 7):
+        assert range_root(3, leaves[3:6], proof, 7, size) == root(0, size)
