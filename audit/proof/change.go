@@ -52,15 +52,17 @@ func (r *Roster) follow(c change) error {
 // apply gives the edition that a text makes of this one, and the text's root and length.
 func (d *Edition) apply(text string) (*Edition, []byte, error) {
 	var stated struct {
-		Leavers   []int
-		Node      map[string]Node
-		Sensor    map[string]Sensor
-		Authority *Authority
+		RestoredAt uint32 `toml:"restored_at"`
+		Leavers    []int
+		Node       map[string]Node
+		Sensor     map[string]Sensor
+		Authority  *Authority
 	}
 	if _, err := toml.Decode(text, &stated); err != nil {
 		return nil, nil, err
 	}
 	next := &Edition{Network: d.Network, Epoch: d.Epoch + 1, SeatedIn: d.SeatedIn, Sensors: replaced(d.Sensors, stated.Sensor)}
+	next.RestoredAt = max(d.RestoredAt, stated.RestoredAt)
 	if next.Authority = cmp.Or(stated.Authority, d.Authority); next.Authority == nil {
 		return nil, nil, errors.New("the first change states no authority")
 	}

@@ -18,14 +18,15 @@ type Roster struct {
 
 // Edition is the roster of one epoch.
 type Edition struct {
-	Network   Hex `toml:"-"`
-	Epoch     uint32
-	Hash      Hash     `toml:"-"`
-	Nodes     []Node   `toml:"node"`
-	Sensors   []Sensor `toml:"sensor"`
-	Authority *Authority
-	SeatedIn  uint32   `toml:"-"`
-	Closing   *Receipt `toml:"-"` // of the mark that ended the epoch
+	Network    Hex `toml:"-"`
+	Epoch      uint32
+	Hash       Hash     `toml:"-"`
+	Nodes      []Node   `toml:"node"`
+	Sensors    []Sensor `toml:"sensor"`
+	Authority  *Authority
+	SeatedIn   uint32   `toml:"-"`
+	RestoredAt uint32   `toml:"-"`
+	Closing    *Receipt `toml:"-"` // of the mark that ended the epoch
 
 	voteKeys, holderKeys []bls.G2Affine
 }

@@ -140,6 +140,28 @@ func TestReceiptsAreJudgedAcrossEpochs(t *testing.T) {
 	}
 }
 
+func TestALostLogIsRefusedAfterARestore(t *testing.T) {
+	var file struct {
+		Roster   string
+		Receipts []struct {
+			Receipt Receipt
+			Valid   bool
+		}
+	}
+	if err := json.Unmarshal(read(t, "restores.json"), &file); err != nil {
+		t.Fatal(err)
+	}
+	roster, err := ParseRoster(file.Roster)
+	if err != nil || len(file.Receipts) == 0 {
+		t.Fatal(err)
+	}
+	for i, v := range file.Receipts {
+		if roster.Proves(v.Receipt) != v.Valid {
+			t.Errorf("receipt %d is misjudged", i)
+		}
+	}
+}
+
 func TestOnlyTheTrueChangeIsFollowed(t *testing.T) {
 	var file struct{ Roster string }
 	if err := json.Unmarshal(read(t, "changes.json"), &file); err != nil {

@@ -42,6 +42,7 @@ impl Valley {
             network: [0; 32],
             epoch: 1,
             seated_in: 0,
+            restored_at: 0,
             nodes,
             sensors: 1,
             lanes: 1,

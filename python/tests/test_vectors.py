@@ -159,6 +159,15 @@ def test_only_true_proofs_of_freshness_verify(roster, published):
 def test_receipts_are_judged_across_epochs(published):
     roster, vectors = Roster(published("rosters.toml")), loads(published("rosters.json"))
     assert (roster.epoch, roster.hash.hex()) == (vectors["epoch"], vectors["hash"])
+    judge_receipts(roster, vectors)
+
+
+def test_receipts_of_a_lost_log_are_refused_after_a_restore(published):
+    vectors = loads(published("restores.json"))
+    judge_receipts(Roster(vectors["roster"]), vectors)
+
+
+def judge_receipts(roster, vectors):
     for case in vectors["receipts"]:
         json = case["receipt"]
         page = Page.from_json(

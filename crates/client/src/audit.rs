@@ -120,7 +120,7 @@ impl<'a> Audit<'a> {
         head: Head,
         sealed: tidewatch_proof::Result<()>,
     ) -> Result<Head, Flaw> {
-        let epoch = tidewatch_proof::epoch_of(head.round);
+        let epoch = self.roster.epoch_of_seal(head.round);
         if epoch > self.roster.params().epoch {
             return Err(Flaw::LaterRoster(epoch));
         }

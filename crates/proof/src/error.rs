@@ -80,7 +80,9 @@ pub enum Error {
     #[error("the order was not signed by this roster's authority, or not for this change")]
     ForgedOrder,
     /// A seal is from an epoch that has ended, and is not of the log with which it ended.
-    #[error("the seal contradicts the end of epoch {0}, so it was forged with that epoch's keys")]
+    #[error(
+        "the seal contradicts the end of epoch {0}, so it is of a log that was lost before a restore, or was forged with that epoch's keys"
+    )]
     PastClosing(u32),
     /// A proof does not hold under this roster, and says that it was made under a later one.
     #[error(

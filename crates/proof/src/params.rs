@@ -4,6 +4,8 @@ use crate::{Hash, Round, SensorId};
 
 /// A round's bits above these count the epochs before its own.
 const ROUND_BITS: u32 = 40;
+/// No valley seals more rounds than this in a second, over any long time. The usual paces allow at most 50.
+const ROUNDS_PER_S_MAX: Round = 1 << (ROUND_BITS - u32::BITS);
 
 /// A valley's identity, size and pace: what the protocol needs of a roster, without the keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -15,6 +17,9 @@ pub struct Params {
     /// The epoch since which the nodes have been these. Their signatures cover it, so a seal can be checked by anyone
     /// who knows the present nodes, and no vote can be counted towards the quorum of an earlier set.
     pub seated_in: u32,
+    /// When the valley was last restored, in seconds since 1970, or 0. Each later epoch begins at a round that goes by
+    /// this, and that the log which was lost cannot have reached in any of its own epochs.
+    pub restored_at: u32,
     /// How many nodes vote.
     pub nodes: usize,
     /// How many sensors may write.
@@ -59,7 +64,12 @@ impl Params {
 
     /// The round before this epoch's first. Rounds never go back, so they can be compared across epochs.
     pub fn base(&self) -> Round {
-        Round::from(self.epoch - 1) << ROUND_BITS
+        self.base_of(self.epoch)
+    }
+
+    /// The same for a later epoch, unless another restore comes first.
+    pub(crate) fn base_of(&self, epoch: u32) -> Round {
+        (Round::from(epoch - 1) << ROUND_BITS) + Round::from(self.restored_at) * ROUNDS_PER_S_MAX
     }
 
     /// Whether a round is one of this epoch's.

@@ -10,8 +10,8 @@ use tidewatch_ed25519::{self as ed25519, Claim};
 use crate::epoch::Past;
 use crate::{
     Authority, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order,
-    Params, Purpose, Result, RosterFile, SensorId, SensorPublic, SensorRecord, Signers, Successor,
-    Transition, Unsealed, VoteSignature, bls, entry,
+    Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers, Successor,
+    Transition, Unsealed, VoteSignature, bls, entry, epoch_of,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
@@ -205,6 +205,16 @@ impl Roster {
     /// What ended an earlier epoch.
     pub fn transition(&self, epoch: u32) -> Option<&Transition> {
         self.past.epoch(epoch).map(|ended| &ended.transition)
+    }
+
+    /// The epoch whose keys and closing a seal of this round is judged by. That is its own, unless the round is from a
+    /// later epoch of a log that was lost. It is then the one that the restore has ended.
+    pub fn epoch_of_seal(&self, round: Round) -> u32 {
+        let (epoch, params) =
+            (epoch_of(round), |epoch| self.past.epoch(epoch).map_or(self.params, |it| it.params));
+        let is_below = |since: Params| since.restored_at > 0 && round <= since.base_of(epoch);
+        let earlier = (1..epoch.min(self.params.epoch)).rev();
+        earlier.take_while(|ended| is_below(params(ended + 1))).last().unwrap_or(epoch)
     }
 
     /// The index of the log from which it is in force.

@@ -97,6 +97,7 @@ impl RosterFile {
             network: hasher.finalize().into(),
             epoch,
             seated_in: epoch,
+            restored_at: 0,
             nodes,
             sensors,
             lanes,

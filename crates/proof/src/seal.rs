@@ -63,14 +63,14 @@ impl Seal {
     ///
     /// A seal from an epoch after the roster's own holds if the nodes have not changed since.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
-        let epoch = epoch_of(self.head.round);
+        let epoch = roster.epoch_of_seal(self.head.round);
         let Some(ended) = roster.past.epoch(epoch) else {
             return self
                 .verify_under(roster.params(), &roster.vote_keys)
                 .map_err(|why| self.explain(roster, why));
         };
         self.verify_under(ended.params, &ended.vote_keys)?;
-        if ended.transition.closing.rules_out(&self.head) {
+        if epoch != epoch_of(self.head.round) || ended.transition.closing.rules_out(&self.head) {
             return Err(Error::PastClosing(epoch));
         }
         Ok(())

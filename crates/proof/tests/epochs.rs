@@ -120,6 +120,32 @@ fn a_key_holds_exactly_at_the_indices_of_its_epochs_as_the_vectors_say() {
     }
 }
 
+#[test]
+fn no_epoch_of_a_lost_log_outlives_a_restore_as_the_vectors_say() {
+    let start = || {
+        let mut story = Story::new();
+        let kept = story.save(0, &story.valley.sensors[0].clone());
+        (story, kept)
+    };
+    let (mut cases, mut roster) = (vec![(start().1, true)], String::new());
+    // The log that was lost, a restore that was lost too, and the restore that holds.
+    for (restored_at, valid) in [(None, false), (Some(1_800_000_000), false), (Some(1_800_000_001), true)] {
+        let (mut story, _) = start();
+        for restored_at in [restored_at, None, None].into_iter().take(if valid { 2 } else { 3 }) {
+            story.enact(|it| it.restored_at = restored_at);
+            cases.push((story.save(0, &story.valley.sensors[0].clone()), valid));
+        }
+        assert!(story.refusal(|it| it.restored_at = restored_at.or(Some(0))).contains("dated no later"));
+        roster = story.roster().to_toml();
+    }
+    let restored = Roster::from_toml(&roster).unwrap();
+    for (receipt, valid) in &cases {
+        assert_eq!(receipt.verify(&restored).err(), (!valid).then_some(Error::PastClosing(1)));
+    }
+    let receipts = Vec::from_iter(cases.iter().map(|(it, valid)| json!({ "valid": valid, "receipt": it })));
+    publish("restores.json", &format!("{:#}\n", json!({ "roster": roster, "receipts": receipts })));
+}
+
 fn publish(name: &str, content: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors").join(name);
     if env::var_os("REWRITE").is_some() {

@@ -28,6 +28,7 @@ pub const PARAMS: Params = Params {
     network: [1; 32],
     epoch: 1,
     seated_in: 0,
+    restored_at: 0,
     nodes: 7,
     sensors: 4,
     lanes: 2,

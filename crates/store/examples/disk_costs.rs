@@ -21,6 +21,7 @@ const PARAMS: Params = Params {
     network: [0; 32],
     epoch: 1,
     seated_in: 0,
+    restored_at: 0,
     nodes: 1000,
     sensors: SENSORS as usize,
     lanes: 3,

@@ -31,6 +31,7 @@ class Edition:
         self._proved: dict[tuple[str, str], G2Point] = before._proved if before else {}
 
         self.epoch: int = before.epoch + 1 if before else 1
+        self.restored_at: int = table.get("restored_at", 0)
         self.urls: list[str] = [node["http"] for node in nodes]
         # For each URL, the address to try if its host cannot be looked up.
         self.likely_ips = {node["http"]: urlsplit(f"//{node['udp']}").hostname for node in nodes}
@@ -73,6 +74,8 @@ class Edition:
             change = tomllib.loads(text)
             is_ours = (change["epoch"], change["roster"]) == (self.epoch, self.hash.hex())
             require(is_ours, "the change is to another roster")
+            is_later = "restored_at" not in change or self.restored_at < change["restored_at"] < 2**32
+            require(is_later, "a restore must be dated later than the last")
             table = self._table | change
             require("authority" in table, "the first change must state the authority")
             for kind in "node", "sensor":
@@ -81,6 +84,10 @@ class Edition:
                 leavers = change.get("leavers", []) if kind == "node" else []
                 table[kind] = [records[number] for number in range(len(records)) if number not in leavers]
             return type(self)(table, self, text_summary(text))
+
+    def has_lost(self, round: int) -> bool:
+        """Whether a round of this epoch or a later one is of a log that was lost before a restore."""
+        return (round - 1) % 2**40 < self.restored_at * 256
 
     def _possessed(self, key_hex: str, proof_hex: str) -> G2Point:
         if (key_hex, proof_hex) not in self._proved:

@@ -98,6 +98,7 @@ class Roster:
     def sealers(self, seal: Seal) -> Edition:
         """The edition whose nodes must have signed. Raises `Invalid` if its closing contradicts the seal."""
         epoch = min(epoch_of(seal.round), self.epoch)
+        require(not self._editions[epoch - 1].has_lost(seal.round), "the seal was lost in a restore")
         if epoch <= len(self._closings):
             closing = self._closings[epoch - 1]
             is_same = (seal.size, seal.root) == (closing.seal.size, closing.seal.root)
@@ -106,8 +107,10 @@ class Roster:
         return self._editions[epoch - 1]
 
     def cuts_off(self, seal: Seal) -> bool:
-        """Whether the seal's epoch has ended with a shorter log."""
+        """Whether the seal's epoch has ended with a shorter log, or was lost in a restore."""
         epoch = epoch_of(seal.round)
+        if self._editions[min(epoch, self.epoch) - 1].has_lost(seal.round):
+            return True
         return epoch <= len(self._closings) and self._closings[epoch - 1].seal.size < seal.size
 
     def refuse_outdated(self, seal: Seal) -> None:

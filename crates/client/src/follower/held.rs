@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{Head, Roster, epoch_of};
+use tidewatch_proof::{Head, Roster};
 
 use crate::api::Page;
 use crate::freshness::{Proof, Proofs};
@@ -62,7 +62,7 @@ impl Held {
     /// Whether its epoch has ended short of it.
     pub(super) fn is_cut_off(&self, roster: &Roster) -> bool {
         self.head.is_some_and(|head| {
-            let end = roster.transitions().nth(epoch_of(head.round) as usize - 1);
+            let end = roster.transition(roster.epoch_of_seal(head.round));
             end.is_some_and(|end| end.closing.size() < head.size)
         })
     }

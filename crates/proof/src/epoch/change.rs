@@ -25,6 +25,8 @@ pub struct Change {
     /// The hash of that epoch's roster.
     #[serde(with = "hex")]
     pub roster: Hash,
+    /// See [`Params::restored_at`]. Only a restore states it.
+    pub restored_at: Option<u32>,
     /// See [`RosterFile::protocol`].
     pub protocol: Option<u16>,
     /// See [`RosterFile::lanes`].
@@ -209,7 +211,13 @@ impl Successor {
         let file = change.apply(roster.file().clone()).map_err(Error::Change)?;
         let are_nodes_same = file.nodes.iter().map(|it| it.keys).eq(roster.nodes().iter().map(|it| it.keys));
         let seated_in = if are_nodes_same { old.seated_in } else { file.epoch };
-        let params = Params { network: old.network, seated_in, ..file.params()? };
+        if change.restored_at.is_some_and(|at| at <= old.restored_at) {
+            return Err(Error::Change(
+                "its restore is dated no later than the last one: check the clock".into(),
+            ));
+        }
+        let restored_at = change.restored_at.unwrap_or(old.restored_at);
+        let params = Params { network: old.network, seated_in, restored_at, ..file.params()? };
 
         // Firmware can follow from these few fields and the keys that have changed, without the text.
         let vote_keys = Vec::from_iter(file.nodes.iter().map(|node| node.keys.vote_key));

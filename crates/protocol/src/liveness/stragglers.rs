@@ -74,6 +74,7 @@ mod tests {
             network: [1; 32],
             epoch: 1,
             seated_in: 0,
+            restored_at: 0,
             nodes: 13,
             sensors: 1,
             lanes: 4,

@@ -137,6 +137,7 @@ mod tests {
         network: [0; 32],
         epoch: 1,
         seated_in: 1,
+        restored_at: 0,
         nodes: 4,
         sensors: 1,
         lanes: 1,

@@ -12,6 +12,7 @@ const PARAMS: Params = Params {
     network: [7; 32],
     epoch: 1,
     seated_in: 0,
+    restored_at: 0,
     nodes: 4,
     sensors: SENSORS as usize,
     lanes: 3,

@@ -49,6 +49,7 @@ fn params(lanes: u8, rounds: Round) -> Params {
         network: [0; 32],
         epoch: 1,
         seated_in: 0,
+        restored_at: 0,
         nodes: CORRECT + 1,
         sensors,
         lanes,

@@ -1,5 +1,7 @@
 //! Where an archive's last whole round ends, and the closing that follows it there.
 
+use std::time::UNIX_EPOCH;
+
 use anyhow::{Context, ensure};
 use tidewatch_archive::{Archive, Copier};
 use tidewatch_follower::export::timestamp;
@@ -7,6 +9,9 @@ use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
     Closing, Entry, Head, LogState, Mark, NodeId, NodeSecret, Order, Receipt, Roster, Seal, Signers,
 };
+
+/// How far log time may be ahead of a clock that is right.
+const LOG_TIME_AHEAD_S_MAX: u64 = 60;
 
 pub(super) struct End {
     /// The log up to its last mark.
@@ -41,15 +46,25 @@ impl End {
         self.mark.time.seconds()
     }
 
+    /// The date of a restore from here. It tells two restores apart, so it must come from a clock that has been set.
+    pub(super) fn now(&self) -> anyhow::Result<u32> {
+        let (now, logged) = (UNIX_EPOCH.elapsed()?.as_secs(), self.seconds().unwrap_or(0));
+        u32::try_from(now).ok().filter(|_| logged <= now + LOG_TIME_AHEAD_S_MAX).with_context(|| {
+            let [now, logged] = [now, logged].map(|seconds| timestamp(1000 * seconds));
+            format!("this machine's clock says {now}, and the archive reaches to {logged}: set the clock")
+        })
+    }
+
     /// What is restored and what may be missing, in plain words.
     pub(super) fn account(&self, roster: &Roster) -> String {
-        let size = self.tree.size();
+        let (size, round) = (self.tree.size(), self.mark.round);
         let time = self.mark.time.unix_ms().map_or("an unknown time".into(), timestamp);
         let (quorum, nodes) = (roster.params().quorum(), roster.params().nodes);
         format!(
             "The archive reaches to the log's first {size} entries, which were logged up to {time}.\n\
              MISSING is whatever the valley saved after that. Its gauges have had receipts for it, so they no longer hold it.\n\
-             Those receipts, and any other under a seal of more than {size} entries, will be refused from now on.\n\
+             Those receipts, and any other under a seal from after round {round}, will be refused from now on.\n\
+             Any later change of the roster is undone too, so revoke again whatever it revoked.\n\
              `tidewatch archive show --json` gives each gauge's last number that is restored, and `tidewatch audit` finds any damage.\n\
              The keys of {quorum} of the {nodes} nodes are needed."
         )

@@ -2,7 +2,8 @@
 //!
 //! The nodes must not simply go on from the archive's end, since their keys may have sealed more after it. So the only thing
 //! that they sign there is the closing of that epoch, under the authority's order. Every seal of the lost stretch
-//! contradicts that closing on its face, and whoever follows the roster refuses it.
+//! contradicts that closing on its face, and whoever follows the roster refuses it. The lost stretch may have had further
+//! epochs, with the same keys. So the change is dated, and all later epochs begin at a round which those cannot have reached.
 
 mod end;
 
@@ -106,10 +107,12 @@ async fn propose(place: &Place, change: &Path, path: &Path) -> anyhow::Result<()
         "{} exists: delete it, or give another --change",
         change.display()
     );
+    let file = ChangeFile::new(Change { restored_at: Some(end.now()?), ..Change::to(roster) }.to_text()?);
+    file.successor(roster)?;
     copy::extend(path, roster)?;
-    ChangeFile::new(Change::to(roster).to_text()?).save(change)?;
+    file.save(change)?;
     Ok(say(format!(
-        "{}\nNext: have the holders run `tidewatch roster sign` on {}. Then run `tidewatch restore node`, and not `roster apply`.",
+        "{}\nNext: have the holders run `tidewatch roster sign` on {}. Then run `tidewatch restore node`.",
         end.account(roster),
         change.display()
     ))?)
@@ -130,6 +133,7 @@ async fn restore_node(
 
     let mut file = ChangeFile::load_all(copies)?;
     let terms = file.successor(roster)?.terms;
+    ensure!(file.restored_at().is_some(), "the change is not one that `tidewatch restore propose` wrote");
     file.check_signatures(roster, terms)?;
     let order =
         file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;

@@ -7,7 +7,8 @@ use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tidewatch_client::roster::SignedChange;
 use tidewatch_proof::{
-    ChangeText, Error, HolderSecret, Order, Purpose, Roster, Staging, Successor, Terms, VoteSignature, redact,
+    Change, ChangeText, Error, HolderSecret, Order, Purpose, Roster, Staging, Successor, Terms,
+    VoteSignature, redact,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +51,11 @@ impl ChangeFile {
 
     pub(crate) fn is_signed(&self) -> bool {
         !self.signatures.is_empty()
+    }
+
+    /// The date of the restore, if it is one.
+    pub(crate) fn restored_at(&self) -> Option<u32> {
+        Change::from_text(&self.text).ok()?.restored_at
     }
 
     /// What it leads to from this roster, or why it does not fit there.

@@ -135,7 +135,7 @@ impl Sign {
         if self.yes || json {
             return describe(&roster, &successor, &mut file, &self.change, json);
         }
-        Ok(say(tally(&roster, &file.check_signatures(&roster, successor.terms)?))?)
+        Ok(say(tally(&roster, &file.check_signatures(&roster, successor.terms)?, &file))?)
     }
 }
 
@@ -234,7 +234,7 @@ pub(super) fn describe(
             "threshold": roster.authority().map(|authority| authority.threshold),
         }))?;
     } else {
-        say(format!("{}\n{}", explain(roster, next, path), tally(roster, &signers)))?;
+        say(format!("{}\n{}", explain(roster, next, path), tally(roster, &signers, file)))?;
     }
     Ok(())
 }
@@ -252,9 +252,13 @@ fn explain(roster: &Roster, next: &Successor, path: &Path) -> String {
     )
 }
 
-fn tally(roster: &Roster, signers: &[String]) -> String {
+fn tally(roster: &Roster, signers: &[String], file: &ChangeFile) -> String {
     let (count, threshold) = (signers.len(), roster.authority().map_or(0, |it| usize::from(it.threshold)));
     let names = if signers.is_empty() { String::new() } else { format!(" ({})", signers.join(", ")) };
-    let next = if count < threshold { "sign" } else { "apply" };
-    format!("Signatures: {count} of {threshold}{names}. Next: `tidewatch roster {next}`.")
+    let next = match file.restored_at() {
+        _ if count < threshold => "roster sign",
+        Some(_) => "restore node",
+        None => "roster apply",
+    };
+    format!("Signatures: {count} of {threshold}{names}. Next: `tidewatch {next}`.")
 }

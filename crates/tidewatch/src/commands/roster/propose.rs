@@ -191,7 +191,7 @@ impl Draft {
     ) -> anyhow::Result<()> {
         let roster = self.roster.load()?;
         roster.authority().ok_or(Error::NoAuthority)?;
-        let mut wanted = self.so_far(&roster)?;
+        let (mut wanted, restored_at) = self.so_far(&roster)?;
         let size = wanted.nodes.len();
         edit(&roster, &mut wanted)?;
         // A valley that has the usual lanes and pace for its size keeps to those as it grows.
@@ -205,17 +205,18 @@ impl Draft {
             Params::NODES_MIN
         );
         ensure!(wanted != *roster.file(), "that would change nothing");
-        let mut file = ChangeFile::new(Change::between(&roster, &wanted).to_text()?);
+        let mut file =
+            ChangeFile::new(Change { restored_at, ..Change::between(&roster, &wanted) }.to_text()?);
         let successor = file.successor(&roster)?;
         file.save(&self.change)?;
         enact::describe(&roster, &successor, &mut file, &self.change, json)
     }
 
-    /// The roster that the file leads to. A change that has been applied has had its day, and is replaced.
-    fn so_far(&self, roster: &Roster) -> anyhow::Result<RosterFile> {
+    /// The roster that the file leads to, and its date if it is a restore. A change that has been applied is replaced.
+    fn so_far(&self, roster: &Roster) -> anyhow::Result<(RosterFile, Option<u32>)> {
         let file = self.change.exists().then(|| ChangeFile::load(&self.change)).transpose()?;
         let Some(file) = file.filter(|file| roster.transitions().all(|it| it.text != file.text)) else {
-            return Ok(roster.file().clone());
+            return Ok((roster.file().clone(), None));
         };
         let path = self.change.display();
         let successor = file.successor(roster).with_context(|| path.to_string())?;
@@ -223,7 +224,7 @@ impl Draft {
             !file.is_signed(),
             "{path} has been signed: apply it or delete it first, or give another --change"
         );
-        Ok(RosterFile { epoch: roster.file().epoch, ..successor.file })
+        Ok((RosterFile { epoch: roster.file().epoch, ..successor.file }, file.restored_at()))
     }
 }
 

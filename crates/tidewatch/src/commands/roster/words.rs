@@ -2,12 +2,19 @@
 
 use std::fmt::Display;
 
+use tidewatch_follower::export::timestamp;
 use tidewatch_proof::{Authority, NodeRecord, Roster, RosterFile, SensorRecord, Successor};
 
 /// One sentence for each effect, the gravest first.
 pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
     let (old, new) = (roster.file(), &next.file);
     let mut lines = Vec::new();
+    if next.params.restored_at != roster.params().restored_at {
+        lines.push(format!(
+            "RESTORES the valley from an archive, and voids whatever that lacks. It is dated {}, which must not lie ahead.",
+            timestamp(1000 * u64::from(next.params.restored_at))
+        ));
+    }
     if let Some(authority) = new.authority.as_ref().filter(|_| new.authority != old.authority) {
         lines.push(format!("HANDS THE AUTHORITY to {}.", holders(authority)));
     }
@@ -53,7 +60,7 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
         );
     }
     if lines.is_empty() {
-        lines.push("Only ends the epoch, as `tidewatch restore` needs in order to rebuild the valley from an archive.".into());
+        lines.push("Only ends the epoch.".into());
     }
     lines
 }
