@@ -3,13 +3,14 @@
 //! *Whole* segments are complete subtrees of the log, and stay for ever. What has come since the last of them is in
 //! *recent* segments, which may overlap, and are removed once others cover them.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Prefix, Roster, Snapshot, Transition, epoch_of};
+use tidewatch_proof::{Entry, Hash, Prefix, Roster, Snapshot, Transition};
 
 use crate::objects::Objects;
 use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
@@ -84,6 +85,11 @@ impl Archive {
         &self.roster
     }
 
+    /// The same archive under a later roster.
+    pub(crate) fn under(&self, roster: Arc<Roster>) -> Self {
+        Self { roster, ..self.clone() }
+    }
+
     /// The entries in each whole segment.
     pub fn segment_entries(&self) -> u64 {
         self.segment_entries
@@ -103,30 +109,56 @@ impl Archive {
 
     /// The tree of all that it holds, under a seal. `None` if it holds nothing yet.
     pub async fn end(&self) -> Result<Option<Prefix>> {
-        let header = async || {
-            // In this order, since a recent segment is removed only after a whole one has been written.
-            let recent = self.recent().await?.into_iter().max_by_key(|indices| indices.end);
-            let whole = self.whole_size().await?;
-            let last =
-                recent.filter(|it| it.end > whole).or(whole.checked_sub(1).map(|it| self.whole_at(it)));
-            let Some(last) = last else { return Ok(None) };
-            Ok(Some(self.header(last).await?.0.after))
-        };
-        match header().await {
-            Err(Error::Missing(_)) => header().await,
-            header => header,
+        self.survey_end().await.map(|(end, _)| end)
+    }
+
+    /// Its end, and the [lost](crate::lost) segments that reach past that, the last one first.
+    pub(crate) async fn survey_end(&self) -> Result<(Option<Prefix>, Vec<Range<u64>>)> {
+        match self.survey_end_once().await {
+            Err(Error::Missing(_)) => self.survey_end_once().await,
+            found => found,
         }
+    }
+
+    async fn survey_end_once(&self) -> Result<(Option<Prefix>, Vec<Range<u64>>)> {
+        // In this order, since a recent segment is removed only after a whole one has been written.
+        let (mut recent, mut whole) = (self.recent().await?, self.whole_size().await?);
+        recent.sort_by_key(|indices| indices.end);
+        let (mut end, mut lost) = (None::<Prefix>, Vec::new());
+        while let Some(last) =
+            recent.pop_if(|it| it.end > whole).or(whole.checked_sub(1).map(|it| self.whole_at(it)))
+            && end.as_ref().is_none_or(|end| end.tree.size() < last.end)
+        {
+            match self.header(last.clone()).await {
+                Err(Error::Lost(_)) => {
+                    let restored = self.restored_part(&last).await?.map(|part| part.header.after);
+                    end = end.into_iter().chain(restored).max_by_key(|end| end.tree.size());
+                    whole = whole.min(self.whole_at(last.start).start);
+                    lost.push(last);
+                }
+                header => end = Some(header?.0.after),
+            }
+        }
+        Ok((end, lost))
     }
 
     /// The segment that holds an index.
     pub async fn segment_at(&self, index: u64) -> Result<Segment> {
         let segment = async || {
-            let recent =
-                self.recent().await?.into_iter().filter(|it| it.contains(&index)).max_by_key(|it| it.end);
-            match (self.read(self.whole_at(index)).await, recent) {
-                (Err(Error::Missing(_)), Some(recent)) => self.read(recent).await,
-                (whole, _) => whole,
+            let (whole, mut recent) = (self.whole_at(index), self.recent().await?);
+            recent.retain(|indices| indices.contains(&index));
+            recent.sort_by_key(|indices| Reverse(indices.end));
+            for indices in [whole.clone()].into_iter().chain(recent) {
+                let found = match self.read(indices.clone()).await {
+                    Err(Error::Missing(_)) => None,
+                    Err(Error::Lost(_)) => self.restored_part(&indices).await?,
+                    segment => Some(segment?),
+                };
+                if let Some(segment) = found.filter(|it| it.header.indices().contains(&index)) {
+                    return Ok(segment);
+                }
             }
+            Err(Error::Missing(self.name(&whole)))
         };
         // A copier may have replaced the recent one meanwhile.
         match segment().await {
@@ -236,17 +268,17 @@ impl Archive {
         }
         let end = self.end().await?;
         alone.follow_changes().await?;
-        let mut changes = (1..).zip(alone.roster.transitions().zip(self.roster.transitions()));
-        if let Some((epoch, _)) = changes.find(|(_, (own, known))| own.text != known.text) {
-            return Err(Error::OtherChange(epoch));
-        }
         let epoch = alone.roster.params().epoch;
-        let is_enough = end.is_none_or(|end| epoch_of(end.seal.head.round) <= epoch);
+        let is_enough =
+            end.map(|end| end.seal.head.round).is_none_or(|round| self.roster.epoch_of_seal(round) <= epoch);
         is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
     }
 
     /// Follows the changes that a copier has stored since this was opened.
     pub async fn follow_changes(&mut self) -> Result<()> {
+        if self.first_lost_change().await?.is_some() {
+            return Ok(());
+        }
         loop {
             let epoch = self.roster.params().epoch;
             let next = match self.change(epoch).await {
@@ -288,7 +320,7 @@ impl Archive {
                 .expect("decoding does not panic")
         };
         let segment = match decode(self.roster.clone()).await {
-            Err(_) => decode(self.newest_roster().await?).await,
+            Err(_) => decode(self.roster_for(&name, &bytes).await?).await,
             segment => segment,
         };
         let segment = segment.map_err(Error::damaged(&name))?;
@@ -303,7 +335,7 @@ impl Archive {
         let name = self.name(&indices);
         let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
         let header = match Header::read(&front, &self.roster) {
-            Err(_) => Header::read(&front, &*self.newest_roster().await?),
+            Err(_) => Header::read(&front, &*self.roster_for(&name, &front).await?),
             header => header,
         };
         let header = Some(header.map_err(Error::damaged(&name))?).filter(|(it, _)| it.indices() == indices);
@@ -311,12 +343,19 @@ impl Archive {
     }
 
     /// The roster after any changes that a copier has stored since this was opened.
-    async fn newest_roster(&self) -> Result<Arc<Roster>> {
+    pub(crate) async fn newest_roster(&self) -> Result<Arc<Roster>> {
         let mut archive = self.clone();
         archive.follow_changes().await.map(|()| archive.roster)
     }
 
-    async fn change(&self, epoch: u32) -> Result<Transition> {
+    /// The same, unless it shows that the segment with this name and front is lost.
+    async fn roster_for(&self, name: &str, front: &[u8]) -> Result<Arc<Roster>> {
+        let roster = self.newest_roster().await?;
+        let is_lost = Header::parse(front).is_ok_and(|(header, _)| header.cut_by(&roster).is_some());
+        if is_lost { Err(Error::Lost(name.into())) } else { Ok(roster) }
+    }
+
+    pub(crate) async fn change(&self, epoch: u32) -> Result<Transition> {
         let name = change_name(epoch);
         serde_json::from_slice(&self.objects.read(&name).await?).map_err(Error::damaged(&name))
     }
@@ -364,7 +403,7 @@ fn make_folder(path: &std::path::Path) -> std::io::Result<()> {
     std::fs::File::open(path.join(".."))?.sync_all()
 }
 
-fn change_name(epoch: u32) -> String {
+pub(crate) fn change_name(epoch: u32) -> String {
     format!("changes/{epoch:08}.json")
 }
 

@@ -41,6 +41,8 @@ pub struct Copier {
     before: Frontier,
     /// The entries up to the end of the last segment of either kind.
     stored: u64,
+    /// Whether it has made sure that no [lost](crate::lost) object is in its way.
+    is_clear: bool,
 }
 
 impl Source for Reader {
@@ -83,7 +85,7 @@ impl Copier {
         if tip.tree != end {
             return Err(Error::Fork("the newest segment".into()));
         }
-        Ok(Self { archive, rosters: 0, tip, open, before, stored: end.size() })
+        Ok(Self { archive, rosters: 0, tip, open, before, stored: end.size(), is_clear: false })
     }
 
     /// The archive, under the newest roster.
@@ -114,6 +116,7 @@ impl Copier {
     /// Copies towards a sealed size, up to the end of one segment. Returns whether the archive then holds all up to that size,
     /// except for trailing marks that no reading needs.
     pub async fn copy_towards(&mut self, source: &impl Source, size: u64) -> Result<bool> {
+        self.clear_the_way(source).await?;
         let whole = self.archive.whole_at(self.before.size());
         let (end, page) = (size.min(whole.end), u64::from(PAGE_ENTRIES_MAX));
         let starts = (self.tip.tree.size()..end).step_by(page as usize);
@@ -137,10 +140,32 @@ impl Copier {
         Ok(self.tip.tree.size() >= size)
     }
 
+    /// Goes back to the point where the valley was restored, if it has read past one, and moves aside what lies beyond.
+    async fn clear_the_way(&mut self, source: &impl Source) -> Result<()> {
+        let roster = source.roster();
+        let next = roster.transition(self.archive.roster().params().epoch);
+        if next.is_some_and(|next| next.closing.mark.index <= self.tip.tree.size()) {
+            *self = Self::resume(self.archive.under(roster)).await?;
+        }
+        if !self.is_clear {
+            self.archive.move_lost_changes().await?;
+            let (_, lost) = self.archive.survey_end().await?;
+            if !lost.is_empty() && !self.open.is_empty() {
+                self.store(source, self.before.size(), None).await?;
+            }
+            for indices in lost {
+                self.archive.move_lost_segment(&indices).await?;
+            }
+            self.is_clear = true;
+        }
+        Ok(())
+    }
+
     /// Writes the entries from `start` to the tip, and reads back whichever copier's segment is there then.
     async fn store(&mut self, source: &impl Source, start: u64, snapshot: Option<Snapshot>) -> Result<()> {
         let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await?);
         self.archive.check_place().await?;
+        self.tip.check_roster(&source.roster())?;
         self.archive.store_roster(source.roster(), &mut self.rosters).await?;
         let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
         let mut before = self.before.clone();

@@ -44,6 +44,9 @@ pub enum Error {
         /// What is wrong with it.
         why: String,
     },
+    /// A segment is sound, and reaches past the point where the valley was restored.
+    #[error("{0} has entries that were lost in a restore; `tidewatch archive copy` moves it aside")]
+    Lost(String),
     /// Two sealed logs differ.
     #[error("FORK: {0} is sealed, and is not of the same log as what comes before it")]
     Fork(String),

@@ -9,6 +9,7 @@ mod columns;
 mod copier;
 mod error;
 mod history;
+mod lost;
 mod made_up;
 mod objects;
 mod s3;

@@ -149,7 +149,11 @@ impl Segment {
 
     /// Reads an object, and checks all of it.
     pub(crate) fn decode(bytes: &[u8], roster: &Roster) -> Result<Self, Flaw> {
-        let (header, snapshot) = Header::read(bytes, roster)?;
+        Self::decode_after(Header::read(bytes, roster)?, bytes)
+    }
+
+    /// Checks all but the seal of an object whose header has been read.
+    pub(crate) fn decode_after((header, snapshot): (Header, Range<u64>), bytes: &[u8]) -> Result<Self, Flaw> {
         let mut rest = &bytes[snapshot.start as usize..];
         let mut take = |length: u32| rest.split_off(..length as usize).ok_or("it is cut short");
         let snapshot = Some(take(header.snapshot_bytes)?).filter(|bytes| !bytes.is_empty());

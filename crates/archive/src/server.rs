@@ -110,8 +110,14 @@ impl Server {
     /// Notes how far the copier has come. If it works, its next report is due after `pause`.
     pub fn report(&self, copier: &Copier, pause: Option<Duration>) {
         let mut known = lock(&self.known);
+        if known.archive.roster().hash() != copier.archive().roster().hash() {
+            // A restore may have taken the last segments back.
+            lock(&self.open).clear();
+            lock(&self.nodes).clear();
+        }
         known.archive = copier.archive().clone();
         known.size = copier.whole_size();
+        known.damaged.retain(|&start| start < copier.whole_size());
         known.works_until = pause.map(|pause| Instant::now() + pause + REPORT_LATE_AFTER);
     }
 

@@ -1,7 +1,9 @@
 //! What the entries so far come to.
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, LogState, Snapshot};
+use tidewatch_proof::{Entry, LogState, Roster, Snapshot, epoch_of};
+
+use crate::{Error, Result};
 
 /// The tree and the state at the end of what has been copied.
 #[derive(Debug, Default)]
@@ -33,6 +35,14 @@ impl Tip {
             }
             self.tree.push(entry.leaf());
         }
+    }
+
+    /// Fails if the newest mark names another roster for its epoch, as it does if `roster` has a change that a restore undid.
+    pub(crate) fn check_roster(&self, roster: &Roster) -> Result<()> {
+        let Some((_, mark)) = &self.state.mark else { return Ok(()) };
+        let epoch = epoch_of(mark.round) + u32::from(mark.is_closing);
+        let is_known = roster.edition(epoch).is_none_or(|edition| edition.hash == mark.roster);
+        is_known.then_some(()).ok_or(Error::OtherChange(epoch - 1))
     }
 
     pub(crate) fn snapshot(&self) -> Snapshot {

@@ -3,10 +3,11 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use tidewatch_node::free_addresses;
 
 use crate::archives::load;
-use crate::changes::pilot;
+use crate::changes::{enact, pilot};
 use crate::gates::{CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Site, eventually};
 use crate::light_followers::name_gauges;
@@ -104,4 +105,80 @@ fn a_node_that_has_kept_the_lost_log_cannot_pass_its_history_off_as_current() {
 
     let history = site.run("history 1 --roster old.toml --node 3 --format csv", "");
     assert!(history.contains(",4.75,") && !history.contains(",1.25,"), "{history}");
+}
+
+/// Loses every disk, and restores the valley under the roster that the archive holds.
+fn restore_by_the_archives_roster(guided: &mut Guided) {
+    let site = &mut guided.site;
+    site.nodes.fill_with(|| None);
+    site.write("roster.toml", &site.run("archive roster north", ""));
+    site.write("nodes.toml", &site.read("roster.toml"));
+    fs::remove_file(site.path("change.toml")).expect("it is there");
+    guided.restore();
+}
+
+#[test]
+fn receipts_from_lost_changes_of_the_roster_and_from_a_lost_restore_are_refused() {
+    let mut guided = Guided::new(pilot());
+    let kept = guided.site.submit(1, "level=1").to_string();
+    guided.site.run("archive copy --once north", "");
+    let mut lost = Vec::new();
+    for name in ["culvert", "ford"] {
+        enact(&guided.site, &format!("set-gauge 5 --name {name}"));
+        lost.push(guided.site.submit(1, "level=9.99").to_string());
+    }
+    for level in ["level=0.11", "level=0.22"] {
+        restore_by_the_archives_roster(&mut guided);
+        let site = &guided.site;
+        let check = |new: &str| {
+            site.run("verify", &kept);
+            site.run("verify", new);
+            for receipt in &lost {
+                assert!(site.fail("verify", receipt).contains("a restore"));
+            }
+        };
+        let new = site.submit(1, level).to_string();
+        check(&new);
+        enact(site, "set-gauge 5 --name weir");
+        let later = site.submit(1, level).to_string();
+        check(&later);
+        lost.extend([new, later]);
+    }
+}
+
+#[test]
+fn archives_that_reach_past_a_restore_keep_all_that_was_restored_and_go_on() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    site.write("old.toml", &site.read("roster.toml"));
+    let copy = |site: &Site, name| site.run(&format!("archive copy --once --segment-entries 512 {name}"), "");
+    load(site, 600);
+    copy(site, "north");
+    let restored = site.run("archive export north", "");
+    load(site, 1000);
+    copy(site, "south");
+    enact(site, "set-gauge 5 --name culvert");
+    site.submit(1, "level=9.99");
+    copy(site, "east");
+
+    restore_by_the_archives_roster(&mut guided);
+    let site = &guided.site;
+    site.run("audit north south east", "");
+    for name in ["south", "east"] {
+        assert_eq!(site.run(&format!("archive export {name}"), ""), restored);
+    }
+    // This copier learns of the restore only from the nodes.
+    let mut copier = site.spawn("archive copy --roster old.toml --every 200ms south");
+    load(site, 600);
+    let last = site.submit(1, "level=0.11")["index"].as_u64();
+    let size = || serde_json::from_slice::<Value>(&site.output("archive show --json south", "").stdout).ok();
+    eventually(|| format!("{:#?}", copier.lines()), || size().filter(|it| it["entries"].as_u64() > last));
+    copier.stop();
+    let logged = site.run("tail --from 0 --once --format csv", "");
+    for name in ["north", "south", "east"] {
+        copy(site, name);
+        assert_eq!(site.run(&format!("archive export --format csv {name}"), ""), logged);
+        assert_eq!(site.path(&format!("{name}/lost")).exists(), name != "north");
+    }
+    site.run("audit north south east --node 0", "");
 }

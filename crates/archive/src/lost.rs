@@ -1,0 +1,107 @@
+//! What an archive holds beyond the point where its valley was restored.
+//!
+//! The valley goes on from the last whole round of one archive. So another archive may reach further, and so may that very
+//! one. Their objects from there on are *lost*: readers see the archive as if it ended at the restore, and a copier moves
+//! them to the folder `lost`, since the new log needs their names. Nothing of them is deleted.
+
+use std::ops::Range;
+
+use tidewatch_proof::{Change, Closing, Prefix, Roster, Transition, merkle};
+
+use crate::archive::change_name;
+use crate::segment::{self, HEADER_BYTES_MAX};
+use crate::{Archive, Error, Header, Result, Segment};
+
+impl Header {
+    /// The closing that it reaches past, if its seal is otherwise true.
+    pub(crate) fn cut_by<'a>(&self, roster: &'a Roster) -> Option<&'a Closing> {
+        match self.after.verify(roster) {
+            Err(tidewatch_proof::Error::PastClosing(epoch)) => Some(&roster.transition(epoch)?.closing),
+            _ => None,
+        }
+    }
+}
+
+impl Archive {
+    /// The entries of a lost segment that were restored, if any were, under the seal of the restore.
+    pub(crate) async fn restored_part(&self, indices: &Range<u64>) -> Result<Option<Segment>> {
+        let (name, roster) = (self.name(indices), self.newest_roster().await?);
+        let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
+        let front = Header::parse(&front).map_err(Error::damaged(&name))?;
+        let Some(closing) = front.0.cut_by(&roster).filter(|it| front.0.before.size() + 1 < it.mark.index)
+        else {
+            return Ok(None);
+        };
+        let bytes = self.objects.read(&name).await?;
+        let decode = tokio::task::spawn_blocking(move || Segment::decode_after(front, &bytes));
+        let mut segment = decode.await.expect("decoding does not panic").map_err(Error::damaged(&name))?;
+        let after = before_order(&segment, closing).ok_or(Error::Fork(name))?;
+        segment.entries.truncate((after.tree.size() - segment.header.before.size()) as usize);
+        (segment.header.after, segment.header.root) = (after, segment::root(&segment.entries));
+        Ok(Some(Segment { snapshot: None, ..segment }))
+    }
+
+    /// The first epoch that its own changes end otherwise than the roster does, if a restore has undone that change.
+    /// Any other difference is a fork. Each change names the roster before it, so the search ends at one that is the same.
+    pub(crate) async fn first_lost_change(&self) -> Result<Option<u32>> {
+        let mut differing = None;
+        for (epoch, known) in (1..self.roster().params().epoch).rev().zip(self.roster().transitions().rev()) {
+            match self.change(epoch).await {
+                Ok(own) if own.text == known.text => break,
+                Err(Error::Missing(_) | Error::Damaged { .. }) => {}
+                own => differing = Some((epoch, own?, known)),
+            }
+        }
+        let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
+        let judge = |(epoch, own, known): (u32, Transition, &Transition)| {
+            let is_undone = date(known) > date(&own) && known.closing.size() <= own.closing.size();
+            is_undone.then_some(epoch).ok_or(Error::OtherChange(epoch))
+        };
+        differing.map(judge).transpose()
+    }
+
+    /// Moves the lost changes aside. The first goes last, since it is what shows the others to be lost.
+    pub(crate) async fn move_lost_changes(&self) -> Result<()> {
+        let Some(first) = self.first_lost_change().await? else { return Ok(()) };
+        let mut names =
+            Vec::from_iter(self.objects.list("changes").await?.iter().map(|it| format!("changes/{it}")));
+        names.retain(|name| *name >= change_name(first));
+        names.sort();
+        for name in names.iter().rev() {
+            self.move_aside(name, self.objects.read(name).await?.into()).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves a lost segment aside, unless another copier has put the true one in its place.
+    pub(crate) async fn move_lost_segment(&self, indices: &Range<u64>) -> Result<()> {
+        let name = self.name(indices);
+        let bytes = self.objects.read(&name).await?;
+        if Header::parse(&bytes).is_ok_and(|(header, _)| header.cut_by(self.roster()).is_some()) {
+            self.move_aside(&name, bytes.into()).await?;
+        }
+        Ok(())
+    }
+
+    async fn move_aside(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.objects
+            .create(&format!("lost/{}/{name}", hex::encode(&self.roster().hash()[..8])), bytes)
+            .await?;
+        // A bucket may forbid removals, and a recent segment is in nobody's way.
+        self.objects
+            .remove(name)
+            .await
+            .or_else(|error| if name.starts_with("recent/") { Ok(()) } else { Err(error) })
+    }
+}
+
+/// The proof that a restore went on from within this segment. Its order and its mark are all that it has appended.
+fn before_order(segment: &Segment, Closing { order, mark }: &Closing) -> Option<Prefix> {
+    let (tree, leaves) = (segment.tree_at(mark.index - 1), [order.leaf(), mark.entry.leaf()]);
+    let subtree = |range: Range<u64>| match range.start.checked_sub(tree.size()) {
+        Some(start) => Some(merkle::root(&leaves[start as usize..(range.end - tree.size()) as usize])),
+        None => tree.peak(&range),
+    };
+    let proof = merkle::consistency_proof(tree.size(), mark.seal.head.size, subtree)?;
+    Some(Prefix { tree, proof, seal: mark.seal.clone() }).filter(|prefix| prefix.verify_path().is_ok())
+}
