@@ -156,8 +156,8 @@ def check_gauge(g: int) -> None:
     values = [value for value in own.values() if value]
     missing = set(written) - set(values)
     valley.need(values == sorted(set(values)), "gauge-keeps", f"gauge {g} has rows twice, or out of turn")
-    valley.need(missing <= {value for _, value in gone}, "gauge-keeps", f"gauge {g} lacks {sorted(missing)}")
-    valley.need(not missing or None in own.values(), "owns-up", f"gauge {g} signed no gap")
+    valley.need(not missing, "gauge-keeps", f"gauge {g} lacks {sorted(missing)}")
+    valley.need(not gone or None in own.values(), "owns-up", f"gauge {g} signed no gap")
     for number, value in gone:
         valley.need(own.get(number) in (None, value), "one-payload", f"gauge {g} used {number} again")
 

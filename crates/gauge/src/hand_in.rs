@@ -52,7 +52,7 @@ impl Gauge {
                 .sign(&self.network, &Payload::Reading(Reading { sensor, number, time_ms, measurements }))?,
             Held::Pack { pack, .. } => self.secret.sign(&self.network, &pack)?,
             Held::Gap { from, to, loss } => {
-                if loss != Loss::Earlier {
+                if matches!(loss, Loss::Damaged | Loss::Unread) {
                     (self.tell)(if to <= logged {
                         Notice::Gone(to - from + 1)
                     } else {
@@ -113,6 +113,9 @@ impl Gauge {
                 (_, Some(Err(refused))) => return Err(Error::Refused(*held.numbers().end(), refused)),
             }
             self.spool.lock().settle(&held);
+            if *held.numbers().end() > self.counts.logged {
+                self.inquiry.close();
+            }
         }
         (self.flush)().await;
         Ok(())
@@ -120,7 +123,7 @@ impl Gauge {
 
     async fn renumber(&mut self, number: u64) -> std::io::Result<u64> {
         if number > self.spool.lock().counts().logged {
-            let logged = self.ask_known_number().await.max(number);
+            let logged = self.ask_known_number().await.unwrap_or(0).max(number);
             self.with_spool(move |spool| spool.learn(logged)).await?;
         }
         self.with_spool(crate::Spool::renumber).await

@@ -43,6 +43,7 @@ pub use self::dry_run::dry_run;
 use self::hand_in::Outcome;
 pub use self::mqtt::Subscription;
 pub use self::notice::Notice;
+use self::restored::Inquiry;
 pub use self::settings::Settings;
 pub use self::source::Source;
 pub use self::spool::Backlog;
@@ -92,6 +93,7 @@ pub struct Gauge {
     asking: Arc<tokio::sync::Mutex<()>>,
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
+    inquiry: Inquiry,
     tell: Box<dyn FnMut(Notice) + Send>,
     /// Waits until what was told would outlast a kill.
     flush: Box<dyn Fn() -> BoxFuture<'static, ()> + Send>,
@@ -122,6 +124,7 @@ impl Gauge {
             outcomes: VecDeque::new(),
             asking: Arc::default(),
             unreadable_since: None,
+            inquiry: Inquiry::default(),
             tell: Box::new(tell),
             flush: Box::new(flush),
             network,
@@ -154,6 +157,9 @@ impl Gauge {
         let done = blocking(move || work(&mut spool.lock())).await;
         let mut spool = self.spool.lock();
         self.counts = spool.counts();
+        if std::mem::take(&mut spool.has_passed_over) {
+            self.inquiry.rely_on_log();
+        }
         for mut notice in spool.notices.drain(..) {
             if let Notice::Kept(path) | Notice::NotKept(path) = &mut notice {
                 *path = self.folder.join(&path);

@@ -70,8 +70,17 @@ pub enum Notice {
         /// The last.
         to: u64,
     },
-    /// The log lacks numbers that had their receipts, so a gap has gone in their place.
-    Restored(tidewatch_proof::Gap),
+    /// The log lacks numbers that had their receipts, so they are handed in again, and a gap is signed.
+    Restored {
+        /// The first.
+        from: u64,
+        /// The last.
+        to: u64,
+        /// How many of them the spool still has.
+        kept: u64,
+    },
+    /// Rows were passed over as logged, and the valley has not yet shown that it still has them.
+    Unconfirmed(ReadError),
     /// The log held something else for a reading's number, so it was signed again.
     Renumbered {
         /// The number that was taken.
@@ -130,11 +139,14 @@ impl fmt::Display for Notice {
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }
-            Self::Restored(gap) => write!(
+            Self::Restored { from, to, kept } => write!(
                 f,
-                "the valley was restored without numbers {} to {}, which it had saved: signed a gap",
-                gap.from, gap.to
+                "the valley was restored without numbers {from} to {to}, which it had saved: \
+                 handing in again the {kept} that the spool still has, and signing a gap"
             ),
+            Self::Unconfirmed(error) => {
+                write!(f, "waiting for the valley to show that it has the rows that came before: {error}")
+            }
             Self::Renumbered { from, to } => write!(
                 f,
                 "the log holds something else for number {from}, so that reading is now number {to}: \

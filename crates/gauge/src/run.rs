@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewatch_client::ReadError;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::ahead::Ahead;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows};
-use crate::restored::Bridged;
 use crate::source::{Outlet, Source, Start};
 use crate::spool::{Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
@@ -84,15 +83,16 @@ impl Gauge {
     async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
         let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
-        let (mut retry_at, mut bridging, mut bridged_in) = (Instant::now(), None::<BoxFuture<Bridged>>, 1);
+        let (mut retry_at, mut is_held_up) = (Instant::now(), false);
         let mut ahead = Ahead::default();
         loop {
             if asking.is_none() {
                 self.hand_in().await?;
+                self.inquire(!inlet.is_open);
             }
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
-            if is_idle && !inlet.is_open {
+            if is_idle && !inlet.is_open && self.inquiry.is_settled() {
                 let saved = inlet.once_saved.take().map(|progress| Message::new(Rows::default(), progress));
                 inlet.held.extend(saved.map(Delivery::Message));
                 return Ok(());
@@ -110,24 +110,18 @@ impl Gauge {
                 Some(outcomes) = self.in_flight.next() => {
                     self.note_outcomes(outcomes);
                     self.settle().await?;
-                    held_up_at = Instant::now() + HELD_UP.0;
+                    (held_up_at, is_held_up) = (Instant::now() + HELD_UP.0, false);
                 }
                 Some(answer) = OptionFuture::from(asking.as_mut()) => {
                     asking = answer.is_err().then(|| self.ask(ASK_PAUSE));
                     held_up_at = Instant::now() + HELD_UP.0;
                     match answer {
-                        Ok(last) => self.with_spool(move |spool| spool.learn(last)).await?,
+                        Ok(last) => self.learn(last).await?,
                         Err(error) if !std::mem::replace(&mut has_told, true) => (self.tell)(Notice::Asking(error)),
                         Err(_) => {}
                     }
                 }
-                Some(bridged) = OptionFuture::from(bridging.as_mut()) => {
-                    bridging = None;
-                    if let Some((epoch, gap)) = bridged {
-                        bridged_in = epoch;
-                        gap.map(Notice::Restored).into_iter().for_each(&mut self.tell);
-                    }
-                }
+                answer = self.inquiry.answer() => self.take_answer(answer).await?,
                 () = sleep_until(retry_at), if !is_idle => {
                     retry_at = Instant::now() + RETRY_PERIOD;
                     self.retry(inlet, &mut ahead).await?;
@@ -138,7 +132,13 @@ impl Gauge {
                     if Instant::now() >= held_up_at {
                         held_up_at = Instant::now() + HELD_UP.1;
                         self.tell_held_up(is_full);
-                        bridging = bridging.or_else(|| self.bridge_lost_numbers(bridged_in));
+                        // A valley that has come back from backups has no new epoch to show for it.
+                        if std::mem::replace(&mut is_held_up, true) {
+                            self.inquiry.want();
+                        }
+                    }
+                    if is_held_up {
+                        self.inquiry.want_once_in(self.reader.roster().params().epoch);
                     }
                 }
                 () = sleep_until(tend_at), if self.counts.needs_tending => {
@@ -148,10 +148,18 @@ impl Gauge {
             }
             if is_idle {
                 ahead = Ahead::default();
-                held_up_at = Instant::now() + HELD_UP.0;
+                (held_up_at, is_held_up) = (Instant::now() + HELD_UP.0, false);
                 retry_at = Instant::now() + RETRY_PERIOD;
             }
         }
+    }
+
+    /// Takes what the nodes have said at the start of the sensor's last number.
+    async fn learn(&mut self, last: Option<u64>) -> io::Result<()> {
+        if last.is_some_and(|last| last < self.counts.logged) {
+            self.inquiry.want();
+        }
+        self.with_spool(move |spool| spool.learn(last.unwrap_or(0))).await
     }
 
     async fn retry(&mut self, inlet: &mut Inlet, ahead: &mut Ahead) -> Result<(), Error> {
@@ -224,7 +232,12 @@ impl Gauge {
                         message.rows.skipped.into_iter().for_each(&mut self.tell);
                     }
                     Delivery::OnceSaved(progress) => inlet.once_saved = Some(progress),
-                    Delivery::Notice(notice) => (self.tell)(notice),
+                    Delivery::Notice(notice) => {
+                        if matches!(notice, Notice::Resumed(_)) {
+                            self.inquiry.rely_on_log();
+                        }
+                        (self.tell)(notice);
+                    }
                     Delivery::Forget(_) => {}
                     Delivery::Failed(why) => return Err(Error::Source(why)),
                 }
@@ -235,23 +248,26 @@ impl Gauge {
 
     /// A new spool may stand in for a lost one, so it gives no number until a quorum has said which was the last. An
     /// old one asks too, but does not depend on the link being up.
-    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<u64, ReadError>> {
+    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<Option<u64>, ReadError>> {
         if !self.counts.is_new {
             return self.ask_known_number().map(Ok).boxed();
         }
-        let (reader, sensor) = (self.reader.clone(), self.sensor);
-        Box::pin(async move {
-            sleep(pause).await;
-            Ok(reader.last(sensor).await?.map_or(0, |receipt| receipt.entry.number()))
-        })
+        let question = self.ask_last_number();
+        sleep(pause).then(|()| question).map_ok(Some).boxed()
     }
 
-    /// The last number that some node can show in good time, or else 0.
-    pub(crate) fn ask_known_number(&self) -> impl Future<Output = u64> + use<> {
+    /// The last number that was saved before the question, by a proof that no liar can feign.
+    pub(crate) fn ask_last_number(&self) -> impl Future<Output = Result<u64, ReadError>> + use<> {
+        let (reader, sensor) = (self.reader.clone(), self.sensor);
+        async move { Ok(reader.last(sensor).await?.map_or(0, |receipt| receipt.entry.number())) }
+    }
+
+    /// The last number that some node can show, if the nodes answer in good time.
+    pub(crate) fn ask_known_number(&self) -> impl Future<Output = Option<u64>> + use<> {
         let (reader, sensor) = (self.reader.clone(), self.sensor);
         async move {
             let answer = timeout(ASK_PATIENCE, reader.last_known(sensor)).await;
-            answer.ok().and_then(Result::ok).flatten().map_or(0, |receipt| receipt.entry.number())
+            Some(answer.ok()?.ok()?.map_or(0, |receipt| receipt.entry.number()))
         }
     }
 }

@@ -25,7 +25,7 @@ type Key = (u8, usize, i32, i16);
 #[derive(Default)]
 pub(crate) struct Known {
     values: BTreeMap<u64, BTreeSet<Key>>,
-    /// The times of rows that are forgotten, or cannot be read.
+    /// The times of rows that are forgotten, cannot be read, or may have left the log.
     unsure: Vec<Span>,
     now_ms: u64,
 }
@@ -62,6 +62,10 @@ impl Known {
                     _ => known.unsure.push(span),
                 }
             }
+        }
+        if let Some(span) = state.hot.doubted {
+            known.values.range_mut(span.first..=span.last).for_each(|(_, stored)| stored.clear());
+            known.unsure.push(span);
         }
         known
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use tidewatch_client::Signing;
-use tidewatch_proof::Pack;
+use tidewatch_proof::{Gap, Pack};
 
 use super::queue::Run;
 use super::rows::Stored;
@@ -36,6 +36,8 @@ pub(crate) enum Loss {
     Damaged,
     /// The disk fails to read them. They are kept, since it may recover.
     Unread,
+    /// A restored log lacks them, and the spool has no rows for them.
+    Restored,
 }
 
 /// The page that was read last.
@@ -90,8 +92,9 @@ impl Spool {
         for mut run in self.state.hot.queue.runs_after(self.handed) {
             while run.count > 0 && entries.len() < limit {
                 let count = Some(self.state.hot.packs.count_at(run.number)).filter(|&all| all <= run.count);
-                entries.push(Run { count: count.unwrap_or(1), ..run });
-                run = run.after(count.unwrap_or(1));
+                let count = if run.is_void() { run.count.min(Gap::LENGTH_MAX) } else { count.unwrap_or(1) };
+                entries.push(Run { count, ..run });
+                run = run.after(count);
             }
         }
         entries
@@ -105,6 +108,10 @@ impl Spool {
         gives_up: bool,
         all: &mut Vec<Held>,
     ) -> io::Result<()> {
+        if run.is_void() {
+            all.push(Held::Gap { from: run.number, to: run.numbers().end - 1, loss: Loss::Restored });
+            return Ok(());
+        }
         let rows = (run.row..run.row + run.count).map(|row| self.read_row(row, page, gives_up));
         let rows = rows.collect::<io::Result<Vec<_>>>()?;
         if run.count > 1 {
@@ -148,11 +155,6 @@ impl Spool {
         })
     }
 
-    /// The lowest number that waits for its receipt.
-    pub(crate) fn lowest_waiting(&self) -> Option<u64> {
-        self.state.hot.queue.lowest()
-    }
-
     /// Lets go of the first thing that was handed out.
     pub(crate) fn settle(&mut self, held: &Held) {
         for _ in held.numbers() {
@@ -170,6 +172,7 @@ impl Spool {
         let run = next.hot.queue.pop();
         let number = next.hot.queue.last.expect("a new spool hands nothing in") + 1;
         next.hot.queue.push(Run { number, ..run });
+        next.hot.given.take_back(run.number);
         self.commit(next, 0)?;
         self.handed -= 1;
         Ok(number)

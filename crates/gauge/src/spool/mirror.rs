@@ -19,7 +19,8 @@ pub(super) const FILES: [&str; 2] = ["pages-a", "pages-b"];
 pub(super) const PAGE_BYTES: usize = 4096;
 /// What a head holds behind its checksum, version and generation.
 pub(super) const ROOT_BYTES: usize = PAGE_BYTES - 17;
-const VERSION: u8 = 1;
+/// A head of version 1 lacks the state's last fields, and reads as if they were empty.
+const VERSION: u8 = 2;
 const HEADS: u32 = 2;
 /// The files grow by at least this much, since each growth costs the file system a write of its own.
 const STEP_PAGES: u32 = 8;
@@ -97,7 +98,7 @@ impl Mirror {
             let copies = FILES.map(|name| mirror.read_copy(name, slot));
             let sound = copies.iter().flatten().filter_map(|page| Some((generation_of(page)?, page.clone())));
             match sound.max() {
-                Some((_, page)) if page[8] != VERSION => {
+                Some((_, page)) if page[8] > VERSION => {
                     return Err(io::Error::other("a later version of Tidewatch has written it"));
                 }
                 Some((generation, page)) => {
@@ -150,6 +151,11 @@ impl Mirror {
     /// Takes note of the pages that the root leads to.
     pub(super) fn set_live(&mut self, links: &[Link]) {
         self.live = links.iter().map(|link| (link.checksum, link.slot)).collect();
+    }
+
+    /// Whether the page lies so far behind the others that it keeps the files from shrinking.
+    pub(super) fn is_outlying(&self, link: Link) -> bool {
+        link.slot > 2 * (HEADS + self.live.len() as u32) + 4 * STEP_PAGES
     }
 
     /// Makes the parity anew, if it does not fit the pages in use.
@@ -284,14 +290,23 @@ impl Draft<'_> {
         let page = padded(bytes);
         let checksum = digest(&[&page]);
         let known = self.pages.live.get(&checksum).or(self.mirror.live.get(&checksum)).copied();
-        let slot = known.unwrap_or_else(|| {
-            while !self.taken.insert(self.next_slot) {
-                self.next_slot += 1;
-            }
-            self.pages.new.push((self.next_slot, page));
-            self.next_slot
-        });
+        let slot = known.unwrap_or_else(|| self.write(page));
         self.keep(Link { slot, checksum })
+    }
+
+    /// Keeps a page of the last commit in the first free slot, if it can be read.
+    pub(super) fn move_down(&mut self, link: Link) -> Link {
+        let moved = self.pages.live.get(&link.checksum).copied();
+        let slot = moved.or_else(|| self.mirror.read(link).ok().flatten().map(|page| self.write(page)));
+        self.keep(Link { slot: slot.unwrap_or(link.slot), ..link })
+    }
+
+    fn write(&mut self, page: Vec<u8>) -> u32 {
+        while !self.taken.insert(self.next_slot) {
+            self.next_slot += 1;
+        }
+        self.pages.new.push((self.next_slot, page));
+        self.next_slot
     }
 
     /// Keeps a page of the last commit.

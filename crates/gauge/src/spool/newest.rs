@@ -16,7 +16,8 @@ impl Spool {
                 Some(run.number + row - run.row)
             }
         };
-        let (mut next, mut readings) = (queue.unnumbered.end - count.min(queue.waiting()), Vec::new());
+        let (mut next, mut readings) =
+            (queue.unnumbered.end.saturating_sub(count.min(queue.waiting())), Vec::new());
         while next < queue.unnumbered.end {
             for (row, stored) in (next..).zip(self.state.rows_from(&self.mirror, next).unwrap_or_default()) {
                 let Sample { time_ms, measurements } = stored.0.sample;

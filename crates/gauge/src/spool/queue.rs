@@ -8,6 +8,9 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// No row is ever counted this high. A run from here on has numbers for which the spool has no rows.
+const VOID_ROW: u64 = 1 << 63;
+
 /// Rows that follow each other, with numbers that do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Run {
@@ -104,12 +107,30 @@ impl Queue {
 }
 
 impl Run {
+    pub(super) fn void(numbers: Range<u64>) -> Self {
+        Self { row: VOID_ROW, number: numbers.start, count: numbers.end - numbers.start }
+    }
+
+    pub(super) fn is_void(self) -> bool {
+        self.row >= VOID_ROW
+    }
+
+    pub(super) fn numbers(self) -> Range<u64> {
+        self.number..self.number + self.count
+    }
+
+    /// The part of it that has any of these numbers.
+    pub(super) fn within(self, numbers: Range<u64>) -> Option<Self> {
+        let (start, end) = (numbers.start.max(self.number), numbers.end.min(self.numbers().end));
+        (start < end).then(|| Self { count: end - start, ..self.after(start - self.number) })
+    }
+
     /// All but its first `count` rows.
     pub(super) fn after(self, count: u64) -> Self {
         Self { row: self.row + count, number: self.number + count, count: self.count - count }
     }
 
-    fn join(&mut self, next: Self) -> bool {
+    pub(super) fn join(&mut self, next: Self) -> bool {
         let follows = (self.row + self.count, self.number + self.count) == (next.row, next.number);
         if follows {
             self.count += next.count;

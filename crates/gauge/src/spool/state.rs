@@ -17,7 +17,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::blob::{Blob, PADDING, Walk};
-use super::mirror::{Draft, Mirror, ROOT_BYTES};
+use super::given::Given;
+use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
 use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
@@ -28,6 +29,8 @@ use crate::encode;
 const LEAVES_PER_PART: u64 = 64;
 /// What new rows leave free in the head, for the queue to grow into.
 const HEAD_SLACK_BYTES: usize = 256;
+/// The most pages of logged rows without times that are kept against a restore: 18,000 rows of one value.
+const SPARE_PAGES_MAX: usize = 64;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct State {
@@ -67,8 +70,11 @@ pub(super) struct Hot {
     /// The other cursors, and the parts of the index.
     cold: Option<Blob>,
     pub(super) rain: Rain,
-    /// A head that ends before this has none, since zeros follow it.
+    /// A head may end before this or any later field, which is then empty, since zeros follow it.
     pub(super) packs: Packs,
+    pub(super) given: Given,
+    /// The times of remembered rows that a restore may have taken out of the log.
+    pub(super) doubted: Option<Span>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -116,22 +122,25 @@ impl State {
 
     /// Commits this state in place of `last`. With no `slack` to leave, it is one that only makes room.
     pub(super) fn save(mut self, last: &Self, mirror: &mut Mirror, slack: u32) -> io::Result<Self> {
-        let is_needed = |leaf: &Leaf| leaf.dated.is_some() || self.hot.queue.needs(&leaf.rows);
-        if !self.cold.leaves.iter().all(is_needed) {
-            Arc::make_mut(&mut self.cold).leaves.retain(is_needed);
-        }
-        let is_done = |(row, at): &(&Stored, u64)| !row.0.is_dated && !self.hot.queue.needs(&(*at..at + 1));
-        let done = self.hot.tail.iter().zip(self.tail_start()..).take_while(is_done).count();
-        self.hot.tail.drain(..done);
+        self.hot.queue.numbered.iter().for_each(|&run| self.hot.given.note(run));
         self.forget_packs();
 
         let mut root = encode(&Root::Inline(&self.hot));
         let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;
         let was_paged = borsh::object_length(&Root::Inline(&last.hot))? > ROOT_BYTES;
-        if !is_crowded && !was_paged && self.cold == last.cold {
+        // A page or two too many are not worth writing the index for.
+        if is_crowded || self.spare_pages() > SPARE_PAGES_MAX + 2 {
+            self.limit_spare_pages((mirror.pages_possible()? / 8).min(SPARE_PAGES_MAX as u64) as usize);
+        }
+        let is_outlying = |leaf: &Leaf| mirror.is_outlying(leaf.link) && is_spare(leaf, &self.hot.queue);
+        let moves_pages = self.cold.leaves.iter().any(is_outlying);
+        if !is_crowded && !was_paged && !moves_pages && self.cold == last.cold {
             return mirror.commit(&root, None, slack).map(|()| self);
         }
         let mut draft = mirror.draft();
+        for leaf in Arc::make_mut(&mut self.cold).leaves.iter_mut().filter(|leaf| is_outlying(leaf)) {
+            leaf.link = draft.move_down(leaf.link);
+        }
         if is_crowded && !self.hot.tail.is_empty() {
             self.page_tail(mirror, &mut draft);
         }
@@ -146,6 +155,19 @@ impl State {
         mirror.commit(&root, Some(pages), slack.min(index_pages + 2)).map(|()| self)
     }
 
+    /// How many pages are kept only against a restore.
+    fn spare_pages(&self) -> usize {
+        self.cold.leaves.iter().filter(|leaf| is_spare(leaf, &self.hot.queue)).count()
+    }
+
+    /// Lets go of all but the newest so many of those.
+    pub(super) fn limit_spare_pages(&mut self, limit: usize) {
+        if let excess @ 1.. = self.spare_pages().saturating_sub(limit) {
+            let leaves = &mut Arc::make_mut(&mut self.cold).leaves;
+            leaves.extract_if(.., |leaf| is_spare(leaf, &self.hot.queue)).take(excess).for_each(drop);
+        }
+    }
+
     pub(super) fn push(&mut self, row: Stored) {
         self.hot.dated = Span::widen(self.hot.dated, row.date());
         self.hot.tail.push(row);
@@ -155,7 +177,7 @@ impl State {
     /// The rows from this one to the end of its page. There are none if it is lost.
     pub(super) fn rows_from(&self, mirror: &Mirror, row: u64) -> io::Result<Vec<Stored>> {
         if let Some(at) = row.checked_sub(self.tail_start()) {
-            return Ok(self.hot.tail[at as usize..].to_vec());
+            return Ok(self.hot.tail.get(at as usize..).unwrap_or_default().to_vec());
         }
         let Some(leaf) = self.leaf_from(row).filter(|leaf| leaf.rows.contains(&row)) else {
             return Ok(Vec::new());
@@ -177,7 +199,7 @@ impl State {
         self.cold.leaves.get(self.cold.leaves.partition_point(|leaf| leaf.rows.end <= row))
     }
 
-    fn tail_start(&self) -> u64 {
+    pub(super) fn tail_start(&self) -> u64 {
         self.hot.queue.unnumbered.end - self.hot.tail.len() as u64
     }
 
@@ -203,8 +225,15 @@ impl State {
         for leaf in &self.cold.leaves {
             draft.keep(leaf.link);
         }
-        let parts = self.cold.leaves.split_inclusive(|leaf| leaf.link.checksum % LEAVES_PER_PART == 0);
+        // On a small disk, each part takes two pages from the rows.
+        let is_long = encode(&self.cold.leaves).len() > PAGE_BYTES;
+        let parts =
+            self.cold.leaves.split_inclusive(|leaf| is_long && leaf.link.checksum % LEAVES_PER_PART == 0);
         let parts = Vec::from_iter(parts.map(|part| Blob::put(draft, &part)));
         self.hot.cold = Some(Blob::put(draft, &(&self.cold.cursors, parts)));
     }
+}
+
+fn is_spare(leaf: &Leaf, queue: &Queue) -> bool {
+    leaf.dated.is_none() && !queue.needs(&leaf.rows)
 }

@@ -36,6 +36,7 @@ impl Spool {
     /// Frees the pages of logged rows, and then those that remember them. A commit cannot use what it frees itself.
     fn make_room(&mut self) -> io::Result<bool> {
         let mut next = self.state.clone();
+        next.limit_spare_pages(0);
         if next == self.committed && !dated::forget_earliest(&mut next, &self.mirror) {
             return Ok(false);
         }
@@ -89,6 +90,7 @@ impl Spool {
         self.notices.extend(notices);
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));
         self.has_told_repeat |= repeat.is_some();
+        self.has_passed_over |= repeat.is_some();
         Ok(())
     }
 

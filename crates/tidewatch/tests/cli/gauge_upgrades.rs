@@ -98,10 +98,19 @@ fn used_bytes(site: &Site, spool: &str) -> u64 {
     files.filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
 }
 
-/// `fixtures/record-spool` made it.
 #[test]
 fn a_spool_of_01c2cc0_opens_with_nothing_lost() {
-    let mut site = unpack(FIRST_SPOOL);
+    assert_opens_whole(FIRST_SPOOL);
+}
+
+#[test]
+fn a_spool_of_197bc41e_opens_with_nothing_lost() {
+    assert_opens_whole(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-197bc41e.tar.gz"));
+}
+
+/// `fixtures/record-spool` made it.
+fn assert_opens_whole(fixture: &str) {
+    let mut site = unpack(fixture);
     assert_eq!(waiting(&site), 100);
     site.start_all();
     let said = site.run(GAUGE, "106\n");

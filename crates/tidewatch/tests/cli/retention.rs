@@ -199,7 +199,7 @@ fn a_valley_that_lost_every_disk_is_rebuilt_and_cannot_pass_for_the_old_one() {
     let mut gauge = site.spawn("gauge --roster old.toml --key sensors/0.key --spool spool-0");
     gauge.type_line("level=7");
     gauge.wait_for("numbers 6 to 8");
-    eventually(|| "the gauge to go on".into(), || (site.get(0, "/v1/sensors/0")["last"] == 9).then_some(()));
+    eventually(|| "the gauge to go on".into(), || (site.get(0, "/v1/sensors/0")["last"] == 10).then_some(()));
     (0..12).for_each(|_| _ = site.submit(2, "level=3"));
     follower.wait_for("forked");
     site.run("archive copy --once north", "");

@@ -1,5 +1,6 @@
 mod faults;
 mod repeats;
+mod restores;
 mod room;
 
 use std::ops::Range;
@@ -198,7 +199,7 @@ fn a_spool_with_no_parity_or_a_stale_one_gets_one_at_its_start() {
 
 /// A change to this hash is a change of format, which needs a new version and a way to read this one.
 #[test]
-fn the_bytes_of_format_1_stay_as_they_are() {
+fn the_bytes_of_format_2_stay_as_they_are() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
     spool.state.hot.id = 7;
@@ -210,5 +211,5 @@ fn the_bytes_of_format_1_stay_as_they_are() {
             Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]) };
         give(&mut spool, message).unwrap();
     }
-    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [14_810_371_887_046_777_690; 2]);
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [1_110_818_483_129_808_178; 2]);
 }

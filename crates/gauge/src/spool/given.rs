@@ -1,0 +1,108 @@
+//! Which row each number was given to, so that the rows which a restored valley has lost can be handed in again.
+//!
+//! They keep their numbers, and so their order and their signatures. Dated rows are kept anyway, as [the memory of
+//! them](super::dated). Of the others, the newest are kept while there is room.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Spool;
+use super::queue::Run;
+use super::rows::{Span, Stored};
+use super::state::State;
+
+/// Each number that is signed elsewhere ends a run, and each run takes room in the head.
+const RUNS_MAX: usize = 16;
+
+/// In the order of their numbers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Given(Vec<Run>);
+
+impl Given {
+    /// Adds the numbers that are new to it.
+    pub(super) fn note(&mut self, run: Run) {
+        let next = self.0.last().map_or(0, |last| last.numbers().end);
+        if let Some(new) = run.within(next..u64::MAX).filter(|new| !new.is_void())
+            && !self.0.last_mut().is_some_and(|last| last.join(new))
+        {
+            self.0.push(new);
+            self.0.drain(..self.0.len().saturating_sub(RUNS_MAX));
+        }
+    }
+
+    /// The log holds something else for this number.
+    pub(super) fn take_back(&mut self, number: u64) {
+        let rest = |run: &Run| [run.within(0..number), run.within(number + 1..u64::MAX)];
+        self.0 = self.0.iter().flat_map(rest).flatten().collect();
+    }
+}
+
+impl Spool {
+    /// The log has been proved to end at `last`, short of numbers that it had. They wait again, as does all that was
+    /// handed out. It tells how many of them still have their rows.
+    pub(crate) fn go_back(&mut self, last: u64) -> io::Result<u64> {
+        let mut next = self.state.clone();
+        let lost = last + 1..next.hot.queue.logged + 1;
+        let mut runs = Vec::from(std::mem::take(&mut next.hot.queue.numbered));
+        for hole in holes(&mut runs, &lost) {
+            let given = next.hot.given.0.iter().filter_map(|run| run.within(hole.clone()));
+            runs.extend(given.flat_map(|run| next.kept_parts(run)));
+        }
+        let gone = Vec::from_iter(holes(&mut runs, &lost).into_iter().map(Run::void));
+        runs.extend(&gone);
+        runs.sort_by_key(|run| run.number);
+        runs.into_iter().for_each(|run| next.hot.queue.push(run));
+        next.hot.queue.logged = last;
+        if gone.is_empty() {
+            // The log may have lost later numbers too, of which this spool has never heard.
+            next.push(Stored::GAP);
+        } else {
+            next.hot.doubted = Span::widen(next.hot.doubted, self.times_without_numbers(last));
+        }
+        self.commit(next, 0)?;
+        self.handed = 0;
+        Ok(lost.end - lost.start - gone.iter().map(|run| run.count).sum::<u64>())
+    }
+
+    /// The times of remembered rows that may have had a number after `last`, though nothing says which.
+    fn times_without_numbers(&self, last: u64) -> Vec<u64> {
+        let (hot, leaves) = (&self.state.hot, &self.state.cold.leaves);
+        let first = hot.given.0.first().map(|run| (run.row, run.number));
+        let (end, number) = first.unwrap_or((hot.queue.unnumbered.start, hot.queue.logged + 1));
+        let gathered = leaves.iter().filter(|leaf| leaf.rows.is_empty()).filter_map(|leaf| leaf.dated);
+        let mut times = Vec::from_iter(gathered.flat_map(|span| [span.first, span.last]));
+        let mut row = end.saturating_sub(number.saturating_sub(last + 1));
+        while row < end {
+            let page = self.state.rows_from(&self.mirror, row).unwrap_or_default();
+            times.extend(page.iter().take((end - row) as usize).filter_map(Stored::date));
+            row = self.state.page_end(row);
+        }
+        times
+    }
+}
+
+impl State {
+    /// The parts of a run whose rows have not been let go.
+    fn kept_parts(&self, run: Run) -> impl Iterator<Item = Run> {
+        let pages = self.cold.leaves.iter().map(|leaf| leaf.rows.clone());
+        let number_of = move |row: u64| run.number + row.saturating_sub(run.row);
+        pages
+            .chain(std::iter::once(self.tail_start()..self.hot.queue.unnumbered.end))
+            .filter_map(move |rows| run.within(number_of(rows.start)..number_of(rows.end)))
+    }
+}
+
+/// Those of the numbers that none of the runs has.
+fn holes(runs: &mut [Run], numbers: &Range<u64>) -> Vec<Range<u64>> {
+    runs.sort_by_key(|run| run.number);
+    let (mut holes, mut next) = (Vec::new(), numbers.start);
+    for run in runs.iter().filter_map(|run| run.within(numbers.clone())) {
+        holes.push(next..run.number);
+        next = next.max(run.numbers().end);
+    }
+    holes.push(next..numbers.end);
+    holes.retain(|hole| !hole.is_empty());
+    holes
+}
