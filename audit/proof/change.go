@@ -66,14 +66,11 @@ func (d *Edition) apply(text string) (*Edition, []byte, error) {
 	if next.Authority = cmp.Or(stated.Authority, d.Authority); next.Authority == nil {
 		return nil, nil, errors.New("the first change states no authority")
 	}
-	var voteKeys, holderKeys []byte
+	var voteKeys []byte
 	for id, node := range replaced(d.Nodes, stated.Node) {
 		if !slices.Contains(stated.Leavers, id) {
 			next.Nodes, voteKeys = append(next.Nodes, node), append(voteKeys, node.VoteKey...)
 		}
-	}
-	for _, holder := range next.Authority.Holders {
-		holderKeys = append(holderKeys, holder.Key...)
 	}
 	if !slices.EqualFunc(d.Nodes, next.Nodes, func(a, b Node) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.VoteKey, b.VoteKey) }) {
 		next.SeatedIn = next.Epoch
@@ -81,7 +78,7 @@ func (d *Edition) apply(text string) (*Edition, []byte, error) {
 	leaves := slices.Collect(slices.Chunk(Entry(text), textLeafBytes))
 	summary := Pack(NewTree(leaves).Root(int64(len(leaves))), uint32(len(text)))
 	next.Hash = digest(tag("tidewatch/2/roster"), d.Network, next.Epoch, d.Hash, next.SeatedIn,
-		digest(voteKeys), digest(next.Authority.Threshold, holderKeys), summary)
+		digest(voteKeys), next.Authority.digest(), summary)
 	return next, summary, next.readKeys()
 }
 

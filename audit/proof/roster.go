@@ -42,6 +42,7 @@ type Node struct {
 type Sensor struct {
 	Key          Hex
 	Name, Status string
+	Allowance    uint32
 }
 
 // Authority is who may change the roster.
@@ -50,14 +51,24 @@ type Authority struct {
 	Holders   []struct{ Key, Possession Hex } `toml:"holder"`
 }
 
+func (a *Authority) digest() Hash {
+	var keys []byte
+	for _, holder := range a.Holders {
+		keys = append(keys, holder.Key...)
+	}
+	return digest(a.Threshold, keys)
+}
+
 // ParseRoster derives the network, and follows the file's changes.
 func ParseRoster(text string) (*Roster, error) {
 	var file struct {
 		Edition
-		Name    string
-		Lanes   uint8
-		PaceMs  uint32   `toml:"pace_ms"`
-		Changes []change `toml:"change"`
+		Name     string
+		Salt     Hex
+		Protocol uint16
+		Lanes    uint8
+		PaceMs   uint32   `toml:"pace_ms"`
+		Changes  []change `toml:"change"`
 	}
 	if _, err := toml.Decode(text, &file); err != nil {
 		return nil, err
@@ -72,6 +83,15 @@ func ParseRoster(text string) (*Roster, error) {
 	}
 	for _, sensor := range first.Sensors {
 		identity = append(identity, sensor.Key...)
+	}
+	if file.Salt != nil {
+		if first.Authority == nil {
+			return nil, errors.New("a roster with a salt needs an authority")
+		}
+		identity = Pack(tag("tidewatch/2/network"), digest(identity), file.Salt, max(file.Protocol, 1), first.Authority.digest())
+		for _, sensor := range first.Sensors {
+			identity = append(identity, Pack(sensor.Status != "revoked", sensor.Allowance)...)
+		}
 	}
 	first.Hash, first.SeatedIn = digest(identity), 1
 	first.Network = Pack(first.Hash)

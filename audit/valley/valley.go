@@ -133,6 +133,8 @@ func (v *Valley) assembleRoster() {
 	if v.Changes {
 		v.appointHolders(kit.If(v.Upgrade, v.office(), parts))
 		defer kit.Sh("cp %s/roster.toml %s", v.Folder, v.office())
+	} else if !v.Upgrade {
+		kit.Sh(`'%s' keygen holder --key %s --name office > %s/holder.toml`, program, v.File("holder.key"), parts)
 	}
 	kit.Sh(`cd %s; '%s' roster assemble %s/*.toml --name audit-%d --out roster.toml %s
 		'%[2]s' roster check --remember roster.toml`, v.Folder, program, parts, v.Seed, v.Settings)

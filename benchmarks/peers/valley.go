@@ -25,8 +25,15 @@ type valley struct {
 // makeValley leaves every setting of Tidewatch at its default.
 func makeValley(tidewatch, folder string, nodes int) (valley, error) {
 	made := valley{folder: folder, nodes: nodes, signed: new([][]byte)}
-	printed, err := command("", tidewatch, "init", folder, "--json",
+	_, err := command("", tidewatch, "init", folder,
 		fmt.Sprint("--nodes=", nodes), fmt.Sprint("--sensors=", sensors), fmt.Sprint("--port=", firstHTTPPort))
+	if err != nil {
+		return made, err
+	}
+	// Trials state their own allowances and share the signed readings, so the network must be one with no salt.
+	printed, err := command("", "sh", "-ec", `sed -i '/^salt = /d' "$1/roster.toml"
+		for node in "$1"/node-*; do rm -r "$node/data"; "$0" init --config "$node/node.toml" >/dev/null; done
+		"$0" roster check --remember --json "$1/roster.toml"`, tidewatch, folder)
 	if err != nil {
 		return made, err
 	}

@@ -57,7 +57,7 @@ pub use params::{Params, epoch_of};
 pub use record::{NodeRecord, SensorRecord, SensorStatus};
 pub use retention::{ArchiveRecord, ArchiveSecret, Holding, Retention, SignedHolding};
 pub use roster::Roster;
-pub use roster_file::RosterFile;
+pub use roster_file::{RosterFile, Salt};
 pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
 pub use snapshot::{Prefix, Snapshot};

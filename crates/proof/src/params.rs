@@ -10,7 +10,7 @@ const ROUNDS_PER_S_MAX: Round = 1 << (ROUND_BITS - u32::BITS);
 /// A valley's identity, size and pace: what the protocol needs of a roster, without the keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Params {
-    /// A hash of the first roster's name, lanes, pace and keys. Every signature covers it.
+    /// A hash of the first roster, but for its addresses and what it tells people. Every signature covers it.
     pub network: Hash,
     /// The roster's edition, from 1. Every change of the roster ends an epoch.
     pub epoch: u32,

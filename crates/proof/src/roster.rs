@@ -59,8 +59,8 @@ impl VoteKeys {
 impl Roster {
     /// Checks everything, which takes about a second for 1,000 nodes.
     pub fn new(file: RosterFile) -> Result<Self> {
-        file.check_epoch()?;
         let roster = Self::with_sound_keys(file)?;
+        roster.file.check_first()?;
         roster.file.check_keys()?;
         roster.with_its_changes()
     }
@@ -79,7 +79,7 @@ impl Roster {
     /// passed before. The memo must be as hard to tamper with as the roster itself.
     pub fn load_remembering(path: &Path, memo: &Path) -> Result<Self> {
         let roster = Self::with_sound_keys(read(path)?)?;
-        roster.file.check_epoch()?;
+        roster.file.check_first()?;
         if !fs::read_to_string(memo).is_ok_and(|text| text == roster.memo()) {
             roster.file.check_keys()?;
             // A memo that cannot be written, or is torn, only costs the next start this check.

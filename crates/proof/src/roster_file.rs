@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
 use crate::{
-    Authority, Error, NodeRecord, Params, Result, Retention, SensorRecord, Transition, address, redact,
+    Authority, Error, Hash, NodeRecord, Params, Result, Retention, SensorRecord, Transition, address, redact,
 };
 
 pub(crate) const NAME_BYTES_MAX: usize = 255;
@@ -19,6 +19,9 @@ const PACE_MS_MAX: u32 = 10_000;
 pub struct RosterFile {
     /// The valley's name.
     pub name: String,
+    /// What sets this valley apart from any other of the same devices. With it, the network covers all that the nodes
+    /// must agree on. Rosters of earlier releases have none, and keep their networks.
+    pub salt: Option<Salt>,
     /// The roster's edition. A file begins with the first, and its `changes` lead to later ones.
     pub epoch: u32,
     /// The protocol that the nodes speak in this epoch.
@@ -43,12 +46,17 @@ pub struct RosterFile {
     pub changes: Vec<Transition>,
 }
 
+/// Random bytes, drawn when a valley is made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt(#[serde(with = "hex")] pub [u8; 16]);
+
 impl RosterFile {
     /// A first edition, with the default lanes and pace.
     pub fn new(name: &str, nodes: Vec<NodeRecord>, sensors: Vec<SensorRecord>) -> Self {
         let pace_ms = Params::default_pace_ms(nodes.len());
         Self {
             name: name.into(),
+            salt: None,
             epoch: 1,
             lanes: Params::default_lanes(nodes.len()),
             pace_ms,
@@ -83,18 +91,9 @@ impl RosterFile {
         self.retention.iter().try_for_each(Retention::check).map_err(Error::Roster)?;
         self.check_addresses().and_then(|()| self.check_records()).map_err(Error::Roster)?;
 
-        let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));
-        hasher.update(tagged(&self.name, &[&[lanes], &pace_ms.to_le_bytes()]));
-        hasher.update((nodes as u32).to_le_bytes());
-        hasher.update((sensors as u32).to_le_bytes());
-        for node in &self.nodes {
-            hasher.update(node.keys.key);
-            hasher.update(node.keys.vote_key);
-        }
-        self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
         let active = self.sensors.iter().filter(|sensor| sensor.is_active());
         Ok(Params {
-            network: hasher.finalize().into(),
+            network: self.network(),
             epoch,
             seated_in: epoch,
             restored_at: 0,
@@ -106,9 +105,41 @@ impl RosterFile {
         })
     }
 
-    /// A later edition has the first one's network, which only that one and the changes since can show.
-    pub(crate) fn check_epoch(&self) -> Result<()> {
+    /// The network of a valley that has this as its first roster.
+    fn network(&self) -> Hash {
+        let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));
+        hasher.update(tagged(&self.name, &[&[self.lanes], &self.pace_ms.to_le_bytes()]));
+        hasher.update((self.nodes.len() as u32).to_le_bytes());
+        hasher.update((self.sensors.len() as u32).to_le_bytes());
+        for node in &self.nodes {
+            hasher.update(node.keys.key);
+            hasher.update(node.keys.vote_key);
+        }
+        self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
+        let devices = hasher.finalize();
+        let Some(Salt(salt)) = self.salt else { return devices.into() };
+
+        let authority = Sha256::digest(self.authority.as_ref().map(Authority::to_bytes).unwrap_or_default());
+        let fields: [&[u8]; 4] = [&devices, &salt, &self.protocol.to_le_bytes(), &authority];
+        let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/2/network", &fields));
+        for sensor in &self.sensors {
+            hasher.update([u8::from(sensor.is_active())]);
+            hasher.update(sensor.allowance.map_or(0, u32::from).to_le_bytes());
+        }
+        hasher.finalize().into()
+    }
+
+    /// Checks that it can be a valley's first roster. A later edition has the first one's network, which only that one and the changes since can show.
+    pub(crate) fn check_first(&self) -> Result<()> {
         match self.epoch {
+            1 if self.salt.is_some() && self.authority.is_none() => Err(Error::Roster(
+                "it has no authority, so nobody could ever revoke a stolen key or replace a node. Add the part of at \
+                 least one holder, from `tidewatch keygen holder`"
+                    .into(),
+            )),
+            1 if self.salt.is_some() && self.retention.is_some() => Err(Error::Roster(
+                "no signed change has set its retention: use `tidewatch roster set-retention`".into(),
+            )),
             1 => Ok(()),
             epoch => Err(Error::Roster(format!(
                 "its epoch is {epoch}, and must be 1. Later epochs come from signed changes, which \

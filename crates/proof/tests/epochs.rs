@@ -19,7 +19,11 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        let valley = Valley::new([0; 32], 4, 2).unwrap().with_authority(&[0; 32], 3, None).unwrap();
+        Self::with(|_| {})
+    }
+
+    fn with(edit: impl FnOnce(&mut RosterFile)) -> Self {
+        let valley = Valley::with([0; 32], 4, 2, edit).unwrap().with_authority(&[0; 32], 3, None).unwrap();
         Self { first: valley.roster.clone(), valley, log: Vec::new() }
     }
 
@@ -123,7 +127,10 @@ fn a_key_holds_exactly_at_the_indices_of_its_epochs_as_the_vectors_say() {
 #[test]
 fn no_epoch_of_a_lost_log_outlives_a_restore_as_the_vectors_say() {
     let start = || {
-        let mut story = Story::new();
+        let mut story = Story::with(|file| {
+            file.salt = Some(Salt([7; 16]));
+            file.sensors[1].allowance = 60.try_into().ok();
+        });
         let kept = story.save(0, &story.valley.sensors[0].clone());
         (story, kept)
     };

@@ -55,6 +55,8 @@ class Edition:
         if before is None:
             counts = struct.pack("<BIII", table["lanes"], table["pace_ms"], len(nodes), len(sensors))
             self.network: bytes = _digest(tag("tidewatch/1/network"), tag(table["name"]), counts, *keys)
+            if "salt" in table:
+                self.network = _salted(self.network, table, _digest(bytes([self.threshold]), *holder_keys))
             self.hash: bytes = self.network
             return
         if before._node_keys == self._node_keys:
@@ -113,6 +115,19 @@ def text_summary(text: str) -> bytes:
 
 def _digest(*parts: bytes) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()
+
+
+def _salted(devices: bytes, table: Any, authority: bytes) -> bytes:
+    """The network of a first roster that has a salt."""
+    salt = bytes.fromhex(table["salt"])
+    require(len(salt) == 16, "a salt has 16 bytes")
+    require("authority" in table and "retention" not in table, "it needs an authority, and no retention")
+    sensors = (
+        struct.pack("<?I", it.get("status", "active") == "active", it.get("allowance", 0))
+        for it in table.get("sensor", [])
+    )
+    protocol = struct.pack("<H", table.get("protocol", 1))
+    return _digest(tag("tidewatch/2/network"), devices, salt, protocol, authority, *sensors)
 
 
 def _check_settings(table: Any, nodes: Any, sensors: Any, authority: Any) -> None:

@@ -84,7 +84,8 @@ fn each_gauge_has_a_name_of_its_own() {
         let part = site.run(&format!("keygen sensor --key {gauge}.key --name weir"), "");
         site.write(&format!("{gauge}.toml"), &part);
     }
-    let assemble = "roster assemble --out new.toml 0.toml 1.toml 2.toml 3.toml a.toml";
+    site.write("office.toml", &site.run("keygen holder --name office", ""));
+    let assemble = "roster assemble --out new.toml office.toml 0.toml 1.toml 2.toml 3.toml a.toml";
     assert_refused(&site, &format!("{assemble} b.toml"), "sensors 0 and 1 are both named `weir`");
     site.run(assemble, "");
     assert_refused(&site, "keygen sensor --name=", "name");

@@ -65,3 +65,70 @@ fn a_client_with_another_roster_says_so() {
     site.spawn("follow --roster other.toml --stale-after 1s")
         .wait_for("STALE: the nodes hold another roster");
 }
+
+/// Makes the parts of four nodes at these addresses and of a holder, and returns the command that assembles the nodes.
+fn make_parts(site: &Site, addresses: [&str; 4]) -> &'static str {
+    for (id, address) in addresses.iter().enumerate() {
+        let keygen = format!("keygen node --key {id}.key --km {id} --udp {address}:7700");
+        site.write(&format!("{id}.toml"), &site.run(&keygen, ""));
+    }
+    site.write("office.toml", &site.run("keygen holder --name office", ""));
+    "roster assemble 0.toml 1.toml 2.toml 3.toml"
+}
+
+fn network(site: &Site, roster: &str) -> [u8; 32] {
+    Roster::load(&site.path(roster)).expect("a sound roster").params().network
+}
+
+const IPV4: [&str; 4] = ["127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"];
+
+#[test]
+fn a_valley_that_is_assembled_again_is_another_network() {
+    let site = Site::laid_out();
+    let assemble = make_parts(&site, IPV4);
+    let [trial, real] = ["trial.toml", "real.toml"].map(|out| {
+        site.run(&format!("{assemble} office.toml --out {out}"), "");
+        network(&site, out)
+    });
+    assert_ne!(trial, real);
+}
+
+#[test]
+fn no_valley_is_assembled_without_an_authority() {
+    let site = Site::laid_out();
+    let assemble = make_parts(&site, IPV4);
+    assert!(site.fail(&format!("{assemble} --out new.toml"), "").contains("keygen holder"));
+    assert!(!site.path("new.toml").exists());
+}
+
+#[test]
+fn a_first_roster_that_mixes_ipv4_and_ipv6_is_refused() {
+    let site = Site::laid_out();
+    let assemble = make_parts(&site, ["127.0.0.1", "127.0.0.2", "[::1]", "127.0.0.4"]);
+    assert!(site.fail(&format!("{assemble} office.toml --out new.toml"), "").contains("node 2 an IPv6"));
+    site.write(
+        "new.toml",
+        &site.read("roster.toml").replace(&format!("\"{}\"", site.address(3)), "'[::1]:7700'"),
+    );
+    assert!(site.fail("roster check new.toml", "").contains("node 3 an IPv6"));
+}
+
+#[test]
+fn new_rosters_that_differ_in_what_nodes_act_on_are_never_one_network() {
+    let site = Site::laid_out();
+    site.run("init new --holders 3", "");
+    let (text, made) = (site.read("new/roster.toml"), network(&site, "new/roster.toml"));
+    for (old, new, is_same) in [
+        ("threshold = 2", "threshold = 1", false),
+        ("epoch = 1", "epoch = 1\nprotocol = 2", false),
+        ("[[sensor]]", "[[sensor]]\nallowance = 60", false),
+        ("[[sensor]]", "[[sensor]]\nstatus = 'revoked'", false),
+        ("gauge-0", "weir", true),
+        ("127.0.0.1", "127.0.0.9", true),
+    ] {
+        site.write("edited.toml", &text.replacen(old, new, 1));
+        assert_eq!(network(&site, "edited.toml") == made, is_same, "{new}");
+    }
+    site.write("edited.toml", &format!("{text}\n[retention]\nkeep_days = 1\ncopies = 2"));
+    assert!(site.fail("roster check edited.toml", "").contains("set-retention"));
+}

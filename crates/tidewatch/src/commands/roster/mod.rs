@@ -6,10 +6,10 @@ mod words;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde_json::json;
 use tidewatch_node::install;
-use tidewatch_proof::{Authority, Roster, RosterFile};
+use tidewatch_proof::{Authority, Roster, RosterFile, Salt};
 
 use crate::output::say;
 
@@ -96,6 +96,7 @@ impl Args {
             Action::Enact(enactment) => return enactment.run(self.json),
             Action::Check { roster: path, remember, gauges } => {
                 let roster = Roster::load(&path)?;
+                check_families(&roster)?;
                 if remember {
                     install::remember_roster(&roster, &path)?;
                 }
@@ -115,11 +116,22 @@ impl Args {
                 let mut file = install::assemble(&settings.name, &parts, settings.threshold)?;
                 settings.apply(&mut file);
                 let roster = Roster::new(file)?;
+                check_families(&roster)?;
                 install::write_roster(&roster, &out)?;
                 (roster, out)
             }
         };
         Ok(report(&roster, &path, self.json)?)
+    }
+}
+
+/// A node sends only to addresses of its own socket's family. After a change, `apply` has seen that enough reach each other.
+fn check_families(roster: &Roster) -> anyhow::Result<()> {
+    match words::mixed_families(roster.file()).filter(|_| roster.params().epoch == 1) {
+        Some(mix) => {
+            bail!("{mix}, so they cannot reach each other: give all nodes `udp` addresses of one kind")
+        }
+        None => Ok(()),
     }
 }
 
@@ -130,6 +142,7 @@ fn report(roster: &Roster, path: &Path, json: bool) -> std::io::Result<()> {
 impl Settings {
     pub(super) fn apply(&self, file: &mut RosterFile) {
         file.name.clone_from(&self.name);
+        file.salt = Some(Salt(rand::random()));
         file.lanes = self.lanes.unwrap_or(file.lanes);
         file.pace_ms = self.pace_ms.unwrap_or(file.pace_ms);
     }
@@ -156,7 +169,7 @@ pub(super) fn describe(roster: &Roster, path: &Path) -> String {
     )
 }
 
-/// With a digest, since the network's identity does not cover the authority, and all nodes must have the same.
+/// With a digest, since the network of a roster with no salt does not cover the authority, and all nodes must have the same.
 fn describe_authority(authority: &Authority) -> String {
     let digest = blake3::hash(&authority.to_bytes()).to_hex();
     format!("{} of {} keys, {}", authority.threshold, authority.holders.len(), &digest[..32])

@@ -23,6 +23,9 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
         differences(&settings(old), &settings(new)).map(|what| format!("Changes the valley's {what}.")),
     );
     nodes(old, new, &mut lines);
+    lines.extend(mixed_families(new).filter(|_| old.nodes != new.nodes).map(|mix| {
+        format!("CUTS NODES OFF unless each listens at `udp = \"[::]:PORT\"`, on a machine with both kinds of address: {mix}.")
+    }));
     if next.params.seated_in != roster.params().seated_in {
         let (before, after) = (roster.params(), next.params);
         lines.push(format!(
@@ -67,6 +70,12 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
 
 pub(super) fn node_name(id: usize, node: &NodeRecord) -> String {
     node.name.as_ref().map_or(format!("node {id}"), |name| format!("node {id}, {name:?}"))
+}
+
+/// Names two nodes, if one has an IPv4 address and the other has not.
+pub(super) fn mixed_families(file: &RosterFile) -> Option<String> {
+    let first = |is_ipv4| file.nodes.iter().position(|node| node.udp.is_ipv4() == is_ipv4);
+    Some(format!("node {} has an IPv4 address and node {} an IPv6 one", first(true)?, first(false)?))
 }
 
 fn retention(old: &RosterFile, new: &RosterFile, lines: &mut Vec<String>) {
