@@ -66,7 +66,9 @@ impl Site {
     /// With so many nodes and sensors, and none running.
     pub(crate) fn with_sensors(nodes: usize, sensors: usize) -> Self {
         let addresses = free_addresses(nodes).expect("free ports");
-        let valley = Valley::with(rand::random(), nodes, sensors, |file| {
+        let seed = rand::random();
+        println!("the valley's keys come from the seed {seed:?}");
+        let valley = Valley::with(seed, nodes, sensors, |file| {
             for (node, address) in file.nodes.iter_mut().zip(addresses) {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
@@ -232,7 +234,10 @@ impl Site {
 
     pub(crate) fn output(&self, words: &str, input: &str) -> Output {
         let mut child = piped(&mut self.command(words));
-        child.stdin.take().expect("a pipe").write_all(input.as_bytes()).expect("the command reads it");
+        // A command that refuses its arguments may end before its input has been written.
+        if let Err(error) = child.stdin.take().expect("a pipe").write_all(input.as_bytes()) {
+            assert_eq!(error.kind(), std::io::ErrorKind::BrokenPipe);
+        }
         child.wait_with_output().expect("the command ends")
     }
 }
