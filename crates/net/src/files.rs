@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustls::RootCertStore;
-use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 
 /// Many times a system's whole bundle of CAs.
@@ -67,8 +67,13 @@ pub(crate) fn sections<T: PemObject>(path: &Path, kind: &str) -> Result<Vec<T>, 
 }
 
 pub(crate) fn roots(path: &Path) -> Result<RootCertStore, FileError> {
+    roots_of(path, sections(path, "certificate")?)
+}
+
+/// The same for some of a file's certificates.
+pub(crate) fn roots_of(path: &Path, certificates: Vec<CertificateDer>) -> Result<RootCertStore, FileError> {
     let mut roots = RootCertStore::empty();
-    for certificate in sections(path, "certificate")? {
+    for certificate in certificates {
         roots.add(certificate).map_err(|error| unusable(path, &error))?;
     }
     Ok(roots)

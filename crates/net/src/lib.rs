@@ -3,6 +3,7 @@
 //! A client makes them with a [`Dialer`], which holds its [`Credentials`]. A server takes them with a [`ServerTls`],
 //! and knows its clients by a [`ClientCa`] or by [`Tokens`]. All of these come from files, and can be [`Reloading`].
 
+mod client_ca;
 mod dial;
 mod fault;
 mod files;
@@ -18,11 +19,12 @@ use std::sync::Arc;
 use rustls::crypto::CryptoProvider;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use self::client_ca::ClientCa;
 pub use self::dial::{Credentials, Dialer, Target};
 pub use self::fault::TlsFault;
 pub use self::files::FileError;
 pub use self::reload::Reloading;
-pub use self::server::{Chain, ClientCa, ServerTls};
+pub use self::server::{Chain, ServerTls};
 pub use self::token::{Token, TokenDigest, Tokens};
 
 /// What both ends of an HTTP connection offer by ALPN, the better first.

@@ -1,7 +1,7 @@
 //! A server's side of TLS.
 //!
 //! The handshake only proves that a client holds the key of the certificate that it shows. Whether that certificate
-//! is any good is asked apart, of a [`ClientCa`]. So a gauge whose certificate has expired can still hand in readings,
+//! is any good is asked apart, of a [`ClientCa`](crate::ClientCa). So a gauge whose certificate has expired can still hand in readings,
 //! and a certificate can be judged again while its connection lasts.
 
 use std::io;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::SingleCertAndKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use tokio_rustls::TlsAcceptor;
@@ -34,12 +34,9 @@ pub struct ServerTls {
 
 /// A certificate whose key a client holds, and its intermediates. Nothing else about them has been checked.
 pub struct Chain {
-    own: CertificateDer<'static>,
-    intermediates: Vec<CertificateDer<'static>>,
+    pub(crate) own: CertificateDer<'static>,
+    pub(crate) intermediates: Vec<CertificateDer<'static>>,
 }
-
-/// The CAs whose certificates let a client in.
-pub struct ClientCa(Arc<dyn ClientCertVerifier>);
 
 /// Asks for a certificate, and checks only the client's signature under it.
 #[derive(Debug)]
@@ -83,25 +80,6 @@ impl ServerTls {
             intermediates: rest.iter().take(INTERMEDIATES_MAX).cloned().collect(),
         });
         Ok((Box::new(stream), chain))
-    }
-}
-
-impl ClientCa {
-    /// Reads the CAs' certificates, and their lists of revoked ones.
-    pub fn load(ca: &Path, crl: Option<&Path>) -> Result<Self, FileError> {
-        let lists = crl.map(|crl| files::sections(crl, "revocation list")).transpose()?;
-        WebPkiClientVerifier::builder_with_provider(files::roots(ca)?.into(), provider())
-            .with_crls(lists.unwrap_or_default())
-            .only_check_end_entity_revocation()
-            .build()
-            .map(Self)
-            .map_err(|error| FileError::at(crl.unwrap_or(ca), error))
-    }
-
-    /// Says why the certificate is no good at present, if it is not.
-    pub fn check(&self, chain: &Chain) -> Result<(), String> {
-        let verdict = self.0.verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now());
-        verdict.map(drop).map_err(|error| error.to_string())
     }
 }
 
