@@ -1,20 +1,23 @@
-//! A node's TLS, tokens and client certificates, for the listener of another program.
+//! A node's TLS, tokens, client certificates and limits, for the listener of another program.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
-use axum::serve::Listener;
 use tidewatch_net::FileError;
 use tokio::net::TcpListener;
 
 use super::access::Access;
-use super::connection::{Door, converse};
-use crate::Tls;
+use super::connection::Door;
+use super::server::{self, Scope};
+use crate::node::fit_to_descriptors;
+use crate::{Limits, Tls, allow_all_descriptors};
 
 /// A client that has taken no byte for this long is closed. An archive may need three minutes to read a segment.
-const IDLE_MAX: Duration = Duration::from_secs(200);
+const IDLE_S_MAX: NonZeroU32 = NonZeroU32::new(200).expect("it is not 0");
+/// What all clients together may hold. Past it, the connections that hold most are closed.
+const CLIENTS_MB_MAX: NonZeroU32 = NonZeroU32::new(64).expect("it is not 0");
 
 /// Who may ask.
 pub struct Guard(Arc<Access>);
@@ -26,12 +29,13 @@ impl Guard {
     }
 
     /// Serves HTTP/1.1 and HTTP/2 for ever.
-    pub async fn serve(self, mut listener: TcpListener, router: Router) {
-        let door = Door { router, access: self.0 };
-        loop {
-            let (stream, _) = Listener::accept(&mut listener).await;
-            _ = stream.set_nodelay(true);
-            tokio::spawn(converse(stream, door.clone(), IDLE_MAX));
-        }
+    pub async fn serve(self, listener: TcpListener, router: Router) {
+        let mut limits = Limits { idle_s: IDLE_S_MAX, memory_mb: CLIENTS_MB_MAX, ..Limits::default() };
+        allow_all_descriptors();
+        fit_to_descriptors(&mut limits);
+        // Connections inherit it.
+        _ = socket2::SockRef::from(&listener).set_tcp_nodelay(true);
+        let doors = vec![(listener, Door { router, access: self.0 })];
+        server::serve(doors, limits, Scope::Clients, Arc::default()).await;
     }
 }

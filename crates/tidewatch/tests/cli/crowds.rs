@@ -1,15 +1,16 @@
-//! Clients that try to fill a node's memory, with its limits as they come.
+//! Clients that try to fill a node's or an archive's memory, with its limits as they come.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
-use crate::harness::{PATIENCE, Site};
+use crate::harness::{PATIENCE, Site, eventually};
 
 pub(crate) const PROMISED_BYTES_MAX: u64 = 128_000_000;
 
 pub(crate) const DATA: u8 = 0;
 pub(crate) const HEADERS: u8 = 1;
 pub(crate) const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const UNKNOWN: u8 = 0x77;
 pub(crate) const END_HEADERS: u8 = 4;
 pub(crate) const END_BOTH: u8 = 5;
@@ -37,6 +38,31 @@ fn no_crowd_of_clients_takes_a_node_past_its_memory() {
         println!("{} MB after {what}", peak / 1_000_000);
         assert!(peak < PROMISED_BYTES_MAX, "{peak} bytes after {what}");
     }
+}
+
+#[test]
+fn strangers_with_no_token_do_not_fill_an_archives_memory() {
+    let site = Site::with_certificates();
+    let address = tidewatch_node::free_addresses(1).expect("a free port")[0];
+    site.run(&format!("keygen archive --name north --http http://{address}"), "");
+    let archive =
+        site.spawn(&format!("archive copy north --key archive.key --http {address} --tokens tokens"));
+    let answers = || site.curl(&format!("http://{address}/")).ends_with("401").then_some(());
+    eventually(|| format!("the archive: {:#?}", archive.lines()), answers);
+
+    // The archive has read a connection's requests once it has answered the ping behind them, or has hung up.
+    let unread = [requests(8000, END_BOTH, GET, &[]), frame(PING, 0, 0, b"the last")].concat();
+    let connect = |_| {
+        let mut stream = TcpStream::connect(address).ok()?;
+        stream.set_read_timeout(Some(PATIENCE)).ok()?;
+        stream.write_all(&unread).ok()?;
+        let (mut reader, mut answers) = (BufReader::new(&stream), Vec::new());
+        while !answers.ends_with(b"the last") && reader.read_until(b't', &mut answers).ok()? > 0 {}
+        Some(stream)
+    };
+    let _crowd = Vec::from_iter((0..40).filter_map(connect));
+    assert!(archive.peak_bytes() < PROMISED_BYTES_MAX, "{} bytes", archive.peak_bytes());
+    assert!(answers().is_some());
 }
 
 /// What each attack is, its connections, and what it sends on each.
