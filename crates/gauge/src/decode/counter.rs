@@ -8,14 +8,32 @@ use super::declaration::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
+/// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.
+const LEAP_MM: u8 = 50;
+/// A counter that rises more often from a new base has truly begun anew.
+const RISES_MAX: u8 = 2;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Counter {
     last: Decimal,
-    /// The total before a step that was set aside. If that was a glitch, the next row goes on from here.
+    /// The last good total before what may be a glitch. If the counter comes back, it goes on from here.
     before_doubt: Option<Decimal>,
     /// The steps so far account for all rows from the first of these times to the second.
     counted_ms: (u64, u64),
+}
+
+/// What a counter has done since its last good total.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Doubt {
+    /// The total before the last step that was set aside, from which the counter may have begun anew.
+    between: Option<Decimal>,
+    rises: u8,
+}
+
+pub(super) struct Step {
+    pub(super) measurement: Measurement,
+    /// Whether what is taken for the counter's return may have been a storm.
+    pub(super) may_be_short: bool,
 }
 
 impl Counter {
@@ -38,28 +56,59 @@ impl Counter {
         Ok(false)
     }
 
+    /// Whether a total that is a usual code for no value may be true. If it is, the next total holds its rain anyway.
+    pub(super) fn is_just_below(&self, code: Decimal) -> bool {
+        (code - (code / Decimal::ONE_HUNDRED).min(Decimal::ONE_HUNDRED)..=code).contains(&self.last)
+    }
+
+    /// The step is counted from the nearest total at which the counter may truly have stood, so it is never too large.
     pub(super) fn step(
         &mut self,
-        kind: Kind,
-        rule: &ValueRule,
+        doubt: &mut Doubt,
+        (kind, rule): (Kind, &ValueRule),
         total: Decimal,
-    ) -> Result<Measurement, String> {
+    ) -> Result<Step, String> {
         let last = std::mem::replace(&mut self.last, total);
-        let base = [Some(last), self.before_doubt].into_iter().flatten().filter(|base| *base <= total).max();
+        let bases = || [Some(last), self.before_doubt, doubt.between].into_iter().flatten();
+        let is_leap = |step: Decimal| {
+            kind == Kind::RAIN && rule.converted(kind, step).is_none_or(|mm| mm > LEAP_MM.into())
+        };
+        let base = bases().filter(|base| *base <= total).max();
         let step = match base {
+            Some(base)
+                if !rule.resets
+                    && self.before_doubt.is_some_and(|it| it != base)
+                    && is_leap(total - base) =>
+            {
+                Err(format!("the counter leapt to {total} from {base}, which was in doubt"))
+            }
             Some(base) => Ok(total - base),
-            None => step_back(rule, last, total).ok_or_else(|| {
+            None => bases().map(|base| step_back(rule, base, total)).min().flatten().ok_or_else(|| {
                 format!(
                     "the counter went back from {last} to {total}, which no `wraps_at` or `resets` explains"
                 )
             }),
         };
         let measurement = step.and_then(|step| rule.convert(kind, step));
-        // A glitch may last for several rows, so the doubt ends only when the counter moves.
+        let may_be_short = (doubt.rises > 0 || rule.resets) && base.is_some_and(|base| base > last);
+        // A glitch may last for several rows, so the doubt changes only when the counter moves.
         if total != last {
-            self.before_doubt = measurement.is_err().then_some(last);
+            let good = self.before_doubt.unwrap_or(last);
+            let is_unsettled = self.before_doubt.is_some() || base.is_none() && rule.resets;
+            let rises = doubt.rises + u8::from(base.is_some());
+            (self.before_doubt, *doubt) = if measurement.is_err() {
+                (Some(good), Doubt { between: Some(last), rises: 0 })
+            } else if is_unsettled
+                && base != Some(good)
+                && rises <= RISES_MAX
+                && is_leap((good - total).abs())
+            {
+                (Some(good), Doubt { between: None, rises })
+            } else {
+                (None, Doubt::default())
+            };
         }
-        measurement
+        Ok(Step { measurement: measurement?, may_be_short })
     }
 }
 

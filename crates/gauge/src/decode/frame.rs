@@ -89,6 +89,7 @@ fn is_cut_in_number(text: &[u8], error: &serde_json::Error) -> bool {
         && text.split(|&byte| byte == b'\n').nth(error.line()).is_none()
 }
 
+/// The zeros of a power cut count as blanks.
 fn after_blanks(bytes: &[u8]) -> &[u8] {
-    &bytes[bytes.iter().take_while(|byte| matches!(byte, b' ' | b'\t')).count()..]
+    &bytes[bytes.iter().take_while(|byte| matches!(byte, b' ' | b'\t' | 0)).count()..]
 }

@@ -5,11 +5,12 @@ use std::rc::Rc;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json_path::PathElement;
+use serde_json_path::{NormalizedPath, PathElement};
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
+use super::json_members::check_names;
 use super::json_rows::items;
 use super::row::{Cell, Origin};
 use super::unit::{Unit, stated_in};
@@ -83,15 +84,30 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
 fn cells(
     declaration: &Declaration,
     name: Option<&str>,
-    row: &RawValue,
+    text: &RawValue,
     around: &[Vec<Stated>],
 ) -> Result<Vec<Vec<Cell<'static>>>, String> {
-    let row = serde_json::from_str(row.get()).map_err(|error| error.to_string())?;
+    let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
+    check_names(text, &|name| is_read(declaration, &row, name))?;
     if declaration.fields.is_empty() {
         own_cells(declaration, &row, around).map(|cells| vec![cells])
     } else {
         declared_cells(declaration, &name.into(), &row, around)
     }
+}
+
+/// Whether a member of this name is on the way to some field.
+fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
+    let leads_there = |field: &Field| match &field.from {
+        Selector::Place(_) => false,
+        Selector::Name(own) => own == name,
+        Selector::Path(text, path) => {
+            let is_on_way = |way: &NormalizedPath<'_>| way.iter().any(|step| step.as_name() == Some(name));
+            text.split(['.', '[', ']', '\'', '"']).any(|step| step == name)
+                || path.query_located(row).locations().any(is_on_way)
+        }
+    };
+    declaration.fields.iter().any(leads_there) || declaration.fields.is_empty() && Role::named(name).is_ok()
 }
 
 /// An object whose names are `time` and the kinds'. Any other may be a unit, a series or the time, so it is passed
@@ -160,12 +176,30 @@ fn declared_cells(
     if let Some((field, ..)) = found.iter().find(|it| !fits(it)) {
         return Err(format!("{} is no array as long as that of the times", field.from));
     }
-    let nth = |nth| {
-        found.iter().map(move |(field, value, units)| {
-            cell(declaration, field.role, value.get(nth).unwrap_or(value), *units)
+    let columns = Vec::from_iter(found.iter().map(|(field, ..)| {
+        let (object, name) = holder(&field.from, row)?;
+        unit_field::column_beside(object, name, times.len(), kinds.len() == 1)
+    }));
+    let nth = |nth: usize| {
+        found.iter().zip(&columns).map(move |((field, value, [in_name, beside]), column)| {
+            let own = column.and_then(|units| Unit::named(units[nth].as_str()?)).map(Unit::name);
+            cell(declaration, field.role, value.get(nth).unwrap_or(value), [*in_name, own.or(*beside)])
         })
     };
     Ok((0..times.len()).map(|at: usize| nth(at).collect()).collect())
+}
+
+/// The object of which a field is a member, and its name there.
+fn holder<'a>(from: &'a Selector, row: &'a Value) -> Option<(&'a Value, &'a str)> {
+    match from {
+        Selector::Place(_) => None,
+        Selector::Name(name) => Some((row, name)),
+        Selector::Path(_, path) => {
+            let way = path.query_located(row).into_iter().next()?.to_location();
+            let PathElement::Name(name) = way.last()? else { return None };
+            Some((row.pointer(way.to_json_pointer().rsplit_once('/')?.0)?, *name))
+        }
+    }
 }
 
 /// What a value's name says of its unit, and what another field does.

@@ -1,7 +1,6 @@
 //! Finds the rows in a JSON document as pieces of its text. A tree of all its values would take twenty times its size.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::Deserialize;
@@ -10,6 +9,7 @@ use serde_json::{Value, from_str};
 use serde_json_path::{JsonPath, LocatedNode};
 
 use super::declaration::Path;
+use super::json_members::{check_names, members};
 use super::unit_field::{self, Stated};
 
 /// A longer member beside the rows is data, and not a description of them.
@@ -70,6 +70,7 @@ impl RowPath {
             }
             Self::Other(path) => {
                 let tree: Value = from_str(document.get())?;
+                check_names(document, &|_| true).map_err(<serde_json::Error as serde::de::Error>::custom)?;
                 let own = |node: LocatedNode<'_>| {
                     let name = node.location().last().and_then(|last| last.as_name()).map(String::from);
                     let around = unit_field::along(&tree, node.location().iter()).into_iter();
@@ -87,23 +88,25 @@ impl Step {
     /// Adds the units that stand beside the member to which it leads.
     fn add_units(&self, value: &RawValue, around: Rc<[Vec<Stated>]>) -> Rc<[Vec<Stated>]> {
         let Self::Name(name) = self else { return around };
-        let members = from_str::<BTreeMap<String, &RawValue>>(value.get()).unwrap_or_default().into_iter();
-        let short = members.filter(|(own, it)| own != name && it.get().len() <= DESCRIPTION_BYTES_MAX);
+        let short = members(value)
+            .into_iter()
+            .filter(|(own, it)| own != name && it.get().len() <= DESCRIPTION_BYTES_MAX);
         let object = short.filter_map(|(name, it)| Some((name, from_str::<Value>(it.get()).ok()?))).collect();
         let units = unit_field::beside(&object, name);
         if units.is_empty() { around } else { around.iter().cloned().chain([units]).collect() }
     }
 
     fn take<'a>(&self, value: &'a RawValue) -> Vec<(Option<String>, &'a RawValue)> {
-        let members = || from_str::<BTreeMap<String, &RawValue>>(value.get()).unwrap_or_default();
         let (named, unnamed) = (|(name, value)| (Some(name), value), |value| (None, value));
         match (self, items(value)) {
-            (Self::Name(name), _) => Vec::from_iter(members().remove_entry(name).map(named)),
+            (Self::Name(name), _) => {
+                members(value).into_iter().filter(|(own, _)| own == name).map(named).collect()
+            }
             (Self::Place(place), items) => {
                 Vec::from_iter(items.and_then(|it| it.get(*place).copied()).map(unnamed))
             }
             (Self::All, Some(items)) => items.into_iter().map(unnamed).collect(),
-            (Self::All, None) => members().into_iter().map(named).collect(),
+            (Self::All, None) => members(value).into_iter().map(named).collect(),
         }
     }
 }

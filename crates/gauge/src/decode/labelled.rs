@@ -1,9 +1,12 @@
 //! Lines in which each value follows its label, as in `Acc 0.30 mm, RInt 9.00 mmph`, `Rc=0.10M` or `R1234`.
 
+use tidewatch_proof::Kind;
+
 use super::declaration::{Declaration, Field, Role, Selector};
 use super::row::{Cell, Origin};
 use super::unit::Unit;
-use super::{BadInput, Pass};
+use super::{BadInput, Pass, digest};
+use crate::encode;
 
 pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let declaration = pass.declaration;
@@ -15,7 +18,7 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
             return pass.refuse(BadInput::Form(format!("it has the label {} twice", field.from)), line);
         }
         let cell = match field.role {
-            Role::Value(_) => value(field.role, rest),
+            Role::Value(_) => value(declaration, field.role, rest),
             role => Cell::new(role, rest.split([',', ';', '\t']).next().unwrap_or_default().trim()),
         };
         cells.push(Cell { has_decimal_comma: declaration.has_decimal_comma(), ..cell });
@@ -25,7 +28,24 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
             "it has none of the declared labels: if that is as it should be, list its start in `ignore`";
         return pass.refuse(BadInput::Form(why.into()), line);
     }
+    check_rain(pass, &cells, line);
     pass.take_row(cells, Origin::Other(&line));
+}
+
+/// A line that has lost its label for rain still has the other labels of the last line with rain, and as many numbers.
+fn check_rain(pass: &mut Pass<'_>, cells: &[Cell<'_>], line: &str) {
+    let others =
+        Vec::from_iter(cells.iter().map(|cell| cell.role).filter(|role| role.kind() != Some(Kind::RAIN)));
+    let numbers =
+        line.split(|letter: char| !letter.is_ascii_digit() && letter != '.').filter(|it| !it.is_empty());
+    let form = digest(&[&encode(&(&others, numbers.count() as u64))]) as u32;
+    if others.len() < cells.len() {
+        pass.state.added.rain_line = form;
+    } else if form == pass.state.added.rain_line
+        && [None, Some(Kind::RAIN)].iter().all(|&it| pass.is_wanted(it, cells))
+    {
+        pass.refuse(BadInput::Form("it has the form of a line with rain, but not that label".into()), line);
+    }
 }
 
 /// `Acc 4.10 mm` may be the end of `EventAcc 4.10 mm`.
@@ -57,17 +77,27 @@ fn behind_label<'a>(field: &Field, line: &'a str) -> impl Iterator<Item = &'a st
     })
 }
 
-fn value(role: Role, text: &str) -> Cell<'_> {
+fn value<'a>(declaration: &Declaration, role: Role, text: &'a str) -> Cell<'a> {
     let (word, rest) = first_word(text);
     let number = word.trim_end_matches(|letter: char| letter.is_alphabetic() || "°%/".contains(letter));
     let (number, unit) = match &word[number.len()..] {
-        _ if number.is_empty() => (word, ""),
-        "" => (number, first_word(rest.trim_start()).0),
-        unit => (number, unit),
+        _ if number.is_empty() => (word, None),
+        "" => (number, unit_at(declaration, role, rest.trim_start())),
+        unit => (number, Some(unit)),
     };
-    // A word behind the number may as well be the next label.
-    let is_unit = Unit::named(unit).zip(role.kind()).is_some_and(|(unit, kind)| unit.measures(kind));
-    Cell { unit: is_unit.then_some(unit), ..Cell::new(role, number) }
+    Cell { unit, ..Cell::new(role, number) }
+}
+
+/// A word behind the number may as well be the next label, as in `Level 4.2 V 12.6`.
+fn unit_at<'a>(declaration: &Declaration, role: Role, text: &'a str) -> Option<&'a str> {
+    let (word, rest) = first_word(text);
+    let word = word.trim_matches(['(', ')', '[', ']']);
+    let has_value =
+        rest.trim_start().starts_with(|next: char| next.is_ascii_digit() || "=:+-.".contains(next));
+    let is_label = has_value
+        && (word.starts_with(char::is_uppercase)
+            || declaration.fields.iter().any(|field| label(field) == word));
+    (Unit::named(word)?.measures(role.kind()?) || !is_label).then_some(word)
 }
 
 /// A comma before a digit does not end a word, so that `1,25` is never read as 1.

@@ -7,8 +7,10 @@ mod counter;
 mod declaration;
 mod frame;
 mod json;
+mod json_members;
 mod json_rows;
 mod labelled;
+mod only;
 mod outcome;
 mod oversize;
 mod row;
@@ -24,6 +26,7 @@ mod unit;
 mod unit_field;
 mod value;
 
+use encoding_rs::Encoding;
 use tidewatch_proof::redact::quoted;
 
 use self::declaration::Format;
@@ -99,6 +102,14 @@ impl Decoder {
         self.state.begin();
     }
 
+    /// What is wrong with a file or pipe as a whole, once it has ended.
+    pub fn end(&self) -> Decoded {
+        Decoded {
+            set_aside: Vec::from_iter(self.state.added.matches.fault(&self.declaration)),
+            ..Decoded::default()
+        }
+    }
+
     /// Where the first record of `unread` ends. A line never ends without its newline, even if the input has.
     pub fn frame(&self, unread: &[u8], has_ended: bool) -> Frame {
         let may_be_json = matches!(self.declaration.format, None | Some(Format::Json | Format::Senml))
@@ -119,6 +130,7 @@ impl Decoder {
         if record.topic.is_some() {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
+            self.state.added.titles = table::Titles::default();
             self.state.lines_skipped = 0;
         }
         let decoded = Decoded::default();
@@ -129,8 +141,7 @@ impl Decoder {
             decoded,
             has_dated: false,
         };
-        // A byte that the encoding lacks spoils only its own cell, which may well be ignored.
-        pass.read(&self.declaration.encoding().decode_with_bom_removal(record.bytes).0);
+        pass.read_bytes(record.bytes);
         let decoded = pass.decoded;
         if decoded.rows.iter().any(|row| !row.is_dated) {
             self.state.retained.note(&record);
@@ -158,6 +169,27 @@ impl Decoder {
 }
 
 impl Pass<'_> {
+    fn read_bytes(&mut self, bytes: &[u8]) {
+        let declared = self.declaration.encoding();
+        let marked = Encoding::for_bom(bytes).map_or(declared, |(marked, _)| marked);
+        // A byte that the encoding lacks spoils only its own cell, which may well be ignored.
+        let text = declared.decode(bytes).0;
+        // Read as UTF-16, any other text has neither digits nor line ends, and would pass for a title.
+        let is_garbled = !declared.is_ascii_compatible()
+            && bytes.iter().any(u8::is_ascii_digit)
+            && !text.contains(|letter: char| letter.is_ascii());
+        let is_other = marked != declared || is_garbled;
+        if is_other {
+            let why = format!("it is not in {}: declare its `encoding`", declared.name());
+            let hint = if is_garbled { String::new() } else { format!(" as {}", marked.name()) };
+            self.decoded.refuse(SetAside::whole(BadInput::Form(why + &hint), bytes, self.record.now_ms));
+        }
+        // A header must not be lost if the rows under it will be read.
+        if !is_other || marked.is_ascii_compatible() && declared.is_ascii_compatible() {
+            self.read(after_zeros(&text));
+        }
+    }
+
     fn read(&mut self, text: &str) {
         let values = &self.declaration.values;
         if self.record.topic.is_some()
@@ -175,7 +207,7 @@ impl Pass<'_> {
             Some(Format::Labelled) => labelled::read,
             None | Some(Format::Json | Format::Senml) => {
                 if !self.passes_over(text) {
-                    json::read(self, text.trim());
+                    json::read(self, text.trim_matches(|it: char| it.is_whitespace() || it == '\0'));
                     self.decoded.put_undated_losses_last();
                 }
                 return;
@@ -185,26 +217,25 @@ impl Pass<'_> {
         while !rest.is_empty() {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
-            let mut content = line.trim_end_matches(['\n', '\r']);
-            // A power cut leaves zeros in a file, behind which its logger goes on.
-            if content.starts_with("\0\0\0\0") {
-                content = content.trim_start_matches('\0');
-            }
+            let content = after_zeros(line.trim_end_matches(['\n', '\r']));
             // A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
             if self.state.lines_skipped < self.declaration.skip_lines && self.is_dated_row(read_line, content)
             {
                 self.state.lines_skipped = self.declaration.skip_lines;
             }
             let section = self.declaration.section.as_ref().and_then(|heading| heading.section_of(content));
-            self.state.section = section.unwrap_or(self.state.section);
+            self.state.added.section = section.unwrap_or(self.state.added.section);
             let is_skipped = self.state.lines_skipped < self.declaration.skip_lines;
             if self.passes_over(line) {
                 if !is_skipped {
                     table::read_comment(self, content);
                 }
+                if !self.state.table.is_header(self.declaration, content) {
+                    self.state.added.titles.read(self.declaration, content);
+                }
                 continue;
             }
-            match (&self.declaration.section, self.state.section) {
+            match (&self.declaration.section, self.state.added.section) {
                 (None, _) => read_line(self, content),
                 (Some(_), Section::Wanted) if section.is_none() => read_line(self, content),
                 (Some(heading), Section::Unknown) => {
@@ -214,7 +245,8 @@ impl Pass<'_> {
                     );
                     self.refuse(BadInput::Form(why), content);
                 }
-                (Some(_), _) => {}
+                (Some(_), Section::Other) => self.state.added.titles.note_row(),
+                (Some(_), Section::Wanted) => {}
             }
         }
     }
@@ -245,6 +277,12 @@ impl Pass<'_> {
     fn refuse(&mut self, why: BadInput, text: &str) {
         self.decoded.refuse(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
     }
+}
+
+/// A power cut leaves zeros in a file, behind which its logger goes on. One alone may be a part of UTF-16.
+fn after_zeros(text: &str) -> &str {
+    let rest = text.trim_start_matches('\0');
+    if text.starts_with("\0\0\0\0") || rest.starts_with(['{', '[']) { rest } else { text }
 }
 
 /// Whether the first of a line's cells is a spreadsheet's error, such as `#N/A` or `#DIV/0!`.

@@ -1,13 +1,14 @@
 //! From the cells that a format has found to a row: which series it belongs to, its time, and each value.
 
 use std::borrow::Cow;
-use std::collections::btree_map::Entry;
 
+use rust_decimal::Decimal;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::counter::Counter;
+use super::counter::{Counter, Doubt};
 use super::declaration::Role;
+use super::time::offset_in;
 use super::value::{not_a_number, number, ungrouped, with_point, with_unit};
 use super::{BadInput, Pass, Row, Sample, SetAside};
 
@@ -15,7 +16,7 @@ use super::{BadInput, Pass, Row, Sample, SetAside};
 pub(super) struct Cell<'a> {
     pub(super) role: Role,
     pub(super) text: Cow<'a, str>,
-    /// The unit that the input states for it.
+    /// The unit that the input states for it, or the zone for a time.
     pub(super) unit: Option<&'a str>,
     /// The one that another field gives it.
     pub(super) unit_field: Option<&'static str>,
@@ -57,8 +58,10 @@ impl Pass<'_> {
         let (mut values, others): (Vec<_>, Vec<_>) =
             cells.into_iter().partition(|cell| cell.role.kind().is_some());
         let had_values = !values.is_empty();
-        values.retain(|cell| self.is_wanted(cell.role.kind(), &others));
-        if !self.is_wanted(None, &others) || had_values && values.is_empty() {
+        let is_wanted = self.is_wanted(None, &others);
+        values.retain(|cell| is_wanted && self.is_wanted(cell.role.kind(), &others));
+        self.note_matches(&values);
+        if !is_wanted || had_values && values.is_empty() {
             return None;
         }
         let kinds =
@@ -102,7 +105,9 @@ impl Pass<'_> {
         let parts = Vec::from_iter(texts(Role::Time).filter(|text| !text.is_empty()));
         // Of two columns named `time`, the last holds: a skipped row is kept behind the time at which it came.
         let first = parts.len().checked_sub(declared.max(1)).ok_or("its time is missing")?;
-        let written = (&*parts[first..].join(" "), texts(Role::Zone).next());
+        let header =
+            cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
+        let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
         self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms).map(Some)
     }
 
@@ -176,22 +181,41 @@ impl Pass<'_> {
             return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));
         }
         // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
-        let (value, now_ms) = (value.round_dp(9), self.record.now_ms);
-        let counter = match self.state.counters.entry(kind) {
-            Entry::Occupied(counter) => counter.into_mut(),
-            Entry::Vacant(place) => {
-                place.insert(Counter::new(value, time_ms.unwrap_or(now_ms)));
-                self.decoded.lose(kind, time_ms, true);
-                return Ok(None);
+        self.count(raw, value.round_dp(9), time_ms)
+    }
+
+    /// The step to a counter's new total, which came as `raw`.
+    fn count(
+        &mut self,
+        raw: Measurement,
+        total: Decimal,
+        time_ms: Option<u64>,
+    ) -> Result<Option<Measurement>, String> {
+        let (kind, now_ms) = (raw.kind, self.record.now_ms);
+        let code = || Err(format!("{total} is a usual code for no value: declare it as `missing`"));
+        let Some(counter) = self.state.counters.get_mut(&kind) else {
+            if raw.is_failure_code() {
+                return code();
             }
+            self.state.counters.insert(kind, Counter::new(total, time_ms.unwrap_or(now_ms)));
+            self.decoded.lose(kind, time_ms, true);
+            return Ok(None);
         };
-        match time_ms {
-            Some(time_ms) if !counter.advances_to(time_ms, now_ms)? => Ok(None),
-            _ => counter
-                .step(kind, rule, value)
-                .map(Some)
-                .inspect_err(|_| self.decoded.lose(kind, time_ms, true)),
+        if let Some(time_ms) = time_ms
+            && !counter.advances_to(time_ms, now_ms)?
+        {
+            return Ok(None);
         }
+        if raw.is_failure_code() && !counter.is_just_below(total) {
+            return code();
+        }
+        let doubts = &mut self.state.added.doubts;
+        let step = counter.step(doubts.entry(kind).or_default(), (kind, self.declaration.rule(kind)), total);
+        doubts.retain(|_, doubt| *doubt != Doubt::default());
+        if step.as_ref().map_or(true, |step| step.may_be_short) {
+            self.decoded.lose(kind, time_ms, true);
+        }
+        Ok(Some(step?.measurement))
     }
 
     /// Names each fault, and keeps the row once.

@@ -159,7 +159,10 @@ fn resolve(pack: &RawValue) -> Result<Vec<Resolved>, String> {
         base.bu = record.bu.or(base.bu);
         base.bv = record.bv.or(base.bv);
         base.bs = record.bs.or(base.bs);
-        if record.v.is_some() || record.s.is_some() {
+        // A missing value counts as zero beside its base. Any other is refused, where the record's name is wanted.
+        let lacking = || record.bv.map_or(Value::Null, |_| 0.into());
+        let value = record.v.or_else(|| (record.n.is_some() && record.s.is_none()).then(lacking));
+        if value.is_some() || record.s.is_some() {
             let own_name = record.n.unwrap_or_default();
             resolved.push(Resolved {
                 name: [base.bn.as_deref().unwrap_or_default(), &own_name].concat(),
@@ -167,7 +170,7 @@ fn resolve(pack: &RawValue) -> Result<Vec<Resolved>, String> {
                 seconds: base.bt.unwrap_or(0.0) + record.t.unwrap_or(0.0),
                 has_own_unit: record.u.is_some(),
                 unit: record.u.or_else(|| base.bu.clone()),
-                value: record.v.map(|v| v.as_f64().map_or(v, |v| (base.bv.unwrap_or(0.0) + v).into())),
+                value: value.map(|v| v.as_f64().map_or(v, |v| (base.bv.unwrap_or(0.0) + v).into())),
                 sum: record.s.map(|sum| base.bs.unwrap_or(0.0) + sum),
             });
         }

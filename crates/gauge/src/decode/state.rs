@@ -2,20 +2,22 @@
 //! version. A test holds the bytes of this one.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
-use super::counter::Counter;
-use super::sdi12::Exchange;
+use super::counter::{Counter, Doubt};
+use super::only::Matches;
+use super::sdi12::{Commands, Exchange};
 use super::section::Section;
-use super::table::Table;
+use super::table::{Table, Titles};
 use super::time::Trend;
 use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1152;
+pub const STATE_BYTES_MAX: usize = 1408;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -36,31 +38,49 @@ pub(super) struct State {
     pub(super) instruments: BTreeMap<Kind, u32>,
     /// How many cells the last row of a table had.
     pub(super) last_width: u32,
-    /// It follows the rest, and is left out if it is the default.
     #[borsh(skip)]
+    pub(super) added: Added,
+}
+
+/// It follows the rest, without the zeros at its end. So it can gain fields with no new version, if their defaults are
+/// all zeros.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Added {
     pub(super) section: Section,
+    pub(super) matches: Matches,
+    /// A hash of the form of the last labelled line that had rain.
+    pub(super) rain_line: u32,
+    pub(super) doubts: BTreeMap<Kind, Doubt>,
+    pub(super) titles: Titles,
+    /// The width of a comment among the rows that may have been a wider header.
+    pub(super) wider_comment: u32,
+    pub(super) commands: Commands,
 }
 
 impl State {
     pub(super) fn load(mut saved: &[u8], fingerprint: u64) -> Self {
         match <(u8, Self)>::deserialize(&mut saved) {
             Ok((VERSION, state)) if state.fingerprint == fingerprint => {
-                Self { section: borsh::from_slice(saved).unwrap_or_default(), ..state }
+                let mut padded = saved.chain(io::repeat(0).take(STATE_BYTES_MAX as u64));
+                Self { added: Added::deserialize_reader(&mut padded).unwrap_or_default(), ..state }
             }
             _ => Self { fingerprint, ..Self::default() },
         }
     }
 
     pub(super) fn save(&self) -> Vec<u8> {
-        let section = if self.section == Section::default() { Vec::new() } else { encode(&self.section) };
-        [encode(&(VERSION, self)), section].concat()
+        let mut added = encode(&self.added);
+        added.truncate(added.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        [encode(&(VERSION, self)), added].concat()
     }
 
     pub(super) fn begin(&mut self) {
         self.lines_skipped = 0;
         self.is_after_return = false;
         self.table.begin();
-        self.section = Section::default();
+        self.added.section = Section::default();
+        self.added.matches.begin();
+        self.added.commands = Commands::default();
         self.exchange = Exchange::default();
         self.trend = Trend::default();
     }

@@ -5,6 +5,8 @@ use serde::Deserialize;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
+use super::value::number;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Quantity {
     Length,
@@ -33,8 +35,8 @@ const fn unit(quantity: Quantity, times: u64, over: u64, spellings: &'static [&'
 const UNITS: &[Unit] = {
     use Quantity::{Flow, Length, Other, Speed, Temperature, Voltage};
     &[
-        unit(Length, 1, 1, &["m", "meter", "meters", "metre", "metres", "mH2O", "mAOD", "mASD", "mAHD"]),
-        unit(Length, 1, 100, &["cm", "centimeter", "centimeters", "centimetres", "cmH2O"]),
+        unit(Length, 1, 1, &["m", "meter", "meters", "metre", "metres", "mAOD", "mASD", "mAHD"]),
+        unit(Length, 1, 100, &["cm", "centimeter", "centimeters", "centimetres"]),
         unit(Length, 1, 1000, &["mm", "millimeter", "millimeters", "millimetres"]),
         unit(Length, 3048, 10_000, &["ft", "feet", "foot"]),
         unit(Length, 254, 10_000, &["in", "inch", "inches"]),
@@ -62,11 +64,16 @@ const UNITS: &[Unit] = {
             Other,
             1,
             1,
-            &["%", "Pa", "hPa", "kPa", "bar", "mbar", "psi", "mA", "m3", "mm/h", "mm/hr", "mmph", "in/h"],
+            &[
+                "%", "Pa", "hPa", "kPa", "bar", "mbar", "psi", "psia", "psig", "mA", "m3", "mm/min", "mm/h",
+                "mm/hr", "mmph", "in/h", "in/hr", "iph",
+            ],
         ),
     ]
 };
 
+/// What follows a length that is read from a pressure, as in `ftH2O`.
+const WATER: [&str; 5] = ["H2O", "h2o", "H₂O", "WC", "wc"];
 /// The brackets in which a column's name may state its unit.
 const OPENING: [char; 3] = ['(', '[', '（'];
 
@@ -74,7 +81,33 @@ impl Unit {
     pub(super) fn named(text: &str) -> Option<Self> {
         // A degree sign in another encoding than the declared one has become U+FFFD.
         let text = text.trim().trim_start_matches(['°', 'º', '\u{fffd}']);
+        // A single letter with a point is someone's initial.
+        let text = text.strip_suffix('.').filter(|rest| rest.len() > 1).unwrap_or(text);
+        let text = WATER.iter().find_map(|water| text.strip_suffix(water)).unwrap_or(text).trim_end();
         UNITS.iter().find(|unit| unit.spellings.iter().any(|name| name.eq_ignore_ascii_case(text))).copied()
+    }
+
+    /// The factor and the unit with which a text for this kind begins, as `0.1 mm` and `ft NAVD88` do.
+    pub(super) fn leading(text: &str, kind: Kind) -> Option<(Decimal, Self)> {
+        // Weather stations write `M` for metric, and `I` for imperial.
+        match (kind, text) {
+            (Kind::RAIN, "I") => return Some((Decimal::ONE, Self::named("in")?)),
+            (_, "M") if kind != Kind::LEVEL => return None,
+            _ if let Some(unit) = Self::named(text) => return Some((Decimal::ONE, unit)),
+            _ => {}
+        }
+        let (digits, rest) =
+            text.split_at(text.find(|it: char| !it.is_ascii_digit() && !".,/".contains(it))?);
+        let factor = match digits.split_once('/') {
+            _ if digits.is_empty() => Decimal::ONE,
+            Some((times, over)) => number(times)?.checked_div(number(over)?)?,
+            None => number(&digits.replace(',', "."))?,
+        };
+        let mut words = rest.trim_start().trim_start_matches("in ").split([' ', '_', ',', '.']);
+        // The `m3` of `m3.s-1` is no volume.
+        let is_whole =
+            |unit: &Self| unit.measures(kind) || unit.quantity == Quantity::Other && kind != Kind::FLOW;
+        Some((factor, Self::named(words.next()?).filter(is_whole)?))
     }
 
     /// The one in which a kind is signed.

@@ -77,6 +77,19 @@ pub(super) fn beside(object: &Value, name: &str) -> Vec<Stated> {
     units
 }
 
+/// The array in an object that has a unit for each of the `rows` values of its member `name`.
+pub(super) fn column_beside<'a>(
+    object: &'a Value,
+    name: &str,
+    rows: usize,
+    is_alone: bool,
+) -> Option<&'a Vec<Value>> {
+    let members = object.as_object().filter(|it| it.len() <= MEMBERS_MAX)?;
+    let is_anyones = |own: &str| says_unit(own) && !members.keys().any(|other| is_unit_of(own, other));
+    let mut own = members.iter().filter(|(own, _)| is_unit_of(own, name) || is_alone && is_anyones(own));
+    own.find_map(|(_, units)| units.as_array().filter(|units| units.len() == rows))
+}
+
 fn gather(object: &Value, own: &str, depth: usize, is_of_units: bool, units: &mut Vec<Stated>) {
     let Some(members) = object.as_object().filter(|it| it.len() <= MEMBERS_MAX && depth < DEPTH_MAX) else {
         return;
@@ -107,13 +120,18 @@ fn is_unit_of(name: &str, value: &str) -> bool {
 }
 
 /// Elsewhere than in a unit's place, one capital is more likely a flag, and `IN` a state.
-fn unit_in(text: &str, is_in_place: bool) -> Option<Unit> {
+pub(super) fn unit_in(text: &str, is_in_place: bool) -> Option<Unit> {
     let is_code = text == "IN" || text.len() == 1 && text != "m";
     Unit::named(text).filter(|_| !is_code || is_in_place && !["M", "c", "f", "k", "v"].contains(&text))
 }
 
 /// Of units that may be any value's: the expected one, or else one that fits and that no other kind accounts for.
-fn among(declaration: &Declaration, mut units: Vec<Unit>, kind: Kind, kinds: &[Kind]) -> Option<Unit> {
+pub(super) fn among(
+    declaration: &Declaration,
+    mut units: Vec<Unit>,
+    kind: Kind,
+    kinds: &[Kind],
+) -> Option<Unit> {
     let expected = |kind| declaration.rule(kind).unit.or(Unit::of(kind));
     if let Some(own) = expected(kind).filter(|own| units.contains(own)) {
         return Some(own);

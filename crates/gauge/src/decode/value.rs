@@ -65,11 +65,19 @@ impl ValueRule {
         let Some(expected) = self.unit.or(Unit::of(kind).filter(|_| self.scale.is_none())) else {
             return Ok(());
         };
-        // Weather stations write `M` for metric, and so for millimetres of rain.
-        let fix = match Unit::named(stated).filter(|_| (kind, stated) != (Kind::RAIN, "M")) {
-            Some(unit) if unit == expected => return Ok(()),
-            None if self.unit.is_some() => return Ok(()),
-            Some(unit) if unit.measures(kind) => format!("`{kind}.unit = \"{}\"`", unit.name()),
+        let leading = Unit::leading(stated, kind);
+        let agrees = leading.is_none_or(|(factor, unit)| {
+            unit == expected && self.scale.is_some()
+                || unit.measures(kind) && unit.convert(factor, kind) == expected.convert(Decimal::ONE, kind)
+        });
+        // The owner must have vouched for a text that is not understood whole.
+        if agrees && (self.unit.is_some() || leading.is_some() && Unit::named(stated).is_some()) {
+            return Ok(());
+        }
+        let fix = match leading {
+            Some((factor, unit)) if factor == Decimal::ONE && unit.measures(kind) => {
+                format!("`{kind}.unit = \"{}\"`", unit.name())
+            }
             _ => "its `unit` or a `scale`".into(),
         };
         Err(format!("the input has it in {}, not {}: declare {fix}", quoted(stated), expected.name()))
@@ -83,15 +91,18 @@ impl ValueRule {
             && !self.counter
     }
 
-    /// Scales a value, converts it to the kind's unit, and adds the offset.
+    /// Scales a value, converts it to the kind's unit, and adds the offset. `None` if it overflows.
+    pub(super) fn converted(&self, kind: Kind, value: Decimal) -> Option<Decimal> {
+        let scaled = value.checked_mul(self.scale.map_or(Decimal::ONE, |scale| scale.0))?;
+        let own = self.unit.map_or(Some(scaled), |unit| unit.convert(scaled, kind))?;
+        own.checked_add(self.offset.map_or(Decimal::ZERO, |offset| offset.0))
+    }
+
+    /// The same as a measurement, if it is in range.
     pub(super) fn convert(&self, kind: Kind, value: Decimal) -> Result<Measurement, String> {
-        let converted = || {
-            let scaled = value.checked_mul(self.scale.map_or(Decimal::ONE, |scale| scale.0))?;
-            let own = self.unit.map_or(Some(scaled), |unit| unit.convert(scaled, kind))?;
-            let sum = own.checked_add(self.offset.map_or(Decimal::ZERO, |offset| offset.0))?;
-            Measurement::from_decimal(kind, &sum.round_dp(PLACES_MAX).normalize().to_string()).ok()
-        };
-        self.check_range(converted().ok_or_else(|| format!("{value} is too large to convert"))?)
+        let digits = self.converted(kind, value).map(|sum| sum.round_dp(PLACES_MAX).normalize().to_string());
+        let measurement = digits.and_then(|digits| Measurement::from_decimal(kind, &digits).ok());
+        self.check_range(measurement.ok_or_else(|| format!("{value} is too large to convert"))?)
     }
 
     pub(super) fn check_range(&self, measurement: Measurement) -> Result<Measurement, String> {
@@ -107,7 +118,7 @@ impl ValueRule {
 
     /// Refuses what loggers write for a failure, before a conversion hides it: -9999 mm would pass for a level.
     pub(super) fn check_code(&self, raw: Measurement) -> Result<(), String> {
-        // A counter passes through every number, and so does a level in millimetres through 999.
+        // A level in millimetres passes through 999. A counter passes through every number, and is judged by its last.
         let is_counted =
             raw.value > 0 && (self.counter || raw.to_f64() < 1000.0 && !self.keeps_digits(raw.kind));
         let is_in_own_range = self.range.is_some() && (raw.value > 0 || self.keeps_digits(raw.kind));

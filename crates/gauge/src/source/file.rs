@@ -226,6 +226,7 @@ fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
     } else if !last.is_empty() {
         lines.record(last, now_ms(), rows);
     }
+    lines.end(rows);
     is_whole
 }
 

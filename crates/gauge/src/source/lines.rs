@@ -129,6 +129,11 @@ impl Lines {
         }
     }
 
+    /// Says what is wrong with the input as a whole, after its last record.
+    pub(super) fn end(&self, rows: &mut Rows) {
+        rows.add(|| "a part of the input".into(), self.decoder.end());
+    }
+
     pub(super) fn record(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) {
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}

@@ -86,6 +86,7 @@ impl Reads {
         if has_ended {
             // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
             lines.cut_short(&begun, about.time_ms, &mut rows);
+            lines.end(&mut rows);
             progress.cursor = Some((about.input, None));
             self.saved.cursors.remove(&about.input);
         } else {

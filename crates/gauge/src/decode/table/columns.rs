@@ -10,6 +10,7 @@ use tidewatch_proof::{Kind, Reading};
 
 use super::cells::width;
 use crate::decode::declaration::{FIELDS_MAX, Field, Role, Selector, Texts};
+use crate::decode::time::offset_in;
 use crate::decode::unit::{bare_name, stated_in};
 
 /// No known unit is longer. It bounds the decoder's state.
@@ -29,7 +30,7 @@ pub struct Columns {
 pub(super) struct Column {
     pub(super) place: u16,
     pub(super) role: Role,
-    /// The unit that the header states.
+    /// The unit that the header states, or the zone for a time.
     pub(super) unit: Option<String>,
 }
 
@@ -92,6 +93,16 @@ impl Columns {
     pub(super) fn take_units(&mut self, names: &[Cow<'_, str>]) {
         for column in &mut self.read {
             column.state_unit(column.role.kind().and_then(|kind| stated_in(column.cell(names), kind)));
+        }
+        self.take_zone(names);
+    }
+
+    /// The first column of the time keeps the offset that any of them has over it.
+    pub(super) fn take_zone(&mut self, names: &[Cow<'_, str>]) {
+        let is_time = |column: &Column| column.role == Role::Time;
+        let offset = self.read.iter().filter(|it| is_time(it)).find_map(|it| offset_in(it.cell(names)));
+        if let Some((column, offset)) = self.read.iter_mut().find(|it| is_time(it)).zip(offset) {
+            column.unit = Some(format!("UTC{offset}"));
         }
     }
 

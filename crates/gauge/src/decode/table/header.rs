@@ -20,14 +20,19 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
     if pass.state.table.has_number(pass.declaration, cells) {
         return false;
     }
-    if has_names(pass.declaration) {
-        by_declared_names(pass, line, cells) || units(pass, cells) || preamble(pass, line, cells)
+    let is_named = has_names(pass.declaration);
+    let is_header = if is_named {
+        by_declared_names(pass, line, cells) || units(pass, cells)
     } else {
-        by_own_names(pass, line)
-            || units(pass, cells)
-            || by_other_names(pass, line)
-            || is_title(pass, line, cells)
+        by_own_names(pass, line) || units(pass, cells) || by_other_names(pass, line)
+    };
+    if is_header {
+        return true;
     }
+    if pass.state.table.stage != Stage::Rows && !has_time(pass, cells) {
+        pass.state.added.titles.read(pass.declaration, line);
+    }
+    if is_named { preamble(pass, line, cells) } else { is_title(pass, line, cells) }
 }
 
 /// Agencies write their header, and its units, as the last lines of a comment. It must have every declared name. Among
@@ -43,12 +48,16 @@ pub(in crate::decode) fn read_comment(pass: &mut Pass<'_>, line: &str) {
     let width_of_rows =
         table.columns(declaration).filter(|_| table.stage != Stage::Head).and_then(|it| it.width);
     let may_be_header = table.stage == Stage::Head || table.names_digest != 0;
+    let wider = &mut pass.state.added.wider_comment;
     let tries = separators(declaration).into_iter().filter(|_| may_be_header).filter_map(|separator| {
         let names = split(text, separator);
         let (columns, lacking) = Columns::by_fields(&declaration.fields, &names);
         let is_other_header = table.stage == Stage::Rows
             && !columns.read.is_empty()
             && names[..width(&names)].iter().all(|name| is_word(name));
+        if is_other_header && columns.width > width_of_rows {
+            *wider = columns.width.unwrap_or_default();
+        }
         let fits = columns.width > Some(1) && width_of_rows.is_none_or(|width| columns.width == Some(width));
         (fits && (lacking.is_empty() || is_other_header)).then_some((lacking.len(), columns, separator))
     });
@@ -87,6 +96,8 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     table.mark = None;
     table.stage = Stage::UnderNames;
     pass.state.trend = Trend::default();
+    pass.state.added.titles.begin_table();
+    pass.state.added.wider_comment = 0;
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {
@@ -159,6 +170,7 @@ fn units(pass: &mut Pass<'_>, cells: &[Cow<'_, str>]) -> bool {
                     Some(&bare(column.cell(cells))).filter(|unit| *unit != "-").map(String::as_str),
                 );
             }
+            columns.take_zone(cells);
             table.stage = Stage::UnderUnits;
             true
         }

@@ -3,6 +3,7 @@
 mod cells;
 mod columns;
 mod header;
+mod titles;
 
 use std::borrow::Cow;
 
@@ -13,11 +14,12 @@ use tidewatch_proof::Kind;
 use self::cells::{split, width};
 pub use self::columns::Columns;
 pub(super) use self::header::read_comment;
+pub(super) use self::titles::Titles;
 use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, Origin};
 use super::unit::Unit;
 use super::value::number;
-use super::{BadInput, Pass, unit_field};
+use super::{BadInput, Pass, digest, unit_field};
 
 /// What the lines so far have shown of a table.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -123,15 +125,22 @@ fn read_row(
         (Err(why), _) => return Err(why),
     }
     check_growth(pass, &columns, cells)?;
-    let table = &mut pass.state.table;
+    if cells.len() == pass.state.added.wider_comment as usize && columns.width < Some(cells.len() as u32) {
+        return Err("it is as wide as a comment before it, which may be another header".into());
+    }
+    let (table, titles) = (&mut pass.state.table, &mut pass.state.added.titles);
     table.stage = Stage::Rows;
+    titles.note_row();
     let kinds = Vec::from_iter(columns.read.iter().filter_map(|column| column.role.kind()));
     let row = columns.read.iter().map(|column| {
         let text = column.cell(cells);
         let has_decimal_comma =
             column.role.kind().is_some() && table.mark_of(declaration, text) == Mark::Comma;
         let unit_field = column.role.kind().and_then(|kind| {
-            unit_field::in_table(declaration, cells, (kind, column.place.into()), &kinds).map(Unit::name)
+            let in_title = || titles.unit_of(declaration, kind, &kinds).filter(|_| column.unit.is_none());
+            unit_field::in_table(declaration, cells, (kind, column.place.into()), &kinds)
+                .or_else(in_title)
+                .map(Unit::name)
         });
         Cell { unit: column.unit.as_deref(), unit_field, has_decimal_comma, ..Cell::new(column.role, text) }
     });
@@ -205,6 +214,12 @@ impl Table {
 
     pub(super) fn is_under_names(&self) -> bool {
         self.stage == Stage::UnderNames
+    }
+
+    /// Whether this comment is the header that holds.
+    pub(super) fn is_header(&self, declaration: &Declaration, comment: &str) -> bool {
+        let names = comment.trim_start().strip_prefix(&declaration.comment);
+        names.is_some_and(|names| digest(&[names.as_bytes()]) as u32 == self.names_digest)
     }
 
     /// The input begins with something that is no table.

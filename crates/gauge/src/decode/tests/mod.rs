@@ -1,11 +1,17 @@
+mod buses;
+mod counters;
 mod declarations;
 mod formats;
 mod own_forms;
+mod stated_units;
 mod times;
 mod unit_fields;
 mod values;
+mod vanishing;
 
 use super::*;
+use crate::delivery::Rows;
+use crate::spool::Rain;
 
 /// 2027-01-15T08:00:00Z.
 const NOW_MS: u64 = 1_800_000_000_000;
@@ -16,10 +22,21 @@ struct Outcome {
     rows: Vec<String>,
     reasons: Vec<String>,
     kept: String,
+    /// Each value of rain, and `gap` where a gauge signs one.
+    rain: Vec<String>,
+    gaps: Rain,
+    counts_rain: bool,
 }
 
 impl Outcome {
     fn add(&mut self, decoded: Decoded) {
+        for item in
+            (Rows { rows: decoded.rows.clone(), losses: decoded.losses, ..Rows::default() }).with_losses()
+        {
+            self.rain.extend(self.gaps.needs_gap(item, item.ok(), self.counts_rain).then(|| "gap".into()));
+            let values = item.into_iter().flat_map(|row| &row.sample.measurements).map(ToString::to_string);
+            self.rain.extend(values.filter_map(|value| value.strip_prefix("rain=").map(String::from)));
+        }
         for Row { sample, .. } in decoded.rows {
             let time = jiff::Timestamp::from_millisecond(sample.time_ms as i64).unwrap();
             let time = (sample.time_ms != NOW_MS).then(|| time.to_string());
@@ -57,6 +74,7 @@ fn read_each(declaration: &str, inputs: &[impl AsRef<[u8]>]) -> Outcome {
     let declaration: Declaration = declaration.parse().unwrap();
     let [whole, trickled] = [false, true].map(|is_trickled| {
         let (mut decoder, mut outcome) = (Decoder::new(declaration.clone(), &[]), Outcome::default());
+        outcome.counts_rain = declaration.counts_rain();
         for input in inputs {
             decoder.begin();
             let mut unread = Vec::new();
@@ -72,6 +90,7 @@ fn read_each(declaration: &str, inputs: &[impl AsRef<[u8]>]) -> Outcome {
                 }
             }
             assert_eq!(String::from_utf8_lossy(&unread), "", "the input ends within a record");
+            outcome.add(decoder.end());
         }
         outcome
     });

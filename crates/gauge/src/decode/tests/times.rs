@@ -117,3 +117,74 @@ fn a_time_that_a_spreadsheet_has_rounded_is_not_signed() {
         .is(&["rain=2", "rain=3"], &["lost digits"]);
     read("time.format = 'unix_ms'", "time;rain\n1,79369E+12;1\n").is(&[], &["lost digits"]);
 }
+
+#[test]
+fn a_times_own_zone_comes_before_the_declared_one() {
+    for (format, text) in [
+        ("iso8601", "2026-11-03T08:00:00[America/New_York]"),
+        ("iso8601", "2026-11-03T08:00:00[-05:00]"),
+        ("%Y-%m-%d %H:%M %Q", "2026-11-03 08:00 America/New_York"),
+        ("%Y-%m-%dT%H:%M:%SZ", "2026-11-03T13:00:00Z"),
+        ("%d %b %Y %H:%M GMT", "3 Nov 2026 13:00 GMT"),
+        ("%b %d %T UTC %Y", "Nov 3 13:00:00 UTC 2026"),
+        ("%F %H:%M (UTC-05:00)", "2026-11-03 08:00 (UTC-05:00)"),
+        ("%FT%T+02:00", "2026-11-03T15:00:00+02:00"),
+        ("%F %H:%M GMT%z", "2026-11-03 15:00 GMT+0200"),
+    ] {
+        let rule = format!("format = '{format}', zone = '+01:00'");
+        assert_eq!(times(&rule, &[text]), ["2026-11-03T13:00:00Z"], "{text}");
+    }
+    assert!(times("zone = 'UTC'", &["2026-11-03T08:00:00[Mars/Olympus]"])[0].contains("not a time"));
+}
+
+#[test]
+fn fields_that_touch_get_their_zeros_back_behind_any_sign() {
+    for (format, text) in [
+        ("%Y-%m-%d_%H%M", "2026-11-03_115"),
+        ("%Y%m%dT%H%M%S", "20261103T11500"),
+        ("%F/%H%Mh", "2026-11-03/115h"),
+        ("%d%b%Y:%-H%M", "03Nov2026:115"),
+        ("%D %I%M%p", "11/03/26 115AM"),
+        ("%F %H%M%S%.f", "2026-11-03 11500.0"),
+    ] {
+        assert_eq!(
+            times(&format!("format = '{format}', zone = 'UTC'"), &[text]),
+            ["2026-11-03T01:15:00Z"],
+            "{text}"
+        );
+    }
+    for (format, text) in [("%Y%m%d_%H%M", "2026113_0115"), ("%F_%H%M%S", "2026-11-03_0815")] {
+        assert!(
+            times(&format!("format = '{format}', zone = 'UTC'"), &[text])[0].contains("not a time"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn a_zone_in_the_header_must_agree_with_the_declared_one() {
+    let table = |zone: &str, name: &str| {
+        let declaration = format!("time = {{ from = 'At', zone = '{zone}' }}\nlevel.from = 'H'");
+        read(&declaration, format!("\"{name}\",H\n2027-01-15 03:00,1\n"))
+    };
+    for name in ["At, GMT-06:00", "At (UTC)", "At [UTC+1]"] {
+        table("-05:00", name).is(&[], &["`time.zone`"]);
+    }
+    for name in ["At, GMT-05:00", "At (UTC-5)", "At (local)"] {
+        table("America/New_York", name).is(&["level=1"], &[]);
+    }
+}
+
+#[test]
+fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
+    for (rule, text) in [("", "2026-11-03 08:00-09:00"), ("zone = '+01:00'", "2026-11-03 23:00-00:00")] {
+        assert!(times(rule, &[text])[0].contains("span"), "{text}");
+    }
+    for (rule, text) in [
+        ("zone = '-09:00'", "2026-11-03 08:00-09:00"),
+        ("", "2026-11-03T08:00-09:00"),
+        ("", "2026-11-03 08:00:00-09:00"),
+    ] {
+        assert_eq!(times(rule, &[text]), ["2026-11-03T17:00:00Z"]);
+    }
+}

@@ -1,14 +1,16 @@
 //! A row's time: its format, its zone, the hour that comes twice, and its range.
 
+mod pattern;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::civil::{Date, DateTime, Time, date};
-use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 
+use self::pattern::{by_patterns, reads_its_own_times};
 use super::declaration::{Texts, TimeRule};
 
 const DAY_MS: i64 = 86_400_000;
@@ -90,14 +92,18 @@ fn counted(text: &str) -> Option<TimeFormat> {
     ))
 }
 
-/// This finds a pattern that lacks the year, has `%m` for `%M`, or has `%I` without `%p`.
-fn reads_its_own_times(pattern: &str) -> bool {
-    let probe = date(2021, 11, 23).at(17, 0, 0, 0);
-    let written = probe.to_zoned(TimeZone::UTC).and_then(|probe| jiff::fmt::strtime::format(pattern, &probe));
-    let is_read = written.ok().and_then(|text| by_pattern(pattern, &text)).is_some_and(|(time, _)| {
-        time.date() == probe.date() && (time == probe || time.time() == Time::midnight())
-    });
-    is_read && pattern.matches("%m").count() < 2
+/// The time on the logger's clock, and that clock's zone if the text gives it.
+type Written = (DateTime, Option<TimeZone>);
+
+/// The offset that a text names, as `Time (UTC)` and `Date Time, GMT-05:00` do.
+pub(super) fn offset_in(text: &str) -> Option<Offset> {
+    let (_, rest) = text.split_once("UTC").or_else(|| text.split_once("GMT"))?;
+    let rest = rest.trim_start().replace('\u{2212}', "-");
+    let Some(digits) = rest.strip_prefix(['+', '-']) else { return Some(Offset::UTC) };
+    let digits = digits.trim_start().split(|it: char| !it.is_ascii_digit() && !":.".contains(it)).next()?;
+    let count = digits.replace(':', "").parse::<i16>().ok().map(i32::from)?;
+    let minutes = if digits.len() > 2 { count / 100 * 60 + count % 100 } else { count * 60 };
+    Offset::from_seconds(minutes * if rest.starts_with('-') { -60 } else { 60 }).ok()
 }
 
 /// A name from the time zone database, or an offset from UTC.
@@ -139,15 +145,16 @@ impl TryFrom<toml::Value> for Day {
 }
 
 impl TimeRule {
-    /// Reads the time of a row that has these `kinds`, one bit for each. `zone` is the cell that names its zone.
+    /// Reads the time of a row that has these `kinds`, one bit for each. `zone` is the cell that names its zone, and
+    /// `header` the offset that stands over its column.
     pub(super) fn read(
         &self,
-        (text, zone): (&str, Option<&str>),
+        (text, zone, header): (&str, Option<&str>, Option<Offset>),
         kinds: u64,
         trend: &mut Trend,
         now_ms: u64,
     ) -> Result<u64, String> {
-        let (local, offset) = self.parse(text).ok_or_else(|| match &self.format {
+        let (local, own_zone) = self.parse(text).ok_or_else(|| match &self.format {
             TimeFormat::Patterns(all) if by_patterns(all, text).len() > 1 => {
                 format!("{} is more than one time by the patterns of `time.format`", quoted(text))
             }
@@ -166,11 +173,14 @@ impl TimeRule {
                 quoted(text)
             ));
         }
-        let offsets = match offset {
-            Some(offset) => AmbiguousOffset::Unambiguous { offset },
-            None => self.zone_named(zone, text)?.0.to_ambiguous_timestamp(local).offset(),
-        };
-        let time_ms = match offsets {
+        if self.may_be_span(text) {
+            let fix = "if it is an offset, declare it as `time.zone`, or read it with %:z in `time.format`";
+            return Err(format!("{} may be a span of hours: {fix}", quoted(text)));
+        }
+        let header = header.filter(|_| own_zone.is_none());
+        let is_local = own_zone.as_ref().is_none_or(|zone| zone.to_fixed_offset().is_err());
+        let zone = own_zone.map_or_else(|| self.zone_named(zone, text).map(|zone| zone.0), Ok)?;
+        let time_ms = match zone.to_ambiguous_timestamp(local).offset() {
             AmbiguousOffset::Unambiguous { offset } => instant_ms(local, offset),
             AmbiguousOffset::Gap { .. } => {
                 let fix = "if the logger keeps one offset all year, declare that as `time.zone`";
@@ -185,8 +195,11 @@ impl TimeRule {
                     )
                 })?,
         };
+        if let Some(offset) = header.filter(|offset| instant_ms(local, *offset) != time_ms) {
+            return Err(format!("the header has its times in UTC{offset}: declare that as `time.zone`"));
+        }
         let checked = self.check_range(time_ms, text, now_ms)?;
-        if offset.is_none() {
+        if is_local {
             trend.note(time_ms, kinds);
         }
         Ok(checked)
@@ -230,23 +243,35 @@ impl TimeRule {
         ))
     }
 
-    /// The time on the logger's clock, and that clock's offset if the text gives it.
-    fn parse(&self, text: &str) -> Option<(DateTime, Option<Offset>)> {
+    /// `2026-11-03 08:00-09:00` is an hour's row anywhere but in Alaska.
+    fn may_be_span(&self, text: &str) -> bool {
+        let hours = text.split_once(' ').and_then(|(_, hours)| hours.split_once('-'));
+        let is_span = |(start, end): (&str, &str)| {
+            start.trim_end().len() == 5 && end.len() == 5 && (end > start || end == "00:00")
+        };
+        let is_declared = || {
+            let (local, own) = by_iso_8601(text)?;
+            Some(self.zone.as_ref()?.0.to_datetime(own?.to_timestamp(local).ok()?) == local)
+        };
+        self.format == TimeFormat::Standard && hours.is_some_and(is_span) && is_declared() != Some(true)
+    }
+
+    fn parse(&self, text: &str) -> Option<Written> {
         let since = |origin: Date, unit_ms: f64| {
             let count = text.replace(',', ".").parse::<f64>().ok().filter(|count| count.is_finite())?;
             DateTime::from(origin)
                 .checked_add(SignedDuration::from_millis((count * unit_ms).round() as i64))
                 .ok()
         };
-        let unix = |unit_ms| Some((since(date(1970, 1, 1), unit_ms)?, Some(Offset::UTC)));
+        let unix = |unit_ms| Some((since(date(1970, 1, 1), unit_ms)?, Some(TimeZone::UTC)));
         match &self.format {
             TimeFormat::Arrival => None,
             TimeFormat::Standard if text.parse::<f64>().is_ok() => unix(1e3),
             TimeFormat::Standard => match text.parse::<Timestamp>() {
-                Ok(time) => Some((Offset::UTC.to_datetime(time), Some(Offset::UTC))),
+                Ok(time) => Some((Offset::UTC.to_datetime(time), Some(TimeZone::UTC))),
                 // What was measured over an interval is known at its end.
                 Err(_) => match text.split_once('/').filter(|(start, _)| by_iso_8601(start).is_some()) {
-                    Some((_, end)) => or_end_of_day(end, by_iso_8601).filter(|(_, offset)| offset.is_some()),
+                    Some((_, end)) => or_end_of_day(end, by_iso_8601).filter(|(_, zone)| zone.is_some()),
                     None => or_end_of_day(text, by_iso_8601),
                 },
             },
@@ -256,8 +281,8 @@ impl TimeRule {
                 Some((since(*origin, *unit_ms)?.round(jiff::Unit::Second).ok()?, None))
             }
             TimeFormat::Since(origin, unit_ms) => Some((since(*origin, *unit_ms)?, None)),
-            TimeFormat::Patterns(all) => match by_patterns(all, text)[..] {
-                [time] => Some(time),
+            TimeFormat::Patterns(all) => match &by_patterns(all, text)[..] {
+                [time] => Some(time.clone()),
                 _ => None,
             },
         }
@@ -278,30 +303,15 @@ fn instant_ms(local: DateTime, offset: Offset) -> i64 {
     local.duration_since(date(1970, 1, 1).into()).as_millis() as i64 - i64::from(offset.seconds()) * 1000
 }
 
-fn by_iso_8601(text: &str) -> Option<(DateTime, Option<Offset>)> {
+fn by_iso_8601(text: &str) -> Option<Written> {
     // Databases write a blank before the offset.
     let text = text.replace(" UTC", "Z").replace(" +", "+").replace(" -", "-");
     let pieces = DateTimeParser::new().parse_pieces(&text).ok()?;
-    Some((pieces.date().to_datetime(pieces.time()?), pieces.to_numeric_offset()))
-}
-
-/// The different times that the patterns make of a text. `%Y` also takes `26`, which counts only if nothing else does.
-fn by_patterns(patterns: &[String], text: &str) -> Vec<(DateTime, Option<Offset>)> {
-    let mut times = Vec::from_iter(patterns.iter().filter_map(|pattern| {
-        or_end_of_day(&with_full_width(pattern, text)?, |text| by_pattern(pattern, text))
-    }));
-    if times.iter().any(|(time, _)| time.year() >= 100) {
-        times.retain(|(time, _)| time.year() >= 100);
-    }
-    times.dedup();
-    times
-}
-
-fn by_pattern(pattern: &str, text: &str) -> Option<(DateTime, Option<Offset>)> {
-    // Some write `8:00a` for `8:00am`.
-    let rest = if pattern.ends_with("%p") && text.ends_with(['a', 'p']) { "m" } else { "" };
-    let fields = BrokenDownTime::parse(pattern, [text, rest].concat()).ok()?;
-    Some((fields.to_datetime().ok()?, fields.offset()))
+    let zone = match pieces.to_numeric_offset() {
+        Some(offset) => Some(TimeZone::fixed(offset)),
+        None => pieces.to_time_zone().ok()?,
+    };
+    Some((pieces.date().to_datetime(pieces.time()?), zone))
 }
 
 /// Also reads 24:00, which the library refuses. The hour is that `24` which gives 23:00 when it is written as `23`.
@@ -314,26 +324,6 @@ fn or_end_of_day<T>(text: &str, parse: impl Fn(&str) -> Option<(DateTime, T)>) -
                 .then_some((time.date().tomorrow().ok()?.into(), offset))
         })
     })
-}
-
-/// Where fields touch, as in `%H%M`, only their widths part them, and the library would read `115` as 11:05.
-/// Loggers write such a time of day as a number, so it gets its zeros back. Any other must have all its digits.
-fn with_full_width(pattern: &str, text: &str) -> Option<String> {
-    let mut words = Vec::from_iter(text.split_whitespace().map(String::from));
-    for (fields, word) in pattern.split_whitespace().zip(&mut words) {
-        let widths = fields.as_bytes().chunks(2).map(|field| match field {
-            b"%Y" => Some(4),
-            b"%j" => Some(3),
-            b"%y" | b"%m" | b"%d" | b"%H" | b"%M" | b"%S" => Some(2),
-            _ => None,
-        });
-        match widths.sum::<Option<usize>>().filter(|_| fields.len() > 2) {
-            Some(width) if fields.starts_with("%H") => *word = format!("{word:0>width$}"),
-            Some(width) if word.len() != width => return None,
-            _ => {}
-        }
-    }
-    Some(words.join(" "))
 }
 
 /// Where the local times of an input have been heading, which tells the two passes through an hour apart.

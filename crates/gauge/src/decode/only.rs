@@ -1,0 +1,72 @@
+//! Notices an `only` that matches nothing. Any one row may rightly be of another series, so a slip shows only in all
+//! rows together.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::redact::quoted;
+
+use super::declaration::{Declaration, Role};
+use super::row::Cell;
+use super::{BadInput, Pass, SetAside};
+
+/// How long a live input may bring only rows of other series before that is said.
+const PATIENCE_MS: u64 = 60_000;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Matches {
+    /// The conditions that have ever let a value through, one bit for each.
+    met: u32,
+    passed: Passed,
+}
+
+/// Whether this input has had rows passed over while some condition had never been met.
+#[derive(Debug, Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+enum Passed {
+    #[default]
+    None,
+    SinceMs(u64),
+    Told,
+}
+
+impl Matches {
+    pub(super) fn begin(&mut self) {
+        self.passed = Passed::None;
+    }
+
+    pub(super) fn fault(&self, declaration: &Declaration) -> Option<SetAside> {
+        let unmet = Vec::from_iter(declaration.fields.iter().filter_map(|field| match field.role {
+            Role::Condition(nth) if self.met & 1 << nth == 0 => {
+                let texts = declaration.conditions[usize::from(nth)].texts.0.iter().map(|text| quoted(text));
+                Some(format!("{} in {}", Vec::from_iter(texts).join(" or "), field.from))
+            }
+            _ => None,
+        }));
+        (self.passed != Passed::None && !unmet.is_empty()).then(|| {
+            let why =
+                format!("rows were passed over, and none has had {}: check `only`", unmet.join(" and "));
+            SetAside { why: BadInput::Form(why), kept: String::new() }
+        })
+    }
+}
+
+impl Pass<'_> {
+    /// Notes the values that `only` has let through of a row, which may be none.
+    pub(super) fn note_matches(&mut self, values: &[Cell<'_>]) {
+        let (matches, conditions) = (&mut self.state.added.matches, &self.declaration.conditions);
+        for (nth, condition) in conditions.iter().enumerate() {
+            let is_met =
+                values.iter().any(|cell| condition.kind.is_none() || condition.kind == cell.role.kind());
+            matches.met |= u32::from(is_met) << nth;
+        }
+        if !values.is_empty() || matches.met.count_ones() as usize == conditions.len() {
+            return;
+        }
+        match matches.passed {
+            Passed::None => matches.passed = Passed::SinceMs(self.record.now_ms),
+            Passed::SinceMs(since_ms) if since_ms.abs_diff(self.record.now_ms) > PATIENCE_MS => {
+                matches.passed = Passed::Told;
+                self.decoded.set_aside.extend(matches.fault(self.declaration));
+            }
+            Passed::SinceMs(_) | Passed::Told => {}
+        }
+    }
+}

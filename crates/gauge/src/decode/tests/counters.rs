@@ -1,0 +1,58 @@
+//! Counters that fail, glitch and come back.
+
+use super::*;
+
+/// The steps of these totals in millimetres, with `gap` where a gauge signs one.
+fn steps(rule: &str, totals: &str) -> String {
+    let declaration = format!("columns = 'rain'\nrain = {{ counter = true, {rule} }}");
+    read(&declaration, totals.replace(' ', "\n") + "\n").rain.join(" ")
+}
+
+#[test]
+fn a_failure_code_is_no_total() {
+    for (rule, totals, expected) in [
+        ("scale = 0.2", "120 121 7999 122 123", "0.2 0.2 0.2"),
+        ("scale = 0.2, resets = true", "120 121 7999 7999 122", "0.2 0.2"),
+        ("scale = 0.2, resets = true", "7999 120 121", "0.2"),
+        ("scale = 0.2, range = [0, 100]", "900 901 999 902", "0.2 0.2"),
+        ("resets = true", "12.0 12.2 999.9 12.4", "0.2 0.2"),
+    ] {
+        assert_eq!(steps(rule, totals), expected, "{totals}");
+    }
+}
+
+#[test]
+fn a_counter_passes_through_a_failure_code_and_may_rest_on_it() {
+    assert_eq!(steps("scale = 1", "7990 7999 7999 8001"), "9 0 2");
+    let total: f64 = steps("scale = 1", "950 999 1003").split(' ').map(|it| it.parse::<f64>().unwrap()).sum();
+    assert_eq!(total, 53.0);
+}
+
+#[test]
+fn a_glitch_of_several_totals_is_no_rain() {
+    for (rule, totals, expected) in [
+        ("scale = 0.2", "1200 1201 65535 0 1202 1203", "0.2 gap 0.2 0.2"),
+        ("scale = 0.2", "1200 1201 60000 0 1202 1203", "0.2 gap 0.2 0.2"),
+        ("scale = 0.2", "1200 1201 0 60000 7 3 1202", "0.2 gap 1.4 gap 0.2"),
+        ("scale = 0.2", "1200 1201 0 500 1202", "0.2 gap 0.2"),
+        ("scale = 0.2", "1200 1201 0 1 1202", "0.2 gap 0.2 gap 0.2"),
+        ("scale = 0.2, resets = true", "1200 1201 0 0 1202 1203", "0.2 0 0 gap 0.2 0.2"),
+        ("scale = 0.2, resets = true", "120 121 50000 110 111", "0.2 gap 0.2"),
+        ("scale = 1", "212.2 212.4 212.1 211.8 211.5 212.4 212.6", "0.2 gap 0 0.2"),
+    ] {
+        assert_eq!(steps(rule, totals), expected, "{totals}");
+    }
+}
+
+#[test]
+fn a_counter_that_has_truly_begun_anew_loses_no_storm() {
+    for (rule, totals, expected) in [
+        ("resets = true", "0.2 0.4 0 0 0.6", "0.2 0 0 0.6"),
+        ("resets = true", "299 300 0 80", "1 0 80"),
+        ("scale = 1", "199 200 0 1 2 3 4 90 210", "1 gap 1 1 1 1 86 120"),
+        ("scale = 1", "40 41 0 2 45", "1 gap 2 43"),
+        ("scale = 1", "1200 1201 30 30 0 30 31", "1 gap 0 gap 0 1"),
+    ] {
+        assert_eq!(steps(rule, totals), expected, "{totals}");
+    }
+}

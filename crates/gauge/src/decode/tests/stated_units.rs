@@ -1,0 +1,75 @@
+//! Units in titles, behind labelled values, and in spellings that are not listed.
+
+use super::*;
+
+const NAMED: &str = "time.from = 'Date'\nlevel.from = 'Stage'";
+const TABLE: &str = "Date,Stage\n1800000000,4.25\n";
+
+#[test]
+fn a_labelled_value_in_a_unit_of_another_quantity_is_not_signed() {
+    let declaration =
+        "format = 'labelled'\nlevel = { from = 'L', unit = 'm' }\nrain = { from = 'R', unit = 'mm' }";
+    for line in [
+        "L 4.2 psi",
+        "L=42%",
+        "L 12.5mA",
+        "R 9.0 mm/h",
+        "L 2.5 V, T 8",
+        "L 4.2 (ft)",
+        "L 4.2 psi 7",
+        "R=0.60I",
+    ] {
+        read(declaration, format!("{line}\n")).is(&[], &["the input has it in"]);
+    }
+    for line in ["L 4.2 V 12.6", "L 4.2 Pa: 1013", "L 4.2 C = 8", "L 4.2 OK", "L=4.2M"] {
+        read(declaration, format!("{line}\n")).is(&["level=4.2"], &[]);
+    }
+    read("format = 'labelled'\nvelocity = { from = 'Sm', unit = 'm/s' }", "Sm=3.1M\n")
+        .is(&["velocity=3.1"], &[]);
+}
+
+#[test]
+fn a_declared_unit_does_not_excuse_another_in_an_odd_spelling() {
+    let table = |rule: &str, unit: &str| {
+        let declaration = format!("time.from = 'Date'\nrain = {{ from = 'Rain', {rule} }}");
+        read(&declaration, format!("Date,Rain ({unit})\n1800000000,2\n"))
+    };
+    for unit in ["in.", "0.1 mm", "1/10 mm", "0.01in", "ftH2O", "ft NAVD88", "inches total", "psig"] {
+        table("unit = 'mm'", unit).is(&[], &["the input has it in"]);
+    }
+    for unit in ["mm.", "mm total", "Millimeter", "in mm", "l/m2", "S/N 2001", "15 min"] {
+        table("unit = 'mm'", unit).is(&["rain=2"], &[]);
+    }
+    table("unit = 'mm', scale = 0.1", "0.1 mm").is(&["rain=0.2"], &[]);
+    table("unit = 'cm'", "0.01 m").is(&["rain=20"], &[]);
+}
+
+#[test]
+fn a_unit_in_the_lines_above_a_table_is_checked() {
+    for title in
+        ["LEVEL\nUNIT: ft", "# Units: feet", "Unit,ft", "Stage in feet", "# Water level (ft)", "#CUNITft|*|"]
+    {
+        read(NAMED, format!("{title}\n{TABLE}")).is(&[], &["in `ft`"]);
+        read(&format!("{NAMED}\nlevel.unit = 'ft'"), format!("{title}\n{TABLE}")).is(&["level=1.2954"], &[]);
+    }
+    read(&format!("skip_lines = 1\n{NAMED}"), format!("Unit: ft\n{TABLE}")).is(&[], &["in `ft`"]);
+    read_each(NAMED, &[&format!("Unit: ft\n{TABLE}"), "1800000000,5\n", TABLE])
+        .is(&["level=4.25"], &["in `ft`"; 2]);
+}
+
+#[test]
+fn a_title_that_measures_something_else_costs_no_value() {
+    for title in
+        ["Elevation: 120 ft", "# Stage datum: 12 ft", "Unit 7 in Mill Lane", "Unit: m\nUnit: mm", "UNIT: °C"]
+    {
+        read(NAMED, format!("{title}\n{TABLE}")).is(&["level=4.25"], &[]);
+    }
+    read(NAMED, "Unit: ft\nDate,Stage (m)\n1800000000,4.25\n").is(&["level=4.25"], &[]);
+}
+
+#[test]
+fn an_array_of_units_is_checked_row_by_row() {
+    let declaration = "format = 'json'\ntime.from = 't'\nlevel.from = 'v'";
+    read(declaration, r#"{"t":[1800000000,1800000001],"v":[1.3,4.25],"unit":["m","ft"]}"#)
+        .is(&["level=1.3"], &["in `ft`"]);
+}
