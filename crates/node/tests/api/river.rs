@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use tidewatch_node::Config;
-use tidewatch_proof::{Entry, LogTime, Pack, Payload, Reading, SensorId};
+use tidewatch_proof::{Entry, Gap, LogTime, Pack, Payload, Reading, SensorId};
 
 use crate::rig::{Rig, decode, until};
 
@@ -109,4 +109,31 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
     report(&rig, 1, 6, now + 1, "level=-7999");
     report(&rig, 1, 7, now + 2, "level=2.5");
     assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, 2.5])]);
+}
+
+#[test]
+fn a_drowned_gauge_stays_high_whatever_it_has_logged_since() {
+    let ((rig, _rules), then) = (with_rules(), now_s() - 86_400);
+    let gap = |sensor, number| {
+        rig.sign(sensor, &Payload::Gap(Gap { sensor: SensorId(sensor), from: number, to: number }))
+    };
+    for sensor in [1, 2] {
+        report(&rig, sensor, 1, then, "level=4.2");
+    }
+    let backfill = rig.sign(1, &Payload::Reading(reading(1, 3, then - 600, "level=1")));
+    seal(&rig, then, vec![gap(1, 2), backfill, gap(2, 2)]);
+    report(&rig, 1, 4, then + 1, "battery=12");
+    seal(&rig, then + 60, (1..17_000).map(|number| rig.reading(0, number, 0)).collect());
+    report(&rig, 0, 17_000, now_s(), "level=1");
+    until(|| states(&rig) == ["alert", "alert"]);
+    let (_, river) = decode::<Value>(rig.get("/page/river.json"));
+    assert_eq!(json!([&river["gauges"][1][3], &river["gauges"][2][3]]), json!([4.2, 4.2]));
+}
+
+#[test]
+fn the_list_of_newest_readings_looks_into_packs() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    let rows = [reading(1, 1, now, "level=5"), reading(1, 2, now - 900, "level=1")];
+    seal(&rig, now, vec![rig.sign(1, &Pack::of_first(&rows).unwrap())]);
+    assert_eq!(decode::<Value>(rig.get("/v1/sensors")).1["readings"][0]["reading"], json!(rows[0]));
 }

@@ -6,7 +6,6 @@
 //! peers and put back where it was.
 
 mod checkpoint;
-mod dates;
 mod floor;
 mod history;
 mod index;
@@ -16,9 +15,9 @@ mod loans;
 mod lookup;
 mod marks;
 mod mend;
+pub mod newest;
 mod piece;
 mod reader;
-mod recall;
 mod scan;
 mod states;
 mod tables;

@@ -8,7 +8,6 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, LogState, Seal, SensorId};
 use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::dates::Dates;
 use super::layout::{Node, PIECE_HEIGHT, entries_of};
 use super::piece::Piece;
 
@@ -44,7 +43,6 @@ pub(super) struct View {
 pub(super) struct Latest {
     pub(super) number: u64,
     pub(super) entry: Option<(u64, Entry)>,
-    pub(super) dates: Dates,
 }
 
 impl View {
@@ -118,15 +116,13 @@ impl View {
             let moved = self.sensors.iter_mut().zip(numbers).filter(|(latest, last)| latest.number != **last);
             moved.for_each(|(latest, &number)| *latest = Latest { number, ..Latest::default() });
         }
-        let last = self.hot.iter().chain([&self.tail]).rev().find_map(|piece| piece.entries().last());
-        let logged = last.and_then(Entry::mark).map(|mark| mark.time).unwrap_or_default();
         let pieces = (first_hot..).zip(self.hot.iter().chain([&self.tail]));
         for (at, piece) in pieces.skip_while(|(at, _)| *at < start / PIECE_ENTRIES) {
             for (index, entry) in entries_of(at).zip(piece.entries()).skip_while(|(index, _)| *index < start)
             {
                 if let Some(latest) = self.sensors.get_mut(entry.sensor().index()) {
                     latest.number = entry.number();
-                    latest.dates.take(latest.entry.replace((index, entry.clone())), entry, logged);
+                    latest.entry = Some((index, entry.clone()));
                 }
             }
         }

@@ -97,7 +97,6 @@ fn check_whole(store: &Store) {
         }
         assert!(own.len() >= 200 || paged == own, "sensor {sensor}");
     }
-    assert!(reader.latest_of_all().is_ok());
 }
 
 fn grow(store: &mut Store, entries: u64) -> io::Result<()> {

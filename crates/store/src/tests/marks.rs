@@ -1,6 +1,6 @@
 //! What marks prove, and a log that outgrows the sensors that its index was laid out for.
 
-use tidewatch_proof::{Entry, Gap, Head, LogTime, Mark, Payload, Reading, Seal, SensorId};
+use tidewatch_proof::{Entry, Gap, Head, LogTime, Mark, Payload, Seal, SensorId};
 use tidewatch_protocol::Log;
 
 use super::model::{HISTORY, SENSORS, append, create, open, publish, scrub_all};
@@ -86,33 +86,4 @@ fn a_time_proof_has_the_first_mark_that_dates_its_round_however_long_the_clocks_
         let first = (round..=10_000).find(|&later| dated(later) >= round);
         assert_eq!(proof.later.map(|later| later.entry.number()), first, "{round}");
     }
-}
-
-#[test]
-fn a_backfill_hides_no_newer_reading_after_a_restart() {
-    const NOW_S: u64 = 1_800_000_000;
-    let reading = |sensor, number, second: u64| {
-        let measurements = vec!["level=1".parse().unwrap()];
-        let reading = Reading { sensor: SensorId(sensor), number, time_ms: 1_000 * second, measurements };
-        Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
-    };
-    let mark = |round, second| Mark { round, time: LogTime::from_bits(second), ..Mark::default() }.to_entry();
-    // Gauge 0 backfills a day. Gauge 1's clock was ahead, and gauge 2's was set back two hours ago.
-    let then = NOW_S - 7_200;
-    let mut entries = vec![reading(2, 1, then), reading(2, 2, 100), mark(1, then)];
-    entries.extend([reading(0, 1, NOW_S), reading(1, 1, NOW_S + 9_000), mark(2, NOW_S)]);
-    entries.extend((2..1_400).map(|number| reading(0, number, NOW_S - 86_400 + 60 * number)));
-    entries.extend([reading(1, 2, NOW_S - 900), reading(2, 3, 7_300), mark(3, NOW_S + 5)]);
-    let disk = MemoryDisk::new();
-    let mut store = create(&disk).unwrap();
-    store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
-    let head = Head { round: 3, size: store.frontier().size(), root: store.frontier().root() };
-    store.publish(Seal { head, ..HISTORY.seal(0) }).unwrap();
-    store.begin_checkpoint().unwrap();
-
-    let reader = open(&disk).unwrap().0.reader();
-    let listed = || Vec::from_iter(reader.latest_of_all().unwrap().entries.iter().map(|it| it.1.number()));
-    // Each call takes at least one step of the search.
-    (0..30).for_each(|_| _ = listed());
-    assert_eq!(listed(), [1, 2, 3]);
 }

@@ -278,6 +278,11 @@ fn dropped_history_frees_the_disk_and_is_still_served() {
     assert_eq!(log.entries[again["index"].as_u64().expect("an index") as usize].number(), 301);
     assert_eq!(site.get(1, "/v1/sensors/7")["receipt"]["entry"], hex(entries_of(7).next_back()));
     assert_eq!(site.get(1, "/v1/sensors/7/readings?before=9")["readings"][0]["reading"]["number"], 8);
+    let newest = entries_of(7).next_back().and_then(|entry| entry.readings().last()).expect("a reading");
+    let listed = site.get(1, "/v1/sensors")["readings"].take();
+    assert!(listed.as_array().expect("a list").iter().any(|it| it["reading"] == json!(newest)), "{listed}");
+    let is_shown = || site.get(1, "/v1/gauges")["gauges"][7]["time_ms"] == newest.time_ms;
+    eventually(|| "the silent gauge's last reading".into(), || is_shown().then_some(()));
     site.submit(7, "level=1");
     assert!(site.run("audit node-0/data north --node 1", "").contains("sound from index"));
 

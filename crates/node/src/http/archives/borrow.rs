@@ -24,10 +24,7 @@ impl Archives {
     {
         let _turn = self.borrowers.acquire().await;
         for _ in 0..LOANS_MAX {
-            let lent = match want {
-                Want::Pieces { first, count } => self.borrow_pieces(first, count).await,
-                Want::Index(sensor, number) => self.borrow_index(sensor, number).await,
-            };
+            let lent = self.borrow(want).await;
             // If the floor has risen meanwhile, the loan was refused, and the next try asks for one that fits.
             match lent.map(|()| read()) {
                 None => break,
@@ -38,6 +35,19 @@ impl Archives {
             }
         }
         Ok(Err(ReadError::Archived(want)))
+    }
+
+    /// Makes one loan, and tells whether it could.
+    pub(in crate::http) async fn borrow_in_turn(&self, want: Want) -> bool {
+        let _turn = self.borrowers.acquire().await;
+        self.borrow(want).await.is_some()
+    }
+
+    async fn borrow(&self, want: Want) -> Option<()> {
+        match want {
+            Want::Pieces { first, count } => self.borrow_pieces(first, count).await,
+            Want::Index(sensor, number) => self.borrow_index(sensor, number).await,
+        }
     }
 
     async fn borrow_pieces(&self, first: u64, count: u64) -> Option<()> {

@@ -2,35 +2,46 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_client::api::{Gauge, Gauges, Reporting};
-use tidewatch_proof::{Kind, Roster, SensorId, SensorRecord};
-use tidewatch_store::Reader;
+use tidewatch_client::api::{Gauge, Gauges, Readings, Reporting};
+use tidewatch_proof::{Kind, Payload, Roster, SensorId, SensorRecord};
+use tidewatch_store::newest::{self, Newest};
 
-use crate::http::levels::Search;
+use crate::http::read::decoded;
 
 /// What a reading may be overdue by: once past its own time, and once past that of the next.
 const LATE_S: u64 = 10;
 const SILENT_S: u64 = 30;
 /// A date that is further ahead counts as silence: a wrong clock must not make a dead gauge look alive.
 const AHEAD_S_MAX: i64 = 60;
-/// The period of a gauge that has none in the roster, until the node has seen how often it reports.
+/// The period of a gauge that has none in the roster, until the log shows how often it reports.
 const USUAL_PERIOD_S: u32 = 900;
 
-pub(super) fn survey(search: &mut Search, log: &Reader, roster: &Roster, now_ms: u64) -> Gauges {
-    let levels = search.update(log, roster.sensors().len());
-    let describe = |(sensor, record): (SensorId, &SensorRecord)| {
-        let (overtaken, seen_s) = log.newest_and_interval(sensor);
-        let newest =
-            overtaken.or_else(|| log.latest_in_memory(sensor)).and_then(|entry| entry.readings().last());
-        let others = newest.iter().flat_map(|reading| &reading.measurements);
-        let others = others.filter(|it| it.kind != Kind::LEVEL && it.is_plausible());
-        let mut values = BTreeMap::from_iter(others.map(|it| (it.kind.to_string(), it.to_f64())));
-        let (time_ms, level) = levels[sensor.index()].unzip();
-        values.extend(level.flatten().map(|level| (Kind::LEVEL.to_string(), level)));
+/// Each gauge's last entry if that is a gap, or else its newest reading.
+pub(super) fn readings(newest: &Newest) -> Readings {
+    let listed = |gauge: &newest::Gauge| {
+        let reading = || gauge.reading().map(|(index, reading)| (*index, Payload::Reading(reading.clone())));
+        gauge.last_gap().map(|(index, gap)| (index, Payload::Gap(gap))).or_else(reading)
+    };
+    decoded(newest.size(), newest.gauges().iter().filter_map(listed), None).0
+}
 
+/// A gauge whose entries could not be read, or not yet, counts as silent.
+pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
+    let describe = |(sensor, record): (SensorId, &SensorRecord)| {
+        let found = newest.gauges().get(sensor.index());
+        let values = found.into_iter().flat_map(newest::Gauge::values);
+        let values = BTreeMap::from_iter(values.map(|it| (it.kind.to_string(), it.to_f64())));
+        let timed_by = found.and_then(|it| it.reading_of(Kind::LEVEL).or(it.reading()));
+        let time_ms = timed_by.map(|(_, reading)| reading.time_ms);
+
+        let seen_s = found.and_then(newest::Gauge::period_s);
         let period_s = record.period_s.map(u32::from).or(seen_s).unwrap_or(USUAL_PERIOD_S);
         let age_s = time_ms.map(|then| ((i128::from(now_ms) - i128::from(then)) / 1_000) as i64);
-        let state = if record.is_active() { judge(age_s, period_s.into()) } else { Reporting::Revoked };
+        let state = match found {
+            _ if !record.is_active() => Reporting::Revoked,
+            Some(it) if !it.is_settled() && it.reading_of(Kind::LEVEL).is_none() => Reporting::Silent,
+            _ => judge(age_s, period_s.into()),
+        };
         Gauge { sensor, name: record.name.clone(), state, period_s, time_ms, age_s, values }
     };
     Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }

@@ -7,6 +7,7 @@ mod hydrograph;
 mod metrics;
 mod overview;
 mod rules;
+mod seeker;
 mod surveyor;
 
 use std::sync::Arc;
@@ -15,18 +16,32 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tidewatch_client::api::{Gauges, GaugesQuery, Problem, path};
+use tidewatch_client::api::{Gauges, GaugesQuery, Problem, Readings, path};
 use tidewatch_proof::LogTime;
 use tidewatch_store::{ReadError, Reader};
 use tokio::time::timeout;
 
 pub(super) use self::hydrograph::hydrograph;
-use self::surveyor::Form;
 pub(super) use self::surveyor::Surveyor;
+use self::surveyor::{Form, View};
 use super::Api;
 use super::failure::{Failure, NoQuery};
 use super::metrics::OPEN_METRICS;
+use super::read::Otherwise;
 use super::recency::Recency;
+
+/// Every sensor's newest entry
+#[utoipa::path(get, path = path::LATEST, tag = "read", responses(
+    (status = 200, description = "For each sensor that has logged anything, its last entry if that is a gap, or else its newest reading. Backfilled rows do not replace a newer reading", body = Readings), Otherwise,
+))]
+pub(super) async fn latest(
+    State(api): State<Arc<Api>>,
+    _: NoQuery,
+    recency: Recency,
+) -> Result<Response, Failure> {
+    api.end(recency).await?;
+    api.survey(Form::Readings).await
+}
 
 /// How each gauge is reporting
 ///
@@ -43,7 +58,7 @@ pub(super) async fn list_gauges(
 ) -> Result<Response, Failure> {
     let Query(GaugesQuery { overdue }) = query?;
     api.end(recency).await?;
-    api.survey(Form::List { overdue }).await
+    api.survey(Form::Survey(View::List { overdue })).await
 }
 
 /// Metrics of each gauge and each rule
@@ -57,19 +72,23 @@ pub(super) async fn list_gauges(
 pub(super) async fn river_metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Response, Failure> {
     api.seal()?;
     let is_current = api.end(Recency::Current).await.is_ok();
-    api.survey(Form::Metrics { is_current }).await
+    api.survey(Form::Survey(View::Metrics { is_current })).await
 }
 
 pub(super) async fn overview(State(api): State<Arc<Api>>, recency: Recency) -> Result<Response, Failure> {
     api.end(recency).await?;
-    api.survey(Form::Overview).await
+    api.survey(Form::Survey(View::Overview)).await
 }
 
 impl Api {
     async fn survey(&self, form: Form) -> Result<Response, Failure> {
         let asking = timeout(self.disk_wait(), self.surveyor.ask(self.roster(), form));
-        let body = asking.await.map_err(|_| Failure::slow_disk())?.ok_or_else(Failure::busy)?;
-        let media_type = if matches!(form, Form::Metrics { .. }) { OPEN_METRICS } else { "application/json" };
+        let body = asking.await.map_err(|_| Failure::slow_disk())?.ok_or_else(Failure::busy)??;
+        let media_type = if matches!(form, Form::Survey(View::Metrics { .. })) {
+            OPEN_METRICS
+        } else {
+            "application/json"
+        };
         // The answer is copied, so that its memory is charged to the client.
         Ok(([(CONTENT_TYPE, media_type)], body.to_string()).into_response())
     }

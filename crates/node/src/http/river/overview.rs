@@ -33,7 +33,7 @@ struct Shown<'a> {
     high: Vec<SensorId>,
 }
 
-pub(super) fn of<'a>(survey: &Gauges, lookout: &'a Lookout) -> Overview<'a> {
+pub(super) fn of<'a>(survey: &Gauges, lookout: &'a Lookout, is_seeking: bool) -> Overview<'a> {
     let level = Kind::LEVEL.to_string();
     let row = |it: &Gauge| {
         (it.state, it.age_s, it.period_s, it.values.get(&level).copied(), lookout.warning_level(it.sensor))
@@ -44,7 +44,7 @@ pub(super) fn of<'a>(survey: &Gauges, lookout: &'a Lookout) -> Overview<'a> {
         rules: lookout.states(survey.time_ms, true).into_iter().map(shown).collect(),
         status: lookout.status,
         fault: lookout.fault.as_deref(),
-        is_reading_back: lookout.is_reading_back(),
+        is_reading_back: is_seeking || lookout.is_reading_back(),
     }
 }
 

@@ -4,12 +4,14 @@
 //! No flood may wait for that, so a run from near the log's end answers meanwhile. As for a follower that starts late,
 //! what a run has not read leaves a rule `unknown`, and never `clear`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use tidewatch_proof::{Kind, LogTime, Roster, SensorId};
-use tidewatch_rules::dating::{Dater, Stretch};
-use tidewatch_rules::{Answer, RuleState, Rules, Status, Take, Watch};
+use tidewatch_proof::{Kind, LogTime, Payload, Roster, SensorId};
+use tidewatch_rules::dating::Dater;
+use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watch};
+use tidewatch_store::newest::{Newest, Row};
 use tidewatch_store::{ReadError, Reader};
 
 /// How far from the log's end the first run begins.
@@ -32,6 +34,9 @@ pub(super) struct Lookout {
 }
 
 struct Run {
+    start: u64,
+    /// The rules, by their places, and the gauges of which each was given a reading from before the start.
+    seeded: BTreeSet<(usize, SensorId)>,
     dater: Dater,
     watches: Vec<Watch>,
     time: LogTime,
@@ -43,8 +48,9 @@ impl Lookout {
     }
 
     /// Takes in any change of the file or the roster, and the log's new entries.
-    pub(super) fn look(&mut self, log: &Reader, roster: &Roster) {
-        self.fault = self.load(log, roster).err().map(|why| format!("The rules cannot be run: {why}"));
+    pub(super) fn look(&mut self, log: &Reader, newest: &Newest, roster: &Roster) {
+        self.fault =
+            self.load(log, newest, roster).err().map(|why| format!("The rules cannot be run: {why}"));
         for run in self.current.iter_mut().chain(&mut self.deeper) {
             run.watches.iter_mut().for_each(|watch| watch.follow(roster));
         }
@@ -63,6 +69,12 @@ impl Lookout {
         }
         self.deeper.take_if(|run| run.dater.end() < log.floor());
         steps.contains(&Some(Ok(false)))
+    }
+
+    /// The level, and the other kinds that the rules are about.
+    pub(super) fn kinds(&self) -> Vec<Kind> {
+        let watched = self.current.iter().flat_map(|run| &run.watches).map(|watch| watch.rule().kind);
+        BTreeSet::from_iter(watched.chain([Kind::LEVEL])).into_iter().collect()
     }
 
     pub(super) fn is_reading_back(&self) -> bool {
@@ -91,42 +103,57 @@ impl Lookout {
     }
 
     /// After a bad edit the old rules go on.
-    fn load(&mut self, log: &Reader, roster: &Roster) -> Result<(), String> {
+    fn load(&mut self, log: &Reader, newest: &Newest, roster: &Roster) -> Result<(), String> {
         let Some(path) = &self.path else { return Ok(()) };
         let text = std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()))?;
-        if text == self.text && self.current.as_ref().is_some_and(|run| run.dater.end() >= log.floor()) {
+        let is_whole = |run: &Run| run.dater.end() >= log.floor() && !run.lacks_seed(newest);
+        if text == self.text && self.current.as_ref().is_some_and(is_whole) {
             return Ok(());
         }
         let rules =
             Rules::from_toml(&text, roster).map_err(|error| format!("{}: {error}", path.display()))?;
-        self.begin(log, &rules).map_err(|error| error.to_string())?;
+        self.begin(log, newest, &rules).map_err(|error| error.to_string())?;
         self.text = text;
         self.status = rules.status;
         Ok(())
     }
 
-    fn begin(&mut self, log: &Reader, rules: &Rules) -> Result<(), ReadError> {
+    fn begin(&mut self, log: &Reader, newest: &Newest, rules: &Rules) -> Result<(), ReadError> {
         let reach_ms = rules.rules.iter().map(|rule| rule.reach_ms().unsigned_abs()).max().unwrap_or(0);
-        let near = log.size().saturating_sub(NEAR_ENTRIES).max(log.floor());
+        let near = newest.size().saturating_sub(NEAR_ENTRIES).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
-        self.deeper = (far < near).then(|| Run::new(log, rules, far)).transpose()?;
-        self.current = Some(Run::new(log, rules, near)?);
+        self.deeper = (far < near).then(|| Run::new(newest, rules, far));
+        self.current = Some(Run::new(newest, rules, near));
         Ok(())
     }
 }
 
 impl Run {
-    /// It also takes the last entry of each gauge that fell silent before `start`, since a gauge that drowned is still high.
-    fn new(log: &Reader, rules: &Rules, start: u64) -> Result<Self, ReadError> {
+    /// Each rule first takes its gauges' newest readings of its kind that lie before `start`, since a gauge that drowned is
+    /// still high, whatever else it has logged since.
+    fn new(newest: &Newest, rules: &Rules, start: u64) -> Self {
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), start)));
-        let mut last = log.latest_of_all()?.entries;
-        last.retain(|(index, _)| *index < start);
-        last.sort_unstable_by_key(|(index, _)| *index);
-        for (from, entry) in last {
-            let stretch = Stretch { from, entries: vec![entry], time: LogTime::NONE, dated: (0, None) };
-            watches.iter_mut().for_each(|watch| drop(stretch.run(watch, 0)));
+        let mut seeded = BTreeSet::new();
+        for (place, (watch, rule)) in watches.iter_mut().zip(&rules.rules).enumerate() {
+            let mut seeds = Vec::from_iter(seeds(newest, rule, start));
+            seeds.sort_unstable_by_key(|(index, _)| *index);
+            for (index, reading) in seeds {
+                seeded.insert((place, reading.sensor));
+                watch.take(Record {
+                    index: *index,
+                    logged: LogTime::NONE,
+                    payload: &Payload::Reading(reading.clone()),
+                });
+            }
         }
-        Ok(Self { dater: Dater::new(start), watches, time: LogTime::NONE })
+        Self { start, seeded, dater: Dater::new(start), watches, time: LogTime::NONE }
+    }
+
+    /// Whether the search has since found such a reading.
+    fn lacks_seed(&self, newest: &Newest) -> bool {
+        self.watches.iter().enumerate().any(|(place, watch)| {
+            seeds(newest, watch.rule(), self.start).any(|(_, it)| !self.seeded.contains(&(place, it.sensor)))
+        })
     }
 
     /// Reads for a moment, and tells whether it has reached the log's end.
@@ -142,4 +169,9 @@ impl Run {
         }
         Ok(self.dater.end() >= size)
     }
+}
+
+fn seeds<'a>(newest: &'a Newest, rule: &Rule, start: u64) -> impl Iterator<Item = &'a Row> {
+    let found = newest.gauges().iter().filter_map(|gauge| gauge.reading_of(rule.kind));
+    found.filter(move |(index, reading)| *index < start && rule.watches(reading.sensor))
 }

@@ -1,0 +1,187 @@
+//! What has been read of one gauge: all its entries from some number on.
+
+use std::sync::Arc;
+
+use tidewatch_proof::{Entry, Gap, Kind, Measurement, Reading};
+
+use super::timing::Timing;
+use super::track::{Moment, Standing, Track};
+
+/// So many readings, up to the newest, show a gauge's period and which kinds it measures at present.
+const RECENT_READINGS: usize = 32;
+/// The steps between readings from which a period is learned.
+const STEPS: usize = 8;
+
+/// A reading, and the index of its entry.
+pub type Row = (u64, Reading);
+
+/// The newest of what one gauge has logged. Whatever the search has yet to make sure of is `None`.
+#[derive(Debug, Clone)]
+pub struct Gauge {
+    /// The key number and the index of the earliest entry that has been read, or else just past its last.
+    pub(super) read_from: (u64, u64),
+    last_number: u64,
+    /// No earlier reading counts as measured after this.
+    unread_until: Moment,
+    last_gap: Option<(u64, Gap)>,
+    readings: Option<Track<Paced>>,
+    kinds: Vec<(Kind, Track<Arc<Row>>)>,
+}
+
+/// A reading, with its own date and those of the readings before it, last first.
+#[derive(Debug, Clone)]
+struct Paced {
+    row: Arc<Row>,
+    dates: Vec<u64>,
+}
+
+impl Gauge {
+    /// Its newest reading, whatever that holds.
+    pub fn reading(&self) -> Option<&Row> {
+        Some(&self.readings.as_ref()?.newest()?.row)
+    }
+
+    /// Its last entry and the index of that, if it is a gap.
+    pub fn last_gap(&self) -> Option<(u64, Gap)> {
+        self.last_gap
+    }
+
+    /// Its newest reading with a plausible value of this kind, however long ago that was.
+    pub fn reading_of(&self, kind: Kind) -> Option<&Row> {
+        self.track(kind)?.newest().map(|row| &**row)
+    }
+
+    /// Its newest plausible level, and the same of each other kind that it has measured lately.
+    pub fn values(&self) -> impl Iterator<Item = Measurement> {
+        self.shown_kinds().filter_map(|kind| {
+            let (_, reading) = self.reading_of(kind)?;
+            reading.measurements.iter().find(|it| it.kind == kind && it.is_plausible()).copied()
+        })
+    }
+
+    /// The usual seconds between its readings: the second longest of its last steps, since the longest may be an outage.
+    pub fn period_s(&self) -> Option<u32> {
+        let dates = self.readings.as_ref()?.newest()?.dates.iter().rev();
+        let mut rising = Vec::from_iter(dates.copied());
+        rising.dedup_by(|date, highest| date <= highest);
+        let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
+        steps.sort_unstable();
+        steps.iter().nth_back(1).map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Whether the search has made sure of its newest reading, its period and the values that it has met.
+    pub fn is_settled(&self) -> bool {
+        self.has_recent_readings() && self.shown_kinds().all(|kind| self.reading_of(kind).is_some())
+    }
+
+    fn has_recent_readings(&self) -> bool {
+        let newest = self.readings.as_ref().and_then(Track::newest);
+        self.is_all_read() || newest.is_some_and(|newest| newest.dates.len() == RECENT_READINGS)
+    }
+
+    /// One of which nothing has been read, in a log of this size.
+    pub(super) fn unread(last_number: u64, size: u64) -> Self {
+        Self {
+            read_from: (last_number + 1, size),
+            last_number,
+            unread_until: if last_number == 0 { Moment::NONE } else { Moment::ANY },
+            last_gap: None,
+            readings: None,
+            kinds: Vec::new(),
+        }
+    }
+
+    pub(super) fn is_all_read(&self) -> bool {
+        self.unread_until == Moment::NONE
+    }
+
+    /// Takes the entry after its last.
+    pub(super) fn take_later(&mut self, index: u64, entry: &Entry, timing: Timing) {
+        (self.last_number, self.last_gap) = (entry.number(), entry.gap().map(|gap| (index, gap)));
+        for reading in entry.readings() {
+            let last = self.readings.as_mut().and_then(|track| track.rows_mut().next_back());
+            let earlier = last.iter().flat_map(|last| &last.dates).copied();
+            let dates = [reading.time_ms].into_iter().chain(earlier).take(RECENT_READINGS).collect();
+            let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
+            self.take_values(standing, &row, Track::take_later);
+            self.take_reading(standing, Paced { row, dates }, Track::take_later);
+        }
+    }
+
+    /// Takes the entry before the earliest that it has read.
+    pub(super) fn take_earlier(&mut self, index: u64, entry: &Entry, timing: Timing) {
+        if entry.number() == self.last_number {
+            self.last_gap = entry.gap().map(|gap| (index, gap));
+        }
+        for reading in Vec::from_iter(entry.readings()).into_iter().rev() {
+            let later = self.readings.iter_mut().flat_map(Track::rows_mut);
+            later.filter(|it| it.dates.len() < RECENT_READINGS).for_each(|it| it.dates.push(reading.time_ms));
+            let dates = vec![reading.time_ms];
+            let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
+            self.take_values(standing, &row, Track::take_earlier);
+            self.take_reading(standing, Paced { row, dates }, Track::take_earlier);
+        }
+        self.read_from = (entry.key_number(), index);
+        self.bound_unread(if entry.key_number() == 1 { Moment::NONE } else { timing.believed_until() });
+    }
+
+    /// Notes that no reading which it has yet to take counts as measured after this.
+    pub(super) fn bound_unread(&mut self, until: Moment) {
+        self.unread_until = self.unread_until.min(until);
+        self.readings.iter_mut().for_each(|track| track.bound_unread(until));
+        self.kinds.iter_mut().for_each(|(_, track)| track.bound_unread(until));
+    }
+
+    /// Has the search read again whatever rests on doubting a date up to this one.
+    pub(super) fn reconsider(&mut self, date_ms: u64, size: u64) {
+        let kinds = self.kinds.extract_if(.., |(_, track)| track.doubts(date_ms)).count();
+        if kinds > 0 || self.readings.as_ref().is_some_and(|track| track.doubts(date_ms)) {
+            *self = Self { kinds: std::mem::take(&mut self.kinds), ..Self::unread(self.last_number, size) };
+        }
+    }
+
+    fn take_reading(
+        &mut self,
+        standing: Standing,
+        paced: Paced,
+        take: fn(&mut Track<Paced>, Standing, Paced),
+    ) {
+        match &mut self.readings {
+            Some(track) => take(track, standing, paced),
+            None => self.readings = Some(Track::new(standing, paced, self.unread_until)),
+        }
+    }
+
+    fn take_values(
+        &mut self,
+        standing: Standing,
+        row: &Arc<Row>,
+        take: fn(&mut Track<Arc<Row>>, Standing, Arc<Row>),
+    ) {
+        let mut kinds =
+            Vec::from_iter(row.1.measurements.iter().filter(|it| it.is_plausible()).map(|it| it.kind));
+        kinds.sort_unstable();
+        kinds.dedup();
+        for kind in kinds {
+            if let Some((_, track)) = self.kinds.iter_mut().find(|(own, _)| *own == kind) {
+                take(track, standing, row.clone());
+            } else {
+                self.kinds.reserve_exact(1);
+                self.kinds.push((kind, Track::new(standing, row.clone(), self.unread_until)));
+            }
+        }
+    }
+
+    fn track(&self, kind: Kind) -> Option<&Track<Arc<Row>>> {
+        self.kinds.iter().find(|(own, _)| *own == kind).map(|(_, track)| track)
+    }
+
+    /// Only a level is shown with its age, so an old value of any other kind would pass for a new one.
+    fn shown_kinds(&self) -> impl Iterator<Item = Kind> {
+        let is_recent =
+            |last| self.reading().is_some_and(|(_, it)| it.number < last + RECENT_READINGS as u64);
+        let shown =
+            self.kinds.iter().filter(move |(kind, it)| *kind == Kind::LEVEL || is_recent(it.last_number()));
+        shown.map(|(kind, _)| *kind)
+    }
+}

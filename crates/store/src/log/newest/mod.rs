@@ -1,0 +1,197 @@
+//! Each gauge's newest reading, and its newest value of each kind. Every display takes them from here.
+//!
+//! They are a function of the log, and do not depend on how rows are packed or on what the node has seen:
+//!
+//! - A *series* is all of a gauge's readings, or those that have a plausible value of one kind. Gaps are in none.
+//! - A reading counts as measured at its date. If that is over two minutes after it was logged, the clock is wrong, and it
+//!   counts as measured when it was logged.
+//! - A reading *lapses* once those that follow it in the series span an hour of log time, or one lies in a later era. That
+//!   is how a clock that was set back differs from a backfill.
+//! - The newest is the one that was measured last among those that have not lapsed. Of equals it is the last logged.
+//!
+//! [`Newest`] reads back through each gauge's entries until no earlier one can matter, and from then on follows the log. It
+//! stores nothing, and costs the log's writer nothing.
+
+mod gauge;
+mod timing;
+mod track;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Kind, LogTime, Round, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+pub use self::gauge::{Gauge, Row};
+use self::timing::{AHEAD_MS_MAX, End, LAG_S_MAX, Part};
+use self::track::Moment;
+use super::Reader;
+use super::layout::entries_of;
+use super::lookup::Lookup;
+use crate::error::ReadError;
+
+/// How many of a gauge's numbers below the floor are searched for a kind that it may never have measured.
+const BORROWED_NUMBERS_MAX: u64 = 512;
+
+/// The newest of what every gauge has logged, as far as the search has come.
+#[derive(Debug)]
+pub struct Newest {
+    log: Reader,
+    end: End,
+    /// The log times of the rounds that were read before any mark dated them, each with the last such round.
+    undated: BTreeMap<LogTime, Round>,
+    gauges: Vec<Gauge>,
+}
+
+/// What a search is to make sure of, for each gauge.
+#[derive(Debug, Clone, Copy)]
+pub enum Sought<'a> {
+    /// Its newest reading, unless its last entry is a gap.
+    ReadingOrGap,
+    /// All that [`Gauge::is_settled`] asks for.
+    Values,
+    /// Its newest reading of each of these kinds. For a gauge that has never measured one, all its entries are read.
+    Kinds(&'a [Kind]),
+}
+
+impl Newest {
+    /// For the log as it is now, of which nothing has been read.
+    pub fn new(log: &Reader) -> Self {
+        let view = log.shared.view.lock();
+        let gauges = view.sensors.iter().map(|it| Gauge::unread(it.number, view.sealed_size())).collect();
+        Self { log: log.clone(), end: end_of(&view), undated: BTreeMap::new(), gauges }
+    }
+
+    /// The size of the log that it tells of.
+    pub fn size(&self) -> u64 {
+        self.end.size
+    }
+
+    /// The gauges by id, up to the highest that has an entry.
+    pub fn gauges(&self) -> &[Gauge] {
+        &self.gauges
+    }
+
+    /// Takes in what has been sealed since. If that cannot be read, or log time has leapt, it begins anew.
+    pub fn follow(&mut self) {
+        let end = end_of(&self.log.shared.view.lock());
+        let before = std::mem::replace(&mut self.end, end);
+        let (then, now) = (before.time(), self.end.time());
+        let earliest = self.undated.first_key_value().map_or(then, |(&logged, _)| logged);
+        let has_leapt = now != then && earliest.to_bits() + LAG_S_MAX < now.to_bits();
+        if has_leapt || self.read_on(before.size).is_none() {
+            *self = Self::new(&self.log);
+            return;
+        }
+        let dated = self.end.newest_mark.as_ref().map_or(0, |(_, mark)| mark.dated);
+        if before.newest_mark.is_some_and(|(_, mark)| mark.dated != dated) {
+            self.undated.retain(|_, round| *round > dated);
+            let possible_ms = now.unix_ms().unwrap_or(0) + AHEAD_MS_MAX;
+            self.gauges.iter_mut().for_each(|gauge| gauge.reconsider(possible_ms, self.end.size));
+        }
+    }
+
+    /// Reads back, a piece at a time, for as long as it `may_go_on`. Returns whether it has found all that is sought.
+    ///
+    /// A gauge whose entries cannot be read holds up no other. The error is given once only such gauges are left.
+    pub fn search(&mut self, sought: Sought, mut may_go_on: impl FnMut() -> bool) -> Result<bool, ReadError> {
+        let (log, mut failure) = (self.log.clone(), None);
+        let mut open = Vec::from_iter((0..self.gauges.len() as u32).map(SensorId));
+        loop {
+            open.retain(|&sensor| self.lacks(sensor, sought));
+            if open.is_empty() {
+                return failure.map_or(Ok(true), Err);
+            }
+            // Gauges that report together have their entries in the same pieces, so most need no turn of their own.
+            let mut turns = Vec::from_iter(open.drain(..).map(|it| (it, self.gauges[it.index()].read_from)));
+            turns.sort_unstable_by_key(|&(_, (_, index))| Reverse(index));
+            for (sensor, read_from) in turns {
+                if self.gauges[sensor.index()].read_from == read_from {
+                    if !may_go_on() {
+                        return Ok(false);
+                    }
+                    let mut lookup = log.lookup();
+                    if self.step_back(&mut lookup, sensor).is_none() {
+                        failure.get_or_insert(lookup.failure());
+                        continue;
+                    }
+                }
+                open.push(sensor);
+            }
+        }
+    }
+
+    fn lacks(&self, sensor: SensorId, sought: Sought) -> bool {
+        let gauge = &self.gauges[sensor.index()];
+        let is_in_reach =
+            || gauge.read_from.0 + BORROWED_NUMBERS_MAX > self.log.shared.volumes.floor().number(sensor);
+        !gauge.is_all_read()
+            && match sought {
+                Sought::ReadingOrGap => gauge.last_gap().is_none() && gauge.reading().is_none(),
+                Sought::Values => !gauge.is_settled(),
+                Sought::Kinds(kinds) => {
+                    kinds.iter().any(|&it| gauge.reading_of(it).is_none()) && is_in_reach()
+                }
+            }
+    }
+
+    fn parts(&mut self, lookup: &mut Lookup, piece: u64, from: u64) -> Option<Vec<Part>> {
+        let parts = self.end.parts(lookup, piece, from)?;
+        for Part { timing, .. } in parts.iter().filter(|part| part.timing.dated.is_none()) {
+            let last = self.undated.entry(timing.logged).or_default();
+            *last = timing.round.max(*last);
+        }
+        Some(parts)
+    }
+
+    fn read_on(&mut self, from: u64) -> Option<()> {
+        let log = self.log.clone();
+        let mut lookup = log.lookup();
+        let pieces = if from < self.end.size {
+            from / PIECE_ENTRIES..self.end.size.div_ceil(PIECE_ENTRIES)
+        } else {
+            0..0
+        };
+        for piece in pieces {
+            for Part { entries, timing } in self.parts(&mut lookup, piece, from)? {
+                for (index, entry) in entries {
+                    let id = entry.sensor().index();
+                    self.gauges.resize_with(self.gauges.len().max(id + 1), || Gauge::unread(0, 0));
+                    self.gauges[id].take_later(index, &entry, timing);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Reads the piece that has a gauge's last unread entry, for every gauge whose last unread entry is there.
+    fn step_back(&mut self, lookup: &mut Lookup, sensor: SensorId) -> Option<()> {
+        let (number, below) = self.gauges[sensor.index()].read_from;
+        let at_hand = self.log.shared.view.lock().find(sensor, number - 1).filter(|&index| index < below);
+        let previous = match at_hand {
+            None => lookup.back_from(sensor, number - 1, |_| true)?.pop().map(|(index, _)| index),
+            found => found,
+        };
+        let Some(previous) = previous else {
+            self.gauges[sensor.index()].bound_unread(Moment::NONE);
+            return Some(());
+        };
+        let piece = previous / PIECE_ENTRIES;
+        for Part { entries, timing } in self.parts(lookup, piece, 0)?.into_iter().rev() {
+            for (index, entry) in entries.into_iter().rev() {
+                let gauge = self.gauges.get_mut(entry.sensor().index())?;
+                let (number, below) = gauge.read_from;
+                let is_next =
+                    index == previous || entry.number() + 1 == number || below <= entries_of(piece).end;
+                if index < below && is_next {
+                    gauge.take_earlier(index, &entry, timing);
+                }
+            }
+        }
+        (self.gauges[sensor.index()].read_from.1 < below).then_some(())
+    }
+}
+
+fn end_of(view: &super::view::View) -> End {
+    End { size: view.sealed_size(), first_mark: view.first_mark, newest_mark: view.state.mark.clone() }
+}

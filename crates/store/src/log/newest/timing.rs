@@ -1,0 +1,119 @@
+//! When entries were logged, and so which of their dates can be true.
+
+use tidewatch_proof::{Entry, LogTime, Mark, Reading, Round};
+
+use super::track::{Moment, Rank, Stamp, Standing};
+use crate::log::layout::entries_of;
+use crate::log::lookup::Lookup;
+
+/// A reading that is dated further after it was logged is from a wrong clock.
+pub(super) const AHEAD_MS_MAX: u64 = 120_000;
+/// A round whose log time lags by more than this followed an outage, and counts as logged so long before it was dated.
+pub(super) const LAG_S_MAX: u64 = 300;
+
+/// The sealed log at one moment.
+#[derive(Debug, Clone, Default)]
+pub(super) struct End {
+    pub(super) size: u64,
+    pub(super) first_mark: Option<u64>,
+    pub(super) newest_mark: Option<(u64, Mark)>,
+}
+
+/// When one round was logged.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Timing {
+    pub(super) round: Round,
+    pub(super) logged: LogTime,
+    /// The first time that is known to follow it. After an outage, log time lags for some rounds, and only this shows
+    /// that their dates were right.
+    pub(super) dated: Option<LogTime>,
+    /// Its log time, with any long lag made up for.
+    roughly: LogTime,
+}
+
+impl Timing {
+    /// A reading counts as measured at its date, or just before it was logged if its date cannot be true.
+    pub(super) fn judge(self, reading: &Reading) -> Standing {
+        let latest_ms = self.logged.unix_ms().max(self.dated.and_then(LogTime::unix_ms));
+        let is_ahead = latest_ms.is_some_and(|latest_ms| reading.time_ms > latest_ms + AHEAD_MS_MAX);
+        let measured_ms =
+            if is_ahead { self.logged.unix_ms().map_or(0, |ms| ms - 1) } else { reading.time_ms };
+        Standing {
+            number: reading.number,
+            rank: Rank {
+                measured: Moment { era: self.logged.era(), ms: measured_ms },
+                date_ms: reading.time_ms,
+            },
+            stamp: Stamp::new(self.roughly, self.logged != LogTime::NONE, reading.number),
+            is_doubted: is_ahead && self.dated.is_none(),
+        }
+    }
+
+    /// No reading of this round or an earlier one will ever count as measured after this.
+    pub(super) fn believed_until(self) -> Moment {
+        let dated = self.dated.filter(|dated| dated.era() == self.logged.era());
+        let ms = dated.and_then(LogTime::unix_ms).map_or(u64::MAX, |dated_ms| dated_ms + AHEAD_MS_MAX);
+        Moment { era: self.logged.era(), ms }
+    }
+}
+
+/// Those of a round's entries that lie in one piece.
+pub(super) struct Part {
+    pub(super) entries: Vec<(u64, Entry)>,
+    pub(super) timing: Timing,
+}
+
+impl End {
+    pub(super) fn time(&self) -> LogTime {
+        self.newest_mark.as_ref().map_or(LogTime::NONE, |(_, mark)| mark.time)
+    }
+
+    /// The sensors' sealed entries in a piece from an index on, round by round.
+    pub(super) fn parts(&self, lookup: &mut Lookup, piece: u64, from: u64) -> Option<Vec<Part>> {
+        let (mut rounds, mut entries) = (Vec::new(), Vec::new());
+        let all = entries_of(piece).zip(lookup.entries_or_loan(piece)?);
+        for (index, entry) in all.filter(|(index, _)| (from..self.size).contains(index)) {
+            match entry.mark() {
+                Some(mark) if !entries.is_empty() => rounds.push((std::mem::take(&mut entries), Some(mark))),
+                None if entry.is_of_sensor() => entries.push((index, entry)),
+                _ => {}
+            }
+        }
+        rounds.extend((!entries.is_empty()).then_some((entries, None)));
+        // One mark dates many rounds, so it is seldom looked for again.
+        let mut dating = None;
+        let part = |(entries, mark): (Vec<(u64, Entry)>, _)| {
+            Some(Part { timing: self.timing(lookup, entries.last()?.0, mark, &mut dating)?, entries })
+        };
+        rounds.into_iter().map(part).collect()
+    }
+
+    /// That of the entry at an index. `next` is the mark after it, if known, and `dating` dated an earlier entry.
+    fn timing(
+        &self,
+        lookup: &mut Lookup,
+        index: u64,
+        next: Option<Mark>,
+        dating: &mut Option<Mark>,
+    ) -> Option<Timing> {
+        let marks = self.first_mark.zip(self.newest_mark.as_ref()).filter(|(_, (last, _))| index < *last);
+        let Some((first, (last, newest))) = marks else {
+            return Some(Timing { round: 0, logged: self.time(), dated: None, roughly: self.time() });
+        };
+        let own = match next {
+            _ if index < first => Mark::default(),
+            Some(mark) => mark,
+            None => lookup.first_mark(index + 1..last + 1)?.1,
+        };
+        let dates =
+            |it: &Mark| it.time != LogTime::NONE && (own.time == LogTime::NONE || it.dated >= own.round);
+        if !dates(newest) {
+            *dating = None;
+        } else if !dating.as_ref().is_some_and(dates) {
+            *dating = lookup.first_mark_that(index.max(first)..last + 1, dates)?.map(|(_, mark)| mark);
+        }
+        let dated = dating.as_ref().map(|mark| mark.time);
+        let soonest = LogTime::from_bits(dated.unwrap_or(newest.time).to_bits().saturating_sub(LAG_S_MAX));
+        Some(Timing { round: own.round, logged: own.time, dated, roughly: own.time.max(soonest) })
+    }
+}

@@ -1,0 +1,154 @@
+//! The newest of one series of rows, which may be taken from both ends.
+
+use tidewatch_proof::LogTime;
+
+/// Rows lapse in batches, so that a series keeps a dozen at most, whatever its dates do.
+const SLOT_S: u64 = 300;
+/// An hour. If dates stay behind the newest for so long, the gauge's clock has been set back.
+const SLOTS: u64 = 12;
+/// Where the log has no time, numbers stand in for it: about an hour's, at a reading every two seconds.
+const BLOCK_NUMBERS: u64 = 512;
+const BLOCKS: u64 = 4;
+
+/// A time in one era of the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Moment {
+    pub(super) era: u16,
+    pub(super) ms: u64,
+}
+
+impl Moment {
+    /// The bound on rows of which there are none, and on those of which nothing is known.
+    pub(super) const NONE: Self = Self { era: 0, ms: 0 };
+    pub(super) const ANY: Self = Self { era: u16::MAX, ms: u64::MAX };
+}
+
+/// The higher, the newer the row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// When it counts as measured.
+    pub(super) measured: Moment,
+    pub(super) date_ms: u64,
+}
+
+/// Roughly when a row was logged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Stamp {
+    slot: u64,
+    block: u64,
+    is_timed: bool,
+}
+
+impl Stamp {
+    /// A row from before the log had a time is not `is_timed`, and has about the log's first.
+    pub(super) fn new(time: LogTime, is_timed: bool, number: u64) -> Self {
+        Self { slot: time.to_bits() / SLOT_S, block: number / BLOCK_NUMBERS, is_timed }
+    }
+
+    fn is_long_before(self, later: Self) -> bool {
+        self.slot + SLOTS <= later.slot || !self.is_timed && self.block + BLOCKS <= later.block
+    }
+}
+
+/// What decides between a row and the others.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Standing {
+    pub(super) number: u64,
+    pub(super) rank: Rank,
+    pub(super) stamp: Stamp,
+    /// Whether its date is not believed, but a later mark may bear it out.
+    pub(super) is_doubted: bool,
+}
+
+#[derive(Debug, Clone)]
+struct Contender<T> {
+    rank: Rank,
+    /// When the series' next row was logged.
+    followed: Option<Stamp>,
+    row: T,
+}
+
+/// An unbroken stretch of a series, up to its last row.
+#[derive(Debug, Clone)]
+pub(super) struct Track<T> {
+    /// The newest row, and those that would take its place in turn as it lapsed. The last row ends the list.
+    contenders: Vec<Contender<T>>,
+    /// The number and the stamp of the first row that was taken, and of the last.
+    first: (u64, Stamp),
+    last: (u64, Stamp),
+    /// No row before the first counts as measured after this.
+    unread_until: Moment,
+    /// The earliest date that is doubted.
+    doubted_ms: Option<u64>,
+}
+
+impl<T> Track<T> {
+    pub(super) fn new(standing: Standing, row: T, unread_until: Moment) -> Self {
+        let (Standing { rank, .. }, end) = (standing, (standing.number, standing.stamp));
+        Self {
+            contenders: vec![Contender { rank, followed: None, row }],
+            first: end,
+            last: end,
+            unread_until,
+            doubted_ms: standing.is_doubted.then_some(rank.date_ms),
+        }
+    }
+
+    /// Takes the row after the last.
+    pub(super) fn take_later(&mut self, standing: Standing, row: T) {
+        let Standing { number, rank, stamp, .. } = standing;
+        self.note_doubt(standing);
+        self.last = (number, stamp);
+        self.contenders
+            .retain_mut(|it| !it.followed.get_or_insert(stamp).is_long_before(stamp) && it.rank > rank);
+        self.contenders.dedup_by_key(|it| it.followed);
+        self.contenders.push(Contender { rank, followed: None, row });
+    }
+
+    /// Takes the row before the first. One that it has had changes nothing.
+    pub(super) fn take_earlier(&mut self, standing: Standing, row: T) {
+        if standing.number >= self.first.0 || self.have_earlier_lapsed() {
+            return;
+        }
+        self.note_doubt(standing);
+        let (_, followed) = std::mem::replace(&mut self.first, (standing.number, standing.stamp));
+        if standing.rank > self.contenders[0].rank {
+            self.contenders.insert(0, Contender { rank: standing.rank, followed: Some(followed), row });
+            self.contenders.dedup_by_key(|it| it.followed);
+        }
+    }
+
+    /// Notes that no row which it has yet to take counts as measured after this.
+    pub(super) fn bound_unread(&mut self, until: Moment) {
+        self.unread_until = self.unread_until.min(until);
+    }
+
+    /// The newest row, once no earlier one can be newer.
+    pub(super) fn newest(&self) -> Option<&T> {
+        let best = &self.contenders[0];
+        let is_sure = self.unread_until == Moment::NONE || self.unread_until < best.rank.measured;
+        (is_sure || self.have_earlier_lapsed()).then_some(&best.row)
+    }
+
+    pub(super) fn last_number(&self) -> u64 {
+        self.last.0
+    }
+
+    /// The rows that are or may become the newest, in the log's order.
+    pub(super) fn rows_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut T> {
+        self.contenders.iter_mut().map(|it| &mut it.row)
+    }
+
+    /// Whether it has doubted a date up to this one.
+    pub(super) fn doubts(&self, date_ms: u64) -> bool {
+        self.doubted_ms.is_some_and(|doubted_ms| doubted_ms <= date_ms)
+    }
+
+    fn have_earlier_lapsed(&self) -> bool {
+        self.first.1.is_long_before(self.last.1)
+    }
+
+    fn note_doubt(&mut self, Standing { rank, is_doubted, .. }: Standing) {
+        self.doubted_ms = self.doubted_ms.into_iter().chain(is_doubted.then_some(rank.date_ms)).min();
+    }
+}

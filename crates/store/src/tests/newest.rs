@@ -1,0 +1,344 @@
+//! The newest readings against their definition, worked out plainly from the whole log.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{
+    Entry, Gap, Head, Kind, LogState, LogTime, Mark, Measurement, Pack, Payload, Reading, Seal, SensorId,
+    Snapshot,
+};
+use tidewatch_protocol::{Log, PIECE_ENTRIES};
+
+use super::model::{HISTORY, OWNER, create, open};
+use crate::newest::{Newest, Sought};
+use crate::{MemoryDisk, ReadError, Reader, Store, Want};
+
+const NOW_S: u64 = 1_800_000_000;
+const GAUGES: u32 = 12;
+const KINDS: [Kind; 3] = [Kind::LEVEL, Kind::RAIN, Kind::BATTERY];
+
+/// What a round brings, and its mark.
+type Round = (Vec<Payload>, Mark);
+/// For each gauge, the number of its newest reading and of its newest of each kind.
+type Numbers = BTreeMap<(SensorId, Option<Kind>), u64>;
+/// With those, each gauge's values and its period.
+type Shown = (Numbers, Vec<(Vec<String>, Option<u32>)>);
+
+/// A node's store, beside all that it was given.
+struct Node {
+    disk: MemoryDisk,
+    store: Store,
+    log: Vec<Entry>,
+    state: LogState,
+}
+
+impl Node {
+    fn new() -> Self {
+        let disk = MemoryDisk::new();
+        Self { store: create(&disk).unwrap(), disk, log: Vec::new(), state: LogState::default() }
+    }
+
+    /// A mark of round 0 is left out, as by a release that had none.
+    fn log(&mut self, (payloads, mark): &Round, packs: bool) {
+        let mut entries = Vec::new();
+        let together = |a: &Payload, b: &Payload| {
+            packs && matches!((a, b), (Payload::Reading(a), Payload::Reading(b)) if a.sensor == b.sensor)
+        };
+        for mut run in payloads.chunk_by(together) {
+            while let Some(first) = run.first() {
+                let pack = Pack::of_first(&Vec::from_iter(run.iter().filter_map(reading_in).cloned()));
+                let entry =
+                    pack.map_or_else(|| Entry::new(first, [0; 64]), |it| Entry::new(&it, [0; 64])).unwrap();
+                run = &run[entry.payloads().count()..];
+                entries.push(entry);
+            }
+        }
+        match mark.round {
+            0 => self.state.extend(self.log.len() as u64, &entries),
+            _ => self.state.end_round(self.log.len() as u64, &mut entries, mark.clone(), &OWNER.network),
+        }
+        self.append(&entries);
+    }
+
+    fn append(&mut self, entries: &[Entry]) {
+        self.store.append(entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
+        self.log.extend_from_slice(entries);
+        let tree = self.store.frontier();
+        let head = Head { round: tree.size() + 1, size: tree.size(), root: tree.root() };
+        self.store.publish(Seal { head, ..HISTORY.seal(0) }).unwrap();
+    }
+
+    fn restart(mut self) -> Self {
+        self.store.begin_checkpoint().unwrap();
+        Self { store: open(&self.disk).unwrap().0, ..self }
+    }
+
+    /// A blank node that has caught up with this one, after skipping so many pieces.
+    fn copy(&self, skipped: u64) -> Self {
+        let (mut copy, (early, late)) = (Self::new(), self.log.split_at((skipped * PIECE_ENTRIES) as usize));
+        if let Some(mark) = early.iter().rposition(Entry::is_mark) {
+            let tree = |size| Frontier::at(size as u64, |range| Some(self.root(range))).unwrap();
+            let snapshot = Snapshot {
+                before: tree(mark),
+                entries: early[mark..].to_vec(),
+                sensors: LogState::default().after(0, early).sensors.to_vec(),
+                first_mark: early.iter().position(Entry::is_mark).map(|index| index as u64),
+            };
+            copy.store.adopt(&tree(early.len()), &snapshot).unwrap();
+            copy.log = early.to_vec();
+        }
+        copy.append(late);
+        copy
+    }
+
+    fn root(&self, range: std::ops::Range<u64>) -> [u8; 32] {
+        merkle::root(&Vec::from_iter(range.map(|index| self.log[index as usize].leaf())))
+    }
+
+    fn lend(&self, reader: &Reader, piece: u64) {
+        let (start, peak) =
+            (piece * PIECE_ENTRIES, reader.floor_tree().peak_around(piece * PIECE_ENTRIES).unwrap());
+        let (at, subtree) = (start - peak.start, |it: std::ops::Range<u64>| {
+            Some(self.root(peak.start + it.start..peak.start + it.end))
+        });
+        let path = merkle::range_proof(at..at + PIECE_ENTRIES, peak.end - peak.start, subtree).unwrap();
+        assert!(reader.lend_piece(
+            piece,
+            self.log[start as usize..][..PIECE_ENTRIES as usize].to_vec(),
+            &path
+        ));
+    }
+
+    fn seek(&self, newest: &mut Newest, sought: Sought) {
+        let reader = self.store.reader();
+        loop {
+            match newest.search(sought, || true) {
+                Err(ReadError::Archived(Want::Pieces { first, .. })) => self.lend(&reader, first),
+                Err(ReadError::Archived(Want::Index(sensor, number))) => {
+                    let index = self.log.iter().position(|it| it.sensor() == sensor && it.number() >= number);
+                    self.lend(&reader, index.unwrap() as u64 / PIECE_ENTRIES);
+                    assert!(reader.lend_index(sensor, number, index.unwrap() as u64));
+                }
+                found => return assert_eq!(found, Ok(true)),
+            }
+        }
+    }
+
+    fn shown_by(&self, newest: &mut Newest) -> Shown {
+        newest.follow();
+        self.seek(newest, Sought::Values);
+        self.seek(newest, Sought::Kinds(&[Kind::LEVEL]));
+        let values = Vec::from_iter(newest.gauges().iter().map(|gauge| {
+            let mut values = Vec::from_iter(gauge.values().map(|it| it.to_string()));
+            values.sort();
+            (values, gauge.period_s())
+        }));
+        self.seek(newest, Sought::Kinds(&KINDS));
+        let found = newest.gauges().iter().flat_map(|gauge| {
+            KINDS
+                .map(|kind| (Some(kind), gauge.reading_of(kind)))
+                .into_iter()
+                .chain([(None, gauge.reading())])
+        });
+        (found.filter_map(|(kind, row)| Some(((row?.1.sensor, kind), row?.1.number))).collect(), values)
+    }
+
+    fn first_look(&self) -> Shown {
+        self.shown_by(&mut Newest::new(&self.store.reader()))
+    }
+}
+
+fn reading_in(payload: &Payload) -> Option<&Reading> {
+    if let Payload::Reading(reading) = payload { Some(reading) } else { None }
+}
+
+fn by_definition(rounds: &[Round]) -> Numbers {
+    let marks = || rounds.iter().map(|(_, mark)| mark).filter(|mark| mark.time != LogTime::NONE);
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (payloads, Mark { round, time, .. }) in rounds {
+        let is_timed = *time != LogTime::NONE;
+        let dated = marks().find(|it| !is_timed || it.dated >= *round);
+        let by = dated.or(marks().next_back()).map_or(0, |it| it.time.to_bits());
+        let latest_ms = time.unix_ms().max(dated.and_then(|it| it.time.unix_ms()));
+        for reading in payloads.iter().filter_map(reading_in) {
+            let is_ahead = latest_ms.is_some_and(|ms| reading.time_ms > ms + 120_000);
+            let measured_ms = if is_ahead { time.unix_ms().map_or(0, |ms| ms - 1) } else { reading.time_ms };
+            let slot = time.to_bits().max(by.saturating_sub(300)) / 300;
+            let kinds = reading.measurements.iter().filter(|it| it.is_plausible()).map(|it| Some(it.kind));
+            for kind in kinds.chain([None]) {
+                let row = (((time.era(), measured_ms), reading.time_ms, reading.number), slot, is_timed);
+                all.entry((reading.sensor, kind)).or_default().push(row);
+            }
+        }
+    }
+    let newest = |rows: Vec<((_, u64, u64), u64, bool)>| {
+        let (last, last_slot, _) = rows[rows.len() - 1];
+        let stands = |&((.., number), slot, is_timed): &((_, u64, u64), u64, bool)| {
+            last_slot - slot < 12 && (is_timed || last.2 / 512 - number / 512 < 4)
+        };
+        rows.windows(2).filter(|pair| stands(&pair[1])).map(|pair| pair[0].0).fold(last, Ord::max).2
+    };
+    all.into_iter().map(|(series, rows)| (series, newest(rows))).collect()
+}
+
+/// Wrong clocks, backfills in any order, gaps and failed instruments, in a log whose time begins late, stalls, leaps and
+/// is set back.
+fn disorder(random: &mut ChaCha8Rng) -> Vec<Round> {
+    let (mut now_s, mut mark, mut rounds) = (NOW_S, Mark::default(), Vec::new());
+    let mut gauges = [(0u64, 0i64); GAUGES as usize];
+    let (unmarked, untimed) = (random.random_range(0..20u64), *[0, 25, 140, 999].choose(random).unwrap());
+    for turn in 1..=150u64 {
+        now_s += [1, 2, 2, 5, 5, 20, 60, 60, 300, 1_500].choose(random).unwrap();
+        mark.round = turn.saturating_sub(unmarked);
+        if mark.round > 1 && turn > untimed && random.random_bool(0.6) {
+            let is_set_back = mark.time != LogTime::NONE && random.random_bool(0.01);
+            now_s -= 9_000 * u64::from(is_set_back);
+            mark.time = LogTime::new(mark.time.era() + u16::from(is_set_back), now_s).unwrap();
+            mark.dated = mark.dated.max(mark.round - random.random_range(1..3));
+        }
+        let mut payloads = Vec::new();
+        for (id, (last, offset_s)) in (0..).zip(&mut gauges) {
+            // The gauges with high ids report seldom, and fall silent early.
+            if !random.random_ratio(3, 3 + id) || turn + 8 * u64::from(id) > 200 {
+                continue;
+            }
+            if random.random_bool(0.05) {
+                *offset_s = *[0, 0, 0, 0, 100, 200, 3_600, -600, -86_400].choose(random).unwrap();
+            }
+            let (sensor, step_s) = (SensorId(id), *[0, 2, 60, -60].choose(random).unwrap());
+            let from_s = *offset_s - [0, 0, 0, 0, 60, 600, 86_400].choose(random).unwrap();
+            for row in 0..*[1, 1, 1, 1, 1, 2, 3, if id == 0 { 200 } else { 20 }].choose(random).unwrap() {
+                if random.random_bool(0.05) {
+                    let from = (*last + 1).saturating_sub(random.random_range(0..3)).max(1);
+                    *last += random.random_range(1..4);
+                    payloads.push(Payload::Gap(Gap { sensor, from, to: *last }));
+                    continue;
+                }
+                let value = if random.random_bool(0.1) { -7_999 } else { random.random_range(0..90) };
+                let kinds = [&KINDS[..1], &KINDS[..1], &KINDS[..2], &KINDS[2..], &KINDS[1..]];
+                let kinds = kinds[if id % 4 == 3 && turn > 30 { 3.. } else { 0.. }].choose(random).unwrap();
+                let measurements =
+                    kinds.iter().map(|&kind| Measurement { kind, exponent: 0, value }).collect();
+                let time_ms = 1_000 * now_s.saturating_add_signed(from_s + row * step_s);
+                *last += 1;
+                payloads.push(Payload::Reading(Reading { sensor, number: *last, time_ms, measurements }));
+            }
+        }
+        rounds.push((payloads, mark.clone()));
+    }
+    rounds
+}
+
+#[test]
+fn the_newest_readings_depend_on_the_log_alone() {
+    for seed in 0..40 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (rounds, mut running, mut packed) = (disorder(random), Node::new(), Node::new());
+        let mut watched = Newest::new(&running.store.reader());
+        let mut hurried = Newest::new(&packed.store.reader());
+        for (count, round) in (1..).zip(&rounds) {
+            running.log(round, false);
+            packed.log(round, true);
+            watched.follow();
+            // This one's search is always being overtaken by the log.
+            hurried.follow();
+            hurried.search(Sought::Values, || random.random()).unwrap();
+            if count % 10 == 0 {
+                let shown = running.shown_by(&mut watched);
+                assert_eq!(shown.0, by_definition(&rounds[..count]), "seed {seed}, round {count}");
+                assert_eq!(running.first_look(), shown, "seed {seed}, round {count}: a first look");
+                assert_eq!(packed.shown_by(&mut hurried), shown, "seed {seed}, round {count}: packed");
+                hurried = Newest::new(&packed.store.reader());
+            }
+        }
+        assert!(packed.log.iter().any(Entry::is_pack));
+        let shown = running.first_look();
+        for node in [running, packed] {
+            let pieces = node.log.len() as u64 / PIECE_ENTRIES;
+            for skipped in [0, pieces] {
+                assert_eq!(
+                    node.copy(skipped).first_look(),
+                    shown,
+                    "seed {seed}: blank, from piece {skipped}"
+                );
+            }
+            assert_eq!(node.restart().first_look(), shown, "seed {seed}: restarted");
+        }
+    }
+}
+
+/// Logs one gauge's rows, each in a round of its own, as (the minute of its date, that of log time, its value or "gap").
+/// Gives what a node then shows, which must be the same whether or not it was watching.
+fn after(rows: &[(u64, u64, &str)]) -> (String, Option<u32>) {
+    let (mut node, sensor) = (Node::new(), SensorId(0));
+    let mut watched = Newest::new(&node.store.reader());
+    let mut mark = Mark::default();
+    for (number, &(dated, logged, value)) in (1..).zip(rows) {
+        let time_ms = 1_000 * (NOW_S + 60 * dated);
+        let reading = |it| Payload::Reading(Reading { sensor, number, time_ms, measurements: vec![it] });
+        let payload = value.parse().map_or(Payload::Gap(Gap { sensor, from: number, to: number }), reading);
+        let time = LogTime::from_bits(NOW_S + 60 * logged);
+        let dated = if time == mark.time { mark.dated } else { number - 1 };
+        mark = Mark { round: number, dated, time, ..mark };
+        node.log(&(vec![payload], mark.clone()), false);
+        watched.follow();
+    }
+    let shown = node.shown_by(&mut watched);
+    assert_eq!(node.restart().first_look(), shown);
+    (shown.1[0].0.join(" "), shown.1[0].1)
+}
+
+#[test]
+fn a_backfill_hides_no_newer_reading_whatever_comes_between() {
+    let (flood, old) = ((900, 900, "level=5"), (890, 901, "level=1"));
+    assert_eq!(after(&[flood, old, (20, 901, "level=1")]).0, "level=5");
+    assert_eq!(after(&[flood, (0, 900, "gap"), old, (0, 901, "gap")]).0, "level=5");
+    assert_eq!(after(&[flood, old, (901, 901, "battery=12")]).0, "battery=12 level=5");
+    assert_eq!(after(&[flood, (901, 901, "level=-7999"), old]).0, "level=5");
+    assert_eq!(after(&[flood, (10, 5_000, "level=1")]).0, "level=5");
+    assert_eq!(after(&[flood, old, (915, 915, "level=2")]).0, "level=2");
+}
+
+#[test]
+fn a_reading_from_just_after_an_outage_is_not_taken_for_one_from_a_wrong_clock() {
+    assert_eq!(after(&[(960, 900, "level=5"), (901, 900, "level=1"), (930, 960, "level=1")]).0, "level=5");
+}
+
+#[test]
+fn a_wrong_clock_hides_no_reading_for_long() {
+    assert_eq!(after(&[(5_000, 900, "level=1"), (900, 900, "level=5")]).0, "level=5");
+    let set_back = [(900, 900, "level=1"), (1, 901, "level=2"), (2, 902, "level=2"), (62, 962, "level=5")];
+    assert_eq!(after(&set_back).0, "level=5");
+    // Nor does a backfill hide the readings of a clock that is ahead.
+    assert_eq!(after(&[(960, 900, "level=5"), (10, 901, "level=1")]).0, "level=5");
+}
+
+#[test]
+fn an_outage_or_a_backfill_changes_no_period() {
+    let period =
+        |times: &[(u64, u64)]| after(&Vec::from_iter(times.iter().map(|it| (it.0, it.1, "level=1")))).1;
+    assert_eq!(period(&[(100, 100), (115, 115)]), None);
+    assert_eq!(period(&[(100, 100), (115, 115), (900, 900), (200, 900), (915, 915)]), Some(900));
+}
+
+#[test]
+fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
+    let mut node = Node::new();
+    for round in 1..=1_000 {
+        let (time, measurements) = (LogTime::from_bits(NOW_S + 2 * round), vec!["level=1".parse().unwrap()]);
+        let reading =
+            Reading { sensor: SensorId(0), number: round, time_ms: time.unix_ms().unwrap(), measurements };
+        let payloads =
+            (0..31).map(|id| Payload::Reading(Reading { sensor: SensorId(id), ..reading.clone() }));
+        node.log(&(payloads.collect(), Mark { round, dated: round - 1, time, ..Mark::default() }), false);
+    }
+    // A piece holds 32 s of this log.
+    let mut pieces = 0..6;
+    assert_eq!(
+        Newest::new(&node.store.reader()).search(Sought::Values, || pieces.next().is_some()),
+        Ok(true)
+    );
+}
