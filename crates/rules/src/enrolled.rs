@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use tidewatch_proof::{Roster, SensorId};
 
+use crate::pace::{Habit, Pace};
 use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
 const GRACE_MS: i64 = 30_000;
+/// An index at which the newest roster is in force.
+pub(crate) const NEWEST: u64 = u64::MAX - 1;
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Enrolled {
@@ -51,10 +54,18 @@ impl Rule {
         room / self.sensors_at(index).unwrap_or(self.gauges.len()).max(1)
     }
 
-    /// For how long a low reading stands for its gauge.
-    pub(crate) fn life_ms(&self, sensor: SensorId) -> i64 {
-        let period = self.period_ms(sensor, u64::MAX - 1).filter(|_| self.is_paced_by_roster);
-        period.map_or(i64::MAX, |ms| 2 * ms + GRACE_MS).min(self.silent_after_ms)
+    /// For how long after its date a low reading stands for its gauge, by the roster at this index.
+    pub(crate) fn life_ms(&self, sensor: SensorId, index: u64, pace: &Pace) -> i64 {
+        self.paced_ms(sensor, index, pace, 2).unwrap_or(i64::MAX).min(self.silent_after_ms)
+    }
+
+    /// The age of a gauge's last reading once it has missed so many. It is `None` if the rule sets its own limit.
+    pub(crate) fn paced_ms(&self, sensor: SensorId, index: u64, pace: &Pace, missed: i64) -> Option<i64> {
+        let seen = || pace.habit().map(|Habit { pause_ms, lag_ms }| (pause_ms.into(), lag_ms.into()));
+        let period = self.period_ms(sensor, index).map(|ms| (ms, 0)).or_else(seen);
+        period
+            .filter(|_| self.is_paced_by_gauges)
+            .map(|(ms, lag_ms): (i64, i64)| missed * ms + lag_ms + GRACE_MS)
     }
 
     /// For how long a gauge may be silent after its reading at this index.
@@ -103,8 +114,7 @@ impl Rule {
                 })
             };
             self.enrolled.excuses = ids().flat_map(excuses).collect();
-            self.enrolled.silence_ms_max =
-                ids().map(|id| self.silence_ms(id, u64::MAX - 1)).max().unwrap_or(0);
+            self.enrolled.silence_ms_max = ids().map(|id| self.silence_ms(id, NEWEST)).max().unwrap_or(0);
         }
     }
 

@@ -63,9 +63,9 @@ pub struct Rule {
     /// The longest time that may pass after a reading before the next one counts as missing.
     #[serde(rename = "silent_after", default, deserialize_with = "millis")]
     pub silent_after_ms: i64,
-    /// Whether the file leaves that out, so that a gauge's period in the roster may shorten it.
+    /// Whether the file leaves that out, so that each gauge's period may shorten it.
     #[serde(skip)]
-    pub(crate) is_paced_by_roster: bool,
+    pub(crate) is_paced_by_gauges: bool,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.
@@ -203,8 +203,8 @@ impl Rule {
     }
 
     fn check(&mut self, roster: &Roster) -> Result<(), String> {
-        self.is_paced_by_roster = self.silent_after_ms == 0;
-        if self.is_paced_by_roster {
+        self.is_paced_by_gauges = self.silent_after_ms == 0;
+        if self.is_paced_by_gauges {
             self.silent_after_ms = SILENT_AFTER_MS;
         }
         self.enrolled.is_all = self.gauges.is_empty();

@@ -5,8 +5,10 @@ use tidewatch_proof::{Kind, LogTime, Payload, Reading, SensorId};
 
 use crate::calm::Calm;
 use crate::ebb::Ebb;
+use crate::enrolled::NEWEST;
 use crate::flood::Detector;
 use crate::history::{Class, History};
+use crate::pace::Pace;
 use crate::window::Sample;
 use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
 
@@ -33,6 +35,7 @@ pub(crate) struct Gauge {
     /// The log time of its last record.
     logged: LogTime,
     life: Life,
+    pace: Pace,
     company: Company,
     /// Until when a flood that was sent again would last, if it was a new one after all. It bears on no document.
     resent_until: i64,
@@ -101,6 +104,7 @@ impl Gauge {
         }
         if matches!(judged.class, Class::Sound | Class::Misdated) {
             self.life = Life::Unproved { index, date: sample.at };
+            self.pace.take(sample.at, judged.logged);
         }
         if judged.class == Class::Sound {
             self.logged_by(u64::MAX, logged);
@@ -190,10 +194,15 @@ impl Gauge {
             }
             (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
             (Life::Heard { era, at, .. }, Some(ms))
-                if era == now.era() && ms - at <= rule.life_ms(sensor) =>
+                if era == now.era() && ms - at <= rule.life_ms(sensor, NEWEST, &self.pace) =>
             {
                 (!self.calm.is_low_at(rule, at) || ms < self.resent_until)
                     .then_some("has too few readings in order to show that it is low")
+            }
+            (Life::Heard { era, at, .. }, Some(ms))
+                if era == now.era() && ms - at <= rule.silent_after_ms =>
+            {
+                Some("has no recent reading for its pace, and the rule has no `silent_after`")
             }
             _ => Some("has no recent reading"),
         }
@@ -233,7 +242,7 @@ impl Company {
     }
 }
 
-fn date(time_ms: u64) -> i64 {
+pub(crate) fn date(time_ms: u64) -> i64 {
     time_ms.min(DATE_MAX) as i64
 }
 

@@ -23,6 +23,7 @@ mod flood;
 mod gauge;
 mod history;
 mod moment;
+mod pace;
 mod quantity;
 mod silence;
 mod unsealed;

@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 6);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 7);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -262,7 +262,7 @@ impl Watch {
         let is_silence = rule.take == Take::Silence;
         let doubt = |id| match (self.gauges.get(id), self.known.heard.get(id)) {
             (Some(gauge), _) => gauge.doubt(rule, *id, now),
-            (_, Some(heard)) if now != LogTime::NONE && !heard.is_overdue(rule, *id, now) => None,
+            (_, Some(heard)) if heard.is_alive(rule, *id, now) => None,
             _ => Some("has no recent reading"),
         };
         let expected =
@@ -351,7 +351,7 @@ impl Watch {
             .iter()
             .find(|it| it.kind == self.rule.kind)
             .filter(|it| self.rule.is_valid(it))?;
-        self.known.heard.insert(sensor, Heard { at, since: record.logged });
+        self.known.heard.insert(sensor, Heard::new(at, record.logged, self.known.heard.get(&sensor)));
         Some(Shown::Low(Vote { figure: Millionths(0), evidence: vec![at.index] }))
     }
 

@@ -72,7 +72,8 @@ fn the_rules_agree_with_a_simple_implementation() {
     let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
     let (mut seen, mut inexact) = ([[0; 3]; 4], 0);
     for seed in 0..96 {
-        let hold = if seed < 48 { "[[rule]]" } else { "[[rule]]\nhold = '40m'" };
+        let hold =
+            &format!("[[rule]]\nsilent_after = '20m'{}", if seed < 48 { "" } else { "\nhold = '40m'" });
         let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", hold);
         let (rules, rng) = (Rules::from_toml(&rules, &roster).unwrap(), &mut StdRng::seed_from_u64(seed));
         let rivers = [(); 4].map(|()| river(rng, seed));

@@ -5,6 +5,7 @@ mod clocks;
 mod defaults;
 mod log;
 mod log_time;
+mod paces;
 mod plain;
 mod repeats;
 mod silences;

@@ -1,0 +1,77 @@
+//! Gauges that drown, where neither the rule nor the roster says how often they report.
+
+use rand::prelude::*;
+use tidewatch_rules::Answer::{Clear, Unknown};
+
+use crate::log::*;
+
+const SILENCE: &str = "gauges = { gauge-0 = 0 }; kind = 'level'; take = 'silence'; above = 3";
+
+/// Logs a low reading with this date, at the step of log time in which `arrival` lies.
+fn arrive(log: &mut Log, dated: u64, arrival: u64) {
+    log.at_second(arrival - arrival % 5).read(0, dated, "level=1");
+}
+
+fn seconds_clear(log: &Log, from: u64) -> usize {
+    (from..).take_while(|second| log.answer_at(1_000 * second) == Clear).count()
+}
+
+#[test]
+fn a_drowned_gauge_is_believed_for_two_of_the_pauses_that_it_has_shown() {
+    for (keys, period, most) in [(LEVEL, 2, 35), (LEVEL, 60, 151), (LEVEL, 900, 1_201), (SILENCE, 2, 37)] {
+        for count in [3, 4, 100] {
+            let log = &mut Log::new(keys);
+            (1..=count).for_each(|step| arrive(log, period * step, period * step));
+            let life = seconds_clear(log, period * count);
+            assert!((most - 5..=most).contains(&life), "{keys}: {life} s after {count} readings");
+        }
+    }
+}
+
+#[test]
+fn an_outage_of_its_link_lengthens_no_gauges_life_and_its_backlog_is_not_the_present() {
+    let log = &mut Log::new(LEVEL);
+    (0..100).step_by(2).for_each(|second| arrive(log, second, second));
+    for second in (100..600).step_by(2) {
+        arrive(log, second, 695 + second / 100);
+        assert_eq!(log.answer(), Unknown, "the flood may be in the rest of the backlog");
+    }
+    (600..=710).step_by(2).for_each(|second| arrive(log, second, second.max(705)));
+    assert!((30..=35).contains(&seconds_clear(log, 710)));
+}
+
+#[test]
+fn a_gauge_that_keeps_to_its_habits_is_never_in_doubt() {
+    let habits = [(2, 2, 0, 4), (2, 2, 300, 20), (10, 600, 0, 30), (60, 900, 120, 60), (300, 300, 0, 200)];
+    for (reads_every, uploads_every, lag, jitter) in habits {
+        let (log, mut rng, mut arrival) = (&mut Log::new(LEVEL), StdRng::seed_from_u64(1), 0);
+        for upload in 1..200 {
+            arrival = arrival.max(upload * uploads_every + lag + rng.random_range(0..=jitter));
+            let answer = log.answer_at(1_000 * arrival);
+            assert!(upload <= 3 || answer == Clear, "upload {upload} of those {uploads_every} s apart");
+            let rows = ((upload - 1) * uploads_every..upload * uploads_every).step_by(reads_every);
+            for (row, second) in rows.enumerate() {
+                arrival += u64::from(row % 4 == 3);
+                arrive(log, second + reads_every as u64, arrival);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_gauge_that_slows_down_is_in_doubt_until_it_has_paused_twice() {
+    let log = &mut Log::new(LEVEL);
+    (0..=100).step_by(2).for_each(|second| arrive(log, second, second));
+    let lives = [1_000, 1_900].map(|second| {
+        arrive(log, second, second);
+        seconds_clear(log, second)
+    });
+    assert_eq!(lives, [35, 1_201]);
+}
+
+#[test]
+fn a_rule_that_says_how_long_to_wait_learns_no_pace() {
+    let log = &mut Log::new(&format!("{LEVEL}; silent_after = '20m'"));
+    (0..=100).step_by(2).for_each(|second| arrive(log, second, second));
+    assert_eq!(seconds_clear(log, 100), 1_201);
+}
