@@ -265,9 +265,13 @@ fn three_days() -> i64 {
 }
 
 fn millis<'a, D: Deserializer<'a>>(written: D) -> Result<i64, D::Error> {
-    let time = humantime::parse_duration(&String::deserialize(written)?).ok();
-    let ms = time.filter(|time| (1..=SECONDS_MAX).contains(&time.as_secs())).map(|it| it.as_millis() as i64);
-    ms.ok_or_else(|| Error::custom("a time is from a second to a year, such as 15m"))
+    let time = crate::duration::parse(&String::deserialize(written)?);
+    let form = "a time is from a second to a year, such as 15m";
+    let time = time.map_err(|why| Error::custom(format!("{form}: {why}")))?;
+    (1..=SECONDS_MAX)
+        .contains(&time.as_secs())
+        .then_some(time.as_millis() as i64)
+        .ok_or_else(|| Error::custom(form))
 }
 
 fn kind<'a, D: Deserializer<'a>>(written: D) -> Result<Kind, D::Error> {

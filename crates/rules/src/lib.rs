@@ -16,6 +16,7 @@
 
 mod calm;
 pub mod dating;
+pub mod duration;
 mod ebb;
 mod enrolled;
 mod file;

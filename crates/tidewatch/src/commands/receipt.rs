@@ -21,7 +21,7 @@ pub(crate) struct Args {
     #[arg(value_parser = parse_index)]
     index: u64,
     /// How long to wait for the log's time to pass a new entry
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = tidewatch_rules::duration::parse)]
     wait: Duration,
 }
 

@@ -23,7 +23,7 @@ pub(super) struct Args {
     #[arg(long)]
     once: bool,
     /// How often to copy what is new. A valley that loses every disk loses about so much
-    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration, conflicts_with = "once")]
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = tidewatch_rules::duration::parse, conflicts_with = "once")]
     every: Duration,
     #[command(flatten)]
     listen: Listen,

@@ -26,7 +26,8 @@ impl FromStr for Moment {
                 Time::strptime("%H:%M", text).or_else(|_| Time::strptime("%T", text)).ok().map(Self::OfDay)
             })
         });
-        let ago = || humantime::parse_duration(if text == "now" { "0s" } else { text }).ok().map(Self::Ago);
+        let ago =
+            || tidewatch_rules::duration::parse(if text == "now" { "0s" } else { text }).ok().map(Self::Ago);
         dated
             .flatten()
             .or_else(ago)

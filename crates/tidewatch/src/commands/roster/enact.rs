@@ -72,7 +72,7 @@ pub(super) struct Apply {
     #[arg(long, value_name = "COUNT")]
     spare: Option<usize>,
     /// Give up after this long without progress
-    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = tidewatch_rules::duration::parse)]
     timeout: Duration,
     #[command(flatten)]
     roster: RosterPath,
