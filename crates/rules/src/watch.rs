@@ -60,6 +60,8 @@ pub struct Vote {
 pub struct Standing {
     /// The gauges that have gone above the threshold, and are not known to have come down.
     pub high: BTreeMap<SensorId, Vote>,
+    /// The highest figure since, of those that have risen further. An edit may put the threshold between the two.
+    pub crests: BTreeMap<SensorId, Vote>,
     /// The alerts that have had no all-clear, by [`Alert::gauge`].
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     /// The number of alerts and all-clears.
@@ -112,6 +114,8 @@ struct Known {
     /// Under a rule on silence, the gauges that are not silent.
     heard: BTreeMap<SensorId, Heard>,
     high: BTreeMap<SensorId, Vote>,
+    /// See [`Standing::crests`]. One is kept until its gauge's next flood, since a fall can be taken back.
+    crests: BTreeMap<SensorId, Vote>,
     /// Those of the high gauges that have ebbed since, and count toward no new alert until they rise again.
     ebbed: BTreeSet<SensorId>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
@@ -124,6 +128,20 @@ struct Known {
     inherited: BTreeSet<Option<SensorId>>,
     /// The log time of each subject's last flood, or of the disorder that has followed it.
     alarms: BTreeMap<Option<SensorId>, Option<i64>>,
+}
+
+impl Known {
+    fn begin_flood(&mut self, sensor: SensorId, vote: Vote) {
+        self.crests.remove(&sensor);
+        self.high.insert(sensor, vote);
+    }
+
+    fn note_crest(&mut self, sensor: SensorId, vote: Vote) {
+        let highest = self.crests.get(&sensor).or(self.high.get(&sensor));
+        if highest.is_some_and(|it| it.figure < vote.figure) {
+            self.crests.insert(sensor, vote);
+        }
+    }
 }
 
 impl Record<'_> {
@@ -299,8 +317,10 @@ impl Watch {
 
     /// What it has told.
     pub fn standing(&self) -> Standing {
+        let crests = self.known.crests.iter().filter(|(id, _)| self.known.high.contains_key(id));
         Standing {
             high: self.known.high.clone(),
+            crests: crests.map(|(id, vote)| (*id, vote.clone())).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
         }
@@ -309,13 +329,14 @@ impl Watch {
     /// Takes over from a watch that has `told` this of the log so far. A gauge stays high unless this one knows it to
     /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
-        for (sensor, vote) in told.high {
+        for (sensor, inherited) in told.high {
             if !self.known.high.contains_key(&sensor) && !self.is_low(sensor) {
-                self.known.high.insert(sensor, vote);
+                self.known.begin_flood(sensor, inherited);
                 self.known.ending.remove(&self.subject(sensor));
                 self.known.inherited.insert(self.subject(sensor));
             }
         }
+        told.crests.into_iter().for_each(|(sensor, vote)| self.known.note_crest(sensor, vote));
         self.known.raised.retain(|subject, _| {
             told.raised.contains_key(subject) || self.known.ending.remove(subject).is_none()
         });
@@ -404,7 +425,11 @@ impl Watch {
             self.known.high.remove(&sensor);
         }
         let (gauge, is_new) = (self.subject(sensor), !self.known.high.contains_key(&sensor));
-        self.known.high.entry(sensor).or_insert(vote);
+        if is_new {
+            self.known.begin_flood(sensor, vote);
+        } else {
+            self.known.note_crest(sensor, vote);
+        }
         let surplus = self
             .rule
             .agree
