@@ -35,6 +35,17 @@ impl Rules {
         let named = self.rules.iter().flat_map(|rule| rule.gauges.keys().copied());
         self.rules.iter().all(|rule| !rule.enrolled.is_all).then(|| named.collect())
     }
+
+    /// A notice for each gauge that they call by an earlier name.
+    pub fn renamed(&self, roster: &Roster) -> BTreeSet<String> {
+        let notice = |(id, name): (&SensorId, &String)| {
+            let new = &roster.sensor(*id).filter(|it| it.name != *name)?.name;
+            Some(format!(
+                "gauge {id}, which the rules call `{name}`, is now called `{new}`: they go on watching it"
+            ))
+        };
+        self.rules.iter().flat_map(|rule| &rule.gauges).filter_map(notice).collect()
+    }
 }
 
 impl Rule {

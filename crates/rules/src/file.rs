@@ -210,7 +210,9 @@ impl Rule {
         self.enrolled.is_all = self.gauges.is_empty();
         self.follow(roster);
         // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
-        let is_misnamed = |(id, name): &(&SensorId, _)| roster.sensor(**id).map(|it| &it.name) != Some(*name);
+        // An earlier name will do, since the authority has signed each change from it.
+        let is_misnamed =
+            |(id, name): &(&SensorId, &String)| roster.sensor_records(**id).all(|(_, it)| it.name != **name);
         let is_plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
         let (watched, agree) = (self.gauges.len(), self.agree.unwrap_or(1));
         // XML has no way to write these.

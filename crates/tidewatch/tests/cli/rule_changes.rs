@@ -1,0 +1,94 @@
+//! Rules as people write and edit them, and the rosters that change under them.
+
+use std::fs;
+
+use crate::alerts::file_of;
+use crate::changes::{enact, pilot};
+use crate::gates::{ALERT, UNKNOWN, wait_for_answer};
+use crate::harness::Site;
+use crate::liar::{Liars, Lie};
+
+const FOLLOW: &str = "follow --rules rules.toml --alerts alerts --bookmark bookmark --state state";
+
+fn rule(name: &str, keys: &str) -> String {
+    format!("[[rule]]\nname = '{name}'\ngauges = {{ gauge-0 = 0 }}\n{}\n", keys.replace("; ", "\n"))
+}
+
+#[test]
+fn no_file_or_option_takes_a_capital_m_for_months_or_joins_two_numbers() {
+    let site = Site::laid_out();
+    for key in ["silent_after", "hold", "expires_after", "take = 'sum'; window"] {
+        for (time, why) in
+            [("10M", "`m` for minutes"), ("1h 2 M", "`m` for minutes"), ("1 30m", "needs a unit")]
+        {
+            let rule = rule("r", &format!("kind = 'rain'; above = 3; {key} = '{time}'"));
+            site.write("rules.toml", &format!("sender = 'a@b'\n{rule}"));
+            let mut follower = site.spawn(FOLLOW);
+            assert!(follower.wait_for("").contains(why), "{key} = {time}: {:?}", follower.lines());
+        }
+    }
+    for option in [
+        "follow --stale-after",
+        "history --since",
+        "history --until",
+        "submit --timeout",
+        "receipt --timeout",
+        "roster apply --timeout",
+        "archive copy --every",
+    ] {
+        let said = String::from_utf8(site.output(&format!("{option} 10M"), "").stderr).unwrap();
+        assert!(said.contains("invalid value '10M'"), "{option}: {said}");
+    }
+}
+
+/// The nodes hold the log's start back, as if the flood were further back than the rules read.
+#[test]
+fn a_gauge_that_drowned_while_high_stays_so_under_any_edit_that_leaves_its_crest_above_the_threshold() {
+    let site = Site::start();
+    let write = |[near, far]: [f64; 2], window: &str| {
+        let level = |name, above| rule(name, &format!("kind = 'level'; above = {above}"));
+        let sum = rule("sum", &format!("kind = 'rain'; take = 'sum'; above = 30; window = '{window}'"));
+        site.write(
+            "rules.toml",
+            &format!("sender = 'a@b'\n{}{}{sum}", level("near", near), level("far", far)),
+        );
+    };
+    write([3.0, 3.0], "1h");
+    let mut follower = site.spawn(&format!("{FOLLOW} --json"));
+    for level in [3.1, 5.0, 4.9] {
+        site.submit(0, &format!("level={level} rain=20"));
+    }
+    follower.places_up_to(&site, 2);
+    follower.stop();
+
+    let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
+    for (above, window) in [(3.2, "2h"), (4.5, "3h")] {
+        write([above, 6.0], window);
+        fs::remove_file(site.path("state")).unwrap();
+        let mut follower = site.spawn(&format!("{FOLLOW} --json --roster lying.toml"));
+        wait_for_answer(&site, "near --state state", ALERT, "gauge-0");
+        wait_for_answer(&site, "sum --state state", ALERT, "gauge-0");
+        wait_for_answer(&site, "far --state state", UNKNOWN, "no gauge is high");
+        follower.stop();
+    }
+}
+
+#[test]
+fn a_gauge_that_the_authority_renames_stops_no_follower_and_belies_no_document() {
+    let site = pilot();
+    let mut follower = site.spawn(FOLLOW);
+    site.submit(0, "level=4");
+    let alert = file_of(&follower.wait_for("-ford-high:"));
+    enact(&site, "set-gauge gauge-0 --name ford");
+    follower.stop();
+    site.run(&format!("verify --rules rules.toml {alert}"), "");
+
+    let mut follower = site.spawn(FOLLOW);
+    follower.wait_for("`gauge-0`, is now called `ford`");
+    site.submit(0, "level=1");
+    let all_clear = file_of(&follower.wait_for("-ford-high: All clear"));
+    site.write("renamed.toml", &site.read("rules.toml").replace("gauge-0", "ford"));
+    for rules in ["rules.toml", "renamed.toml"] {
+        site.run(&format!("verify --rules {rules} {alert} {all_clear}"), "");
+    }
+}
