@@ -12,7 +12,9 @@ use base64::engine::general_purpose::STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{LogTime, Receipt, Roster, SensorId, TimeProof};
-use tidewatch_rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION};
+use tidewatch_rules::{
+    Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION, is_not_xml,
+};
 
 use crate::export::{TIME_MS_MAX, gauge_name, timestamp};
 use crate::xml::{self, Element};
@@ -325,7 +327,8 @@ impl<'a> Document<'a> {
         let mut writer = quick_xml::se::Serializer::new(&mut xml);
         writer.indent(' ', 2);
         self.serialize(writer).expect("every field has a form in XML");
-        xml + "\n"
+        // Names come from the roster, which may have been signed with any.
+        xml.replace(is_not_xml, "\u{fffd}") + "\n"
     }
 }
 

@@ -367,3 +367,16 @@ fn after_the_clocks_are_set_back_the_present_does_not_show_that_a_reading_was_ti
     let may_be_late = |era| cap::may_be_late(&rule, at, LogTime::new(era, 1_800_000_000).unwrap());
     assert_eq!([0, 1].map(may_be_late), [false, true]);
 }
+
+#[test]
+fn names_that_xml_cannot_hold_leave_a_document_well_formed() {
+    let valley = Valley::with([1; 32], 4, 8, |file| {
+        (file.name, file.sensors[0].name) = ("vale\u{ffff}\u{1}".into(), "\u{fffe}weir".into());
+    });
+    let (roster, log) = (valley.unwrap().roster, ford());
+    let draft = Draft::new(&roster, log.watch.rule(), log.documents[0].clone());
+    let xml = draft.message(&roster, &log.rules, &[log.receipt(0)], None).xml;
+    assert!(xml.contains(">vale\u{fffd}\u{fffd}<") && xml.contains("at \u{fffd}weir"), "{xml}");
+    let (received, tipping) = (Received::parse(&xml).unwrap(), log.receipt(0));
+    assert_eq!(Case::new(&roster, &log.rules, &received, &tipping).unwrap().alone(), Ok(Whole));
+}

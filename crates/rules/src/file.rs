@@ -215,9 +215,6 @@ impl Rule {
             |(id, name): &(&SensorId, &String)| roster.sensor_records(**id).all(|(_, it)| it.name != **name);
         let is_plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
         let (watched, agree) = (self.gauges.len(), self.agree.unwrap_or(1));
-        // XML has no way to write these.
-        let is_odd =
-            |c| matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}');
         let wording = [&self.event, &self.headline, &self.instruction, &self.area];
         let is_place = |place: &(f64, f64)| matches!(place, (-90.0..=90.0, -180.0..=180.0));
         let sides = |corners: &[_]| {
@@ -231,7 +228,7 @@ impl Rule {
             format!("it watches {watched} gauges, so {agree} cannot agree")
         } else if self.valid.is_some_and(|(least, most)| (least..most).is_empty()) {
             "`valid` is the least value and then the greatest, as in [-1, 12]".into()
-        } else if wording.into_iter().flatten().any(|text| text.contains(is_odd)) {
+        } else if wording.into_iter().flatten().any(|text| text.contains(is_not_xml)) {
             "its wording has a control character, which an alert document cannot hold".into()
         } else if self.clear() > self.above {
             "`clear` must not be higher than `above`".into()
@@ -255,6 +252,11 @@ impl Rule {
             return Ok(());
         })
     }
+}
+
+/// Whether XML has no way to write this character, not even as an escape.
+pub fn is_not_xml(c: char) -> bool {
+    matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}')
 }
 
 fn default_radius() -> f64 {

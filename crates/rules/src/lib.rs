@@ -31,7 +31,7 @@ mod unsealed;
 mod watch;
 mod window;
 
-pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency};
+pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency, is_not_xml};
 pub use self::moment::Moment;
 pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
