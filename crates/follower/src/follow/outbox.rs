@@ -13,7 +13,7 @@ use tidewatch_rules::{Moment, Rule};
 use crate::cap::Draft;
 
 /// The documents that a subject may have at once, and the most of its files that are kept.
-const ALLOWANCE: usize = 256;
+pub(super) const ALLOWANCE: usize = 256;
 
 #[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Outbox {

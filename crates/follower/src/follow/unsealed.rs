@@ -14,6 +14,7 @@ use tidewatch_rules::{Answer, Millionths, Rule, RuleState, Watch};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use super::outbox::ALLOWANCE;
 use super::outputs::{Outputs, blocking};
 use crate::cap::not_saved::{self, Showing};
 use crate::dating::Stretch;
@@ -39,9 +40,18 @@ pub(super) struct Lookout {
     saved: BTreeMap<SensorId, u64>,
     /// It outlasts a restart, if there is a file for it.
     highs: watch::Sender<Highs>,
-    /// The date of the last document of each rule, or of each gauge under it.
-    told: BTreeMap<(String, Option<SensorId>), u64>,
+    /// By a rule's name, and the gauge unless the rule is one of agreement.
+    told: BTreeMap<String, BTreeMap<Option<SensorId>, Told>>,
     tasks: JoinSet<()>,
+}
+
+/// A subject's documents. All times are readings' dates.
+#[derive(Default)]
+struct Told {
+    /// The last of the present flood.
+    last: Option<u64>,
+    /// When they would have ended if each had waited for its renewal. A gauge that flaps can run only so far ahead of that.
+    paid_until: u64,
 }
 
 /// The newest reading that has shown a gauge high.
@@ -50,6 +60,18 @@ struct High {
     signed: Unsealed,
     reading: Reading,
     millionths: i64,
+}
+
+impl Told {
+    /// Notes a document of this date, if one is due.
+    fn admits(&mut self, date: u64, renewal_ms: u64) -> bool {
+        let is_due = self.last.is_none_or(|last| date >= last + renewal_ms)
+            && self.paid_until < date + ALLOWANCE as u64 * renewal_ms;
+        if is_due {
+            *self = Self { last: Some(date), paid_until: self.paid_until.max(date) + renewal_ms };
+        }
+        is_due
+    }
 }
 
 impl Lookout {
@@ -105,7 +127,11 @@ impl Lookout {
                 !(is_fresh && is_reached) && roster.sensor(*sensor).is_some_and(|record| record.is_active())
             });
             watch.add_unsealed(state, high.keys().copied());
-            if state.answer == Answer::Alert && !high.is_empty() {
+            let holds = state.answer == Answer::Alert && !high.is_empty();
+            for (gauge, told) in self.told.get_mut(&watch.rule().name).into_iter().flatten() {
+                told.last.take_if(|_| !holds || gauge.is_some_and(|it| !high.contains_key(&it)));
+            }
+            if holds {
                 self.tell(watch, high);
             }
         }
@@ -154,9 +180,12 @@ impl Lookout {
         for subject in all.chunks(if rule.agree.is_some() { all.len() } else { 1 }) {
             let (sensor, date) =
                 (subject[0].reading.sensor, subject.iter().map(|it| it.reading.time_ms).max());
-            let key = (rule.name.clone(), rule.agree.is_none().then_some(sensor));
-            let is_due = date >= self.told.get(&key).map(|last| last + not_saved::life_ms(rule) / 2);
-            if is_due && self.tasks.len() < TASKS_MAX && watch.answer_for(sensor) != Answer::Alert {
+            let told = self.told.entry(rule.name.clone()).or_default();
+            let told = told.entry(rule.agree.is_none().then_some(sensor)).or_default();
+            if self.tasks.len() < TASKS_MAX
+                && watch.answer_for(sensor) != Answer::Alert
+                && date.is_some_and(|date| told.admits(date, not_saved::life_ms(rule) / 2))
+            {
                 let shown = subject.iter().map(|it| Showing {
                     signed: &it.signed,
                     reading: &it.reading,
@@ -165,7 +194,6 @@ impl Lookout {
                 let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());
                 self.tasks.spawn(self.outputs.clone().send_not_saved(rule.name.clone(), message));
-                self.told.extend(date.map(|date| (key, date)));
             }
         }
     }
@@ -198,4 +226,14 @@ async fn keep(outputs: Arc<Outputs>, file: PathBuf, mut highs: watch::Receiver<H
             ));
         }
     }
+}
+
+#[test]
+fn a_gauge_that_floods_anew_every_second_has_its_allowance_and_then_the_renewals() {
+    let mut told = Told::default();
+    let floods = (0..86_400).filter(|second| {
+        told.last = None;
+        told.admits(1_000 * second, 1_800_000)
+    });
+    assert_eq!(floods.count(), ALLOWANCE + 48);
 }

@@ -117,3 +117,22 @@ fn old_or_forged_floods_raise_nothing_and_no_preview_is_logged() {
     wait_for_answer(&site, "close-the-gate --state state", ALERT, "(not saved): high at gauge-1, gauge-2;");
     wait_for_answer(&site, FORD, UNKNOWN, "");
 }
+
+#[test]
+fn the_flood_of_each_outage_has_its_document() {
+    let mut site = Site::start();
+    let (mut follower, mut gauge) =
+        (site.spawn(FOLLOW), site.spawn("gauge --key sensors/0.key --spool spool"));
+    for level in ["3.2", "5.1"] {
+        let is_clear = || {
+            gauge.type_line("level=1");
+            site.output(&format!("gate {FORD}"), "").status.success().then_some(())
+        };
+        eventually(|| "a low river".into(), is_clear);
+        cut_off(&mut site);
+        gauge.type_line(&format!("level={level}"));
+        assert!(follower.wait_for("under water (not saved)").contains(&format!("({level} m)")));
+        (1..4).for_each(|node| site.node(node).signal(Signal::CONT));
+        wait_for_answer(&site, FORD, ALERT, "alert: high");
+    }
+}
