@@ -32,7 +32,7 @@ fn no_file_or_option_takes_a_capital_m_for_months_or_joins_two_numbers() {
         "history --since",
         "history --until",
         "submit --timeout",
-        "receipt --timeout",
+        "receipt --wait",
         "roster apply --timeout",
         "archive copy --every",
     ] {
