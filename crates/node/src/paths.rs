@@ -3,12 +3,15 @@
 //! Datagrams can be replayed from anywhere, so a new source is only a hint. It is sent a challenge, and the echo shows that
 //! the peer receives there. Whoever can copy live datagrams could pass that test by forwarding them, so the present address is
 //! challenged in turn, and is kept if it answers. Nothing is stored: after a restart the peers are found again.
+//!
+//! So a node with a false address works with those that it can reach, and not with its like. Before a change of nodes, those
+//! of the next roster therefore [greet](Paths::greet) each other, and tell whom they have not heard.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Directory, Hash, NodeId};
 use tidewatch_protocol::Time;
 use tidewatch_protocol::envelope::{CHALLENGE, ECHO};
 
@@ -23,6 +26,12 @@ const CHALLENGE_LIFE_S: u64 = 4;
 const ALIAS_REST: Duration = Duration::from_millis(100);
 const ALIAS_REST_MIN: Duration = Duration::from_secs(2);
 const NOTE_BYTES: usize = 17;
+/// An echo with this token answers no challenge, and only shows that its sender is there.
+const GREETING: u128 = 0;
+/// The pause between two greetings to one peer grows by this with each peer. One is unheard after so many pauses.
+const GREETING_PAUSE: Duration = Duration::from_millis(5);
+const GREETING_PAUSE_MIN: Duration = Duration::from_millis(250);
+const GREETINGS_MISSED_MAX: u32 = 12;
 
 /// A payload for a peer, and the address to send it to.
 pub(crate) type Note = (NodeId, SocketAddr, [u8; NOTE_BYTES]);
@@ -32,6 +41,8 @@ pub(crate) struct Paths {
     peers: Vec<Path>,
     moves: BTreeMap<NodeId, Move>,
     notes: Vec<Note>,
+    /// When the nodes of each staged roster may next be greeted.
+    greet_at: BTreeMap<Hash, Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +52,13 @@ struct Path {
     present: SocketAddr,
     /// The last other source, and until when it is left alone. Replays from elsewhere can only bring that forward.
     other: Option<(SocketAddr, Time)>,
+    heard_at: Option<Time>,
+}
+
+impl Path {
+    fn new(key: [u8; 32], listed: SocketAddr) -> Self {
+        Self { key, listed, present: listed, other: None, heard_at: None }
+    }
 }
 
 /// An address that has answered, while the present one is asked.
@@ -52,16 +70,54 @@ struct Move {
 
 impl Paths {
     pub(crate) fn new(secret: [u8; 32]) -> Self {
-        Self { secret, peers: Vec::new(), moves: BTreeMap::new(), notes: Vec::new() }
+        Self {
+            secret,
+            peers: Vec::new(),
+            moves: BTreeMap::new(),
+            notes: Vec::new(),
+            greet_at: BTreeMap::new(),
+        }
     }
 
     /// Takes each peer's key and listed address, in the directory's order. What was learned holds while both stay the same.
     pub(crate) fn set_peers(&mut self, peers: impl Iterator<Item = ([u8; 32], SocketAddr)>) {
         let known = BTreeMap::from_iter(self.peers.drain(..).map(|path| ((path.key, path.listed), path)));
-        self.peers.extend(peers.map(|(key, listed)| {
-            known.get(&(key, listed)).copied().unwrap_or(Path { key, listed, present: listed, other: None })
-        }));
+        self.peers.extend(
+            peers.map(|(key, listed)| known.get(&(key, listed)).copied().unwrap_or(Path::new(key, listed))),
+        );
         self.moves.clear();
+        self.greet_at.clear();
+    }
+
+    /// Greets the nodes of a staged roster, if that is due. Returns the ids there of those that have not been heard lately.
+    pub(crate) fn greet(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        roster: Hash,
+        own_key: &[u8; 32],
+    ) -> Option<Vec<NodeId>> {
+        let (nodes, mut unheard) = (directory.staged(&roster)?, Vec::new());
+        let pause = GREETING_PAUSE_MIN.max(GREETING_PAUSE * nodes.len() as u32);
+        let is_due = self.greet_at.get(&roster).is_none_or(|&at| at <= now);
+        self.greet_at.extend(is_due.then_some((roster, now + pause)));
+        for (&(peer, listed), id) in nodes.iter().zip(0..) {
+            let path = &mut self.peers[peer.index()];
+            if path.key == *own_key {
+                continue;
+            }
+            // The directory may have a newcomer's address from another change.
+            if path.listed != listed && directory.peers()[peer.index()].seat.is_none() {
+                *path = Path::new(path.key, listed);
+            }
+            if path.heard_at.is_none_or(|at| at + pause * GREETINGS_MISSED_MAX < now) {
+                unheard.push(NodeId(id));
+            }
+            if is_due {
+                self.note(peer, self.address(peer), ECHO, GREETING);
+            }
+        }
+        Some(unheard)
     }
 
     pub(crate) fn address(&self, peer: NodeId) -> SocketAddr {
@@ -75,7 +131,11 @@ impl Paths {
 
     /// Takes a payload that `peer` once made. Returns whether it was a challenge or an echo, and so is not for the engine.
     pub(crate) fn receive(&mut self, now: Time, peer: NodeId, source: SocketAddr, payload: &[u8]) -> bool {
+        self.peers[peer.index()].heard_at = Some(now);
         match <[u8; NOTE_BYTES]>::try_from(payload) {
+            Ok([ECHO, token @ ..]) if u128::from_le_bytes(token) == GREETING => {
+                self.note_source(now, peer, source, NOTE_BYTES);
+            }
             Ok([CHALLENGE, token @ ..]) => self.note(peer, source, ECHO, u128::from_le_bytes(token)),
             Ok([ECHO, token @ ..]) => self.on_echo(now, peer, source, u128::from_le_bytes(token)),
             _ => {
@@ -116,7 +176,8 @@ impl Paths {
 
     /// When [`Self::step`] is next due, if nothing is received.
     pub(crate) fn deadline(&self) -> Time {
-        self.moves.values().map(|it| it.due).min().unwrap_or(Time::MAX)
+        let unsent = self.notes.first().map(|_| Time::ZERO);
+        self.moves.values().map(|it| it.due).chain(unsent).min().unwrap_or(Time::MAX)
     }
 
     /// Does what is due, and returns all that is to be sent.

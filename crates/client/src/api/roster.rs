@@ -31,6 +31,33 @@ pub struct RosterStatus {
     pub log_size: u64,
     /// The pieces of that log which are damaged.
     pub damaged_pieces: u64,
+    /// How it would fare under the roster that the query names; null unless it has staged that.
+    #[serde(default)]
+    pub prospect: Option<Prospect>,
+}
+
+/// Whether a node is to try a roster out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct RosterQuery {
+    /// The hash of a staged roster, whose nodes it then greets.
+    #[cfg_attr(feature = "openapi", param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$"))]
+    pub next: Option<RosterHash>,
+}
+
+/// A roster's hash, in hex.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterHash(#[serde(with = "hex")] pub Hash);
+
+/// What would keep a node from voting under a staged roster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Prospect {
+    /// The nodes that it has not heard from lately, by their ids in that roster.
+    pub unheard: Vec<NodeId>,
+    /// Whether it has lost its journal, and has yet to get over that.
+    pub journal_lost: bool,
 }
 
 /// The authority's order, on its way to the log.

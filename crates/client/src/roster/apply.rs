@@ -1,7 +1,8 @@
 //! Putting a signed change in force.
 //!
 //! Nothing can undo a roster that has no working quorum. So the order stays here until enough nodes of the next roster
-//! hold the change and the log. Until then nodes see only the permit, with which they cannot end the epoch.
+//! hold the change and the log, and hear each other. Until then nodes see only the permit, with which they cannot end the
+//! epoch. Nothing can recall an order either, so it also stays here while the valley cannot log it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -9,14 +10,16 @@ use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
-use tidewatch_proof::{Change, Directory, NodeId, NodeRecord, Order, Params, Purpose, Roster, Staging};
+use tidewatch_proof::{
+    Change, Directory, NodeId, NodeRecord, Order, Params, Purpose, Roster, Staging, Terms,
+};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::courier::{Parcel, Report, json};
-use super::{Next, STATUS_TIME_MAX, next};
-use crate::api::{OrderSubmission, RosterStatus, path};
+use super::{ApplyError, Progress, STATUS_TIME_MAX, Step};
+use crate::api::{OrderSubmission, Prospect, RosterStatus, path};
 use crate::{Http, HttpError};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -54,53 +57,9 @@ pub struct ApplyOptions {
     pub patience: Duration,
 }
 
-/// What is being waited for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Step {
-    /// A quorum of the present roster serves, and has the change on its disks.
-    Staging,
-    /// Enough of the next roster have the change, and have caught up.
-    CatchingUp,
-    /// The order has been handed in, and a quorum of the next roster serves under it.
-    Ordering,
-    /// Enough of the next roster hold the whole log of the nodes that have left.
-    Releasing,
-}
-
-/// How far a change has come.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Progress {
-    /// The step.
-    pub step: Step,
-    /// The nodes that have taken it.
-    pub done: usize,
-    /// How many must.
-    pub needed: usize,
-    /// The entries that the newcomers have copied between them, and would have with the whole log.
-    pub copied: (u64, u64),
-    /// Once it has stood still for some seconds: some of the nodes that it waits for, each with the reason.
-    pub laggards: Vec<String>,
-}
-
-/// Why a change was not applied to the end.
-#[derive(Debug, thiserror::Error)]
-pub enum ApplyError {
-    /// The change is stale, unsound or short of signatures.
-    #[error("the change was refused, and nothing has changed: {0}")]
-    Refused(tidewatch_proof::Error),
-    /// A rival change ended the epoch.
-    #[error("another change came into force first, so this one never will: propose and sign it again")]
-    Overtaken,
-    /// Too few nodes took a step.
-    #[error("{} of the {} nodes that are needed {}\n{}", .progress.done, .progress.needed, .progress.step.failure(), .progress.laggards.join("\n"))]
-    Stuck {
-        /// How far it came.
-        progress: Progress,
-    },
-}
-
 struct Application<P> {
     parcel: Arc<Parcel>,
+    terms: Terms,
     directory: Directory,
     reports: Vec<watch::Receiver<Report>>,
     /// The numbers of the nodes before the change, and after it.
@@ -127,44 +86,40 @@ pub async fn apply(
     let (mut directory, is_in_force) = (Directory::clone(roster.directory()), roster.hash() == terms.roster);
     let Change { protocol, nodes, .. } =
         Change::from_text(&change.staging.text).map_err(ApplyError::Refused)?;
+    let mut is_trial = false;
     if !is_in_force {
         change.order.verify(&roster, Purpose::Enact).map_err(ApplyError::Refused)?;
-        directory.expect(
-            &change.staging.clone().verify(&roster).map_err(ApplyError::Refused)?.successor.file.nodes,
-        );
+        let successor = change.staging.clone().verify(&roster).map_err(ApplyError::Refused)?.successor;
+        let place = |node: &NodeRecord| (node.keys, node.udp);
+        is_trial = !successor.file.nodes.iter().map(place).eq(roster.nodes().iter().map(place));
+        directory.stage(&successor);
     }
     let movers = unproven_movers(&roster, nodes.into_values().collect()).await;
-    let mut run = Application::start(roster, directory, change, options.patience, tell);
-    run.movers.clone_from(&movers);
-    let (old, new) = (run.params(&run.old), run.params(&run.new));
+    let mut run = Application::start(roster, directory, change, is_trial, options.patience, tell);
+    run.movers = movers;
+    let (parcel, new) = (run.parcel.clone(), run.params(&run.new));
     let is_risky = run.old != run.new || protocol.is_some();
     let needed = new.quorum() + options.spare.unwrap_or(if is_risky { new.faults().div_ceil(2) } else { 0 });
     let needed = needed.min(new.nodes);
-    if !is_in_force {
-        let is_staged = |it: &RosterStatus| it.staged.contains(&terms.roster) || it.epoch > terms.epoch;
-        run.wait(Step::Staging, old.quorum(), |it, _| it.serving && is_staged(it)).await?;
-        let is_ready = |it: &RosterStatus, level| {
-            is_staged(it)
-                && !movers.contains(&it.key)
-                && (it.serving || it.node.is_none() && it.log_size >= level)
-        };
-        run.wait(Step::CatchingUp, needed, is_ready).await?;
-        run.give_grace(|it, level| is_ready(it, level) && it.prepared).await;
-        run.wait(Step::CatchingUp, needed, is_ready).await?;
-        run.hand_in(change.order);
+    tokio::select! {
+        biased;
+        () = parcel.ended() => {}
+        prepared = run.prepare(needed, is_trial) => prepared.map(|()| run.hand_in(change.order))?,
     }
-    let newest = run.parcel.roster.subscribe();
+    let newest = parcel.roster.subscribe();
     let has_crossed =
         |it: &RosterStatus| it.epoch.min(newest.borrow().params().epoch) > terms.epoch && it.serving;
     let is_rival = |it: &Arc<Roster>| it.transition(terms.epoch).is_some_and(|it| it.text.id() != terms.text);
     let mut rosters = newest.clone();
-    tokio::select! {
-        () = rosters.wait_for(is_rival).map(drop) => {}
-        crossed = run.wait(Step::Ordering, new.quorum(), |it, _| has_crossed(it)) => crossed?,
-    }
+    let crossed = tokio::select! {
+        biased;
+        () = rosters.wait_for(is_rival).map(drop) => Ok(()),
+        crossed = run.wait(Step::Ordering, new.quorum(), |it, _| has_crossed(it)) => crossed,
+    };
     if is_rival(&newest.borrow()) {
         return Err(ApplyError::Overtaken);
     }
+    crossed?;
     if run.old.iter().any(|node| !run.new.contains(node)) {
         run.wait(Step::Releasing, needed, |it, _| has_crossed(it) && it.damaged_pieces == 0).await?;
     }
@@ -192,6 +147,7 @@ impl<P: FnMut(&Progress)> Application<P> {
         roster: Arc<Roster>,
         directory: Directory,
         change: &SignedChange,
+        is_trial: bool,
         patience: Duration,
         tell: P,
     ) -> Self {
@@ -201,7 +157,8 @@ impl<P: FnMut(&Progress)> Application<P> {
         let http =
             Http::of(directory.peers().iter().map(|it| &it.record)).in_network(roster.params().network);
         let pause = LOOK_EVERY + PAUSE_PER_NODE * roster.params().nodes as u32;
-        let parcel = Arc::new(Parcel::new(http, roster, terms.epoch, terms.roster, json(&change.staging)));
+        let parcel =
+            Arc::new(Parcel::new(http, roster, terms.epoch, terms.roster, json(&change.staging), is_trial));
         let mut couriers = Vec::new();
         for (number, peer) in directory.iter() {
             let (was, will_be) = match is_in_force {
@@ -221,6 +178,7 @@ impl<P: FnMut(&Progress)> Application<P> {
         tasks.extend(couriers);
         Self {
             parcel,
+            terms,
             directory,
             reports,
             old,
@@ -231,6 +189,62 @@ impl<P: FnMut(&Progress)> Application<P> {
             patience,
             tell,
         }
+    }
+
+    /// Waits until the order may be handed in.
+    async fn prepare(&mut self, needed: usize, is_trial: bool) -> Result<(), ApplyError> {
+        let (next, movers) = (self.terms.roster, self.movers.clone());
+        let is_staged = |it: &RosterStatus| it.staged.contains(&next);
+        self.wait(Step::Staging, self.params(&self.old).quorum(), |it, _| it.serving && is_staged(it))
+            .await?;
+        let places = (0..).map(NodeId).zip(self.directory.staged(&next).unwrap_or_default());
+        let stays =
+            |number: &NodeId| !movers.contains(&self.directory.peers()[number.index()].record.keys.key);
+        let settled = BTreeSet::from_iter(places.filter(|(_, (number, _))| stays(number)).map(|(id, _)| id));
+        let is_good = |it: &Prospect| {
+            !it.journal_lost
+                && needed + it.unheard.iter().filter(|id| settled.contains(id)).count() <= settled.len()
+        };
+        let is_ready = |it: &RosterStatus, level| {
+            is_staged(it)
+                && !movers.contains(&it.key)
+                && (it.serving || it.node.is_none() && it.log_size >= level)
+        };
+        self.wait(Step::CatchingUp, needed, is_ready).await?;
+        self.give_grace(|it, level| is_ready(it, level) && it.prepared).await;
+        let would_vote = |it: &RosterStatus| !is_trial || it.prospect.as_ref().is_some_and(is_good);
+        self.wait(Step::CatchingUp, needed, |it, level| is_ready(it, level) && would_vote(it)).await?;
+        timeout(self.patience, self.find_quorum()).await.map_err(|_| ApplyError::Stalled)
+    }
+
+    /// Waits until a node says that it has just seen a seal, or a quorum of voters. Strangers can hold up the first
+    /// answer, and dead nodes the second.
+    fn find_quorum(&self) -> impl Future<Output = ()> + use<P> {
+        #[derive(serde::Deserialize)]
+        struct Counted {
+            margin: i64,
+        }
+        let (parcel, mut nodes) = (self.parcel.clone(), self.old.clone());
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_cached_key(|node| {
+            !self.reports[node.index()].borrow().as_ref().is_ok_and(|it| it.serving)
+        });
+        let ask = move |turn: usize| {
+            let (parcel, node) = (parcel.clone(), nodes[turn / 2 % nodes.len()]);
+            async move {
+                let has_quorum = match turn % 2 {
+                    0 => parcel.http.get_bytes(node, "/readyz").await.is_ok(),
+                    _ => {
+                        parcel.http.get(node, path::STATUS).await.is_ok_and(|Counted { margin }| margin >= 0)
+                    }
+                };
+                if !has_quorum {
+                    sleep(ORDER_PAUSE).await;
+                }
+                has_quorum
+            }
+        };
+        stream::iter(0..).map(ask).buffer_unordered(2 * ORDER_COPIES).any(std::future::ready).map(drop)
     }
 
     fn params(&self, nodes: &[NodeId]) -> Params {
@@ -284,7 +298,9 @@ impl<P: FnMut(&Progress)> Application<P> {
                 return Ok(());
             }
             if still_for >= self.patience {
-                return Err(ApplyError::Stuck { progress });
+                let in_force =
+                    Some(self.parcel.roster.borrow().clone()).filter(|it| it.hash() == self.terms.roster);
+                return Err(ApplyError::Stuck { progress, in_force });
             }
             sleep(LOOK_EVERY).await;
         }
@@ -306,6 +322,14 @@ impl<P: FnMut(&Progress)> Application<P> {
 
     /// Hands the order to more and more nodes, until one proves that the epoch has ended.
     fn hand_in(&mut self, order: Order) {
+        let needed = self.params(&self.new).quorum();
+        (self.tell)(&Progress {
+            step: Step::Ordering,
+            done: 0,
+            needed,
+            copied: (0, 0),
+            laggards: Vec::new(),
+        });
         let reports = Vec::from_iter(self.old.iter().map(|&node| (node, self.reports[node.index()].clone())));
         let (parcel, body) = (self.parcel.clone(), json(&OrderSubmission { order: order.to_entry() }));
         let takes = move |it: &RosterStatus| it.serving && it.staged.contains(&order.terms.roster);
@@ -323,16 +347,6 @@ impl<P: FnMut(&Progress)> Application<P> {
                 );
             }
         });
-        let parcel = self.parcel.clone();
-        self.tasks.spawn(async move {
-            let roster = parcel.roster.borrow().clone();
-            loop {
-                sleep(LOOK_EVERY * 2).await;
-                if let Next::Roster(next) = next(&roster).await {
-                    break drop(parcel.roster.send_replace(next.into()));
-                }
-            }
-        });
     }
 
     fn laggards(&self, nodes: &[NodeId], has_taken: impl Fn(&RosterStatus) -> bool) -> Vec<String> {
@@ -341,6 +355,17 @@ impl<P: FnMut(&Progress)> Application<P> {
                 Ok(status) if has_taken(status) => return None,
                 Ok(status) if self.movers.contains(&status.key) => {
                     "it is away while it moves, so move fewer at once".into()
+                }
+                Ok(RosterStatus { prospect: Some(Prospect { journal_lost: true, .. }), .. }) => {
+                    "it has lost its journal, and has yet to rejoin".into()
+                }
+                Ok(RosterStatus { prospect: Some(Prospect { unheard, .. }), .. }) if !unheard.is_empty() => {
+                    let places = self.directory.staged(&self.terms.roster).unwrap_or_default();
+                    let named = unheard.iter().filter_map(|id| Some(places.get(id.index())?.1.to_string()));
+                    let named = Vec::from_iter(named.take(NAMED_MAX)).join(", ");
+                    format!(
+                        "it hears no datagram from {named}: check the `udp` addresses at both ends, and the firewalls"
+                    )
                 }
                 Ok(status) if status.damaged_pieces > 0 => "it is mending its log".into(),
                 Ok(status) if status.serving => format!("it is still under roster {}", status.epoch),
@@ -351,22 +376,5 @@ impl<P: FnMut(&Progress)> Application<P> {
             Some(format!("  {} at {}: {why}", record.name.as_deref().unwrap_or("the node"), record.http))
         };
         nodes.iter().filter_map(explain).take(NAMED_MAX).collect()
-    }
-}
-
-impl Step {
-    fn failure(self) -> &'static str {
-        match self {
-            Self::Staging => "serve and have taken the change. Nothing has changed.",
-            Self::CatchingUp => {
-                "for the next roster are ready, so it would have no quorum, or too little to spare. Nothing has changed."
-            }
-            Self::Ordering => {
-                "serve under the next roster. The order has been handed in, so apply the change again to see it through."
-            }
-            Self::Releasing => {
-                "hold the whole log. The change is in force, but keep the nodes that have left running, and apply it again."
-            }
-        }
     }
 }

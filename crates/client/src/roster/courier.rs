@@ -1,5 +1,6 @@
 //! One node's part in a change: it is shown the transitions that it lacks, is given the change, and is watched.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use tidewatch_proof::{Hash, NodeId, Roster};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+use super::{ASKED_AT_ONCE, TRANSITION_TIME_MAX};
 use crate::api::{RosterStatus, path};
 use crate::{Http, HttpError};
 
@@ -15,6 +17,8 @@ use crate::{Http, HttpError};
 const UPLOADS_MAX: usize = 64;
 const UPLOAD_TIME_MIN: Duration = Duration::from_secs(5);
 const UPLOAD_BYTES_PER_MS_MIN: usize = 50;
+/// How long one node has to show a transition before another is asked too, since liars may drip.
+const DOWNLOAD_TURN: Duration = Duration::from_secs(1);
 
 /// A node's last word, or why there is none.
 pub(super) type Report = Result<RosterStatus, HttpError>;
@@ -28,18 +32,30 @@ pub(super) struct Parcel {
     epoch: u32,
     next: Hash,
     staging: Bytes,
+    /// Whether the nodes are to try the next roster out.
+    is_trial: bool,
     uploads: Semaphore,
+    turns: Semaphore,
 }
 
 impl Parcel {
-    pub(super) fn new(http: Http, roster: Arc<Roster>, epoch: u32, next: Hash, staging: Bytes) -> Self {
+    pub(super) fn new(
+        http: Http,
+        roster: Arc<Roster>,
+        epoch: u32,
+        next: Hash,
+        staging: Bytes,
+        is_trial: bool,
+    ) -> Self {
         Self {
             http,
             roster: watch::Sender::new(roster),
             epoch,
             next,
             staging,
+            is_trial,
             uploads: Semaphore::new(UPLOADS_MAX),
+            turns: Semaphore::new(ASKED_AT_ONCE),
         }
     }
 
@@ -58,10 +74,21 @@ impl Parcel {
     }
 
     async fn visit(&self, node: NodeId, key: [u8; 32]) -> Report {
-        let (mut status, roster) = (self.http.roster_status(node).await?, self.roster.borrow().clone());
+        let mut status: RosterStatus = match self.is_trial {
+            true => self.http.get(node, &format!("{}?next={}", path::ROSTER, hex::encode(self.next))).await?,
+            false => self.http.roster_status(node).await?,
+        };
         if status.key != key {
             return Err(HttpError::Connection("a node with another key answers there".into()));
         }
+        if status.epoch > self.epoch {
+            tokio::select! {
+                biased;
+                () = self.ended() => {}
+                _ = self.download(node) => {}
+            }
+        }
+        let roster = self.roster.borrow().clone();
         // One that serves is about to cross by itself.
         while !status.serving
             && let Some(transition) = roster.transition(status.epoch)
@@ -76,6 +103,24 @@ impl Parcel {
             return self.upload(node, path::STAGED, self.staging.clone()).await;
         }
         Ok(status)
+    }
+
+    /// Waits until some node has proved the end of the epoch, by this change or another.
+    pub(super) async fn ended(&self) {
+        _ = self.roster.subscribe().wait_for(|roster| roster.params().epoch > self.epoch).await;
+    }
+
+    /// Has a node prove that. It may be a newcomer, since those who left may be gone.
+    async fn download(&self, node: NodeId) -> Option<()> {
+        let turn = self.turns.acquire().await;
+        let mut fetch = pin!(timeout(TRANSITION_TIME_MAX, self.http.transition(node, self.epoch)));
+        let in_turn = timeout(DOWNLOAD_TURN, &mut fetch).await;
+        let _turn = in_turn.is_ok().then_some(turn);
+        let transition = if let Ok(fetched) = in_turn { fetched } else { fetch.await }.ok()?.ok()?;
+        let roster = self.roster.borrow().clone();
+        let next = roster.follow(&transition).ok().filter(|_| roster.params().epoch == self.epoch)?;
+        self.roster.send_replace(next.into());
+        Some(())
     }
 
     async fn upload(&self, node: NodeId, path: &str, body: Bytes) -> Report {

@@ -2,6 +2,7 @@
 
 mod apply;
 mod courier;
+mod progress;
 mod tracker;
 
 use std::time::Duration;
@@ -11,9 +12,10 @@ use rand::seq::SliceRandom;
 use tidewatch_proof::{NodeId, Roster};
 use tokio::time::timeout;
 
-pub use self::apply::{ApplyError, ApplyOptions, Progress, SignedChange, Step, apply};
+pub use self::apply::{ApplyOptions, SignedChange, apply};
+pub use self::progress::{ApplyError, Progress, Step};
 pub(crate) use self::tracker::Tracker;
-use crate::{Http, HttpError};
+use crate::Http;
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
 const ASKED_AT_ONCE: usize = 16;
@@ -27,7 +29,7 @@ const TRANSITION_TIME_MAX: Duration = Duration::from_secs(60);
 pub enum Next {
     /// This roster has replaced it, which one of them has proved.
     Roster(Box<Roster>),
-    /// So many said that they know of no later one. If they are a quorum, there was none a moment ago.
+    /// So many serve, and said that they know of no later one. If they are a quorum, there was none a moment ago.
     Unknown {
         /// How many.
         witnesses: usize,
@@ -41,22 +43,21 @@ pub async fn next(roster: &Roster) -> Next {
     let mut nodes = Vec::from_iter((0..params.nodes as u16).map(NodeId));
     nodes.shuffle(&mut rand::rng());
     let ask = |node| async move {
-        let status =
-            timeout(STATUS_TIME_MAX, http.roster_status(node)).await.map_err(|_| HttpError::TimedOut)??;
+        let status = timeout(STATUS_TIME_MAX, http.roster_status(node)).await.ok()?.ok()?;
         if status.epoch <= params.epoch {
-            return Ok(None);
+            // A node that has yet to catch up may have forgotten a change. One with another roster has been restored.
+            let is_witness =
+                status.serving && roster.edition(status.epoch).is_some_and(|it| it.hash == status.roster);
+            return is_witness.then_some(None);
         }
-        timeout(TRANSITION_TIME_MAX, http.transition(node, params.epoch))
-            .await
-            .map_err(|_| HttpError::TimedOut)?
-            .map(Some)
+        timeout(TRANSITION_TIME_MAX, http.transition(node, params.epoch)).await.ok()?.ok().map(Some)
     };
     let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
     while witnesses < params.quorum()
         && let Some(answer) = answers.next().await
     {
-        witnesses += usize::from(matches!(answer, Ok(None)));
-        if let Some(next) = answer.ok().flatten().and_then(|transition| roster.follow(&transition).ok()) {
+        witnesses += usize::from(matches!(answer, Some(None)));
+        if let Some(next) = answer.flatten().and_then(|transition| roster.follow(&transition).ok()) {
             return Next::Roster(Box::new(next));
         }
     }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
-use tidewatch_client::api::{BODY_BYTES_MAX, OrderSubmission, Problem, RosterStatus, path};
+use tidewatch_client::api::{
+    BODY_BYTES_MAX, OrderSubmission, Problem, RosterHash, RosterQuery, RosterStatus, path,
+};
 use tidewatch_proof::{ChangeText, Error, Order, Purpose, Roster, Staging, Transition};
 use tidewatch_protocol::{Input, Refusal, Standing};
 use tokio::time::timeout;
@@ -17,7 +19,7 @@ use tokio::time::timeout;
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
 use super::submit::read_body;
-use crate::bridge::Request;
+use crate::bridge::{Request, STUCK_AFTER};
 use crate::keys::Handed;
 use crate::{Program, heap};
 
@@ -27,12 +29,21 @@ const CHANGE_BYTES_MAX: usize = 2 * ChangeText::BYTES_MAX + BODY_BYTES_MAX;
 const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Where the node stands among the rosters
-#[utoipa::path(get, path = path::ROSTER, tag = "roster", responses(
+#[utoipa::path(get, path = path::ROSTER, tag = "roster", params(RosterQuery), responses(
     (status = 200, description = "Its word on that", body = RosterStatus),
     (status = 400, description = "The request is malformed", body = Problem),
+    (status = 503, description = "The node is too busy to try a roster out", body = Problem),
 ))]
-pub(super) async fn roster_status(State(api): State<Arc<Api>>, _: NoQuery) -> Json<RosterStatus> {
-    Json(api.roster_status())
+pub(super) async fn roster_status(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<RosterQuery>, QueryRejection>,
+) -> Answer<RosterStatus> {
+    let mut prospect = None;
+    if let Some(RosterHash(next)) = query?.next {
+        let greeted = timeout(STUCK_AFTER, api.bridge.ask(|reply| Request::Greet(next, reply))).await;
+        prospect = greeted.ok().flatten().ok_or_else(Failure::busy)?;
+    }
+    Ok(Json(RosterStatus { prospect, ..api.roster_status() }))
 }
 
 /// What ended an epoch
@@ -149,6 +160,7 @@ impl Api {
             prepared: *is_prepared,
             log_size: self.log.size(),
             damaged_pieces: self.log.health().damaged_pieces,
+            prospect: None,
         }
     }
 

@@ -1,8 +1,9 @@
 //! Every node that a roster knows of, under a number that does not shift when others leave.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 
-use crate::{NodeId, NodePublic, NodeRecord};
+use crate::{Hash, NodeId, NodePublic, NodeRecord, Successor};
 
 /// The nodes of all epochs so far, in the order in which they first came. In the first epoch that is the roster's order.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -11,6 +12,7 @@ pub struct Directory {
     /// The number of each node of the present roster.
     seated: Vec<NodeId>,
     founders: usize,
+    staged: HashMap<Hash, Vec<(NodeId, SocketAddr)>>,
 }
 
 /// A node that is in the roster, was once, or is about to be.
@@ -49,6 +51,18 @@ impl Directory {
         for number in self.enter(nodes) {
             self.peers[number.index()].is_awaited = true;
         }
+    }
+
+    /// The same, and notes where that change has each node. Two changes may differ on that.
+    pub fn stage(&mut self, Successor { file, terms, .. }: &Successor) {
+        self.expect(&file.nodes);
+        let places = self.enter(&file.nodes).into_iter().zip(file.nodes.iter().map(|node| node.udp));
+        self.staged.insert(terms.roster, places.collect());
+    }
+
+    /// The number and the address of each node of the staged roster that has this hash.
+    pub fn staged(&self, roster: &Hash) -> Option<&[(NodeId, SocketAddr)]> {
+        self.staged.get(roster).map(Vec::as_slice)
     }
 
     /// All of them, by number.

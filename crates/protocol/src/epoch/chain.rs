@@ -291,7 +291,7 @@ impl Chain {
 fn directory(roster: &Roster, staged: &[Option<Arc<Staged>>]) -> Arc<Directory> {
     let mut directory = roster.directory().clone();
     for staged in staged.iter().flatten() {
-        Arc::make_mut(&mut directory).expect(&staged.successor.file.nodes);
+        Arc::make_mut(&mut directory).stage(&staged.successor);
     }
     directory
 }

@@ -15,6 +15,9 @@ use tidewatch_proof::{
 #[serde(deny_unknown_fields)]
 pub(crate) struct ChangeFile {
     pub(crate) text: ChangeText,
+    /// Whether `apply` has given its order to a node, so that no later failure means that it will not come into force.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) handed_in: bool,
     #[serde(rename = "signature", default, skip_serializing_if = "Vec::is_empty")]
     signatures: Vec<Signature>,
 }
@@ -30,7 +33,7 @@ struct Signature {
 
 impl ChangeFile {
     pub(crate) fn new(text: ChangeText) -> Self {
-        Self { text, signatures: Vec::new() }
+        Self { text, handed_in: false, signatures: Vec::new() }
     }
 
     pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {
@@ -47,6 +50,10 @@ impl ChangeFile {
     pub(crate) fn save(&self, path: &Path) -> anyhow::Result<()> {
         tidewatch_disk::durable::replace(path, toml::to_string(self)?.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(crate) fn note_handed_in(path: &Path) -> anyhow::Result<()> {
+        Self { handed_in: true, ..Self::load(path)? }.save(path)
     }
 
     pub(crate) fn is_signed(&self) -> bool {
@@ -81,6 +88,7 @@ impl ChangeFile {
     /// Takes the signatures of another holder's copy.
     fn merge(&mut self, copy: Self) -> anyhow::Result<()> {
         ensure!(copy.text == self.text, "the files are not copies of one change");
+        self.handed_in |= copy.handed_in;
         self.signatures.extend(copy.signatures);
         Ok(())
     }

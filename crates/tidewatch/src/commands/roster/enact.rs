@@ -4,16 +4,19 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde_json::json;
-use tidewatch_client::roster::{self, ApplyOptions, Progress, Step};
+use tidewatch_client::roster::{self, ApplyError, ApplyOptions, Progress, Step};
 use tidewatch_proof::{Error, HolderSecret, Order, Roster, RosterFile, Successor, secret_file};
 
 use super::change_file::ChangeFile;
 use super::{RosterPath, copy, propose, words};
 use crate::commands::connect::block_on;
 use crate::output::{say, warn};
+
+/// `apply` has neither failed nor finished: its change is in force, or may yet be.
+const EXIT_UNFINISHED: i32 = 3;
 
 #[derive(clap::Subcommand)]
 pub(super) enum Enactment {
@@ -28,6 +31,8 @@ pub(super) enum Enactment {
     /// Show a change, and add a holder's signature to it. This needs no network
     Sign(Sign),
     /// Put a signed change in force, and bring the roster's file up to date. It is safe to run again
+    ///
+    /// It exits with 1 only if it has set nothing in motion, and with 3 if the change is undecided or unfinished.
     Apply(Apply),
     /// Bring a roster's file up to date, from any of its nodes that still runs
     Update {
@@ -92,7 +97,7 @@ impl Enactment {
                 let (epoch, quorum) = (roster.params().epoch, roster.params().quorum());
                 ensure!(
                     witnesses >= quorum,
-                    "the file has roster {epoch}, which may not be the newest: {witnesses} of its nodes answered, and {quorum} are needed"
+                    "the file has roster {epoch}, which may not be the newest: {witnesses} of its nodes serve under it, and {quorum} are needed"
                 );
                 Ok(super::report(&roster, &path.roster, json)?)
             }),
@@ -157,6 +162,16 @@ impl Apply {
             (ApplyOptions { spare: self.spare, patience: self.timeout }, ProgressBar::new_spinner());
         let (mut told, mut blamed) = (None, None);
         let tell = |progress: &Progress| {
+            if progress.step == Step::Ordering
+                && !std::mem::replace(&mut file.handed_in, true)
+                && let Err(why) = self.copies.iter().try_for_each(|path| ChangeFile::note_handed_in(path))
+            {
+                spinner.suspend(|| {
+                    warn(format!(
+                        "{why:#}. If this run is cut short, the next will not know that the order is out."
+                    ))
+                });
+            }
             spinner.set_message(progress_line(progress));
             if progress.done >= progress.needed && told.replace(progress.step) != Some(progress.step) {
                 spinner.suspend(|| warn(progress_line(progress)));
@@ -168,10 +183,35 @@ impl Apply {
         };
         let applied = roster::apply(roster, &change, options, tell).await;
         spinner.finish_and_clear();
-        let roster = applied?;
-        copy::extend(&self.roster.roster, &roster)?;
+        let (roster, trouble) = match applied {
+            Ok(roster) => (roster, None),
+            Err(ref why @ ApplyError::Stuck { in_force: Some(ref roster), .. }) => {
+                (roster.clone(), Some(anyhow!("{why}")))
+            }
+            Err(why @ (ApplyError::Refused(_) | ApplyError::Overtaken)) => return Err(why.into()),
+            Err(why) if file.handed_in => unfinished(format!(
+                "{why}\nUNDECIDED: the order has been handed in, and the change may come into force at any time. Apply it \
+                 again to see it through."
+            )),
+            Err(why) => {
+                bail!("{why}\nNothing has changed through this run, since the order was not handed in.")
+            }
+        };
+        if let Some(why) = copy::extend(&self.roster.roster, &roster).err().or(trouble) {
+            unfinished(format!(
+                "{why:#}\nUNFINISHED: roster {} is in force from index {}. Keep any nodes that have left running, and apply \
+                 the change again.",
+                roster.params().epoch,
+                roster.first_index()
+            ));
+        }
         Ok(announce(&roster, json)?)
     }
+}
+
+fn unfinished(words: String) -> ! {
+    warn(words);
+    std::process::exit(EXIT_UNFINISHED)
 }
 
 /// The newest roster that can be had, which is saved, and how many of its nodes know of no later one.
