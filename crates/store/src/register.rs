@@ -86,7 +86,7 @@ impl Register {
     ) -> Result<(Self, Option<T>), OpenError> {
         let mut unread = None;
         let mut open = |copy_name: &str| -> Result<_, OpenError> {
-            let file = files.create(copy_name)?;
+            let file = files.create(copy_name)?.replaceable();
             if file.size()? > 0 {
                 file.settle()?;
             }

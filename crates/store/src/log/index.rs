@@ -173,6 +173,7 @@ impl<'a> Index<'a> {
 
     /// Checks a piece and the cells that follow it. `None` if any is still damaged afterwards.
     pub(super) fn scrub(&mut self, piece: u64) -> Option<()> {
+        self.volumes.begin_to_check(piece);
         let (place, cell) = (Place::from(&self.summary(piece)?), self.volumes.geometry.place_cell(piece));
         if !self.volumes.is_intact(cell) {
             // A disk that refuses writes stops the node at the writer's next one.

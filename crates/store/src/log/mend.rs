@@ -29,6 +29,10 @@ impl Shared {
         {
             self.volumes.write_piece(number, start, piece)?;
             self.volumes.report_mended(number);
+            // The write may have cleared a bad block that the piece before shares.
+            if let Some(before) = number.checked_sub(1) {
+                Index::new(&self.volumes).entries(before);
+            }
             // Damage comes in runs. With a whole volume gone, nobody can look past the first piece of one.
             if number + 1 < self.view.lock().written {
                 Index::new(&self.volumes).entries(number + 1);

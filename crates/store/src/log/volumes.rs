@@ -121,6 +121,16 @@ impl Volumes {
             .chain((1..self.tables.all().len()).map(Part::Table))
     }
 
+    /// For a check that reads piece after piece. The page cache would hide rot for as long as a volume fits in it, so
+    /// that is dropped at the volume's first piece.
+    pub(super) fn begin_to_check(&self, piece: u64) {
+        if self.geometry.starts_volume(piece) || piece == self.floor().piece {
+            for file in self.parts().filter_map(|part| self.existing(part, self.geometry.volume_of(piece))) {
+                _ = file.drop_cache();
+            }
+        }
+    }
+
     /// If this fails, the reads that it should have served go to the disk, and so find out what is damaged.
     pub(super) fn read_ahead(&self, ahead: &mut ReadAhead, file: (Part, u64), range: Range<u64>) {
         let bytes = self.read(ahead, file, range.start, range.end.saturating_sub(range.start) as usize);
@@ -250,7 +260,7 @@ impl Volumes {
         if let Some(file) = self.opened(part, volume) {
             return Ok(file);
         }
-        let file = open(&part.file_name(volume))?;
+        let file = open(&part.file_name(volume))?.replaceable();
         let mut open_files = self.open_files.lock();
         if open_files.len() == OPEN_FILES_MAX {
             open_files.pop_front();
