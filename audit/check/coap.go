@@ -69,9 +69,7 @@ func (j *judge) checkCoap(e *event, isCrowded func(int) bool) {
 		j.expect(CoapStale, said >= last, e, "code %d says that the log ends at number %d, where it had %d", reply.Code, said, last)
 		j.expect(CoapWord, j.mayHaveLogged(e, said), e, "the log is said to end at number %d", said)
 	}
-	mayBeForged := slices.ContainsFunc(e.Sent, func(entry proof.Entry) bool {
-		return j.inSomeRoster(e, func(d *proof.Edition) bool { return !d.Authentic(entry) })
-	})
+	mayBeForged := j.mayBeForged(e, e.Sent...)
 	switch reply.Code {
 	case 204:
 		j.checkWord(e, request, reply.Word())
@@ -94,9 +92,10 @@ func (j *judge) checkCoapTimes(e *event, request coap.Message) {
 	case "l":
 		limitMs = j.lastLimitMs(e)
 	}
-	j.expectInTime(CoapInTime, e, e.At, limitMs, "answered")
+	refusalMs := j.refusalLimitMs(e)
+	j.expectInTime(CoapInTime, e, e.At, max(limitMs, refusalMs), "answered")
 	if request.Type == coap.Confirmable && (path == "w" || path == "l") {
-		j.expectInTime(CoapInTime, e, e.Coap.FirstReplyAt, kit.If(path == "l", coapWaitMs, 0.0), "acknowledged")
+		j.expectInTime(CoapInTime, e, e.Coap.FirstReplyAt, kit.If(path == "l" || refusalMs > 0, coapWaitMs, 0.0), "acknowledged")
 	}
 }
 
@@ -160,6 +159,7 @@ func (j *judge) checkCoapExcuse(e *event, request coap.Message, excuse []byte, i
 	}
 	saysBehind, isLate := bytes.Contains(excuse, []byte("catching up")), bytes.Contains(excuse, []byte("time")) && took >= 995
 	doubts := request.Path() == "l" && j.mayBeOld(e) && (isLate && took >= coapWaitMs-5 || saysBehind && !j.isCalm(e))
+	doubts = doubts || saysBehind && j.mayBeForged(e, e.Sent...) && j.mayDoubtRoster(e)
 	hasCause := !j.wasServing(e) || j.isRotten(e) || isCrowded || reach < e.Sent[len(e.Sent)-1].Last() || saysBehind && j.mayBeUnready(e) || doubts
 	j.expect(TrueExcuses, hasCause || isLate, e, "5.03 %q", excuse)
 	if !hasCause && isLate && j.isUndisturbed(e, took) { // That may be true, but it owed a receipt or its word.

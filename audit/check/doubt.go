@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewatch/audit/kit"
+	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
@@ -54,6 +55,21 @@ func (j *judge) lastLimitMs(e *event) float64 {
 		return waitMaxMs + trips
 	}
 	return roundMs + trips
+}
+
+// refusalLimitMs is how long a request with a forgery may wait for the round that shows the roster to be in force, and 0 for any other.
+func (j *judge) refusalLimitMs(e *event) float64 {
+	if !j.mayBeForged(e, e.Sent...) {
+		return 0
+	}
+	return j.lastLimitMs(e)
+}
+
+// mayDoubtRoster says whether a node may fail to show that the roster by which it has judged is in force.
+func (j *judge) mayDoubtRoster(e *event) bool {
+	rosters := 0
+	j.inSomeRoster(e, func(*proof.Edition) bool { rosters++; return false })
+	return rosters > 1 || j.mayBeOld(e) && !j.isCalm(e)
 }
 
 // checkSlowLasts holds all but one in twenty of those to the limit without loss. One slow round may have kept three of them waiting.

@@ -10,7 +10,7 @@ use tidewatch_proof::{Receipt, SensorId, StateProof, TimeProof};
 
 use super::Api;
 use super::failure::{Answer, NoQuery};
-use super::read::{Otherwise, known};
+use super::read::Otherwise;
 use super::recency::Recency;
 
 /// The receipt of the newest mark
@@ -54,7 +54,7 @@ pub(super) async fn state_proof(
     _: NoQuery,
     recency: Recency,
 ) -> Answer<StateProof> {
-    let sensor = known(&api, sensor?.0)?;
+    let sensor = api.known(sensor?.0, recency).await?;
     api.end(recency).await?;
     api.read(move |log| log.state_proof(sensor)).await.map(Json)
 }

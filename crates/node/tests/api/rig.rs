@@ -101,6 +101,7 @@ impl Rig {
         });
         let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
         let coap = addresses[4];
+        let first_path = if config.tokens.is_some() { path::LAG } else { path::LOG };
         let config = Config { http: address, coap: Some(coap), data: std::env::temp_dir(), ..config };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
         let store = open(&valley, disk.clone());
@@ -131,7 +132,7 @@ impl Rig {
             node.run(Parts::new(transport, Box::new(engine), log))
         });
         let rig = Self { valley, address, coap, disk, script, stop, thread: Some(thread) };
-        until(|| ureq::get(rig.url(path::LOG)).call().is_ok());
+        until(|| ureq::get(rig.url(first_path)).call().is_ok());
         rig
     }
 

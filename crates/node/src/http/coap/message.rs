@@ -48,6 +48,8 @@ pub(super) struct Submission {
     pub(super) entries: Vec<Entry>,
     pub(super) has_short_form: bool,
     pub(super) resource: Resource,
+    /// What it asked for, if it may come from a stranger to a private log.
+    pub(super) distrusted: Option<Resource>,
     /// The index of a receipt whose path the gauge has kept.
     pub(super) known_index: Option<u64>,
     pub(super) is_patient: bool,
@@ -122,16 +124,20 @@ impl Request {
         Some((Self::of(&packet, datagram.len()), refusal.map_or(Ok(packet), Err)))
     }
 
-    /// A well-formed request to `/n` or `/u`, and what it asks for. Later blocks of an answer are not among them.
+    /// A well-formed request that has to wait for a round or the disk, and what it asks for. Later blocks of an answer are not among them.
     pub(super) fn parse_question(datagram: &[u8]) -> Option<(Self, Question)> {
         let packet = Packet::from_bytes(datagram).ok()?;
         let question = match path(&packet)[..] {
             [b"n"] => Question::Nonce(packet.payload[..].try_into().ok()?, known_index(&packet)),
             [b"u"] => Question::Update(borsh::from_slice(&packet.payload).ok()?),
-            _ => return None,
+            ref path => {
+                let subject = Subject::at(path).filter(|subject| subject.tells_end())?;
+                Question::End(Query { subject, known_index: known_index(&packet) })
+            }
         };
+        let method = if let Question::End(_) = question { RequestType::Get } else { RequestType::Post };
         let is_request = packet.header.get_version() == 1
-            && packet.header.code == MessageClass::Request(RequestType::Post)
+            && packet.header.code == MessageClass::Request(method)
             && matches!(packet.header.get_type(), MessageType::Confirmable | MessageType::NonConfirmable)
             && refusal(&packet, datagram.len()).is_none()
             && Blocks::of(&packet).is_none_or(|blocks| blocks.is_whole());
@@ -237,6 +243,14 @@ impl Request {
 }
 
 impl Submission {
+    /// A state's hashes let readings be guessed, so a stranger gets only the receipt of what it has sent.
+    pub(super) fn distrust(&mut self) {
+        self.distrusted = Some(self.resource).filter(|it| matches!(it, Resource::State | Resource::Latest));
+        if self.resource == Resource::State {
+            self.resource = Resource::SeparateReceipt;
+        }
+    }
+
     pub(super) fn last(&self) -> &Entry {
         self.entries.last().expect("a submission is never empty")
     }
@@ -259,6 +273,10 @@ impl Resource {
 }
 
 impl Answer {
+    pub(super) fn private() -> Self {
+        Self::Error(ResponseType::Forbidden, "this node is read only with credentials, over HTTP".into())
+    }
+
     pub(super) fn refused(reason: Reason) -> Self {
         let code =
             if reason.may_retry() { ResponseType::ServiceUnavailable } else { ResponseType::Forbidden };
@@ -326,7 +344,15 @@ pub(super) fn purpose(
     }
     let is_patient = packet.get_option(PATIENCE).is_some();
     let is_spare = packet.get_option(SPARE).is_some();
-    Ok(Purpose::Submit(Submission { entries, has_short_form, resource, known_index, is_patient, is_spare }))
+    Ok(Purpose::Submit(Submission {
+        entries,
+        has_short_form,
+        resource,
+        distrusted: None,
+        known_index,
+        is_patient,
+        is_spare,
+    }))
 }
 
 fn path(packet: &Packet) -> Vec<&[u8]> {

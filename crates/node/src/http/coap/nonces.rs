@@ -1,4 +1,5 @@
-//! `/n` and `/u`: having a nonce sealed, and following a few sensors. These requests have places of their own, so they take none from gauges.
+//! Having a nonce sealed, following a few sensors, and asking where the log ends. These requests have places of their own, so
+//! they take none from gauges.
 
 use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
@@ -12,8 +13,10 @@ use tidewatch_proof::Hash;
 use super::Gate;
 use super::admission::Sender;
 use super::message::{Answer, Request};
+use super::query::Query;
 use crate::http::Api;
 use crate::http::client::{CLIENT, Client, DiskShare, address_of};
+use crate::http::recency::Recency;
 
 /// Addresses share so many places evenly.
 const SHARED: usize = 1024;
@@ -35,6 +38,7 @@ pub(super) enum Question {
     /// With the index of a receipt whose path the sender has kept.
     Nonce(Hash, Option<u64>),
     Update(UpdateQuery),
+    End(Query),
 }
 
 /// A request that has a place. It ends with [`Nonces::finish`].
@@ -53,9 +57,10 @@ impl NonceJob {
                 Ok(proof) => Answer::Fresh { proof: Box::new(proof), known_index },
                 Err(_) => error(ResponseType::ServiceUnavailable, "no round has sealed the nonce"),
             },
-            Question::Update(_) if api.access.last().is_some_and(|clients| clients.is_restricted()) => {
-                error(ResponseType::Forbidden, "this node is read only with credentials, over HTTP")
-            }
+            Question::End(query) => match api.end(Recency::Current).await {
+                Ok(_) => query.answer(&api.log, None),
+                Err(_) => Answer::refused(Reason::NotReady),
+            },
             Question::Update(query) if !query.has_sensors_up_to(SENSORS_MAX) => {
                 error(ResponseType::BadRequest, "name 1 to 16 sensors, by rising ids")
             }
@@ -90,9 +95,11 @@ impl Nonces {
         }
         let own = self.open.get(&address).map_or(0, |(open, _)| open.len());
         let has_room = (own * self.open.len()).max(self.count) < SHARED || own < OWN && self.count < OPEN_MAX;
-        let cost = if let Question::Update(_) = question { super::query::COST_ENTRIES } else { 1 };
+        let cost = if let Question::Nonce(..) = question { 1 } else { super::query::COST_ENTRIES };
         let refusal = if !sender.is_proved {
             Answer::Challenge { logged: None }
+        } else if gate.is_private {
+            Answer::private()
         } else if !gate.is_serving {
             Answer::refused(Reason::NotReady)
         } else if !has_room || !gate.admission.admit(now, sender, cost) {

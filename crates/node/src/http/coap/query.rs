@@ -1,4 +1,4 @@
-//! What can be asked with `GET`: a mark, a sensor's state, or a change of the roster. Each is answered at once, from memory.
+//! What can be asked with `GET`: a mark, a sensor's state, or a change of the roster. Each is answered from memory.
 //!
 //! The paths are long enough that a challenge is no longer than the request, or it could not be sent.
 
@@ -36,6 +36,16 @@ pub(super) enum Subject {
 }
 
 impl Subject {
+    /// Whether its answer says where the log ends, and so must wait until the log is shown to be current.
+    pub(super) fn tells_end(self) -> bool {
+        matches!(self, Self::NewestMark | Self::State(_))
+    }
+
+    /// Whether even a private log gives it to anyone.
+    pub(super) fn is_public(self) -> bool {
+        matches!(self, Self::Change(..))
+    }
+
     pub(super) fn at(path: &[&[u8]]) -> Option<Self> {
         let number = |digits| str::from_utf8(digits).ok()?.parse::<u64>().ok();
         match *path {

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 pub(super) use self::pace::Pace;
 use super::Api;
 use super::failure::{Answer, Failure};
-use super::read::{Otherwise, known};
+use super::read::Otherwise;
 use super::recency::Recency;
 
 /// A page begins no further step after this, or once it has so many readings.
@@ -45,7 +45,7 @@ pub(super) async fn history(
     recency: Recency,
 ) -> Result<Response, Failure> {
     let Query(HistoryQuery { since_ms, until_ms, clock, logged_by_ms, from }) = query?;
-    let sensor = known(&api, sensor?.0)?;
+    let sensor = api.known(sensor?.0, recency).await?;
     let span = TimeSpan {
         logged_by_ms,
         ..TimeSpan::new(clock.unwrap_or_default(), since_ms.unwrap_or(0), until_ms)
@@ -91,7 +91,8 @@ pub(super) async fn entries(
     query: Result<Query<EntriesQuery>, QueryRejection>,
     recency: Recency,
 ) -> Result<Response, Failure> {
-    let (Query(EntriesQuery { from, to, limit, attempt }), sensor) = (query?, known(&api, sensor?.0)?);
+    let (Query(EntriesQuery { from, to, limit, attempt }), sensor) =
+        (query?, api.known(sensor?.0, recency).await?);
     api.reach(to.unwrap_or(u64::MAX), recency).await?;
     let size = api.seal()?.head.size;
     let to = Some(to.unwrap_or(size)).filter(|&to| to <= size).ok_or(ReadError::NotSealed)?;
@@ -121,8 +122,10 @@ pub(super) async fn past_state(
     State(api): State<Arc<Api>>,
     sensor: Result<Path<SensorId>, PathRejection>,
     query: Result<Query<PastStateQuery>, QueryRejection>,
+    recency: Recency,
 ) -> Answer<PastState> {
-    let (Query(PastStateQuery { side, index, time, round }), sensor) = (query?, known(&api, sensor?.0)?);
+    let (Query(PastStateQuery { side, index, time, round }), sensor) =
+        (query?, api.known(sensor?.0, recency).await?);
     let named = [("index", index), ("time", time), ("round", round)];
     let [point] =
         Vec::from_iter(named.into_iter().filter_map(|(by, value)| Point::from_parts(by, value?)))[..]

@@ -16,7 +16,7 @@ use tidewatch_store::{ReadError, Reader};
 
 use crate::http::Api;
 use crate::http::failure::Answer;
-use crate::http::read::known;
+use crate::http::recency::Recency;
 
 /// The moments into which a span is cut.
 const POINTS: u64 = 1_800;
@@ -44,9 +44,10 @@ pub(in crate::http) struct Part {
 pub(in crate::http) async fn hydrograph(
     State(api): State<Arc<Api>>,
     query: Result<Query<Asked>, QueryRejection>,
+    recency: Recency,
 ) -> Answer<Part> {
     let Query(asked) = query?;
-    known(&api, asked.sensor)?;
+    api.known(asked.sensor, recency).await?;
     api.seal()?;
     Ok(Json(api.paced(move |api| read(&api.log, &asked)).await??))
 }

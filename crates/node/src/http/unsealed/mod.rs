@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep};
 use self::board::Board;
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
-use super::read::known;
 use super::submit::read_body;
 use crate::heap;
 
@@ -49,8 +48,13 @@ pub(super) async fn unsealed(
     let sensors = ids.collect::<Option<Vec<_>>>().filter(|ids| ids.len() <= UNSEALED_SENSORS_MAX);
     let malformed =
         || Failure::lasting(StatusCode::BAD_REQUEST, "`sensors` is 1 to 256 ids, with commas between");
-    let (sensors, began) = (sensors.ok_or_else(malformed)?, Instant::now());
-    sensors.iter().try_for_each(|&sensor| known(&api, sensor).map(drop))?;
+    let (mut sensors, began) = (sensors.ok_or_else(malformed)?, Instant::now());
+    // A node that is cut off may have missed an enrolment, and must still pass on the other sensors' readings.
+    let (epoch, roster) = (api.epoch(), api.roster());
+    let unknown = sensors.extract_if(.., |sensor| roster.sensor(*sensor).is_none()).count();
+    if unknown > 0 && api.is_in_force(epoch).await {
+        return Err(Failure::lasting(StatusCode::NOT_FOUND, "the roster has no such sensor"));
+    }
     loop {
         let look = || api.board().page(&sensors, after.unwrap_or(0), |sensor| api.log.last_number(sensor));
         let page = heap::uncharged(look);
@@ -69,6 +73,7 @@ pub(super) async fn unsealed(
     (status = 400, description = "The request is malformed", body = Problem),
     (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "A signature is false", body = Problem),
+    (status = 503, description = "A signature is false under a roster that may be old", body = Problem),
 ))]
 pub(super) async fn preview(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<Previewed> {
     let bytes = read_body(body, BODY_BYTES_MAX, api.limits.idle() / 5).await?;
@@ -78,8 +83,14 @@ pub(super) async fn preview(State(api): State<Arc<Api>>, _: NoQuery, body: Body)
         return Err(malformed(format!("a request holds {UNSEALED_EACH_MAX} previews at most")));
     }
     let wanted = unsealed.iter().any(|it| api.board().is_wanted(it.entry().sensor()));
-    let forged = || Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, Reason::BadSignature);
-    api.post(unsealed).then_some(Json(Previewed { wanted })).ok_or_else(forged)
+    let epoch = api.epoch();
+    if api.post(unsealed) {
+        Ok(Json(Previewed { wanted }))
+    } else if api.is_in_force(epoch).await {
+        Err(Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, Reason::BadSignature))
+    } else {
+        Err(Failure::unavailable("a signature is false under this node's roster, which may be old"))
+    }
 }
 
 impl Default for SharedBoard {
