@@ -25,8 +25,10 @@ static UPDATES: LazyLock<[Update; 2]> = LazyLock::new(|| {
     let mut store = Store::create(MemoryDisk::new(), owner).expect("a store in memory");
     store.append(&log, &Vec::from_iter(log.iter().map(Entry::leaf))).expect("memory");
     store.publish(TRUTH.valley.seal(head(3, &log))).expect("memory");
-    let (reader, interest) =
-        (store.reader(), Interest { sensors: SENSORS.into(), from: 1, start: 1, limit: 500 });
+    let (reader, interest) = (
+        store.reader(),
+        Interest { sensors: SENSORS.into(), from: 1, start: 1, steps: Default::default(), limit: 500 },
+    );
     let update = reader.newest_anchor().and_then(|anchor| reader.update(&interest, &anchor, None));
     [reader.opening(&SENSORS, None), update].map(|it| it.expect("the log has marks"))
 });

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Entry, LogTime, Payload, Receipt, Roster, SensorId};
-use tidewatch_rules::{Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, Watch};
+use tidewatch_rules::{
+    Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, VERSION_MIN, Watch,
+};
 
 use crate::cap::{Draft, NAMESPACE, Received};
 use crate::dating::Dater;
@@ -69,8 +71,8 @@ pub struct Replay {
     dater: Dater,
     /// Where those began whose documents do not say.
     from: u64,
-    /// By the rule's name and its first index.
-    runs: BTreeMap<(String, u64), Run>,
+    /// By the rule's name, its version and its first index.
+    runs: BTreeMap<(String, u32, u64), Run>,
 }
 
 struct Run {
@@ -161,7 +163,17 @@ impl<'a> Case<'a> {
     }
 
     fn is_earlier(&self) -> bool {
-        self.received.claim.origin.is_none_or(|(version, _)| version < VERSION)
+        self.received.claim.origin.is_none_or(|(version, _)| version < VERSION_MIN)
+    }
+
+    /// The run that it is compared with. The oldest rules stand in for those that are no longer kept.
+    fn run(&self, from: u64) -> (String, u32, u64) {
+        let own = self.received.claim.origin.filter(|_| !self.is_earlier());
+        (
+            self.rule.name.clone(),
+            own.map_or(VERSION_MIN, |(version, _)| version),
+            self.origin().unwrap_or(from),
+        )
     }
 
     fn draft(&self, alert: Alert) -> Draft {
@@ -217,16 +229,16 @@ impl Replay {
     pub fn new(cases: &[Case<'_>], from: u64) -> Self {
         let mut runs = BTreeMap::new();
         for case in cases {
-            let (start, claim) = (case.origin().unwrap_or(from), &case.received.claim);
-            let run = runs.entry((case.rule.name.clone(), start)).or_insert_with(|| Run {
-                watch: Watch::new(case.rule.clone(), start),
+            let ((name, version, start), claim) = (case.run(from), &case.received.claim);
+            let run = runs.entry((name, version, start)).or_insert_with(|| Run {
+                watch: Watch::new(case.rule.as_of(version), start),
                 gauges: BTreeMap::new(),
                 worst: Order::Whole,
                 found: BTreeMap::new(),
             });
             run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.place(), None)));
         }
-        Self { dater: Dater::new(runs.keys().map(|(_, start)| *start).min().unwrap_or(from)), from, runs }
+        Self { dater: Dater::new(runs.keys().map(|(.., start)| *start).min().unwrap_or(from)), from, runs }
     }
 
     /// Reads the log up to `end`, which is a seal's size. Every entry is checked against a seal, so the nodes can
@@ -244,7 +256,7 @@ impl Replay {
     /// Takes the log's next entries, and whether they are known to end a round.
     pub fn take(&mut self, entries: Vec<Entry>, ends_round: bool) {
         for stretch in self.dater.push(entries, ends_round) {
-            for ((_, start), Run { watch, gauges, worst, found }) in &mut self.runs {
+            for ((.., start), Run { watch, gauges, worst, found }) in &mut self.runs {
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
                     let (rule, sensor) = (watch.rule(), record.sensor());
                     let (latest, order) = gauges.entry(sensor).or_default();
@@ -283,7 +295,7 @@ impl Replay {
 
     /// Compares one of its documents with what the log gives.
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
-        let (claim, run) = (&case.received.claim, &self.runs[&(case.rule.name.clone(), self.start(case))]);
+        let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
         let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
@@ -299,7 +311,11 @@ impl Replay {
             _ if case.is_earlier() && found.order == Order::Whole && self.start(case) == 0 => false,
             // A silence is raised after its reading, so the answer at that reading says nothing.
             (false, _) if case.rule.take == Take::Silence => draft.is_none(),
-            (false, true) => found.answer == Answer::Alert && draft.is_none(),
+            // A gauge that stayed high through an edit brings the figure that the earlier rule had for it.
+            (false, true) => {
+                found.answer == Answer::Alert
+                    && (draft.is_none() || case.rule.agree.is_some() && !case.is_earlier())
+            }
             (false, false) => found.answer != Answer::Clear,
             (true, true) => {
                 found.answer != Answer::Alert && draft.is_none_or(|it| it.description == claim.description)

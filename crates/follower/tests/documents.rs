@@ -380,3 +380,26 @@ fn names_that_xml_cannot_hold_leave_a_document_well_formed() {
     let (received, tipping) = (Received::parse(&xml).unwrap(), log.receipt(0));
     assert_eq!(Case::new(&roster, &log.rules, &received, &tipping).unwrap().alone(), Ok(Whole));
 }
+
+/// Version 3 raised an alert of silence after a short outage.
+#[test]
+fn a_document_is_judged_by_the_version_of_the_rules_that_it_names() {
+    let mut log = Log::new("kind = 'level'; take = 'silence'; above = 1; silent_after = '5s'");
+    log.watch = Watch::new(log.rules.rules[0].as_of(3), 0);
+    log = log.read(0, &[(0, 1.0)]);
+    log.append(LogTime::from_bits(START_SECONDS + 40), None);
+    let xml = log.xml(&log.documents[0]);
+    let third = xml.replace(&format!("<value>{VERSION}<"), "<value>3<");
+    assert_eq!([log.verdict(&third), log.verdict(&xml)], [Some(Whole), None]);
+}
+
+#[test]
+fn an_agreement_with_a_gauge_that_kept_its_crest_through_an_edit_is_not_called_false() {
+    let mut log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(0, 4.0), (1, 5.0)]);
+    let mut told = log.watch.standing();
+    told.high = std::mem::take(&mut told.crests);
+    log.watch = Watch::new(log.rules.rules[0].clone(), log.entries.len() as u64);
+    log.watch.take_over(told);
+    log = log.read(1, &[(2, 4.0)]);
+    assert_eq!(log.verdict(&log.xml(&log.documents[0])), Some(Wording));
+}

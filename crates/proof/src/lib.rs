@@ -64,5 +64,5 @@ pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use tagger::{Addressee, Tagger};
 pub use unsealed::Unsealed;
-pub use update::{Cursor, Extract, Rows, States, Update};
+pub use update::{Cursor, Extract, Rows, States, Steps, Update};
 pub use valley::Valley;

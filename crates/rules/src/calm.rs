@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::gauge::Shown;
 use crate::history::{Class, Judged};
 use crate::window::{Sample, Series};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
@@ -44,9 +45,16 @@ pub(crate) struct Calm {
     pub(crate) is_low: bool,
 }
 
+/// What shows that a gauge has been low for long enough.
+#[derive(PartialEq)]
+enum Down {
+    ByDates,
+    ByLogTime,
+}
+
 impl Calm {
-    /// Takes a reading. If it shows that the gauge has come down, returns the figure and the readings behind it.
-    pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, is_high: bool) -> Option<Vote> {
+    /// Takes a reading, and returns how far it shows the gauge to have come down. `crest` is the date of the last flood.
+    pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, is_high: bool, crest: i64) -> Option<Shown> {
         if self.is_in_run(rule, it) {
             return None;
         }
@@ -64,10 +72,14 @@ impl Calm {
             return None;
         }
         self.extend(rule, it, step);
-        let is_down = self.weigh(rule, it, is_high);
-        self.is_low |= is_down;
+        // Readings from before the flood that come at the speed of life look just like those of a clock that was set back.
+        let may_be_older = it.sample.at - crest <= rule.window_ms + rule.hold_ms && !rule.is_third;
+        if self.weigh(rule, it, is_high)? == Down::ByLogTime && may_be_older {
+            return Some(Shown::Ebbed);
+        }
+        self.is_low = true;
         let window = self.ordered.window(rule, it.sample);
-        is_down.then(|| Vote { figure: window.figure(), evidence: window.evidence() })
+        Some(Shown::Low(Vote { figure: window.figure(), evidence: window.evidence() }))
     }
 
     /// Takes word that a reading is lost. It may have been made just now, but that casts no doubt on an old file that
@@ -182,23 +194,25 @@ impl Calm {
     }
 
     /// Whether the newest reading shows that the gauge has been down for the hold.
-    fn weigh(&mut self, rule: &Rule, it: &Judged, is_high: bool) -> bool {
+    fn weigh(&mut self, rule: &Rule, it: &Judged, is_high: bool) -> Option<Down> {
         let (date, most) = (it.sample.at, self.most(rule, it.sample, it.logged));
         self.is_low &= most <= rule.above;
         if most > rule.clear() || is_high {
             // Equal dates put no live reading out of place. But a backlog outlasts the memory of which ones were alike.
             let doubted_at = if it.is_timely() { self.went_back } else { self.disordered };
             self.note_wet(rule, it, doubted_at.is_some_and(|then| it.logged - then <= rule.reach_ms()));
-            return false;
+            return None;
         }
         let is_long_dry = self.stay_dry(rule, it);
         if self.may_be_backlog(rule, it) {
-            return false;
+            return None;
         }
         let is_whole = self.whole_since.is_some_and(|since| date - since >= rule.window_ms);
         let is_held =
             is_whole && date >= self.down_from && date - *self.down_since.get_or_insert(date) >= rule.hold_ms;
-        is_held && it.class == Class::Sound || is_long_dry
+        (is_held && it.class == Class::Sound)
+            .then_some(Down::ByDates)
+            .or(is_long_dry.then_some(Down::ByLogTime))
     }
 
     /// Takes a low reading, and returns whether they have come for long enough by log time. A clock that stays wrong

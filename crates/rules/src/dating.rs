@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewatch_proof::{Dated, Entry, Extract, LogTime, Mark, Round, Update};
+use tidewatch_proof::{Dated, Entry, Extract, LogTime, Mark, Round, Steps};
 
 use crate::{Alert, Record, Watch};
 
@@ -88,7 +88,7 @@ impl Stretch {
         for Dated { index, time, entry } in entries {
             if time != last {
                 let soonest = later(last, LogTime::PERIOD.as_secs()).min(time);
-                let time = if Update::is_step(last, time) { soonest } else { time };
+                let time = if Steps::Coarse.spans(last, time) { soonest } else { time };
                 stretches.push(Self { from: index, entries: Vec::new(), time, dated: (0, Some(index)) });
             }
             let dated = (entry.mark().map_or(0, |mark| mark.dated), None);
@@ -119,7 +119,9 @@ impl Stretch {
         if self.entries.is_empty() && self.time < watch.time() {
             return Vec::new();
         }
-        let mut alerts = watch.pass(self.time);
+        // One that only dates earlier entries has a time that no mark may have had, which would hide an outage.
+        let is_guess = self.entries.is_empty() && self.dated.1.is_some();
+        let mut alerts = if is_guess { Vec::new() } else { watch.pass(self.time) };
         for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
             if !watch.rule().watches(entry.sensor()) {
                 continue;

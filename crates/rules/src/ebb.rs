@@ -11,7 +11,7 @@ pub(crate) struct Ebb {
     run: Option<(i64, i64)>,
     down_since: Option<i64>,
     /// The latest date of a high reading since the gauge was last surely low. Earlier ones may be a backlog.
-    crest: i64,
+    pub(crate) crest: i64,
 }
 
 impl Ebb {

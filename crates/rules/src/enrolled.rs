@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidewatch_proof::{Roster, SensorId};
+use tidewatch_proof::{Roster, SensorId, Steps};
 
+use crate::gauge::millis;
 use crate::pace::{Habit, Pace};
 use crate::{LAG_MS, Rule, Rules, Take};
 
@@ -20,8 +21,8 @@ pub(crate) struct Enrolled {
     /// The longest that a gauge can be silent before that raises an alert.
     pub(crate) silence_ms_max: i64,
     pub(crate) revoked: BTreeSet<SensorId>,
-    /// Under a rule on silence, the indices over which each gauge was revoked.
-    excuses: Vec<(SensorId, Range<u64>)>,
+    /// Under a rule on silence, the indices over which each gauge was revoked, and the log time before them.
+    excuses: Vec<(SensorId, Range<u64>, Option<i64>)>,
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
@@ -34,6 +35,11 @@ impl Rules {
     pub fn named_gauges(&self) -> Option<BTreeSet<SensorId>> {
         let named = self.rules.iter().flat_map(|rule| rule.gauges.keys().copied());
         self.rules.iter().all(|rule| !rule.enrolled.is_all).then(|| named.collect())
+    }
+
+    /// How closely they must see log time move. A rule on silence needs every outage of the valley.
+    pub fn steps(&self) -> Steps {
+        if self.rules.iter().any(|rule| rule.take == Take::Silence) { Steps::Fine } else { Steps::Coarse }
     }
 
     /// A notice for each gauge that they call by an earlier name.
@@ -87,11 +93,18 @@ impl Rule {
 
     /// The gauges whose silence means nothing at this index, since their keys are revoked.
     pub(crate) fn excused(&self, index: u64) -> impl Iterator<Item = SensorId> {
-        self.enrolled.excuses.iter().filter(move |(_, span)| span.contains(&index)).map(|(id, _)| *id)
+        self.enrolled.excuses.iter().filter(move |(_, span, _)| span.contains(&index)).map(|(id, ..)| *id)
     }
 
     pub(crate) fn is_excused(&self, sensor: SensorId, index: u64) -> bool {
         self.excused(index).any(|id| id == sensor)
+    }
+
+    /// Whether a gauge was revoked after this index, and by this log time.
+    pub(crate) fn is_revoked_between(&self, sensor: SensorId, index: u64, time: Option<i64>) -> bool {
+        let mut own =
+            self.enrolled.excuses.iter().filter(|(id, span, _)| *id == sensor && span.start > index);
+        !self.is_third && own.any(|(.., revoked)| revoked.is_some() && *revoked <= time)
     }
 
     pub(crate) fn follow(&mut self, roster: &Roster) {
@@ -117,11 +130,15 @@ impl Rule {
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
         if self.take == Take::Silence {
+            let time_before = |index| {
+                let closing = &roster.transitions().find(|it| it.closing.size() == index)?.closing;
+                millis(closing.mark.entry.mark()?.time)
+            };
             let excuses = |id| {
                 let mut start = 0;
                 roster.sensor_records(id).filter_map(move |(end, it)| {
                     let span = std::mem::replace(&mut start, end)..end;
-                    (!it.is_active()).then_some((id, span))
+                    (!it.is_active()).then(|| (id, span.clone(), time_before(span.start)))
                 })
             };
             self.enrolled.excuses = ids().flat_map(excuses).collect();

@@ -66,6 +66,9 @@ pub struct Rule {
     /// Whether the file leaves that out, so that each gauge's period may shorten it.
     #[serde(skip)]
     pub(crate) is_paced_by_gauges: bool,
+    /// Whether it gives the documents of version 3.
+    #[serde(skip)]
+    pub(crate) is_third: bool,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.
@@ -172,6 +175,12 @@ impl Rule {
     /// A high gauge stays high until its figure is back at or below this.
     pub fn clear(&self) -> Millionths {
         self.clear.unwrap_or(self.above)
+    }
+
+    /// The rule as a version from [`VERSION_MIN`](crate::VERSION_MIN) on ran it, to check the documents of that time.
+    #[must_use]
+    pub fn as_of(&self, version: u32) -> Self {
+        Self { is_third: version == 3, ..self.clone() }
     }
 
     /// How far back in log time its answer depends on readings, given which gauges were high or low.

@@ -37,10 +37,19 @@ pub(crate) struct Gauge {
     life: Life,
     pace: Pace,
     company: Company,
-    /// Until when a flood that was sent again would last, if it was a new one after all. It bears on no document.
-    resent_until: i64,
+    resent: Resent,
     /// The log time of its last high reading.
     high_at: i64,
+}
+
+/// Until when floods that were sent again would last, if they were new ones after all. It bears on no document.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Resent {
+    /// For earlier runs of repeats, and for the last.
+    earlier: i64,
+    last: i64,
+    /// Whether the last began in a flood.
+    began_high: bool,
 }
 
 /// The other kinds in its last reading of the rule's kind, and whether each was in the one before that too.
@@ -114,15 +123,10 @@ impl Gauge {
         if high.is_some() || is_wary && judged.class != Class::Sound {
             *alarm = Some(judged.logged);
         }
-        let low = self.calm.take(rule, &judged, high.is_some());
+        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.crest);
         match judged.class {
             Class::Repeat { continues } => {
-                // Old floods are remembered as one, which can span the present if some were dated ahead.
-                let is_of_flood =
-                    sample.at <= self.high_at + SLACK_MS && self.detector.peak_at(sample.at).is_some();
-                if continues && !self.calm.is_habit && is_of_flood {
-                    self.resent_until = judged.logged + rule.window_ms + rule.hold_ms;
-                }
+                self.weigh_repeat(sample.at, continues, judged.logged + rule.window_ms + rule.hold_ms);
                 if self.detector.has_counted(sample) && self.detector.most(rule, sample) > rule.clear() {
                     self.ebb.rise(sample.at);
                 }
@@ -133,11 +137,11 @@ impl Gauge {
         if high.is_some() {
             self.ebb.rise(sample.at);
             self.high_at = judged.logged;
-        } else if low.is_some() {
+        } else if let Some(Shown::Low(_)) = low {
             self.ebb.settle();
         }
         let has_ebbed = self.ebb.is_held(rule);
-        high.map(Shown::High).or(low.map(Shown::Low)).or(has_ebbed.then_some(Shown::Ebbed))
+        high.map(Shown::High).or(low).or(has_ebbed.then_some(Shown::Ebbed))
     }
 
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
@@ -179,16 +183,16 @@ impl Gauge {
     }
 
     /// Whether the log has had nothing from it for too long, which no gauge's clock can hide.
-    pub(crate) fn is_lost_at(&self, rule: &Rule, now: LogTime) -> bool {
-        millis(self.logged)
-            .zip(millis(now))
-            .is_some_and(|(then, now)| now - then > rule.silent_after_ms + SLACK_MS)
+    pub(crate) fn is_lost_at(&self, rule: &Rule, sensor: SensorId, index: u64, now: LogTime) -> bool {
+        let Some((then, now)) = millis(self.logged).zip(millis(now)) else { return false };
+        let paced = rule.paced_ms(sensor, index, &self.pace, 2).filter(|_| !rule.is_third);
+        now - then > rule.silent_after_ms + SLACK_MS
+            || paced.is_some_and(|ms| now - self.pace.heard_at() > ms)
     }
 
     /// Why it may be high, if it may.
     pub(crate) fn doubt(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> Option<&'static str> {
         match (self.life, millis(now)) {
-            _ if rule.enrolled.revoked.contains(&sensor) => Some("is revoked"),
             (_, None) => {
                 Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
             }
@@ -196,7 +200,7 @@ impl Gauge {
             (Life::Heard { era, at, .. }, Some(ms))
                 if era == now.era() && ms - at <= rule.life_ms(sensor, NEWEST, &self.pace) =>
             {
-                (!self.calm.is_low_at(rule, at) || ms < self.resent_until)
+                (!self.calm.is_low_at(rule, at) || ms < self.resent.until())
                     .then_some("has too few readings in order to show that it is low")
             }
             (Life::Heard { era, at, .. }, Some(ms))
@@ -208,6 +212,19 @@ impl Gauge {
         }
     }
 
+    /// A flood among repeats is excused only if its logger always sends its whole history, and has done so again.
+    fn weigh_repeat(&mut self, date: i64, continues: bool, until: i64) {
+        // Old floods are remembered as one, which can span the present if some were dated ahead.
+        let is_of_flood = date <= self.high_at + SLACK_MS && self.detector.peak_at(date).is_some();
+        if !continues {
+            self.resent = Resent { earlier: self.resent.until(), last: 0, began_high: is_of_flood };
+        } else if self.calm.is_habit && date >= self.present() {
+            self.resent.last = 0;
+        } else if is_of_flood || self.calm.is_habit && self.resent.began_high {
+            self.resent.last = until;
+        }
+    }
+
     /// When log time is set back, or begins before the dates that stood in for it, nothing earlier can be timed.
     fn enter(&mut self, logged: LogTime) {
         let is_before = millis(logged).is_some_and(|now| now + SLACK_MS < self.history.sound_until);
@@ -215,7 +232,7 @@ impl Gauge {
             self.calm = Calm::default();
             self.calm.lose_until(millis(logged).unwrap_or(0));
             self.history.sound_until = 0;
-            self.resent_until = 0;
+            self.resent = Resent::default();
         }
         self.logged = logged;
     }
@@ -224,6 +241,12 @@ impl Gauge {
         self.calm.gap(rule, millis(self.logged).unwrap_or(self.history.sound_until));
         self.detector.follows_gap = true;
         self.ebb.break_off();
+    }
+}
+
+impl Resent {
+    fn until(&self) -> i64 {
+        self.earlier.max(self.last)
     }
 }
 

@@ -37,7 +37,9 @@ pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+/// The earliest whose documents can be [derived again](Rule::as_of).
+pub const VERSION_MIN: u32 = 3;
 
 /// How far a right clock may be from log time.
 const SLACK_MS: i64 = 60_000;

@@ -48,6 +48,11 @@ impl Pace {
         self.arrivals[0] = Habit { pause_ms, lag_ms: bounded(logged - date) };
     }
 
+    /// The last reading's log time.
+    pub(crate) fn heard_at(&self) -> i64 {
+        self.last.1
+    }
+
     /// The longest pause that it has lately made twice, and its least lag.
     pub(crate) fn habit(&self) -> Option<Habit> {
         let mut arrivals = self.arrivals;

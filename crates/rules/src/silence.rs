@@ -1,12 +1,17 @@
 //! Whether a gauge has fallen silent, by log time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{LogTime, SensorId, Update};
+use tidewatch_proof::{LogTime, SensorId, Steps};
 
 use crate::enrolled::NEWEST;
 use crate::gauge::{date, millis};
 use crate::pace::Pace;
 use crate::{Moment, Rule};
+
+/// The longest that a gauge gets to find the valley again after a short outage.
+const RETURN_MS_MAX: i64 = 60_000;
+/// The longest that short outages put an alert off. Log time moves just so in a valley that rests.
+const DELAY_MS_MAX: i64 = 180_000;
 
 /// A gauge's last valid reading, until its silence has been told.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -14,6 +19,8 @@ pub(crate) struct Heard {
     pub(crate) at: Moment,
     /// The log time since which the log has been open to it.
     since: LogTime,
+    /// The end of the last short outage.
+    resumed: LogTime,
     pace: Pace,
 }
 
@@ -21,21 +28,23 @@ impl Heard {
     pub(crate) fn new(at: Moment, logged: LogTime, before: Option<&Self>) -> Self {
         let mut pace = before.map(|it| it.pace).unwrap_or_default();
         pace.take(date(at.time_ms), millis(logged).unwrap_or(date(at.time_ms)));
-        Self { at, since: logged, pace }
+        Self { at, since: logged, resumed: LogTime::NONE, pace }
     }
 
-    /// Whether it is not overdue, even by the pace that it has shown. That pace raises no alert.
+    /// Whether it is on time, even by the pace that it has shown, and with no allowance for short outages.
     pub(crate) fn is_alive(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> bool {
         let missed = (rule.above.0 + 999_999) / 1_000_000;
-        let due = rule.paced_ms(sensor, NEWEST, &self.pace, missed).zip(millis(self.since));
-        !self.is_overdue(rule, sensor, now)
-            && millis(now).is_some_and(|now| due.is_none_or(|(ms, since)| now - since <= ms))
+        let paced = rule.paced_ms(sensor, NEWEST, &self.pace, missed).unwrap_or(i64::MAX);
+        let most = paced.min(rule.silence_ms(sensor, self.at.index));
+        millis(now).is_some_and(|now| millis(self.since).is_none_or(|since| now - since <= most))
     }
 
     /// Takes a step of log time. If that was a leap, the valley was down or had no time, which is no gauge's fault.
-    pub(crate) fn pass(&mut self, from: LogTime, to: LogTime) {
-        if !Update::is_step(from, to) {
+    pub(crate) fn pass(&mut self, rule: &Rule, from: LogTime, to: LogTime) {
+        if !Steps::Coarse.spans(from, to) {
             self.since = to;
+        } else if !Steps::Fine.spans(from, to) && !rule.is_third {
+            self.resumed = to;
         }
     }
 
@@ -45,6 +54,9 @@ impl Heard {
 
     /// The log time after which it counts as silent.
     pub(crate) fn due(&self, rule: &Rule, sensor: SensorId) -> Option<i64> {
-        Some(millis(self.since)?.saturating_add(rule.silence_ms(sensor, self.at.index)))
+        let limit = rule.silence_ms(sensor, self.at.index);
+        let due = millis(self.since)?.saturating_add(limit);
+        let back = millis(self.resumed).map_or(due, |then| then + limit.min(RETURN_MS_MAX));
+        Some(back.clamp(due, due.saturating_add(DELAY_MS_MAX)))
     }
 }

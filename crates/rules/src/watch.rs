@@ -242,11 +242,13 @@ impl Watch {
         ending.retain(|_, it| self.are_too_few(it.at, before));
         let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
-            heard.pass(before, time);
+            heard.pass(&self.rule, before, time);
             heard.is_overdue(&self.rule, *sensor, time)
         };
         if before != time {
             let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
+            silent
+                .retain(|(id, it)| !self.rule.is_revoked_between(*id, it.at.index, it.due(&self.rule, *id)));
             // In this order it makes no difference which times in between a light follower has missed.
             silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor));
             for (sensor, Heard { at, .. }) in silent {
@@ -277,15 +279,18 @@ impl Watch {
     /// hold even if every gauge in doubt were high.
     pub fn state(&self, now: LogTime) -> RuleState {
         let rule = &self.rule;
-        let is_silence = rule.take == Take::Silence;
+        let revoked = &rule.enrolled.revoked;
+        let is_excused = |id| rule.take == Take::Silence && revoked.contains(id);
+        let are_enough = rule.gauges.len() - revoked.len() >= rule.agree.unwrap_or(1);
         let doubt = |id| match (self.gauges.get(id), self.known.heard.get(id)) {
+            _ if revoked.contains(id) => Some("is revoked"),
             (Some(gauge), _) => gauge.doubt(rule, *id, now),
             (_, Some(heard)) if heard.is_alive(rule, *id, now) => None,
             _ => Some("has no recent reading"),
         };
-        let expected =
-            rule.gauges.iter().filter(|(id, _)| !(is_silence && rule.enrolled.revoked.contains(id)));
-        let (high, others): (Vec<_>, Vec<_>) = expected.partition(|(id, _)| self.is_high(**id));
+        let expected = rule.gauges.iter().filter(|(id, _)| !(is_excused(*id) && are_enough));
+        let (high, others): (Vec<_>, Vec<_>) =
+            expected.partition(|(id, _)| self.is_high(**id) && !is_excused(*id));
         let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
         let answer = self.answer(high.len(), high.len() + doubts.len());
         let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
@@ -475,8 +480,9 @@ impl Watch {
     fn are_too_few(&mut self, at: Moment, logged: LogTime) -> bool {
         let Some(agree) = self.rule.agree else { return true };
         let may_be_high = |id: &SensorId| {
-            let is_low =
-                |it: &Gauge| it.is_low_at(&self.rule, at.time_ms) && !it.is_lost_at(&self.rule, logged);
+            let is_low = |it: &Gauge| {
+                it.is_low_at(&self.rule, at.time_ms) && !it.is_lost_at(&self.rule, *id, at.index, logged)
+            };
             !(self.known.heard.contains_key(id)
                 || self.gauges.get(id).is_some_and(is_low)
                 || self.rule.is_excused(*id, at.index))

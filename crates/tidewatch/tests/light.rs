@@ -201,7 +201,13 @@ fn compare(valley: &Valley, rules: &Rules, seed: u64) -> (Vec<usize>, usize) {
     let (mut full, mut dater, mut light, mut left) = (gate(), Dater::new(from), gate(), 0);
     let gauges: BTreeSet<_> = rules.named_gauges().expect("all are named");
     let start = |from| {
-        Light::new(&gauges, vec![NodeId(0), NodeId(1)], FollowOptions { from, ..FollowOptions::default() })
+        let mut light = Light::new(
+            &gauges,
+            vec![NodeId(0), NodeId(1)],
+            FollowOptions { from, ..FollowOptions::default() },
+        );
+        light.set_steps(rules.steps());
+        light
     };
     let (mut follower, mut now) = (start(Some(from)), Duration::ZERO);
     for _ in 0..12 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer};
-use tidewatch_proof::{FreshProof, SensorId, Update, epoch_of};
+use tidewatch_proof::{FreshProof, SensorId, Steps, Update, epoch_of};
 
 use super::Nonce;
 
@@ -29,6 +29,11 @@ pub struct UpdateQuery {
     /// Whether to wait up to 4 s for an entry of these sensors, if there is no nonce.
     #[serde(default)]
     pub wait: bool,
+    /// With `fine`, the marks show each step of log time, and not only each minute. CoAP has no such field.
+    #[serde(default)]
+    #[borsh(skip)]
+    #[cfg_attr(feature = "openapi", param(value_type = Option<String>, pattern = "^(coarse|fine)$"))]
+    pub steps: Steps,
 }
 
 /// The answer to an [`UpdateQuery`], in Borsh.
@@ -73,6 +78,7 @@ impl UpdateQuery {
             ("limit", self.limit.map(|it| it.to_string())),
             ("nonce", self.nonce.map(|it| hex::encode(it.0))),
             ("wait", self.wait.then(|| "true".into())),
+            ("steps", (self.steps == Steps::Fine).then(|| "fine".into())),
         ];
         Vec::from_iter(fields.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", value?))))
             .join("&")

@@ -14,7 +14,7 @@ mod whole;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId};
+use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId, Steps};
 use tokio::time::{Instant, timeout};
 
 use self::held::Held;
@@ -98,6 +98,15 @@ impl Follower {
         match &mut self.feed {
             Feed::Whole(whole) => whole.held = Held::resumed(held),
             Feed::Light(light) => light.resume(held, cursor),
+        }
+        self
+    }
+
+    /// Sets how closely a light follower sees log time move. Any other sees every mark.
+    #[must_use]
+    pub fn in_steps(mut self, steps: Steps) -> Self {
+        if let Feed::Light(light) = &mut self.feed {
+            light.set_steps(steps);
         }
         self
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
-use tidewatch_proof::{Entry, SensorId};
+use tidewatch_proof::{Entry, SensorId, Steps};
 use tidewatch_rules::{Alert, Rule, Watch};
 use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
@@ -30,7 +30,7 @@ pub(super) struct Rebuild {
 pub(super) struct Source {
     reader: Reader,
     /// The only gauges to read, if not the whole log.
-    gauges: Option<BTreeSet<SensorId>>,
+    gauges: Option<(BTreeSet<SensorId>, Steps)>,
     /// Whether the head waits for it, so that it need leave no room on the link.
     is_awaited: bool,
     pages: Pages,
@@ -109,7 +109,7 @@ impl Rebuild {
 impl Source {
     pub(super) fn new(
         reader: Reader,
-        gauges: Option<BTreeSet<SensorId>>,
+        gauges: Option<(BTreeSet<SensorId>, Steps)>,
         is_awaited: bool,
         head: Receiver<u64>,
         is_at_ease: Receiver<bool>,
@@ -122,7 +122,7 @@ impl Source {
         let (reader, options) =
             (self.reader.clone(), FollowOptions { from: Some(from), ..FollowOptions::default() });
         match &self.gauges {
-            Some(gauges) => Some(Follower::light(reader, options, gauges)),
+            Some((gauges, steps)) => Some(Follower::light(reader, options, gauges).in_steps(*steps)),
             None => self.is_awaited.then(|| Follower::new(reader, options)),
         }
     }

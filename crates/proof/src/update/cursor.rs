@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{States, Update};
+use super::{States, Steps, Update};
 use crate::merkle::{self, Frontier};
 use crate::{Dated, Error, Hash, LogTime, Mark, NonceStep, Result, Round, SensorId, SensorState, StateTree};
 
@@ -68,11 +68,16 @@ impl Cursor {
     ///
     /// **The entries are proved only if the update has [`Update::states`],** and those of earlier updates with them.
     pub fn after(&self, update: &Update, start: u64) -> Result<(Self, Extract)> {
+        self.after_steps(update, start, Steps::Coarse)
+    }
+
+    /// The same, for a follower that has asked for these steps of log time.
+    pub fn after_steps(&self, update: &Update, start: u64, steps: Steps) -> Result<(Self, Extract)> {
         let (tree, marks) = sealed_marks(&self.tree, update)?;
         let mut cursor = Self { tree, ..self.clone() };
         let (mut previous, mut entries) = (self.next().checked_sub(1), Vec::new());
         for ((index, mark), (_, entry)) in marks.iter().zip(&update.marks) {
-            if *index >= start && mark.previous != previous && !Update::is_step(cursor.time, mark.time) {
+            if *index >= start && mark.previous != previous && !steps.spans(cursor.time, mark.time) {
                 return Err(Error::WrongMark);
             }
             previous = Some(*index);

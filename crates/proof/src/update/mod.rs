@@ -45,13 +45,25 @@ pub struct States {
 impl Update {
     /// The most sensors in one update.
     pub const SENSORS_MAX: usize = 256;
-    /// The most log time that may pass between two of its marks, unless they are neighbours in the log.
-    pub const STEP_SECONDS_MAX: u64 = 60;
+}
 
+/// The most log time that may pass between two marks of an update, unless they are neighbours in the log.
+///
+/// Rules take a longer leap for an outage, which excuses a gauge's silence. So a node must not be able to feign one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Steps {
+    /// A minute.
+    #[default]
+    Coarse,
+    /// One period of log time, so that every outage shows.
+    Fine,
+}
+
+impl Steps {
     /// Whether one log time is so near another that the marks between them may be left out.
-    ///
-    /// Rules take a longer leap for an outage, which excuses a gauge's silence. So a node must not be able to feign one.
-    pub fn is_step(from: LogTime, to: LogTime) -> bool {
-        from == to || to.seconds_since(from).is_some_and(|seconds| seconds <= Self::STEP_SECONDS_MAX)
+    pub fn spans(self, from: LogTime, to: LogTime) -> bool {
+        let most = if self == Self::Fine { LogTime::PERIOD.as_secs() } else { 60 };
+        from == to || to.seconds_since(from).is_some_and(|seconds| seconds <= most)
     }
 }

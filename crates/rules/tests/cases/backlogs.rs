@@ -304,11 +304,11 @@ fn like_tips_before_an_outage_still_count_against_clear_when_its_backlog_comes()
     assert_ne!(log.answer(), Answer::Clear, "25 mm were in the window until minute 225");
 }
 
-/// At the very speed of life it would be the same log as that of a clock that was set back.
+/// At the very speed of life it is the same log as that of a clock that was set back.
 #[test]
-fn a_backlog_that_drains_a_little_faster_or_slower_than_life_gives_no_all_clear() {
+fn a_backlog_that_drains_at_about_the_speed_of_life_gives_no_all_clear() {
     for keys in [LEVEL.into(), format!("{LEVEL}; hold = '10m'"), format!("{LEVEL}; silent_after = '2h'")] {
-        for apart_seconds in [30, 32, 40, 50, 55, 67, 80, 120, 300] {
+        for apart_seconds in [30, 32, 40, 50, 55, 59, 60, 61, 67, 80, 120, 300] {
             let mut log = Log::new(&keys);
             log.live(0, &[(2_000, 4.0)]);
             for step in 1..600 {

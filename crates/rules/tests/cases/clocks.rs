@@ -312,14 +312,15 @@ fn known_issue_a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert
     assert!(story.contains('!'), "no alert");
 }
 
-/// Its clock is set back by a day, and gains a minute a day. It reads every 5 minutes.
+/// Its flood is dated long ago. Its clock is then a day behind, and gains a minute a day. It reads every 5 minutes.
 #[test]
 fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
     let day = SUM.replace("1h", "24h");
     for (keys, minutes) in [(LEVEL, 20), (&format!("{LEVEL}; hold = '10m'"), 30), (SUM, 80), (&day, 1_460)] {
         for (uploads_seconds, delay_seconds) in [(300, 0), (420, 0), (900, 0), (300, 240), (660, 400)] {
             let (mut log, mut rng) = (Log::new(keys), StdRng::seed_from_u64(uploads_seconds));
-            assert_eq!(log.live(0, &[(2_000, if keys.contains("rain") { 31.0 } else { 4.0 })]), "!");
+            log.live(0, &[(1_999, 0.0)]);
+            assert_eq!(log.live(-2_000, &[(0, if keys.contains("rain") { 31.0 } else { 4.0 })]), "!");
             let mut upload = (0, 0);
             let ends =
                 (1..).map(|step| 300 * step).take_while(|it| *it < 180 * minutes + 3_600).any(|made: u64| {
@@ -354,4 +355,13 @@ fn a_clock_that_is_set_back_in_a_downpour_and_is_still_ahead_hides_no_rain() {
     let mut log = Log::new(SUM);
     assert_eq!(log.live(240, &[(1_230, 0.0), (1_240, 20.0)]), "..");
     assert_eq!(log.live(120, &[(1_125, 20.0)]), "!");
+}
+
+#[test]
+fn a_clock_that_is_set_back_in_a_flood_hides_no_later_one_and_has_its_all_clear_once_it_is_past_the_crest() {
+    let mut log = Log::new(LEVEL);
+    log.live(0, &[(1_000, 4.0)]);
+    let behind = log.live(-300, &every_two_minutes(702..1_000, |at| if at == 800 { 4.0 } else { 1.0 }));
+    assert_eq!((&*behind.replace('.', ""), log.answer()), ("!", Answer::Alert));
+    assert_eq!(log.live(-300, &[(1_001, 1.0)]), "o");
 }

@@ -75,3 +75,16 @@ fn a_rule_that_says_how_long_to_wait_learns_no_pace() {
     (0..=100).step_by(2).for_each(|second| arrive(log, second, second));
     assert_eq!(seconds_clear(log, 100), 1_201);
 }
+
+#[test]
+fn an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown() {
+    let log = &mut Log::new(&LEVEL.replace("0 }", "0, gauge-1 = 1, gauge-2 = 2 }; agree = 2"));
+    let mut story = String::new();
+    for second in (0..200).step_by(2) {
+        story += &log
+            .story(&[(0, second, if second < 120 { "level=4" } else { "level=1" }), (1, second, "level=4")]);
+        story.extend((second < 60).then(|| log.story(&[(2, second, "level=1")])));
+    }
+    assert_eq!((&*story.replace('.', ""), log.answer()), ("!", Unknown));
+    assert_eq!((&*log.story(&[(2, 200, "level=1")]), log.answer()), ("o", Clear));
+}

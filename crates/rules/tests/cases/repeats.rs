@@ -469,3 +469,30 @@ fn like_tips_count_though_uploads_overlap() {
     let marks = (3..=6).map(|count| log.at_minute(57 + count).minutes(&tips[..count as usize]).contains('!'));
     assert_eq!(Vec::from_iter(marks), [false, false, false, true], "at one tip more than 33 mm");
 }
+
+/// A logger sends all its history three times, but for the minutes that the last upload leaves out.
+fn after_a_habit(cloudburst: u64, left_out: std::ops::Range<u64>) -> Answer {
+    let mut log = Log::new(SUM);
+    for now in [200, 300, 400] {
+        let mut upload =
+            every_two_minutes(0..now + 1, |minute| if minute == cloudburst { 40.0 } else { 0.0 });
+        upload.retain(|(minute, _)| now < 400 || !left_out.contains(minute));
+        log.at_minute(now).minutes(&upload);
+    }
+    log.answer()
+}
+
+#[test]
+fn a_flood_that_looks_like_a_part_of_the_usual_upload_is_unknown() {
+    for cloudburst in [0, 2, 4] {
+        assert_eq!(after_a_habit(cloudburst, 5..301), Answer::Unknown, "at minute {cloudburst}");
+    }
+}
+
+/// The logger has left out the old cloudburst, and a wrong clock has put a new one in its very place. To doubt that would
+/// leave every logger that sends all its history `unknown` for good after its first flood.
+#[test]
+#[should_panic(expected = "clear in a flood")]
+fn known_issue_a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_history_is_unknown() {
+    assert_ne!(after_a_habit(2, 0..0), Answer::Clear, "clear in a flood");
+}

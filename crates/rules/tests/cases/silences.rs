@@ -2,7 +2,9 @@
 
 use std::num::NonZeroU32;
 
-use tidewatch_proof::{Change, Mark, SensorId, SensorRecord, SensorStatus, Valley};
+use tidewatch_proof::{
+    Change, Entry, Head, LogTime, Mark, SensorId, SensorRecord, SensorStatus, Valley, merkle,
+};
 use tidewatch_rules::Answer::{Alert, Clear, Unknown};
 
 use crate::log::*;
@@ -24,13 +26,22 @@ fn paced_valley() -> Valley {
 
 /// The same, with gauge 0 revoked from the index 3 on. The rule knows that from the start, as `verify` does.
 fn revoked(keys: &str) -> Log {
+    revoked_at(LogTime::NONE, keys)
+}
+
+fn revoked_at(time: LogTime, keys: &str) -> Log {
     let mut valley = paced_valley().with_authority(&[2; 32], 1, None).expect("an authority");
     let record = SensorRecord { status: SensorStatus::Revoked, ..valley.roster.sensors()[0].clone() };
     let (sensors, authority) = ([(SensorId(0), record)].into(), valley.roster.authority().cloned());
     let change = Change { sensors, authority, ..Change::to(&valley.roster) };
-    valley
-        .enact(&change, 2, &mut vec![Mark { round: 1, ..Mark::default() }.to_entry()])
-        .expect("a sound change");
+    let (first, mut entries) = (valley.roster.clone(), vec![Mark { round: 1, ..Mark::default() }.to_entry()]);
+    let mut transition = valley.enact(&change, 2, &mut entries).expect("a sound change");
+    let closing = &mut transition.closing.mark;
+    closing.entry = Mark { time, ..closing.entry.mark().expect("a mark") }.to_entry();
+    valley.roster = first;
+    let root = merkle::root(&[&entries[0], &entries[1], &closing.entry].map(Entry::leaf));
+    closing.seal = valley.seal(Head { root, ..closing.seal.head });
+    valley.roster = valley.roster.follow(&transition).expect("the same change, at that time");
     Log::in_valley(&valley, keys)
 }
 
@@ -107,4 +118,35 @@ fn a_silent_gauge_that_is_revoked_leaves_its_agreement() {
     report(log, 100, &[1], "level=1");
     let documents = [(105, true), (295, false)].map(|(second, ends)| (second, vec![SensorId(1)], ends));
     assert_eq!(wait(log, 100..400), documents);
+}
+
+#[test]
+fn after_an_outage_of_any_length_a_gauge_has_its_time_again_and_no_more() {
+    for (begins, length) in (0..=40).step_by(5).flat_map(|it| (10..=120).step_by(5).map(move |by| (it, by))) {
+        let log = &mut paced(&format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}"));
+        report(log, 0, &[0], "level=1");
+        let documents = [wait(log, 0..begins + 1), wait(log, begins + length..400)].concat();
+        assert_eq!(documents, [(begins + length + 45, vec![SensorId(0)], false)], "{length} s from {begins}");
+    }
+}
+
+#[test]
+fn a_valley_that_rests_or_limps_hides_no_dead_gauge_for_long() {
+    let log = &mut paced(&format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}"));
+    report(log, 0, &[0], "level=1");
+    let answers = [45, 90, 135, 180, 225].map(|second| {
+        wait(log, second..second + 1);
+        log.answer()
+    });
+    assert_eq!(answers, [Unknown, Unknown, Unknown, Unknown, Alert]);
+}
+
+#[test]
+fn a_rules_only_gauge_is_silent_only_if_it_was_so_before_it_was_revoked_and_is_then_in_doubt() {
+    for (second, alerts) in [(40, 0), (45, 1)] {
+        let time = paced(SILENCE).time(second);
+        let log = &mut revoked_at(time, &format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}"));
+        report(log, 0, &[0], "level=1");
+        assert_eq!((wait(log, 0..150).len(), log.answer()), (alerts, Unknown));
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidewatch_proof::{Dated, FreshProof, Mark, Rows, SensorId, StateTree, States, Update, merkle};
+use tidewatch_proof::{Dated, FreshProof, Mark, Rows, SensorId, StateTree, States, Steps, Update, merkle};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Reader;
@@ -29,6 +29,8 @@ pub struct Interest {
     pub from: u64,
     /// It needs no steps of log time before this index.
     pub start: u64,
+    /// How closely it needs them from there on.
+    pub steps: Steps,
     /// The update ends with the round in which it reaches about so many rows.
     pub limit: usize,
 }
@@ -59,7 +61,7 @@ impl Reader {
         (anchor, tree): &Anchor,
         fresh: Option<&FreshProof>,
     ) -> Result<Update, ReadError> {
-        let (&Interest { ref sensors, from, start, limit }, lookup) = (interest, &mut self.lookup());
+        let (&Interest { ref sensors, from, start, steps, limit }, lookup) = (interest, &mut self.lookup());
         if from > *anchor || self.shared.view.lock().first_mark.is_none_or(|first| from <= first) {
             return Err(NotSealed);
         }
@@ -67,7 +69,7 @@ impl Reader {
         let active = Vec::from_iter(sensors.iter().copied().filter(|&sensor| tree.get(sensor).index >= from));
         let (mut entries, mut end) = self.merged(&active, from..(anchor + 1).min(from + span), limit)?;
         let (last, _) = lookup.first_mark(end - 1..anchor + 1).ok_or_else(|| lookup.failure())?;
-        let steps = steps_of_time(lookup, from.max(start), last, limit.div_ceil(ROWS_PER_MARK));
+        let steps = steps_of_time(lookup, steps, from.max(start), last, limit.div_ceil(ROWS_PER_MARK));
         let (mut marks, last) = steps.ok_or_else(|| lookup.failure())?;
         while end < last {
             let rest = self.merged(&active, end..last, usize::MAX)?;
@@ -135,7 +137,13 @@ impl Reader {
 
 /// The fewest marks that show how log time has moved from an index to the mark at `last`, and the mark that they lead to. That
 /// is an earlier one if it would take more than `most`.
-fn steps_of_time(lookup: &mut Lookup, from: u64, last: u64, most: usize) -> Option<(BTreeSet<u64>, u64)> {
+fn steps_of_time(
+    lookup: &mut Lookup,
+    steps: Steps,
+    from: u64,
+    last: u64,
+    most: usize,
+) -> Option<(BTreeSet<u64>, u64)> {
     let mut marks = BTreeSet::new();
     if from > last {
         return Some((marks, last));
@@ -145,10 +153,10 @@ fn steps_of_time(lookup: &mut Lookup, from: u64, last: u64, most: usize) -> Opti
     for _ in 0..most {
         marks.insert(at);
         let time = time_at(lookup, at)?;
-        if Update::is_step(time, end) {
+        if steps.spans(time, end) {
             return Some((marks, last));
         }
-        let is_too_far = |mark: &Mark| !Update::is_step(time, mark.time);
+        let is_too_far = |mark: &Mark| !steps.spans(time, mark.time);
         let (beyond, mark) = lookup.first_mark_that(at + 1..last + 1, is_too_far)??;
         at = mark.previous.filter(|&previous| previous > at).unwrap_or(beyond);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{Cursor, Extract, Head, SensorId, Update};
+use tidewatch_proof::{Cursor, Extract, Head, SensorId, Steps, Update};
 
 use crate::api::{Page, UpdateQuery};
 use crate::follower::held::Held;
@@ -25,6 +25,7 @@ pub(super) struct Unproven;
 
 pub(super) struct Course {
     sensors: Vec<SensorId>,
+    pub(super) steps: Steps,
     /// The first index that has not been reported, once that is known.
     pub(super) next: Option<u64>,
     pub(super) cursor: Option<Cursor>,
@@ -37,7 +38,15 @@ pub(super) struct Course {
 
 impl Course {
     pub(super) fn new(sensors: Vec<SensorId>, next: Option<u64>) -> Self {
-        Self { sensors, next, cursor: None, unproved: None, held: Held::default(), is_in_doubt: false }
+        Self {
+            sensors,
+            steps: Steps::Coarse,
+            next,
+            cursor: None,
+            unproved: None,
+            held: Held::default(),
+            is_in_doubt: false,
+        }
     }
 
     /// Goes on from what an earlier follower had. A cursor of other sensors, or at another place, is of no use.
@@ -80,7 +89,14 @@ impl Course {
     pub(super) fn query(&self, base: Option<&Cursor>, limit: u32) -> UpdateQuery {
         let (sensors, from) = (self.sensors.clone(), base.map(Cursor::next));
         let start = self.next.filter(|_| self.next != from);
-        UpdateQuery { sensors, from, start, limit: from.and(Some(limit)), ..UpdateQuery::default() }
+        UpdateQuery {
+            sensors,
+            from,
+            start,
+            steps: self.steps,
+            limit: from.and(Some(limit)),
+            ..UpdateQuery::default()
+        }
     }
 
     /// Drops what rests on one node's word. That includes an opening, since a liar would choose one from years ago.
@@ -113,7 +129,7 @@ impl Course {
         goes_on: bool,
     ) -> Result<Option<Event>, Unproven> {
         let next = self.next.ok_or(Unproven)?;
-        let Ok((cursor, mut extract)) = base.after(update, next) else {
+        let Ok((cursor, mut extract)) = base.after_steps(update, next, self.steps) else {
             self.is_in_doubt = self.held.head().is_some();
             return Err(Unproven);
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewatch_proof::{Cursor, Head, NodeId, SensorId};
+use tidewatch_proof::{Cursor, Head, NodeId, SensorId, Steps};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Ask, Light, Reply, Want};
@@ -47,6 +47,10 @@ impl Driver {
 
     pub(in crate::follower) fn resume(&mut self, held: Option<Head>, cursor: Option<Cursor>) {
         self.light.course.resume(held, cursor);
+    }
+
+    pub(in crate::follower) fn set_steps(&mut self, steps: Steps) {
+        self.light.set_steps(steps);
     }
 
     pub(in crate::follower) fn know_size(&mut self, size: u64) {

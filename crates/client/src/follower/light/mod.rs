@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_proof::{Cursor, NodeId, Round, SensorId};
+use tidewatch_proof::{Cursor, NodeId, Round, SensorId, Steps};
 
 pub use self::course::Want;
 use self::course::{Course, Unproven};
@@ -105,6 +105,11 @@ impl Light {
             failures: 0,
             roster_due: None,
         }
+    }
+
+    /// Sets how closely it sees log time move.
+    pub fn set_steps(&mut self, steps: Steps) {
+        self.course.steps = steps;
     }
 
     /// Takes the number of nodes in the present roster.

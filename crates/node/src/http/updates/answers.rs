@@ -51,5 +51,11 @@ pub fn step(log: &Reader, query: &UpdateQuery, archived: Option<Anchor>) -> Resu
 
 fn interest(query: &UpdateQuery) -> Option<Interest> {
     let (from, limit) = (query.from?, query.limit.unwrap_or(u32::MAX).clamp(1, PAGE_ENTRIES_MAX) as usize);
-    Some(Interest { sensors: query.sensors.clone(), from, start: query.start.unwrap_or(from), limit })
+    Some(Interest {
+        sensors: query.sensors.clone(),
+        from,
+        start: query.start.unwrap_or(from),
+        steps: query.steps,
+        limit,
+    })
 }
