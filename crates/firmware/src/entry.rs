@@ -32,7 +32,7 @@ pub struct Measurement {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Entry {
     bytes: [u8; ENTRY_BYTES_MAX],
-    length: usize,
+    length: u8,
 }
 
 /// A payload that has no signature yet.
@@ -52,7 +52,7 @@ impl Entry {
 
     /// What to store and send.
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.length]
+        &self.bytes[..self.length.into()]
     }
 
     pub(crate) fn reading(
@@ -82,7 +82,7 @@ impl Entry {
     }
 
     pub(crate) fn payload(&self) -> &[u8] {
-        &self.bytes[..self.length - SIGNATURE_BYTES]
+        &self.bytes[..self.bytes().len() - SIGNATURE_BYTES]
     }
 
     pub(crate) fn is_gap(&self) -> bool {
@@ -103,6 +103,11 @@ impl Entry {
         }
     }
 
+    /// The same payload under the present key.
+    pub(crate) fn signed_again(&self, keys: &impl Keys) -> Self {
+        Unsigned(Self::of(&[self.payload()])).signed(keys)
+    }
+
     /// The same reading under another number.
     pub(crate) fn renumbered(&self, number: u64) -> Unsigned {
         let payload = self.payload();
@@ -112,7 +117,7 @@ impl Entry {
     /// The reading with only the low bits of its number, time and values, if it is so near to `base` that a node
     /// whose log ends thereabouts can work out the rest. Near is half of what those bits can span.
     pub(crate) fn shortened(&self, base: &Self) -> Option<Self> {
-        let (payload, signature) = self.bytes().split_at(self.length - SIGNATURE_BYTES);
+        let (payload, signature) = self.bytes().split_at(self.payload().len());
         let is_alike = [self.bytes[0], base.bytes[0]] == [READING; 2]
             && self.length == base.length
             && payload[3..5] == [0, 0];
@@ -148,8 +153,8 @@ impl Entry {
     }
 
     fn extend(&mut self, part: &[u8]) {
-        self.bytes[self.length..][..part.len()].copy_from_slice(part);
-        self.length += part.len();
+        self.bytes[self.length.into()..][..part.len()].copy_from_slice(part);
+        self.length += part.len() as u8;
     }
 }
 

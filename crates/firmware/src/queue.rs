@@ -57,6 +57,11 @@ impl<S: Spool> Queue<S> {
         (self.released() < number && number <= self.last()).then(|| self.read(number))?
     }
 
+    /// The first waiting entry that can be read, in whichever run.
+    pub(crate) fn oldest(&self) -> Option<Entry> {
+        (self.spool.released() + 1..=self.spool.last()).find_map(|place| self.spool.read(place))
+    }
+
     pub(crate) fn append(&mut self, entry: &Entry) -> bool {
         self.spool.append(entry, self.spool.released())
     }

@@ -195,7 +195,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (0..width).for_each(|_| self.others.deal(self.retry.node(), self.settings.addresses, true));
         }
         let call = self.others.next_call().filter(|_| self.is_hedged(oldest))?;
-        let entry = self.queue.read(oldest)?;
+        let entry = self.reading(oldest)?;
         datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
         let (token, known_index) = (oldest as u16, self.verifier.index());
         let receipt =
@@ -218,7 +218,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         let number = self.queue.released() + 1;
         let (Answer::Proof(_, proof), true) = (&response.answer, self.is_hedged(number)) else { return };
-        let (echo, Some(entry)) = (self.others.finish(node), self.queue.read(number)) else { return };
+        let (echo, Some(entry)) = (self.others.finish(node), self.reading(number)) else { return };
         if !self.is_proved(&entry, proof) {
             return;
         }

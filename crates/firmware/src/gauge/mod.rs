@@ -68,6 +68,8 @@ pub struct Gauge<K, S> {
     logged: u64,
     /// The last number that the spool held at the start. Any up to it may have been logged long ago.
     inherited: u64,
+    /// Whether the oldest entry is stored with the signature of an earlier key.
+    is_rekeyed: bool,
     /// When to ask for a receipt. The first is not put off, since it shows whether the numbers are taken.
     receipt_at: Option<Duration>,
 }
@@ -151,8 +153,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             copy_to: None,
             logged: released,
             inherited,
+            is_rekeyed: false,
             receipt_at: Some(Duration::ZERO),
         };
+        gauge.check_key();
         gauge.begin_walk();
         gauge
     }
@@ -273,7 +277,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             false if node != self.retry.node() || self.retry.has_left() => return Ok(None),
             false => self.take(now, response).inspect_err(|&answer| {
                 self.retry.leave(now);
-                if answer == BadAnswer::FalseReceipt {
+                if answer == BadAnswer::Rejected {
+                    self.check_key();
+                } else {
                     self.begin_walk();
                     // The kept hashes may be of a log that a restore has lost.
                     if self.retry.is_in_outage() {
@@ -313,6 +319,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.hedge.settle(now, number, self.settings.addresses);
         if self.queue.release(number) {
             self.begin_run();
+        }
+        if self.is_rekeyed {
+            self.check_key();
         }
         Some(settled)
     }
@@ -718,8 +727,19 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.keys.nodes().saturating_sub(1) / 3
     }
 
+    /// Finds out whether the sensor has had a new key since the oldest entry was stored.
+    fn check_key(&mut self) {
+        self.is_rekeyed = self.queue.oldest().is_some_and(|entry| entry != entry.signed_again(&self.keys));
+    }
+
+    /// A stored entry, as it is to be sent.
+    fn reading(&self, number: u64) -> Option<Entry> {
+        let entry = self.queue.read(number)?;
+        Some(if self.is_rekeyed { entry.signed_again(&self.keys) } else { entry })
+    }
+
     fn entry(&self, number: u64) -> Entry {
-        self.queue.read(number).unwrap_or_else(|| self.gap(number, number))
+        self.reading(number).unwrap_or_else(|| self.gap(number, number))
     }
 
     fn gap(&self, from: u64, to: u64) -> Entry {
