@@ -53,7 +53,7 @@ func (j *judge) checkGauge() {
 	}
 }
 
-// checkMistreated wants each value in the log once, but for those that a power cut may have taken.
+// checkMistreated wants each value in the log once, but for those that a power cut may have taken. `tidewatch gauge` must sign a gap for those.
 // What a gauge has said is recorded is never among those.
 func (j *judge) checkMistreated(gauge record.Kind) {
 	given, counts := j.given(gauge), j.values(j.Sensor(string(gauge)))
@@ -69,11 +69,23 @@ func (j *judge) checkMistreated(gauge record.Kind) {
 	for value := range j.spilt(gauge, counts) {
 		if counts[record.Million+value] == 0 {
 			wanted--
+			j.expect(ToolKeeps, gauge == record.Firmware || j.hasGapFor(gauge, record.Million+value), nil, "a power cut took the %s gauge's value %d, and no gap says so", gauge, value)
 		}
 	}
 	wanted = max(wanted, len(kit.Filter(j.all(gauge), func(e *event) bool { return strings.HasPrefix(e.Text, "recorded") })))
 	j.remark("the %s gauge was given %d values, took %d, and logged %d", gauge, given, wanted, logged)
 	j.expect(ToolKeeps, logged >= wanted && wanted > 0, nil, "the %s gauge took %d values, and the log has %d", gauge, wanted, logged)
+}
+
+// hasGapFor says whether a gap stands where this value is missing: after all lower ones, and before any higher one.
+func (j *judge) hasGapFor(gauge record.Kind, value int64) (hasGap bool) {
+	for _, r := range j.rows[j.Sensor(string(gauge))] {
+		if r.IsReading() && int64(r.Value()) > value {
+			break
+		}
+		hasGap = r.IsGap()
+	}
+	return hasGap
 }
 
 // intakeMs is how long `tidewatch gauge` may take to sync what it has taken from a pipe.

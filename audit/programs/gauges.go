@@ -74,7 +74,7 @@ func (p *Programs) feed(kind record.Kind, dice *rand.Rand, gauge func(*rand.Rand
 		for range 1 + dice.IntN(12) {
 			value++
 			p.Record.Add(record.Event{Kind: record.Given, Text: string(kind), Value: value})
-			fmt.Fprintln(in, kit.If(kind == record.Firmware, fmt.Sprint(record.Million+value), metres(record.Million+value)))
+			fmt.Fprintln(in, kit.If(kind == record.Firmware, fmt.Sprint(record.Million+value), "level="+metres(record.Million+value)+",rain=0.2"))
 			kit.Sleep(kit.Pick(dice, 0, dice.IntN(50), dice.IntN(400)))
 		}
 		if kills == 0 {

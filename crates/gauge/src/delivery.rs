@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewatch_proof::Kind;
+
 use crate::Notice;
 use crate::decode::{BadInput, Decoded, Lost, Row, SetAside};
 
@@ -14,6 +16,14 @@ pub(crate) enum Delivery {
     OnceSaved(Progress),
     /// The broker will not send the messages with these packet identifiers again.
     Forget(Box<dyn Fn(u16) -> bool + Send>),
+    /// The input with this [identifier](crate::Source::stream_id) is read from here on.
+    Opened {
+        stream: u64,
+        /// Whether it may have dropped what it held when the last gauge ended.
+        was_emptied: bool,
+    },
+    /// No pipe, socket or port holds or has given anything that is not delivered.
+    Closed,
     Notice(Notice),
     Failed(String),
 }
@@ -121,6 +131,12 @@ impl Rows {
             let lost = losses.next_if(|lost| rows.peek().is_none_or(|(at, _)| lost.after <= *at));
             lost.map(Err).or_else(|| Some(Ok(rows.next()?.1)))
         })
+    }
+
+    /// Whether any row has rain.
+    pub(crate) fn has_rain(&self) -> bool {
+        let mut values = self.rows.iter().flat_map(|row| &row.sample.measurements);
+        values.any(|it| it.kind == Kind::RAIN)
     }
 
     /// What it counts for against [`AHEAD_MAX`].

@@ -42,7 +42,9 @@ pub async fn dry_run(
             }
             Some(Delivery::Notice(notice)) => tell(notice),
             Some(Delivery::Failed(why)) => return Err(Error::Source(why)),
-            Some(Delivery::OnceSaved(_) | Delivery::Forget(_)) => {}
+            Some(
+                Delivery::OnceSaved(_) | Delivery::Forget(_) | Delivery::Opened { .. } | Delivery::Closed,
+            ) => {}
         }
     }
 }

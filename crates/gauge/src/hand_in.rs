@@ -1,5 +1,6 @@
 //! The way from the spool to the valley: rows are signed, handed in, and settled in their order.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt};
@@ -59,12 +60,15 @@ impl Gauge {
                         Notice::Lost { from, to }
                     });
                 }
-                if to <= logged {
+                // The log may have another entry for the number of lost rain, and only its receipt shows that.
+                if to <= logged && loss != Loss::Earlier {
                     self.in_flight.push_back(std::future::ready(vec![(held, None)]).boxed());
                     return Ok(());
                 }
-                self.secret
-                    .sign(&self.network, &Payload::Gap(Gap { sensor, from: from.max(logged + 1), to }))?
+                self.secret.sign(
+                    &self.network,
+                    &Payload::Gap(Gap { sensor, from: from.max(logged + 1).min(to), to }),
+                )?
             }
         };
         let (pending, reader, asking) =
@@ -97,19 +101,19 @@ impl Gauge {
         while let Some((held, result)) = self.outcomes.pop_front() {
             match (&held, result) {
                 (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt), held.numbers())),
-                // What the spool lost had reached the log after all.
-                (_, None) | (Held::Gap { .. }, Some(Err(Refused::NumberTaken(_)))) => {}
-                (&Held::Reading { number, .. }, result @ Some(Err(Refused::NumberTaken(_)))) => {
+                (_, Some(Err(Refused::NumberTaken(holder)))) if needs_new_number(&held, &holder.entry) => {
                     (self.flush)().await;
-                    match self.renumber(number).await {
+                    match self.renumber(held.numbers()).await {
                         Err(error) if is_full(&error) => {
-                            self.outcomes.push_front((held, result));
+                            self.outcomes.push_front((held, Some(Err(Refused::NumberTaken(holder)))));
                             break;
                         }
-                        to => (self.tell)(Notice::Renumbered { from: number, to: to? }),
+                        to => (self.tell)(Notice::Renumbered { from: *held.numbers().end(), to: to? }),
                     }
                     continue;
                 }
+                // What the spool lost had reached the log after all.
+                (_, None) | (Held::Gap { .. }, Some(Err(Refused::NumberTaken(_)))) => {}
                 (_, Some(Err(refused))) => return Err(Error::Refused(*held.numbers().end(), refused)),
             }
             self.spool.lock().settle(&held);
@@ -121,12 +125,22 @@ impl Gauge {
         Ok(())
     }
 
-    async fn renumber(&mut self, number: u64) -> std::io::Result<u64> {
+    async fn renumber(&mut self, numbers: RangeInclusive<u64>) -> std::io::Result<u64> {
+        let number = *numbers.end();
         if number > self.spool.lock().counts().logged {
             let logged = self.ask_known_number().await.unwrap_or(0).max(number);
             self.with_spool(move |spool| spool.learn(logged)).await?;
         }
-        self.with_spool(crate::Spool::renumber).await
+        self.with_spool(|spool| spool.renumber(numbers.count() as u64)).await
+    }
+}
+
+/// Whether the log still lacks what it says, though `holder` has its number.
+fn needs_new_number(held: &Held, holder: &Entry) -> bool {
+    match held {
+        Held::Reading { .. } => true,
+        Held::Gap { loss, .. } => *loss == Loss::Earlier && !holder.is_gap(),
+        Held::Pack { .. } => false,
     }
 }
 

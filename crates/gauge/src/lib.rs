@@ -5,6 +5,7 @@
 
 mod ahead;
 mod annex;
+mod blocking;
 mod config;
 pub mod decode;
 mod delivery;
@@ -36,6 +37,7 @@ use tidewatch_disk::FolderDisk;
 use tidewatch_proof::{Hash, SensorId, SensorSecret};
 use tokio::time::Instant;
 
+pub use self::blocking::blocking;
 pub use self::config::Config;
 use self::decode::digest;
 pub use self::decode::{BadInput, Columns, Declaration, Sample};
@@ -194,15 +196,6 @@ fn insist<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         }
     }
     read()
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(done) => done,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is being shut down, and this task with it.
-        Err(Err(_)) => std::future::pending().await,
-    }
 }
 
 /// A board without a clock may wake before 1970. Its values are still worth having.

@@ -54,21 +54,23 @@ impl Gauge {
         declaration: Declaration,
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
-        if source.is_file(&self.folder.join(skipped::FILE)) {
-            return Err(Error::Source(
-                "the gauge adds to this very file, so move it out of the spool first".into(),
-            ));
-        }
-        let (folder, can_wait) = (self.folder.clone(), source.can_wait());
+        let folder = self.folder.clone();
         let start = move |spool: &mut Spool| {
+            if source.is_file(&folder.join(skipped::FILE)) {
+                let why = "the gauge adds to this very file, so move it out of the spool first";
+                return Err(Error::Source(why.into()));
+            }
+            let can_wait = source.can_wait();
             spool.counts_rain = declaration.counts_rain();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();
-            io::Result::Ok(Start { declaration, saved: spool.saved(), folder })
+            spool.expect_stream(source.stream_id())?;
+            Ok((source, can_wait, Start { declaration, saved: spool.saved(), folder }))
         };
         let (outlet, deliveries, stop_source) = Outlet::new();
-        tokio::spawn(source.run(self.with_spool(start).await?, outlet));
+        let (source, can_wait, start) = self.with_spool(start).await?;
+        tokio::spawn(source.run(start, outlet));
         let mut inlet =
             Inlet { deliveries, is_open: true, can_wait, held: Vec::new(), no_room: None, once_saved: None };
 
@@ -238,7 +240,7 @@ impl Gauge {
                         }
                         (self.tell)(notice);
                     }
-                    Delivery::Forget(_) => {}
+                    Delivery::Forget(_) | Delivery::Opened { .. } | Delivery::Closed => {}
                     Delivery::Failed(why) => return Err(Error::Source(why)),
                 }
             }

@@ -93,7 +93,7 @@ impl<'a> Connection<'a> {
 
     async fn begin(&mut self, welcome: &Welcome) -> Result<(), End> {
         let session = &mut *self.session;
-        session.inbox.reconnect();
+        session.inbox.reconnect(welcome.has_session).await;
         if !welcome.is_version_5 {
             session.warn("speaks only MQTT 3.1.1".into()).await;
         }

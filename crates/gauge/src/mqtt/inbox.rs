@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewatch_mqtt::link::{self, PAYLOAD_BYTES_MAX};
 use tokio::sync::{mpsc, oneshot};
 
+use super::habits::Habits;
 use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::retention::Retention;
 use crate::decode::{Decoder, Record, digest};
@@ -16,10 +17,18 @@ const ROW_BYTES: usize = 256;
 /// It follows the stored topics while the broker is being asked for their session.
 pub(super) const ASKING: &str = "\0";
 
+const MAY_BE_TWIN: &str = "it is marked as a repeat, but this broker may have given an equal message the same identifier: \
+                           put the time in the message";
+
 pub(super) struct Inbox {
     filter: String,
     decoder: Decoder,
+    /// A counter's next total makes good any message that is lost.
+    counts_rain: bool,
     retention: Retention,
+    /// As they were last noted.
+    topics: Vec<String>,
+    habits: Habits,
     gauge: mpsc::Sender<Delivery>,
     /// The spool's marks, as they will be once all is stored. A repeat must not move the decoder's counters either.
     marks: BTreeMap<u16, u64>,
@@ -56,6 +65,9 @@ impl Inbox {
     ) -> Self {
         Self {
             filter,
+            counts_rain: declaration.counts_rain(),
+            topics: Vec::new(),
+            habits: Habits::read(&String::from_utf8_lossy(&saved.session)),
             decoder: Decoder::new(declaration, &saved.decoder),
             retention: Retention::default(),
             gauge,
@@ -78,11 +90,18 @@ impl Inbox {
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
-        let rows = if is_known || is_copy() { Rows::default() } else { self.decode(message, topic, digest) };
+        let rows = match is_known {
+            true => self.doubt_repeat(message),
+            false if is_copy() => Rows::default(),
+            false => self.decode(message, topic, digest),
+        };
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
-        let progress = Progress { decoder: Some(self.decoder.state()), ..Progress::default() };
-        let mut delivery = Message { origin, ..Message::new(rows, progress) };
+        let session = self.note_habits(message, topic, &rows);
+        let progress = Progress { decoder: Some(self.decoder.state()), session, ..Progress::default() };
+        // The spool would drop a repeat whole, with the word that it is set aside.
+        let is_doubted = is_known && !rows.skipped.is_empty();
+        let mut delivery = Message { origin: origin.filter(|_| !is_doubted), ..Message::new(rows, progress) };
         // If the connection broke before the broker confirmed its acknowledgement, the next twin would be taken for
         // a repeat. So a twin is forgotten before it is acknowledged, and a doubt doubles it instead.
         if let Some(Origin { id, .. }) = origin.filter(|origin| self.note_twin(origin)) {
@@ -95,14 +114,9 @@ impl Inbox {
 
     fn decode(&mut self, message: &link::Message, topic: u64, digest: u64) -> Rows {
         let name = String::from_utf8_lossy(&message.topic);
-        let record = Record {
-            topic: Some(&name),
-            is_topic_open: self.filter.ends_with(['+', '#']),
-            is_retained: message.is_retained || message.is_old || self.retention.is_retained(topic),
-            ..Record::line(&message.payload, now_ms())
-        };
-        let (mut rows, place) =
-            (Rows::default(), || format!("a message on {:.200}", name.escape_debug().to_string()));
+        let is_retained = message.is_retained || message.is_old || self.retention.is_retained(topic);
+        let record = Record { is_retained, ..self.record(message, &name) };
+        let (mut rows, place) = (Rows::default(), || place_of(&name));
         if message.is_old {
             if self.retention.hear_old(topic, digest) {
                 self.decoder.note_retained(&record);
@@ -115,6 +129,35 @@ impl Inbox {
             rows.skip(&place(), BadInput::OtherTopic, record.bytes, record.now_ms);
         }
         rows
+    }
+
+    /// What to store as the session, if this message has shown something new.
+    fn note_habits(&mut self, message: &link::Message, topic: u64, rows: &Rows) -> Option<Vec<u8>> {
+        let before = self.habits.clone();
+        if rows.has_rain() && !self.counts_rain {
+            self.habits.hear_rain(topic, message.id.is_none());
+        }
+        self.habits.reuses_ids |= !message.is_repeat && self.recent.iter().any(|it| Some(it.0) == message.id);
+        (self.habits != before).then(|| self.habits.behind(&self.topics).into())
+    }
+
+    /// Sets aside what looks like a repeat, if it may as well be more rain under the same identifier.
+    fn doubt_repeat(&self, message: &link::Message) -> Rows {
+        let (name, mut trial, mut rows) =
+            (String::from_utf8_lossy(&message.topic), Rows::default(), Rows::default());
+        if self.habits.reuses_ids && !self.counts_rain {
+            let record = self.record(message, &name);
+            trial.add(String::new, self.decoder.clone().decode(record));
+            if trial.has_rain() && trial.rows.iter().any(|row| !row.is_dated) {
+                rows.skip(&place_of(&name), BadInput::Form(MAY_BE_TWIN.into()), record.bytes, record.now_ms);
+            }
+        }
+        rows
+    }
+
+    fn record<'a>(&self, message: &'a link::Message, name: &'a str) -> Record<'a> {
+        let is_topic_open = self.filter.ends_with(['+', '#']);
+        Record { topic: Some(name), is_topic_open, ..Record::line(&message.payload, now_ms()) }
     }
 
     /// Whether a message just like this one has lately come under its identifier. A twin's first sending has no DUP flag.
@@ -134,7 +177,8 @@ impl Inbox {
     }
 
     pub(super) async fn note_topics(&mut self, topics: &[String]) {
-        let progress = Progress { session: Some(topics.join("\0").into()), ..Progress::default() };
+        self.topics = topics.into();
+        let progress = Progress { session: Some(self.habits.behind(topics).into()), ..Progress::default() };
         self.store(Message::new(Rows::default(), progress), Stored::Topics).await;
     }
 
@@ -142,7 +186,8 @@ impl Inbox {
     /// gauge that such an answer may have been missed.
     pub(super) async fn note_asking(&self, topics: &[String]) {
         let (report, on_disk) = oneshot::channel();
-        let progress = Progress { session: Some((topics.join("\0") + ASKING).into()), ..Progress::default() };
+        let progress =
+            Progress { session: Some((self.habits.behind(topics) + ASKING).into()), ..Progress::default() };
         self.send(Delivery::Message(Message {
             progress,
             stored: Box::new(|| _ = report.send(())),
@@ -160,7 +205,12 @@ impl Inbox {
     }
 
     /// On a new connection, the identifiers of earlier messages may come to mean others.
-    pub(super) fn reconnect(&mut self) {
+    pub(super) async fn reconnect(&mut self, has_session: bool) {
+        if !has_session {
+            self.recent.clear();
+        } else if self.habits.loses_rain_in_an_absence() {
+            self.miss("keeps nothing that is published at QoS 0, as this rain is").await;
+        }
         for storing in self.storing.iter_mut().filter(|storing| matches!(storing.what, Stored::Message(_))) {
             storing.what = Stored::Other;
         }
@@ -204,6 +254,10 @@ impl Inbox {
         self.storing.push_back(Storing { what, weight, on_disk });
         self.send(Delivery::Message(Message { stored: Box::new(|| _ = report.send(())), ..message })).await;
     }
+}
+
+fn place_of(topic: &str) -> String {
+    format!("a message on {:.200}", topic.escape_debug().to_string())
 }
 
 fn nothing() -> Message {

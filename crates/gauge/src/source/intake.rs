@@ -33,6 +33,7 @@ const ROOM_BYTES: u64 = 256 << 10;
 /// The most that lines up on the disk, and again in shared memory.
 const BYTES_MAX: u64 = 32 << 20;
 
+#[derive(Clone)]
 pub(super) struct Intake {
     spool: u64,
     pub(super) path: PathBuf,
@@ -135,6 +136,11 @@ impl Intake {
 
     pub(super) fn is_used(&self) -> bool {
         self.used_bytes != [0; 2]
+    }
+
+    /// Whether [`Self::rewind`] has nothing to do.
+    pub(super) fn is_rewound(&self) -> bool {
+        !self.is_used() && self.has_room
     }
 
     /// Once all its reads are stored.

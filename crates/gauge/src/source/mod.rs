@@ -5,6 +5,7 @@ mod file;
 mod follow;
 pub(crate) mod intake;
 mod lines;
+mod named_pipe;
 mod outlet;
 mod pump;
 mod reads;
@@ -23,13 +24,14 @@ use std::path::{Path, PathBuf};
 pub(crate) use self::cursor::{FilePlace, Identity, Place, boot, input_id};
 use self::follow::Follower;
 pub(crate) use self::lines::{Doubt, Line, Lines};
+use self::named_pipe::NamedPipe;
 pub(crate) use self::outlet::Outlet;
 use self::pump::Pump;
 use self::reads::Reads;
 use self::stream::Stream;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Saved};
-use crate::{Subscription, mqtt};
+use crate::{Subscription, blocking, mqtt};
 
 /// A gauge's input.
 pub enum Source {
@@ -78,6 +80,18 @@ impl Source {
         both.is_some_and(|(own, other)| (own.dev(), own.ino()) == (other.dev(), other.ino()))
     }
 
+    /// What tells a pipe, socket or port from any other, and from itself after a boot. It is 0 for any other input.
+    pub(crate) fn stream_id(&self) -> u64 {
+        let name = |it: fs::Metadata| format!("{} {} {}", it.dev(), it.ino(), boot());
+        self.metadata().filter(|it| !it.is_file()).map_or(0, |it| input_id(&name(it)))
+    }
+
+    fn opening(&self) -> Delivery {
+        let is_pipe = self.metadata().is_some_and(|it| it.file_type().is_fifo());
+        let was_emptied = matches!(self, Self::Follow(path) if is_pipe && !named_pipe::has_reader(path));
+        Delivery::Opened { stream: self.stream_id(), was_emptied }
+    }
+
     fn metadata(&self) -> Option<fs::Metadata> {
         match self {
             Self::Open(file) => file.metadata().ok(),
@@ -96,23 +110,26 @@ impl Source {
     async fn deliver(self, Start { declaration, saved, folder }: Start, outlet: Outlet) -> io::Result<()> {
         // What an earlier gauge took from a pipe or port comes first, whatever this one reads.
         let pump = Pump::resume(&folder, Reads::new(declaration.clone(), saved), outlet.clone()).await;
-        let kind = self.metadata().map(|it| it.file_type());
-        let source = match self {
-            // As a writer too, so that the pipe does not end each time that its logger closes it.
+        let (kind, opened, source) =
+            blocking(move || (self.metadata().map(|it| it.file_type()), self.opening(), self)).await;
+        outlet.send(opened).await;
+        let source = match source {
             Self::Follow(path) if kind.is_some_and(|kind| kind.is_fifo()) => {
-                Self::Open(File::options().read(true).write(true).open(&path).map_err(about(&path))?)
+                return pump.read_to_end(Vec::new(), Some(NamedPipe::new(path))).await;
             }
             Self::Follow(path) if kind.is_some_and(|kind| kind.is_char_device()) => {
                 Self::Port { path, baud: None }
             }
             Self::File { path, is_growing } if !is_growing || !kind.is_some_and(|kind| kind.is_file()) => {
-                Self::Open(crate::blocking(move || File::open(&path).map_err(about(&path))).await?)
+                Self::Open(blocking(move || File::open(&path).map_err(about(&path))).await?)
             }
             source => source,
         };
         match source {
             Self::Port { path, baud } => pump.read_port(&path, baud).await,
-            Self::Open(input) if !input.metadata()?.is_file() => pump.read_to_end(Stream::new(input)?).await,
+            Self::Open(input) if !kind.is_some_and(|kind| kind.is_file()) => {
+                pump.read_to_end(vec![blocking(|| Stream::new(input)).await?], None).await
+            }
             source => {
                 let Some(saved) = pump.finish().await else { return Ok(()) };
                 match source {

@@ -8,12 +8,16 @@ use std::io::{self, ErrorKind, Read as _};
 use std::path::Path;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use futures_util::stream::FuturesUnordered;
 use jiff::Timestamp;
 use rustix::io::Errno;
-use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::intake::{About, Intake, Joint, PAGE_READ_BYTES, Read};
+use super::named_pipe::NamedPipe;
 use super::reads::Reads;
 use super::stream::Stream;
 use super::unread::Unread;
@@ -38,6 +42,8 @@ pub(super) struct Pump {
     is_synced: bool,
     /// How many of a port's bytes have been dropped, and since when.
     dropped: Option<(usize, Timestamp)>,
+    /// Whether the input still held bytes at the stop.
+    has_left_bytes: bool,
 }
 
 impl Pump {
@@ -72,23 +78,32 @@ impl Pump {
             syncing: None,
             is_synced: false,
             dropped: None,
+            has_left_bytes: false,
         }
     }
 
     /// Waits until all is stored, and gives what the spool then has. `None` if the gauge is stopped first.
     pub(super) async fn finish(mut self) -> Option<Saved> {
         self.tell_dropped().await;
+        if !self.has_left_bytes {
+            self.outlet.send(Delivery::Closed).await;
+        }
         self.outlet.unless_stopped(self.outlet.ahead_at_most(0)).await;
         if timeout(STORE_PATIENCE, self.outlet.ahead_at_most(0)).await.is_err() {
             blocking(self.intake.syncer()).await;
             return None;
         }
-        self.intake.rewind();
+        self.with_intake(Intake::rewind).await;
         Some(self.reads.saved)
     }
 
-    pub(super) async fn read_to_end(mut self, stream: Stream) -> io::Result<()> {
-        let outcome = self.pump(stream).await;
+    pub(super) async fn read_to_end(
+        mut self,
+        streams: Vec<Stream>,
+        named: Option<NamedPipe>,
+    ) -> io::Result<()> {
+        let outcome = self.pump(streams, named).await;
+        self.has_left_bytes |= outcome.is_err();
         self.finish().await;
         outcome
     }
@@ -96,10 +111,13 @@ impl Pump {
     pub(super) async fn read_port(mut self, path: &Path, baud: Option<u32>) -> io::Result<()> {
         let mut told = String::new();
         loop {
-            let why = match Stream::open_port(path, baud) {
+            let port = path.to_owned();
+            let why = match blocking(move || Stream::open_port(&port, baud)).await {
                 Ok(port) => {
                     told.clear();
-                    self.pump(port).await.map_or_else(|error| error.to_string(), |()| "it has hung up".into())
+                    self.pump(vec![port], None)
+                        .await
+                        .map_or_else(|error| error.to_string(), |()| "it has hung up".into())
                 }
                 Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOTTY | Errno::INVAL)) => {
                     return Err(about(path)(io::Error::other(
@@ -119,58 +137,111 @@ impl Pump {
         }
     }
 
-    async fn pump(&mut self, mut stream: Stream) -> io::Result<()> {
+    /// Of several streams, an earlier one is read first.
+    async fn pump(&mut self, mut streams: Vec<Stream>, mut named: Option<NamedPipe>) -> io::Result<()> {
         let outlet = self.outlet.clone();
-        while let Some(ready) = outlet.unless_stopped(self.wait_for(&mut stream)).await {
-            ready?;
+        loop {
+            outlet
+                .unless_stopped(timeout_at(self.busy_since + STORE_PATIENCE, outlet.ahead_at_most(0)))
+                .await;
+            self.tend_intake().await;
+            let is_due = |named: &&mut NamedPipe| named.look_at <= Instant::now();
+            if let Some(named) =
+                named.as_mut().filter(is_due).filter(|_| !streams.iter().any(Stream::is_ready))
+            {
+                named.look(&mut streams).await?;
+            }
+            let look_at = named.as_ref().map(|named| named.look_at);
+            let Some(ready) = outlet.unless_stopped(self.wait_for(&mut streams, look_at)).await else {
+                break;
+            };
+            let Some(stream) = ready?.map(|nth| &mut streams[nth]) else { continue };
             let cannot_wait = stream.is_device;
             let length =
-                if outlet.ahead() < AHEAD_MAX { self.read(&mut stream, cannot_wait).await } else { Ok(None) };
+                if outlet.ahead() < AHEAD_MAX { self.read(stream, cannot_wait).await } else { Ok(None) };
             match length {
                 Ok(Some(0)) => return Ok(()),
                 Ok(Some(_)) => {}
-                Ok(None) if stream.is_port => self.drop_bytes(&mut stream)?,
+                Ok(None) if stream.is_port => self.drop_bytes(stream)?,
                 Ok(None) => _ = outlet.unless_stopped(timeout(REOPEN_PAUSE, outlet.ahead_at_most(0))).await,
                 Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
                 Err(error) => return Err(error),
             }
         }
         // A pipe usually ends with its reader, so what is in it at a stop is still taken.
-        let mut left = stream.queued_bytes();
-        while left > 0 && stream.is_ready() {
-            stream.readable().await?;
-            let Some(length @ 1..) = self.read(&mut stream, true).await? else { break };
-            left = left.saturating_sub(length);
+        for stream in &mut streams {
+            let mut left = stream.queued_bytes();
+            while left > 0 && stream.is_ready() {
+                stream.readable().await?;
+                let Some(length @ 1..) = self.read(stream, true).await? else { break };
+                left = left.saturating_sub(length);
+            }
+            self.has_left_bytes |= stream.queued_bytes() > 0;
         }
         Ok(())
     }
 
-    /// Returns when it is time for the next read. Reads that are long in being stored are synced meanwhile.
-    async fn wait_for(&mut self, stream: &mut Stream) -> io::Result<()> {
-        timeout_at(self.busy_since + STORE_PATIENCE, self.outlet.ahead_at_most(0)).await.ok();
-        loop {
-            if self.outlet.ahead() == 0 {
-                self.intake.rewind();
-                self.is_synced = true;
-            } else if !self.is_synced && self.syncing.as_ref().is_none_or(JoinHandle::is_finished) {
-                self.syncing = Some(spawn_blocking(self.intake.syncer()));
-                self.is_synced = true;
+    /// Reads that are long in being stored are synced meanwhile. This must not be cancelled.
+    async fn tend_intake(&mut self) {
+        if self.outlet.ahead() == 0 {
+            if !self.intake.is_rewound() {
+                self.with_intake(Intake::rewind).await;
             }
-            tokio::select! {
-                biased;
-                () = self.outlet.ahead_at_most(0), if self.intake.is_used() => {}
-                ready = stream.readable() => return ready,
-                () = sleep(STORE_PATIENCE), if !self.is_synced => {}
-            }
+            self.is_synced = true;
+        } else if !self.is_synced && self.syncing.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.syncing = Some(tokio::spawn(blocking(self.intake.syncer())));
+            self.is_synced = true;
         }
+    }
+
+    /// Which stream can be read, or `None` if something else is due first.
+    async fn wait_for(&self, streams: &mut [Stream], look_at: Option<Instant>) -> io::Result<Option<usize>> {
+        let mut any = FuturesUnordered::from_iter(streams.iter_mut().map(Stream::readable));
+        tokio::select! {
+            biased;
+            () = self.outlet.ahead_at_most(0), if self.intake.is_used() => return Ok(None),
+            Some(ready) = any.next() => ready?,
+            () = sleep(STORE_PATIENCE), if !self.is_synced => return Ok(None),
+            Some(()) = OptionFuture::from(look_at.map(sleep_until)) => return Ok(None),
+        }
+        drop(any);
+        Ok(streams.iter().position(Stream::is_ready))
+    }
+
+    async fn with_intake<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Intake) -> T + Send + 'static,
+    ) -> T {
+        let mut intake = self.intake.clone();
+        let done;
+        (done, self.intake) = blocking(move || (work(&mut intake), intake)).await;
+        done
+    }
+
+    /// `None` if the intake has no room for so many bytes.
+    async fn fill(
+        &mut self,
+        stream: &Stream,
+        length: usize,
+        cannot_wait: bool,
+        about: About,
+    ) -> Option<io::Result<Read>> {
+        let input = stream.input.clone();
+        self.with_intake(move |intake| {
+            let slot = intake.slot(length, cannot_wait)?;
+            Some(intake.fill(slot, &input, about))
+        })
+        .await
     }
 
     /// Gives the read's length, or `None` if the intake has no room for one.
     async fn read(&mut self, stream: &mut Stream, cannot_wait: bool) -> io::Result<Option<usize>> {
         let wanted =
             self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_multiple_of(READ_BYTES.0);
-        let Some(slot) = self.intake.slot(wanted, cannot_wait) else { return Ok(None) };
-        let mut read = self.intake.fill(slot, &stream.input, self.reads.next(stream.id, stream.joint))?;
+        let about = self.reads.next(stream.id, stream.joint);
+        let Some(mut read) = self.fill(stream, wanted, cannot_wait, about).await.transpose()? else {
+            return Ok(None);
+        };
         stream.joint = Joint::Nothing;
         // Each message parses and stores all of an unfinished record, so a long one may double before the next.
         let (begun, deadline) = (self.reads.begun_bytes(), Instant::now() + STORE_PATIENCE);
@@ -195,13 +266,14 @@ impl Pump {
             return None;
         }
         timeout_at(deadline, stream.readable()).await.ok()?.ok()?;
-        let slot = self.intake.slot(READ_BYTES.1, false)?;
-        self.intake.fill(slot, &stream.input, About { serial: last.about.serial + 1, ..last.about }).ok()
+        self.fill(stream, READ_BYTES.1, false, About { serial: last.about.serial + 1, ..last.about })
+            .await?
+            .ok()
     }
 
     /// If the kernel dropped them, nothing would show where, and the halves of two rows would pass for one.
     fn drop_bytes(&mut self, stream: &mut Stream) -> io::Result<()> {
-        let length @ 1.. = stream.input.read(&mut [0; READ_BYTES.0])? else {
+        let length @ 1.. = (&*stream.input).read(&mut [0; READ_BYTES.0])? else {
             return Err(ErrorKind::UnexpectedEof.into());
         };
         self.dropped.get_or_insert((0, Timestamp::now())).0 += length;

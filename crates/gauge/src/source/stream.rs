@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -25,7 +26,7 @@ const QUIET_MIN: Duration = Duration::from_millis(500);
 pub(super) struct Stream {
     /// Dropped before the input is closed. A device such as `/dev/null` has none, and is always ready.
     readiness: Option<AsyncFd<RawFd>>,
-    pub(super) input: File,
+    pub(super) input: Arc<File>,
     /// What tells this input from any other.
     pub(super) id: u64,
     /// Whether it has next to no room for what is left in it.
@@ -56,7 +57,7 @@ impl Stream {
         let readiness =
             unsafe { AsyncFd::register_with_interest(input.as_raw_fd(), Interest::READABLE) }.ok();
         let is_port = isatty(&input) && !is_pseudo;
-        Ok(Self { readiness, input, id, is_device, is_port, joint, opened_at: Instant::now() })
+        Ok(Self { readiness, input: input.into(), id, is_device, is_port, joint, opened_at: Instant::now() })
     }
 
     /// Opens a port so that it passes on every byte and echoes none. Its parity and stop bits stay as they are.

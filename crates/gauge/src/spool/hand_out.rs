@@ -36,8 +36,8 @@ pub(crate) enum Loss {
     Damaged,
     /// The disk fails to read them. They are kept, since it may recover.
     Unread,
-    /// A restored log lacks them, and the spool has no rows for them.
-    Restored,
+    /// They were signed, and the spool has no rows for them: after a restore, or from an earlier release.
+    NoRows,
 }
 
 /// The page that was read last.
@@ -109,7 +109,7 @@ impl Spool {
         all: &mut Vec<Held>,
     ) -> io::Result<()> {
         if run.is_void() {
-            all.push(Held::Gap { from: run.number, to: run.numbers().end - 1, loss: Loss::Restored });
+            all.push(Held::Gap { from: run.number, to: run.numbers().end - 1, loss: Loss::NoRows });
             return Ok(());
         }
         let rows = (run.row..run.row + run.count).map(|row| self.read_row(row, page, gives_up));
@@ -149,6 +149,7 @@ impl Spool {
             };
         }
         Ok(match page.stored.get((row - page.rows.start) as usize).map(|row| &row.0.sample) {
+            Some(sample) if *sample == Stored::SIGNED_AND_LOST.0.sample => Err(Loss::NoRows),
             Some(sample) if sample.measurements.is_empty() => Err(Loss::Earlier),
             Some(sample) => Ok(sample.clone()),
             None => Err(page.loss),
@@ -166,15 +167,15 @@ impl Spool {
         }
     }
 
-    /// Gives the first reading that was handed out the next number, since the log has something else for its own.
-    pub(crate) fn renumber(&mut self) -> io::Result<u64> {
+    /// Gives the first thing that was handed out the next number, since the log has something else for the `count` of its own.
+    pub(crate) fn renumber(&mut self, count: u64) -> io::Result<u64> {
         let mut next = self.state.clone();
-        let run = next.hot.queue.pop();
+        let run = (1..count).fold(next.hot.queue.pop(), |_, _| next.hot.queue.pop());
         let number = next.hot.queue.last.expect("a new spool hands nothing in") + 1;
         next.hot.queue.push(Run { number, ..run });
         next.hot.given.take_back(run.number);
         self.commit(next, 0)?;
-        self.handed -= 1;
+        self.handed -= count;
         Ok(number)
     }
 

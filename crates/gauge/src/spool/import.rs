@@ -76,7 +76,7 @@ impl State {
 
     fn lose_up_to(&mut self, last: u64) {
         for number in self.hot.queue.last.unwrap_or(last) + 1..=last {
-            self.push_signed(number, Stored::GAP);
+            self.push_signed(number, Stored::SIGNED_AND_LOST);
         }
     }
 }

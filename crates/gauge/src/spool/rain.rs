@@ -32,6 +32,12 @@ impl Rain {
         }
     }
 
+    /// Dated rows may yet come again, and a gauge's very first may have had no rain. The next rain then decides.
+    pub(super) fn lose_unseen(&mut self, are_dated: bool, are_first: bool) -> bool {
+        self.has_doubt |= are_first;
+        self.lose(are_dated.then_some(0))
+    }
+
     fn lose(&mut self, time_ms: Option<u64>) -> bool {
         let Some(last_ms) = self.last_ms else { return false };
         self.has_doubt = time_ms.map_or(self.is_behind, |time_ms| time_ms < last_ms);

@@ -51,6 +51,9 @@ impl Span {
 impl Stored {
     pub(super) const GAP: Self =
         Self(Row { sample: Sample { time_ms: 0, measurements: Vec::new() }, is_dated: false });
+    /// Unlike that, it needs no gap if the log turns out to have its number.
+    pub(super) const SIGNED_AND_LOST: Self =
+        Self(Row { sample: Sample { time_ms: 1, measurements: Vec::new() }, is_dated: false });
 
     /// The time that it brought with it.
     pub(super) fn date(&self) -> Option<u64> {

@@ -75,6 +75,8 @@ pub(super) struct Hot {
     pub(super) given: Given,
     /// The times of remembered rows that a restore may have taken out of the log.
     pub(super) doubted: Option<Span>,
+    /// The pipe, socket or port that is being read, until all that it gave is stored.
+    pub(super) stream: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -53,8 +53,17 @@ impl Spool {
         let mut known = Known::about(rows, &next, &self.mirror, now_ms());
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
         for delivery in deliveries {
-            if let Delivery::Forget(is_past) = delivery {
-                next.hot.marks.retain(|&id, _| !is_past(id));
+            match delivery {
+                Delivery::Forget(is_past) => next.hot.marks.retain(|&id, _| !is_past(id)),
+                &Delivery::Opened { stream, was_emptied } => {
+                    let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
+                    if is_lost && !self.counts_rain && next.lose_unseen() {
+                        notices.push(Notice::RainLost);
+                    }
+                    next.hot.stream = stream;
+                }
+                Delivery::Closed => next.hot.stream = 0,
+                _ => {}
             }
             let Some(message) = delivery.message().filter(|message| next.mark(message)) else { continue };
             next.advance(&message.progress);
@@ -108,6 +117,16 @@ impl Spool {
 }
 
 impl State {
+    /// Rows may be missing here, of which nothing is known. It tells whether that has a gap signed at once.
+    pub(super) fn lose_unseen(&mut self) -> bool {
+        let hot = &mut self.hot;
+        let needs_gap = hot.rain.lose_unseen(hot.dated.is_some(), hot.queue.unnumbered.end == 0);
+        if needs_gap {
+            self.push(Stored::GAP);
+        }
+        needs_gap
+    }
+
     /// Marks a broker's message as stored. False if it was already.
     fn mark(&mut self, Message { origin, rows, has_gap, .. }: &Message) -> bool {
         let Some(origin) = origin else { return true };

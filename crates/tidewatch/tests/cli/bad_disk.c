@@ -40,6 +40,7 @@ static long used_bytes(const char *folder) {
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
     struct fault fault;
     struct stat own;
+    while (is_set("fault-stall", file, &fault)) usleep(10000);
     if (is_set("fault-refuse", file, &fault)) return errno = ENOSPC, -1;
     if (is_set("fault-quota", file, &fault) && !fstat(file, &own)) {
         long more = at + (long)count - (own.st_size + 4095) / 4096 * 4096;

@@ -20,6 +20,8 @@ pub(crate) enum Fault<'a> {
     Quota(&'a str, u64),
     /// Syncs hang.
     Hang(&'a str),
+    /// Writes hang.
+    Stall(&'a str),
     /// So many reads fail, of those that reach past an offset.
     Unreadable { path: &'a str, from: usize, times: u32 },
     /// This page cannot be read in either file.
@@ -51,6 +53,7 @@ impl Fault<'_> {
             Self::Refuse(path) => ("fault-refuse", path.into()),
             Self::Quota(folder, bytes) => ("fault-quota", format!("{folder} {bytes}")),
             Self::Hang(path) => ("fault-hang", path.into()),
+            Self::Stall(path) => ("fault-stall", path.into()),
             Self::Unreadable { path, from, times } => ("fault-unreadable", format!("{path} {from} {times}")),
             Self::BadPage(page) => ("fault-page", format!("spool/pages {}", page * PAGE_BYTES)),
             Self::BadIntakePage(page) => ("fault-page", format!("spool/intake {}", page * PAGE_BYTES)),

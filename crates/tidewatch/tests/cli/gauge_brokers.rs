@@ -449,6 +449,20 @@ fn a_twin_is_not_lost_once_twins_have_come_on_different_connections() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 3]);
 }
 
+#[test]
+fn rain_that_is_taken_for_a_repeat_leaves_a_gap_once_the_broker_has_used_an_identifier_again() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, "rain=2");
+    broker.deliver(1, false, TIP);
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, true, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["2", "1", "gap 3-3"]);
+    assert!(site.read("spool/skipped").contains(TIP));
+}
+
 /// A broker may repeat a message on the same connection if the gauge is slow, as MQTT 3 allowed.
 #[test]
 fn a_repeat_on_the_same_connection_is_no_twin() {

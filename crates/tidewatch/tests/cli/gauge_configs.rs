@@ -1,9 +1,11 @@
 //! One process serves all the gauges of a config.
 
 use std::fs;
+use std::io::Write;
 
 use rustix::process::Signal;
 
+use crate::bad_disk::{Fault, on_bad_disk};
 use crate::gauge_inputs::readings;
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -88,4 +90,34 @@ fn two_gauges_with_one_key_are_refused() {
     fs::copy(site.path("sensors/0.key"), site.path("copy.key")).unwrap();
     site.write("all.toml", "spools = 's'\ngauge.a = { key = 'sensors/0.key', file = 'a' }\ngauge.b = { key = 'copy.key', file = 'b' }");
     assert!(site.fail("gauge --config all.toml", "").contains("a and b have the same key"));
+}
+
+/// They are more than the threads that usually wait for the disk.
+#[test]
+fn gauges_whose_disk_hangs_stop_no_other() {
+    const HUNG: usize = 40;
+    let mut site = Site::with_sensors(4, HUNG + 1);
+    site.start_all();
+    let (mut config, mut loggers) = ("[gauge]\n".to_owned(), Vec::new());
+    for nth in 0..=HUNG {
+        let (disk, pipe) = (if nth < HUNG { "card" } else { "sound" }, site.path(&format!("in{nth}")));
+        config += &format!(
+            "g{nth} = {{ key = 'sensors/{nth}.key', spool = '{disk}/{nth}', follow = 'in{nth}' }}\n"
+        );
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+        loggers.push(fs::File::options().read(true).write(true).open(pipe).unwrap());
+    }
+    site.write("all.toml", &config);
+    let mut gauges = Program::spawn(&mut on_bad_disk(&site, "gauge --config all.toml"));
+    let mut feed = || loggers.iter_mut().for_each(|logger| logger.write_all(b"1\n").unwrap());
+    feed();
+    wait_for_all(&gauges, "saved number 1 ", HUNG + 1);
+    let fault = Fault::Stall("/card/");
+    fault.set(&site);
+    for number in 2..=3 {
+        feed();
+        gauges.wait_for(&format!("g{HUNG}: saved number {number} "));
+    }
+    fault.lift(&site);
+    wait_for_all(&gauges, "saved number 3 ", HUNG + 1);
 }

@@ -87,6 +87,31 @@ fn a_followed_named_pipe_outlasts_each_of_its_writers() {
 }
 
 #[test]
+fn a_followed_named_pipe_that_is_made_anew_is_read_after_the_old_one() {
+    let site = Site::start();
+    let make = || {
+        assert!(Command::new("mkfifo").arg(site.path("weir.csv")).status().unwrap().success());
+        File::options().read(true).write(true).open(site.path("weir.csv")).unwrap()
+    };
+    let (mut old, mut gauge) = (make(), follow(&site));
+    old.write_all(b"rain=1\n").unwrap();
+    gauge.wait_for("saved number 1 ");
+    fs::remove_file(site.path("weir.csv")).unwrap();
+    let mut new = make();
+    old.write_all(b"rain=2\n").unwrap();
+    new.write_all(b"rain=3\n").unwrap();
+    gauge.wait_for("saved number 3 ");
+    // A writer may never have let go of the old one.
+    old.write_all(b"rain=4\n").unwrap();
+    gauge.wait_for("saved number 4 ");
+    assert_eq!(logged(&site, 4), counted(4));
+    fs::remove_file(site.path("weir.csv")).unwrap();
+    site.write("weir.csv", "rain=5\n");
+    assert_eq!(gauge.exit_code(), Some(1));
+    assert!(gauge.has_said("no longer a named pipe"));
+}
+
+#[test]
 fn a_port_is_set_up_and_keeps_its_header_each_time_that_it_is_plugged_in() {
     let site = Site::start();
     let mut gauge = site.spawn(&format!("{GAUGE} --port tty --baud 1200"));

@@ -72,8 +72,14 @@ impl Rig {
         let ((outlet, mut deliveries, _stop), saved) = (Outlet::new(), self.spool.saved());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             tokio::spawn(source.run(Start { declaration, saved, folder }, outlet));
+            let mut next = async || loop {
+                match deliveries.recv().await {
+                    Some(Delivery::Opened { .. } | Delivery::Closed) => {}
+                    delivery => return delivery,
+                }
+            };
             for count in 0.. {
-                let message = match deliveries.recv().await.filter(|_| count < deliveries_max) {
+                let message = match next().await.filter(|_| count < deliveries_max) {
                     Some(Delivery::Message(message)) => message,
                     Some(Delivery::OnceSaved(progress)) => Message::new(Rows::default(), progress),
                     Some(Delivery::Failed(why)) => panic!("{why}"),

@@ -168,7 +168,7 @@ impl World {
         self.is_loss_named |= value.is_none();
         if value.is_some() && self.log[to as usize - 1] != value {
             self.spool.learn(self.log.len() as u64)?;
-            return self.spool.renumber().map(drop);
+            return self.spool.renumber(1).map(drop);
         }
         self.spool.settle(held);
         Ok(())

@@ -99,7 +99,7 @@ fn an_old_copy_goes_on_from_the_logs_last_number() {
     take(&mut spool, 1..2, false).unwrap();
     let held = spool.hand_out(9, false).unwrap();
     assert!(matches!(held[..], [Held::Reading { number: 1, .. }, Held::Reading { number: 8, .. }]));
-    assert_eq!(spool.renumber().unwrap(), 9);
+    assert_eq!(spool.renumber(1).unwrap(), 9);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn a_message_is_known_by_its_mark_alone_until_that_is_forgotten() {
     };
     let mut spool = again();
     spool.hand_out(1, false).unwrap();
-    spool.renumber().unwrap();
+    spool.renumber(1).unwrap();
     // Its first rows cannot be read, and are then gone.
     lose_third_copies(&disk);
     FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));

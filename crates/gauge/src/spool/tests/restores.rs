@@ -26,7 +26,7 @@ fn lost_rows_keep_their_numbers_through_a_power_cut_and_foreign_numbers_become_a
     take(&mut spool, 3..4, false).unwrap();
     spool.learn(5).unwrap();
     spool.hand_out(1, false).unwrap();
-    spool.renumber().unwrap();
+    spool.renumber(1).unwrap();
     drain(&mut spool);
     take(&mut spool, 4..5, false).unwrap();
     spool.hand_out(1, false).unwrap();

@@ -7,9 +7,9 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use tidewatch_client::Reader;
-use tidewatch_gauge::{Declaration, Error, Gauge, Settings, dry_run};
+use tidewatch_gauge::{Declaration, Error, Gauge, Settings, blocking, dry_run};
 use tidewatch_proof::{SensorSecret, secret_file};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::output::Voice;
@@ -142,7 +142,7 @@ impl Job {
             let opened = Gauge::open(reader, secret, &spool, move |notice| teller.tell(&notice), flush);
             opened.with_context(|| format!("cannot start on {}", spool.display()))
         };
-        let gauge = spawn_blocking(open).await??;
+        let gauge = blocking(open).await?;
         if self.settings.pack {
             gauge.pack_backlogs();
         }

@@ -1,0 +1,44 @@
+//! What messages have shown of the ways in which rain can go missing at this broker. It is stored behind the topics.
+
+use std::collections::BTreeSet;
+
+/// No topic begins so, since `#` can only end one.
+const AT_MOST_ONCE: &str = "#0 ";
+const REUSES_IDS: &str = "#ids";
+const TOPICS_MAX: usize = 16;
+
+#[derive(Clone, PartialEq)]
+pub(super) struct Habits {
+    /// The digests of the topics whose last rain came at QoS 0, at which the broker keeps nothing.
+    at_most_once: BTreeSet<u64>,
+    /// Whether a new message may have the last one's identifier, and so pass for its repeat.
+    pub(super) reuses_ids: bool,
+}
+
+impl Habits {
+    pub(super) fn read(session: &str) -> Self {
+        let topic = |part: &str| part.strip_prefix(AT_MOST_ONCE)?.parse().ok();
+        Self {
+            at_most_once: session.split('\0').filter_map(topic).collect(),
+            reuses_ids: session.split('\0').any(|part| part == REUSES_IDS),
+        }
+    }
+
+    pub(super) fn behind(&self, topics: &[String]) -> String {
+        let own = self.at_most_once.iter().map(|topic| format!("{AT_MOST_ONCE}{topic}"));
+        let own = own.chain(self.reuses_ids.then(|| REUSES_IDS.into()));
+        Vec::from_iter(topics.iter().cloned().chain(own)).join("\0")
+    }
+
+    pub(super) fn hear_rain(&mut self, topic: u64, is_at_most_once: bool) {
+        if !is_at_most_once {
+            self.at_most_once.remove(&topic);
+        } else if self.at_most_once.len() < TOPICS_MAX {
+            self.at_most_once.insert(topic);
+        }
+    }
+
+    pub(super) fn loses_rain_in_an_absence(&self) -> bool {
+        !self.at_most_once.is_empty()
+    }
+}

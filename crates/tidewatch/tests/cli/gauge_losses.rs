@@ -1,0 +1,58 @@
+//! Rain that `tidewatch gauge` may have missed leaves a gap.
+
+use std::io::{self, Write};
+
+use rustix::process::Signal;
+
+use crate::bad_disk::copy_folder;
+use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_outage};
+use crate::harness::{Program, Site};
+use crate::mosquitto::Mosquitto;
+
+/// So it is after a power cut, which takes the pipe and all that was not synced.
+#[test]
+fn a_pipe_that_ends_with_its_gauge_leaves_a_gap_and_one_that_outlives_it_or_is_drained_leaves_none() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    for number in 1..=2 {
+        let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
+        writeln!(logger, "rain={number}").unwrap();
+        gauge.wait_for(&format!("saved number {number} "));
+    }
+    writeln!(logger, "rain=30").unwrap();
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line("rain=4");
+    assert_eq!(logged(&site, 3)[..3], ["1", "2", "gap 3-3"]);
+    gauge.stop();
+    site.run(GAUGE, "rain=5\n");
+    assert_eq!(logged(&site, 5)[3..], ["4", "5"]);
+}
+
+#[test]
+fn a_gap_whose_number_is_taken_gets_another() {
+    let mut site = Site::start();
+    site.run(GAUGE, "rain=1\n");
+    copy_folder(&site, "spool", "copy");
+    site.run(GAUGE, "rain=2\nrain=3\nrain=4\n");
+    copy_folder(&site, "copy", "spool");
+    store_during_an_outage(&mut site, &["rain=5", "rain=NAN"]);
+    restart_nodes(&mut site);
+    site.run(GAUGE, "");
+    site.run(GAUGE, "rain=7\n");
+    assert_eq!(logged(&site, 6)[4..6], ["5", "gap 6-6"]);
+    assert_eq!(logged(&site, 7)[6..], ["7"]);
+}
+
+#[test]
+fn an_absence_leaves_a_gap_while_rain_is_published_at_qos_0() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    for (qos, rain, code) in [("0", "1", 0), ("1", "3", 1), ("1", "4", 0)] {
+        let mut gauge = listening(&site, &broker, "weir");
+        broker.publish("weir", &format!("rain={rain}"), &["-q", qos]);
+        gauge.wait_for("saved number");
+        gauge.signal(Signal::TERM);
+        assert_eq!(gauge.exit_code(), Some(code), "{:#?}", gauge.lines());
+    }
+    assert_eq!(logged(&site, 4), ["1", "gap 2-2", "3", "4"]);
+}
