@@ -41,11 +41,19 @@ func (v *Valley) Spoil(disk record.Disk, processes ...int) {
 			}
 			v.hosts[p].isDamaged = true
 		}
+		if disk == record.Old {
+			v.removeStamps(p) // The hardest case is a whole machine that is put back, which only its peers can show up.
+		}
 		if v.Volatile {
 			kit.Check(os.MkdirAll(v.Home(p)+"/data", 0o700))
 		}
 		v.Note(record.Spoil, what, p)
 	}
+}
+
+// removeStamps leaves a dead process no way to tell that its folder is a copy.
+func (v *Valley) removeStamps(p int) {
+	kit.Sh(`cd %s; rm -rf data/stamp.? node.key.stamp stamps`, v.Home(p))
 }
 
 // SwapDisks restarts the processes, on each of the disks in turn.

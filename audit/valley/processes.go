@@ -35,11 +35,15 @@ func (v *Valley) start(p int, h *host) {
 	// On full cores the nodes give way to the audit. Answers would otherwise wait in its own queues, and count as late.
 	command := exec.Command("nice", "nsenter", fmt.Sprint("--net=/run/netns/n", p), v.version(&v.NodesAreEarlier), "node", "--config", v.Home(p)+"/node.toml")
 	started := &process{Cmd: command, ended: make(chan struct{})}
+	if h.isTwinned.Load() || p >= v.Size && v.hosts[p-v.Size].isTwinned.Load() {
+		v.removeStamps(p) // A liar trusts its journal at every start.
+	}
+	command.Env = append(os.Environ(), "CACHE_DIRECTORY="+v.Home(p), "RUNTIME_DIRECTORY="+v.Home(p))
 	switch {
 	case v.Hangs:
-		command.Env = append(os.Environ(), v.Preload("hang"), "HANG="+v.Home(p)+"/hang")
+		command.Env = append(command.Env, v.Preload("hang"), "HANG="+v.Home(p)+"/hang")
 	case v.Erratic || v.Skews:
-		command.Env = append(os.Environ(), v.Preload("erratic"), "SLOW="+v.Home(p)+"/slow")
+		command.Env = append(command.Env, v.Preload("erratic"), "SLOW="+v.Home(p)+"/slow")
 	case v.Volatile:
 		started.mount = kit.Must(h.disk.Mount(v.Home(p) + "/mounted"))
 	}

@@ -60,6 +60,11 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     else:
         for node in range(NODES):
             shutil.move(f"backup-{node}", f"node-{node}/data")
+        # No stamp shows whole machines that were put back.
+        for stamp in list(Path().glob("node-*/**/*stamp*")):
+            stamp.unlink()
+        for folder in "CACHE_DIRECTORY", "RUNTIME_DIRECTORY":
+            monkeypatch.setenv(folder, str(Path("machine").absolute()))
     start(nodes)
     for follower in views, logs[0]:
         with pytest.raises(Forked):

@@ -71,6 +71,10 @@ impl Disk for FolderDisk {
         self.folder.sync_all()
     }
 
+    fn is_folder(&self) -> bool {
+        true
+    }
+
     fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::fstatvfs(&self.folder).ok()?;
         (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))

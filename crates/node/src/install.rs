@@ -11,9 +11,11 @@ use tidewatch_proof::{
     ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
     secret_file,
 };
+use tidewatch_protocol::Recovered;
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::node::memo_path;
+use crate::stamps::Stamps;
 use crate::{Error, Node, Result};
 
 /// What some devices tell the keeper of the roster.
@@ -95,7 +97,27 @@ pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
 
 /// Declares that this node has never voted. Without this, an empty folder counts as a lost journal.
 pub fn first_boot(node: &Node) -> Result<()> {
-    first_journal(&node.roster, &node.secret.public(), &node.config.data)
+    let store = Store::begin(node.disk()?, node.owner()).map_err(Error::file(&node.config.data))?;
+    declare_first_boot(node, store)
+}
+
+/// Declares that the node has cast no vote after the log in this new store, which is in its data folder.
+pub fn declare_first_boot(node: &Node, store: Store) -> Result<()> {
+    let stamped = Stamps::read(node).and_then(Stamps::declare_first_boot);
+    stamped.and_then(|()| store.declare_first_boot()).map_err(Error::file(&node.config.data))
+}
+
+/// Declares that the node's data folder is the one that it last ran on. Without this, a copy counts as a lost journal.
+pub fn accept_move(node: &Node) -> Result<()> {
+    let data = &node.config.data;
+    if !fs::read_dir(data).map_err(Error::file(data))?.flatten().any(|it| it.path().is_file()) {
+        return Err(Error::file(data)("the folder is empty. Move the node's files there first"));
+    }
+    let (store, recovered) = Store::open(node.disk()?, node.owner()).map_err(Error::file(data))?;
+    if recovered == Recovered::Lost {
+        return Err(Error::file(data)("its journal is missing or damaged. Copy the whole folder again"));
+    }
+    Stamps::read(node).and_then(|stamps| stamps.accept_move(&store)).map_err(Error::file(data))
 }
 
 pub(crate) fn first_journal(roster: &Roster, keys: &NodePublic, data: &Path) -> Result<()> {

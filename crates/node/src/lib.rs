@@ -26,6 +26,7 @@ mod place;
 mod pressure;
 mod proofs;
 mod release;
+mod stamps;
 mod strangers;
 mod syncer;
 mod transport;

@@ -40,6 +40,7 @@ pub use keys::*;
 pub use machine::Machine;
 pub use peers::schedule;
 pub use safety::order;
+pub use safety::wal::disown_journal;
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};

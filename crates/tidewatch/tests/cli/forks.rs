@@ -1,4 +1,4 @@
-//! More nodes come back with old disks than the valley can bear.
+//! More whole machines are put back than the valley can bear.
 
 use std::fs;
 use std::process::Command;
@@ -15,10 +15,15 @@ fn back_up(site: &Site, node: u16) {
     assert!(Command::new("cp").arg("-a").args([data, copy]).status().is_ok_and(|it| it.success()));
 }
 
+/// No stamp shows a whole machine that was put back.
 fn restore(site: &Site, node: u16) {
     let data = site.path(&format!("node-{node}/data"));
     fs::remove_dir_all(&data).expect("it has a folder");
     fs::rename(site.path(&format!("old-{node}")), data).expect("it has a backup");
+    for stamp in ["data/stamp.a", "data/stamp.b", "node.key.stamp"] {
+        fs::remove_file(site.path(&format!("node-{node}/{stamp}"))).ok();
+    }
+    fs::remove_dir_all(site.path("machine")).ok();
 }
 
 /// No node remembers the first log, so only those who have read it can tell.

@@ -194,6 +194,7 @@ impl Site {
     pub(crate) fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewatch"));
         command.args(words.split(' ')).current_dir(&self.folder).env("TIDEWATCH_ROSTER", "roster.toml");
+        command.envs(self.machine());
         command
     }
 
@@ -202,7 +203,13 @@ impl Site {
         let script = format!("{prelude}; exec \"$0\" node --config node-0/node.toml");
         let mut command = Command::new("sh");
         command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(&self.folder);
+        command.envs(self.machine());
         command
+    }
+
+    /// The folders in which its nodes keep the stamps that belong to their machine.
+    pub(crate) fn machine(&self) -> [(&'static str, PathBuf); 2] {
+        [("CACHE_DIRECTORY", self.path("machine/cache")), ("RUNTIME_DIRECTORY", self.path("machine/run"))]
     }
 
     pub(crate) fn spawn(&self, words: &str) -> Program {

@@ -160,7 +160,7 @@ async fn restore_node(
     let last = [closing.order.clone(), closing.mark.entry.clone()];
     store.append(&last, &leaves(&last)).with_context(folder)?;
     ensure!(store.frontier().root() == closing.mark.seal.head.root, "the archive has changed meanwhile");
-    store.declare_first_boot().with_context(folder)?;
+    tidewatch_node::install::declare_first_boot(&node, store)?;
     warn(end.account(roster));
     Ok(say(serde_json::to_string(&Transition { text: file.text, closing })?)?)
 }

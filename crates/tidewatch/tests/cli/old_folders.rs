@@ -1,0 +1,169 @@
+//! Data folders that are put back, in each way that an operator might, and folders that are honestly moved.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tidewatch_node::Condition;
+
+use crate::harness::{Site, eventually};
+
+const TRUST: &str = "sed -i '1i trust_lost_journal = true' node.toml";
+/// As when all of a machine's files are put back, and it is started again.
+const NO_WITNESS: &str = "rm -rf node.key.stamp ../machine";
+
+fn shell(site: &Site, node: u16, script: &str) {
+    let status =
+        Command::new("sh").args(["-ec", script]).current_dir(site.path(&format!("node-{node}"))).status();
+    assert!(status.is_ok_and(|it| it.success()), "{script}");
+}
+
+fn start(site: &mut Site, nodes: &[u16]) {
+    nodes.iter().for_each(|&node| site.start_node(node));
+}
+
+fn assert_waits_for_an_operator(site: &Site, node: usize) {
+    let ends = [Condition::JournalsLost, Condition::Healthy];
+    let status = site.wait_for_status(node, |it| ends.contains(&it.condition));
+    assert!(
+        status.condition == Condition::JournalsLost,
+        "node {node} serves a log that lacks a saved reading"
+    );
+}
+
+/// Nodes 0 and 1 forget a reading that they saved with node 2, and meet node 3, which never saw it. Returns the receipts.
+fn put_back(site: &mut Site, back_up: &str, restore: &str) -> Vec<Value> {
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| shell(site, node, back_up));
+    start(site, &[0, 1, 2]);
+    saved.push(site.submit(0, "level=4"));
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| shell(site, node, restore));
+    start(site, &[0, 1, 3]);
+    [0, 1, 3].into_iter().for_each(|node| assert_waits_for_an_operator(site, node));
+    saved
+}
+
+#[test]
+fn two_old_copies_of_four_fork_nothing_and_the_way_out_loses_nothing() {
+    let mut site = Site::start();
+    let mut saved = put_back(&mut site, "cp -a data old", "rm -r data; cp -a old data");
+    // Their stamps are in order by now, and the loss must outlast that.
+    site.nodes.fill_with(|| None);
+    start(&mut site, &[0, 1, 3]);
+    assert_waits_for_an_operator(&site, 3);
+
+    site.nodes[0] = None;
+    shell(&site, 0, TRUST);
+    start(&mut site, &[2]);
+    site.wait_for_status(2, |it| it.protocol.live.len() == 3);
+    start(&mut site, &[0]);
+    saved.push(site.submit(1, "level=2"));
+    site.wait_for_logs(&saved);
+}
+
+#[test]
+fn an_old_copy_that_is_renamed_is_known_with_no_witness() {
+    put_back(&mut Site::start(), "cp -a data old", &format!("rm -r data; mv old data; {NO_WITNESS}"));
+}
+
+#[test]
+fn a_folder_that_is_written_over_in_place_is_known_with_no_witness() {
+    put_back(&mut Site::start(), "cp -a data old", &format!("cp -a old/. data; {NO_WITNESS}"));
+}
+
+/// Its files are the very ones that the node left, as they are in a snapshot of the volume.
+#[test]
+fn an_original_that_was_set_aside_is_known_by_any_one_witness() {
+    let moved = format!("mv data old; cp -a old data; '{}' accept-move", env!("CARGO_BIN_EXE_tidewatch"));
+    for gone in ["../machine", "node.key.stamp ../machine/run", "node.key.stamp ../machine/cache"] {
+        put_back(&mut Site::start(), &moved, &format!("rm -rf data {gone}; mv old data"));
+    }
+}
+
+#[test]
+fn a_copy_from_before_there_were_stamps_is_known_by_a_witness() {
+    put_back(&mut Site::start(), "cp -a data old; rm old/stamp.*", "rm -r data; mv old data");
+}
+
+/// All that could tell is put back too, or out of reach. A blackout that node 2 does not return from looks the same.
+#[test]
+#[should_panic(expected = "serves a log that lacks a saved reading")]
+fn known_issue_two_whole_machines_of_four_that_are_put_back_fork_nothing() {
+    let moved = format!("mv data old; cp -a old data; '{}' accept-move", env!("CARGO_BIN_EXE_tidewatch"));
+    put_back(&mut Site::start(), &moved, &format!("rm -r data; mv old data; {NO_WITNESS}"));
+}
+
+#[test]
+fn a_copy_of_a_running_node_that_is_written_back_in_place_is_known_with_no_witness() {
+    let mut site = Site::start();
+    site.node(0).signal(Signal::STOP);
+    // The signal may take a moment, in which a stamp is replaced.
+    shell(&site, 0, "until cp -a data old; do rm -r old; done");
+    site.node(0).signal(Signal::CONT);
+    let read = |folder, stamp| fs::read(site.path(&format!("node-0/{folder}/{stamp}"))).unwrap_or_default();
+    let are_renewed = || {
+        site.submit(0, "level=1");
+        ["stamp.a", "stamp.b"].into_iter().all(|it| read("data", it) != read("old", it)).then_some(())
+    };
+    eventually(|| "new stamps".into(), are_renewed);
+    site.nodes.fill_with(|| None);
+    shell(&site, 0, &format!("cp -a old/. data; {NO_WITNESS}"));
+    site.start_node(0);
+    assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
+}
+
+#[test]
+fn a_bare_quorum_goes_on_after_a_blackout_on_folders_that_were_moved_renamed_or_given_new_modes() {
+    let mut site = Site::start();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.nodes.fill_with(|| None);
+    shell(&site, 0, "cp -r data new; rm -r data; mv new data");
+    site.run("accept-move --config node-0/node.toml", "");
+    shell(&site, 1, "mv data elsewhere; sed -i 's/\"data\"/\"elsewhere\"/' node.toml");
+    shell(&site, 2, "chmod -R go-rwx data; touch data/*; cp -al data links; rm -r ../machine/run");
+    start(&mut site, &[0, 1, 2]);
+    saved.push(site.submit(0, "level=2"));
+    site.start_node(3);
+    site.wait_for_logs(&saved);
+}
+
+#[test]
+fn a_backup_is_not_accepted_as_a_move() {
+    let mut site = Site::start();
+    site.nodes[0] = None;
+    shell(&site, 0, "cp -a data old");
+    site.start_node(0);
+    site.wait_until_serving();
+    site.nodes[0] = None;
+    shell(&site, 0, "rm data/*");
+    assert!(site.fail("accept-move --config node-0/node.toml", "").contains("is empty"));
+    shell(&site, 0, "cp -a old/. data");
+    assert!(site.fail("accept-move --config node-0/node.toml", "").contains("is older than"));
+}
+
+#[test]
+fn trust_that_is_left_in_a_config_does_not_hide_the_next_loss() {
+    let mut site = Site::laid_out();
+    shell(&site, 0, TRUST);
+    site.start_all();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.wait_for_logs(&saved);
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| shell(&site, node, "rm -r data"));
+    start(&mut site, &[0, 1, 2, 3]);
+    assert!(site.node(0).wait_for("`trust_lost_journal`").contains("is ignored"));
+    assert_waits_for_an_operator(&site, 0);
+
+    for edit in ["sed -i /^trust/d node.toml", TRUST] {
+        site.nodes[0] = None;
+        shell(&site, 0, edit);
+        site.start_node(0);
+        site.node(0).wait_for("has started");
+    }
+    saved.push(site.submit(0, "level=2"));
+    site.wait_for_logs(&saved);
+}
