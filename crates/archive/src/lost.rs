@@ -1,7 +1,7 @@
 //! What an archive holds beyond the point where its valley was restored.
 //!
-//! The valley goes on from the last whole round of one archive. So another archive may reach further, and so may that very
-//! one. Their objects from there on are *lost*: readers see the archive as if it ended at the restore, and a copier moves
+//! The valley goes on from the end of one archive. Another may reach further, and so may that very one, if an earlier release
+//! went back to its last whole round. Their objects from there on are *lost*: readers see the archive as if it ended at the restore, and a copier moves
 //! them to the folder `lost`, since the new log needs their names. Nothing of them is deleted.
 
 use std::ops::Range;

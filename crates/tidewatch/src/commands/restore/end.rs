@@ -1,4 +1,6 @@
-//! Where an archive's last whole round ends, and the closing that follows it there.
+//! Where an archive ends, and the closing that follows it there.
+//!
+//! It may end in the middle of a round. That round's first entries are saved like any others, so the closing's mark dates them.
 
 use std::time::UNIX_EPOCH;
 
@@ -7,14 +9,14 @@ use tidewatch_archive::{Archive, Copier};
 use tidewatch_follower::export::timestamp;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
-    Closing, Entry, Head, LogState, Mark, NodeId, NodeSecret, Order, Receipt, Roster, Seal, Signers,
+    Closing, Head, LogState, Mark, NodeId, NodeSecret, Order, Receipt, Roster, Seal, Signers,
 };
 
 /// How far log time may be ahead of a clock that is right.
 const LOG_TIME_AHEAD_S_MAX: u64 = 60;
 
 pub(super) struct End {
-    /// The log up to its last mark.
+    /// The log that is restored.
     pub(super) tree: Frontier,
     state: LogState,
     mark: Mark,
@@ -23,11 +25,12 @@ pub(super) struct End {
 impl End {
     pub(super) async fn of(archive: &Archive) -> anyhow::Result<Self> {
         let mut snapshot = Copier::resume(archive.clone()).await?.snapshot();
-        snapshot.entries.truncate(1);
+        // An order is the last entry of its round, and counts only with its closing mark.
+        snapshot.entries.pop_if(|last| Order::of(last).is_some());
         let last =
             snapshot.entries.first().context("it has no mark, so no round in it is known to be whole")?;
         let mut tree = snapshot.before.clone();
-        tree.push(last.leaf());
+        snapshot.entries.iter().for_each(|entry| tree.push(entry.leaf()));
         let (state, roster) = (snapshot.state_after(&tree)?, archive.roster());
         let mark = last.mark().context("its last mark is malformed")?;
         ensure!(
@@ -82,9 +85,12 @@ impl End {
         let round = round.max(params.base()) + 1;
         let mark =
             Mark { round, time, dated, is_closing: true, roster: order.terms.roster, ..Mark::default() };
-        let (mut entries, mut tree) = (vec![order.to_entry()], self.tree.clone());
-        self.state.clone().end_round(tree.size(), &mut entries, mark, &params.network);
-        let [order, entry]: [Entry; 2] = entries.try_into().expect("the log has had its first mark");
+        let (mut state, mut tree, order) = (self.state.clone(), self.tree.clone(), order.to_entry());
+        let mut entries = std::mem::take(&mut state.undated);
+        let start = tree.size() - entries.len() as u64;
+        entries.push(order.clone());
+        state.end_round(start, &mut entries, mark, &params.network);
+        let entry = entries.pop().expect("a round ends with its mark");
         tree.push(order.leaf());
         let index = tree.size();
         let path = merkle::inclusion_path(index, index + 1, |range| tree.peak(&range))

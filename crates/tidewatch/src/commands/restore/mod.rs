@@ -6,24 +6,22 @@
 //! epochs, with the same keys. So the change is dated, and all later epochs begin at a round which those cannot have reached.
 
 mod end;
+pub(super) mod survivors;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use tidewatch_archive::{Archive, Place};
-use tidewatch_client::Http;
 use tidewatch_node::Node;
 use tidewatch_proof::{
-    Change, Entry, Hash, NodeId, Prefix, Purpose, Roster, Signers, Snapshot, Transition, VoteSignature,
+    Change, Entry, Hash, Prefix, Purpose, Roster, Signers, Snapshot, Transition, VoteSignature,
 };
 use tidewatch_protocol::Log;
 use tidewatch_store::{OpenError, Owner, Store};
-use tokio::time::timeout;
 
 use self::end::End;
 use super::archive::holes;
@@ -32,9 +30,6 @@ use super::roster::change_file::ChangeFile;
 use super::roster::copy;
 use crate::output::{progress, say, warn};
 
-/// How long a node has to show that it is alive, and how many are asked at once.
-const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
-const ASKED_AT_ONCE: usize = 256;
 /// A checkpoint holds open all files that it syncs, so one is taken after so many runs of entries.
 const CHECKPOINT_RUNS: usize = 256;
 
@@ -45,6 +40,9 @@ const CHECKPOINT_RUNS: usize = 256;
 pub(crate) struct Args {
     #[command(subcommand)]
     step: Step,
+    /// Go on whatever these nodes answer, such as 0,5. Anything that only they hold is lost
+    #[arg(long, value_name = "ID", value_delimiter = ',', global = true)]
+    ignore_node: Vec<u16>,
 }
 
 #[derive(clap::Subcommand)]
@@ -88,17 +86,19 @@ enum Step {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self.step {
-            Step::Propose { archive, change, roster } => block_on(propose(&archive, &change, &roster)),
+            Step::Propose { archive, change, roster } => {
+                block_on(propose(&archive, &change, &roster, &self.ignore_node))
+            }
             Step::Node { config, archive, also, copies } => {
-                block_on(restore_node(&config, &archive, also.as_ref(), &copies))
+                block_on(restore_node(&config, &archive, also.as_ref(), &copies, &self.ignore_node))
             }
             Step::Seal { votes, roster } => seal(&votes, &roster),
         }
     }
 }
 
-async fn propose(place: &Place, change: &Path, path: &Path) -> anyhow::Result<()> {
-    let (archive, end) = open(place, Arc::new(Roster::load(path)?)).await?;
+async fn propose(place: &Place, change: &Path, path: &Path, ignored: &[u16]) -> anyhow::Result<()> {
+    let (archive, end) = open(place, Arc::new(Roster::load(path)?), ignored).await?;
     let roster = archive.roster();
     roster.authority().context("the roster has no authority: give it one with `tidewatch roster adopt`")?;
     let is_spent = |file: ChangeFile| roster.transitions().any(|it| it.text == file.text);
@@ -123,9 +123,10 @@ async fn restore_node(
     place: &Place,
     also: Option<&Place>,
     copies: &[PathBuf],
+    ignored: &[u16],
 ) -> anyhow::Result<()> {
     let node = Node::load(config)?;
-    let (archive, end) = open(place, node.roster.clone()).await?;
+    let (archive, end) = open(place, node.roster.clone(), ignored).await?;
     let (roster, keys) = (archive.roster(), node.secret.public());
     let id = roster
         .find_node(&keys)
@@ -204,26 +205,11 @@ fn seal(paths: &[PathBuf], path: &Path) -> anyhow::Result<()> {
 }
 
 /// The archive and its end, unless a node shows that the valley has more.
-async fn open(place: &Place, roster: Arc<Roster>) -> anyhow::Result<(Archive, End)> {
+async fn open(place: &Place, roster: Arc<Roster>, ignored: &[u16]) -> anyhow::Result<(Archive, End)> {
     let archive = Archive::open(place, roster).await.with_context(|| place.to_string())?;
     let end = End::of(&archive).await.with_context(|| place.to_string())?;
     tell_of_holes(&archive, place, end.tree.size()).await?;
-    let http = &Http::new(archive.roster().clone());
-    let ask = async |node| Some((node, timeout(STATUS_TIME_MAX, http.status(node)).await.ok()?.ok()?));
-    let nodes = stream::iter((0..archive.roster().params().nodes as u16).map(NodeId));
-    let mut answers = nodes.map(ask).buffer_unordered(ASKED_AT_ONCE);
-    while let Some(answer) = answers.next().await {
-        // A node that is being rebuilt has the two entries of the closing more.
-        if let Some((node, status)) = answer.filter(|(_, status)| status.log_size > end.tree.size() + 2) {
-            anyhow::bail!(
-                "node {node} runs, and says that it has {} entries where the archive has {}. A valley with a disk left is not \
-                 restored: see \"Lost journals\" in docs/operating.md. If that node lies, stop it",
-                status.log_size,
-                end.tree.size()
-            );
-        }
-    }
-    drop(answers);
+    survivors::check(archive.roster(), end.tree.size(), ignored).await?;
     Ok((archive, end))
 }
 

@@ -1,0 +1,76 @@
+//! A restore brings back all that its archive holds, and does not cut off what a running node holds.
+
+use std::fs;
+use std::sync::Arc;
+
+use serde_json::Value;
+use tidewatch_archive::{Archive, Copier, Place};
+use tidewatch_client::{Http, Reader, SealCache};
+use tidewatch_node::free_addresses;
+use tidewatch_proof::{NodeId, Roster};
+
+use crate::archives::load;
+use crate::changes::{enact, pilot};
+use crate::harness::{Site, eventually};
+use crate::retention::Guided;
+
+/// Leaves the archive `north` as a copier does that is killed at this size.
+fn copy_up_to(site: &Site, size: u64) {
+    let roster = Arc::new(Roster::load(&site.path("roster.toml")).expect("a sound roster"));
+    tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+        let archive = Archive::open_or_create(&Place::Folder(site.path("north")), roster.clone(), 512).await;
+        let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+        let reader = Reader::new(Http::new(roster.clone()), Arc::new(SealCache::new(roster)), NodeId(0));
+        while !copier.copy_towards(&reader, size).await.expect("the nodes answer") {}
+    });
+}
+
+#[test]
+fn a_restore_keeps_the_readings_of_a_round_that_its_archive_has_in_part() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    enact(site, "revoke gauge-7");
+    load(site, 600);
+    let flood = site.submit(1, "level=9.9");
+    copy_up_to(site, flood["index"].as_u64().expect("an index") + 1);
+    let held = site.run("archive export --format csv north", "");
+    assert!(held.contains(",9.9,"));
+    site.nodes.fill_with(|| None);
+
+    guided.restore();
+    let site = &guided.site;
+    assert_eq!(site.run("tail --from 0 --once --format csv", ""), held);
+    site.submit(1, "level=0.1");
+    let history = site.run("history 1 --format csv", "");
+    assert!(history.contains(",9.9,") && history.contains(",0.1,"), "{history}");
+    site.run("archive copy --once north", "");
+    site.run("audit north --node 0,3", "");
+    assert!(!site.path("north/lost").exists());
+}
+
+#[test]
+fn a_restore_stops_for_a_node_with_more_whoever_may_ask_it() {
+    let mut site = pilot();
+    let calm = site.submit(1, "level=1");
+    let flood = site.submit(1, "level=9.9");
+    // All that the archive lacks may be this reading and its mark.
+    copy_up_to(&site, flood["index"].as_u64().expect("an index"));
+    site.wait_for_logs(&[calm, flood]);
+    site.node(3).stop();
+    site.nodes.fill_with(|| None);
+    fs::remove_dir_all(site.path("node-0/data")).expect("it is there");
+    site.shell("umask 077; openssl rand -hex 16 > token");
+    let (config, operators) = (site.read("node-3/node.toml"), free_addresses(1).expect("a free port")[0]);
+    site.write(
+        "node-3/node.toml",
+        &format!("tokens = \"../token\"\n{config}\n[operators]\nhttp = \"{operators}\"\n"),
+    );
+    site.start_node(3);
+    let status =
+        || ureq::get(format!("http://{operators}/v1/roster")).call().ok()?.into_body().read_to_string().ok();
+    eventually(|| "node 3".into(), || status()?.parse::<Value>().ok());
+
+    assert!(site.fail("restore propose north --token-file token", "").contains("node 3 runs, and says"));
+    assert!(site.fail("restore propose north", "").contains("node 3 runs, and may hold more"));
+    site.run("restore propose north --ignore-node 3", "");
+}

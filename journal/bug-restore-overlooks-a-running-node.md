@@ -1,0 +1,27 @@
+# A restore overlooked a running node that held more
+
+**Found by** an independent test of the operator's tools, on four real nodes.
+
+## How it showed
+
+The nodes had the `[operators]` table of the guide to TLS. All three steps of a restore went through beside a node that held three more flood readings, which were then cut off.
+
+## The cause
+
+The guard asked for `/v1/status`, and took any error for a dead node. That path is refused under `[operators]`, and it can take longer than the guard's 2 s while a quorum is being lost. A missing token or CA had the same effect.
+Reading the guard showed one more hole. It allowed every node two more entries, for those that had been restored already. One reading and its mark are two entries too.
+
+## The fix
+
+`restore/survivors.rs` asks for `/v1/roster`, which every client may read and which waits for nothing. A refusal, a fault of TLS or a malformed answer now stops the restore. The two entries are allowed only under a later roster.
+
+To stop for silence too was weighed. But a drowned machine is silent, and that is the very case for a restore, so the operator would learn to wave all nodes through. The command says how many were silent.
+A stranger who has inherited a node's address could now block a restore, so `--ignore-node` passes over it.
+
+## What it costs
+
+On a private log, a restore needs a client's login while any node runs. A silent node costs 5 s at each step, where it cost 2 s.
+
+## Test
+
+`restore_guards::a_restore_stops_for_a_node_with_more_whoever_may_ask_it` failed on the old program.
