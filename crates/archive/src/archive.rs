@@ -146,6 +146,7 @@ impl Archive {
     pub async fn segment_at(&self, index: u64) -> Result<Segment> {
         let segment = async || {
             let (whole, mut recent) = (self.whole_at(index), self.recent().await?);
+            let is_recent = recent.iter().any(|indices| (index + 1..whole.end).contains(&indices.start));
             recent.retain(|indices| indices.contains(&index));
             recent.sort_by_key(|indices| Reverse(indices.end));
             for indices in [whole.clone()].into_iter().chain(recent) {
@@ -158,7 +159,11 @@ impl Archive {
                     return Ok(segment);
                 }
             }
-            Err(Error::Missing(self.name(&whole)))
+            Err(Error::Missing(if is_recent {
+                format!("recent/{index:015}-*.seg")
+            } else {
+                self.name(&whole)
+            }))
         };
         // A copier may have replaced the recent one meanwhile.
         match segment().await {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewatch_client::Reader;
 use tidewatch_client::api::PAGE_ENTRIES_MAX;
 use tidewatch_proof::merkle::Frontier;
@@ -43,6 +43,16 @@ pub struct Copier {
     stored: u64,
     /// Whether it has made sure that no [lost](crate::lost) object is in its way.
     is_clear: bool,
+    /// The index at which the check of the recent segments goes on, and in how many calls.
+    check_next: u64,
+    check_in: u64,
+}
+
+/// Some entries, a page at a time.
+pub(crate) fn pages(source: &impl Source, indices: Range<u64>) -> impl Stream<Item = Result<Vec<Entry>>> {
+    let (end, page) = (indices.end, u64::from(PAGE_ENTRIES_MAX));
+    let starts = stream::iter(indices.step_by(page as usize));
+    starts.map(move |start| source.entries(start..end.min(start + page))).buffered(PAGES_AHEAD)
 }
 
 impl Source for Reader {
@@ -85,7 +95,17 @@ impl Copier {
         if tip.tree != end {
             return Err(Error::Fork("the newest segment".into()));
         }
-        Ok(Self { archive, rosters: 0, tip, open, before, stored: end.size(), is_clear: false })
+        Ok(Self {
+            archive,
+            rosters: 0,
+            tip,
+            open,
+            before,
+            stored: end.size(),
+            is_clear: false,
+            check_next: 0,
+            check_in: 0,
+        })
     }
 
     /// The archive, under the newest roster.
@@ -118,10 +138,7 @@ impl Copier {
     pub async fn copy_towards(&mut self, source: &impl Source, size: u64) -> Result<bool> {
         self.clear_the_way(source).await?;
         let whole = self.archive.whole_at(self.before.size());
-        let (end, page) = (size.min(whole.end), u64::from(PAGE_ENTRIES_MAX));
-        let starts = (self.tip.tree.size()..end).step_by(page as usize);
-        let pages = stream::iter(starts).map(|start| source.entries(start..end.min(start + page)));
-        let mut pages = pin!(pages.buffered(PAGES_AHEAD));
+        let mut pages = pin!(pages(source, self.tip.tree.size()..size.min(whole.end)));
         while let Some(entries) = pages.try_next().await? {
             self.tip.extend(&entries);
             self.open.extend(entries);
@@ -138,6 +155,21 @@ impl Copier {
             self.store(source, (self.stored - self.stored % RECENT_STEP).max(whole.start), None).await?;
         }
         Ok(self.tip.tree.size() >= size)
+    }
+
+    /// Reads the recent segments in turn, at one small one a call. Returns the name of one that it had to write anew.
+    pub async fn check_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
+        let held = self.before.size()..self.stored;
+        self.check_in = self.check_in.saturating_sub(1);
+        if held.is_empty() || self.check_in > 0 {
+            return Ok(None);
+        }
+        // After an error it begins again, since a segment is mended from the one before it.
+        let start = std::mem::take(&mut self.check_next).max(held.start);
+        let (end, mended) = self.archive.mend_first_of(start..held.end, source).await?;
+        self.check_next = if end < held.end { end } else { 0 };
+        self.check_in = (end - start) / RECENT_STEP;
+        Ok(mended)
     }
 
     /// Goes back to the point where the valley was restored, if it has read past one, and moves aside what lies beyond.

@@ -34,16 +34,19 @@ pub enum Error {
         cause: String,
     },
     /// An object that the archive must have is not there.
-    #[error("{0} is missing; copy it from another archive")]
+    #[error("{0} is missing; {remedy}", remedy = remedy(.0))]
     Missing(String),
     /// An object does not verify.
-    #[error("{name} is damaged, since {why}; replace it with another archive's copy")]
+    #[error("{name} is damaged, since {why}; {}", remedy(name))]
     Damaged {
         /// Which.
         name: String,
         /// What is wrong with it.
         why: String,
     },
+    /// What is wrong with a recent segment, and why it could not be written anew.
+    #[error("{}. That has failed: {}", .0[0], .0[1])]
+    Unmended(Box<[Error; 2]>),
     /// A segment is sound, and reaches past the point where the valley was restored.
     #[error("{0} has entries that were lost in a restore; `tidewatch archive copy` moves it aside")]
     Lost(String),
@@ -56,6 +59,14 @@ pub enum Error {
     /// The nodes could not be read.
     #[error("{0}")]
     Source(String),
+}
+
+fn remedy(name: &str) -> &'static str {
+    if name.starts_with("recent/") {
+        "`tidewatch archive copy` writes it anew, if the nodes still have the log"
+    } else {
+        "put another archive's copy in its place"
+    }
 }
 
 impl Error {

@@ -11,6 +11,7 @@ mod error;
 mod history;
 mod lost;
 mod made_up;
+mod mend;
 mod objects;
 mod s3;
 mod segment;

@@ -100,6 +100,11 @@ impl Objects {
         }
     }
 
+    /// The same, in place of one that is damaged.
+    pub(crate) async fn replace(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.0.put(&name.into(), bytes.into()).await.map(drop).map_err(failed("write", name))
+    }
+
     pub(crate) async fn remove(&self, name: &str) -> Result<()> {
         self.0.delete(&name.into()).await.map_err(failed("remove", name))
     }

@@ -128,7 +128,7 @@ impl Server {
         let listed = self.list().await;
         lock(&self.known).is_in_place = listed.is_ok();
         if let Err(error) = listed {
-            return Some(error.to_string());
+            return Some(complaint(&error));
         }
         let due = {
             let mut known = lock(&self.known);
@@ -146,7 +146,7 @@ impl Server {
         loop {
             let start = *lock(&self.known).damaged.first()?;
             if let Err(error) = self.read(start).await {
-                return Some(error.to_string());
+                return Some(complaint(&error));
             }
         }
     }
@@ -308,6 +308,14 @@ impl Known {
     fn note_holes(&mut self, holes: Vec<Range<u64>>) {
         let step = self.archive.segment_entries() as usize;
         self.damaged.extend(holes.into_iter().flat_map(|hole| hole.step_by(step)));
+    }
+}
+
+/// Storage that is away says nothing of what it holds.
+fn complaint(error: &Error) -> String {
+    match error {
+        Error::Damaged { .. } | Error::Missing(_) => format!("DAMAGED: {error}"),
+        _ => format!("it cannot be checked: {error}"),
     }
 }
 

@@ -1,8 +1,10 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tidewatch_archive::{Archive, Copier, Place, SEGMENT_ENTRIES, Server};
+use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server};
 use tidewatch_client::Reader;
+use tidewatch_proof::Roster;
 use tokio::time::sleep;
 
 use super::listen::Listen;
@@ -34,11 +36,8 @@ pub(super) struct Args {
 
 impl Args {
     pub(super) async fn run(self) -> anyhow::Result<()> {
-        let roster = self.connect.roster()?;
-        let resume = async {
-            Copier::resume(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?).await
-        };
-        let mut copier = resume.await.with_context(|| self.archive.to_string())?;
+        let mut copier =
+            self.resume(self.connect.roster()?).await.with_context(|| self.archive.to_string())?;
         let reader = self.connect.reader(copier.archive().roster().clone(), None)?;
         if self.once {
             return self.copy_once(&mut copier, &reader).await;
@@ -52,6 +51,27 @@ impl Args {
             () = self.keep_copying(&mut copier, reader, &server) => Ok(()),
             () = self.keep_scrubbing(&server) => Ok(()),
             () = stopped => Ok(()),
+        }
+    }
+
+    async fn resume(&self, roster: Arc<Roster>) -> anyhow::Result<Copier> {
+        let archive = Archive::open_or_create(&self.archive, roster, self.segment_entries).await?;
+        match Copier::resume(archive.clone()).await {
+            Err(Error::Damaged { .. } | Error::Missing(_) | Error::Storage { .. }) => {
+                let reader = self.connect.reader(archive.roster().clone(), None)?;
+                self.tell_of_mends(archive.mend_recent(&reader).await?);
+                Ok(Copier::resume(Archive::open(&self.archive, reader.roster()).await?).await?)
+            }
+            copier => Ok(copier?),
+        }
+    }
+
+    fn tell_of_mends(&self, names: impl IntoIterator<Item = String>) {
+        for name in names {
+            warn(format!(
+                "{}: {name} was DAMAGED or missing, and is written anew. Check its disk.",
+                self.archive
+            ));
         }
     }
 
@@ -69,10 +89,7 @@ impl Args {
             bar.set_position(copier.stored() - before);
         }
         bar.finish_and_clear();
-        reader
-            .prefix(copier.tree())
-            .await
-            .context("no node proves that its log begins with the archive's")?;
+        confirm(copier, reader).await?;
         warn(format!(
             "{}: {} entries, of which {} were copied and verified now",
             self.archive,
@@ -90,19 +107,19 @@ impl Args {
             sleep(self.every).await;
             let damage = server.scrub().await;
             if std::mem::replace(&mut told, damage.clone()) != damage {
-                let news = damage.map_or("no damage is left".into(), |damage| format!("DAMAGED: {damage}"));
+                let news = damage.as_deref().unwrap_or("the check finds nothing wrong any more");
                 warn(format!("{}: {news}", self.archive));
             }
         }
     }
 
-    /// Says when it is level, and when that ends.
+    /// Says when it is level, and when and why that ends.
     async fn keep_copying(&self, copier: &mut Copier, mut reader: Reader, server: &Server) {
         let mut told = None;
         loop {
             let outcome = async {
                 let size = reader.longest().await.context("cannot learn where the log ends")?;
-                while !copier.copy_towards(&reader, size).await? {
+                while !copier.copy_towards(&reader, size).await.context("cannot copy")? {
                     server.report(copier, Some(Duration::ZERO));
                 }
                 // While the valley rests, nothing else would show that the storage is gone.
@@ -110,11 +127,15 @@ impl Args {
                     copier.archive().whole_size().await? >= copier.whole_size(),
                     "its newest segments are gone"
                 );
+                confirm(copier, &reader).await?;
+                self.tell_of_mends(copier.check_recent(&reader).await.context("a recent segment is bad")?);
                 anyhow::Ok(())
             };
             let outcome = outcome.await;
             server.report(copier, outcome.is_ok().then_some(self.every));
-            if told.replace(outcome.is_ok()) != Some(outcome.is_ok()) {
+            // Only the step that has failed is compared, since the details differ from node to node.
+            let step = outcome.as_ref().err().map(ToString::to_string);
+            if told.replace(step.clone()) != Some(step) {
                 match outcome {
                     Ok(()) => {
                         warn(format!("{}: level with the log, at {} entries", self.archive, copier.stored()))
@@ -131,4 +152,13 @@ impl Args {
             sleep(self.every).await;
         }
     }
+}
+
+/// An archive that is longer than the log has nothing to copy, and would otherwise pass for level.
+async fn confirm(copier: &Copier, reader: &Reader) -> anyhow::Result<()> {
+    reader
+        .prefix(copier.tree())
+        .await
+        .map(drop)
+        .context("no node proves that its log begins with the archive's")
 }

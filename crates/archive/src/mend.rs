@@ -1,0 +1,69 @@
+//! Writing damaged or missing recent segments anew.
+//!
+//! Each archive cuts its recent segments in its own places, so no other has a copy to put in. But nodes drop nothing that
+//! follows the whole segments, so those entries can be fetched again. Nothing is removed for this, and an archive that
+//! cannot be mended never passes for a shorter, sound one.
+
+use std::ops::Range;
+
+use futures_util::TryStreamExt;
+use tidewatch_proof::merkle::Frontier;
+
+use crate::copier::pages;
+use crate::{Archive, Error, Result, Segment, Source};
+
+impl Archive {
+    /// Reads all recent segments, and writes anew those that fail. Returns their names.
+    pub async fn mend_recent(&self, source: &impl Source) -> Result<Vec<String>> {
+        let end = self.recent().await?.iter().map(|it| it.end).max().unwrap_or(0);
+        let (mut next, mut mended) = (self.whole_size().await?, Vec::new());
+        while next < end {
+            let (reached, name) = self.mend_first_of(next..end, source).await?;
+            mended.extend(name);
+            next = reached;
+        }
+        Ok(mended)
+    }
+
+    /// Does so for the first segment of some entries that the archive must hold. Also returns where that one ends.
+    pub(crate) async fn mend_first_of(
+        &self,
+        held: Range<u64>,
+        source: &impl Source,
+    ) -> Result<(u64, Option<String>)> {
+        let flaw = match self.segment_at(held.start).await {
+            Ok(segment) => return Ok((segment.header.indices().end, None)),
+            Err(flaw) => flaw,
+        };
+        let mut recent = self.recent().await?.into_iter();
+        let indices = match &flaw {
+            Error::Damaged { name, .. } | Error::Storage { name, .. } => {
+                recent.find(|it| self.name(it) == *name)
+            }
+            Error::Missing(_) => Some(
+                held.start..recent.map(|it| it.start).filter(|&it| it > held.start).fold(held.end, u64::min),
+            ),
+            _ => None,
+        };
+        let Some(indices) = indices.filter(|it| it.end < self.whole_at(it.start).end) else {
+            return Err(flaw);
+        };
+        match self.write_anew(indices.clone(), source).await {
+            Ok(()) => Ok((indices.end, Some(self.name(&indices)))),
+            Err(why) => Err(Error::Unmended(Box::new([flaw, why]))),
+        }
+    }
+
+    async fn write_anew(&self, indices: Range<u64>, source: &impl Source) -> Result<()> {
+        let before = match indices.start.checked_sub(1) {
+            Some(last) => self.segment_at(last).await?.tree_at(indices.start),
+            None => Frontier::default(),
+        };
+        let (entries, mut tree) = (pages(source, indices.clone()).try_concat().await?, before.clone());
+        entries.iter().for_each(|entry| tree.push(entry.leaf()));
+        let bytes = Segment::encode(&before, &entries, source.prefix(&tree).await?, None);
+        self.check_place().await?;
+        self.objects.replace(&self.name(&indices), bytes).await?;
+        self.under(source.roster()).read(indices).await.map(drop)
+    }
+}

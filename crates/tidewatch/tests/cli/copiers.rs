@@ -1,0 +1,69 @@
+//! What a running copier notices, and what it says.
+
+use std::fs;
+
+use serde_json::Value;
+use tidewatch_archive::{Archive, Copier, MadeUpLog, Place, Source};
+
+use crate::changes::pilot;
+use crate::harness::{Site, eventually};
+
+#[test]
+fn a_copier_whose_archive_has_another_longer_log_is_not_level() {
+    let site = Site::start();
+    let mut other = MadeUpLog::new(site.valley.clone(), 1_700_000_000);
+    other.grow_to(5000, 0..4);
+    tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+        let archive = Archive::open_or_create(&Place::Folder(site.path("north")), other.roster(), 512).await;
+        let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+        while !copier.copy_towards(&other, other.size()).await.expect("room on the disk") {}
+    });
+    let mut copier = site.spawn("archive copy --every 100ms north");
+    copier.wait_for("no node proves that its log begins with the archive's");
+    assert!(copier.has_said("STUCK") && !copier.has_said("level"), "{:#?}", copier.lines());
+}
+
+#[test]
+fn a_recent_segment_that_rots_or_vanishes_is_written_anew() {
+    let site = pilot();
+    let index = site.submit(1, "level=9.9")["index"].as_u64();
+    site.run("archive copy --once north", "");
+    let segment = || fs::read_dir(site.path("north/recent")).unwrap().next().unwrap().unwrap().path();
+    let rot = |at: fn(usize) -> usize| {
+        let mut bytes = fs::read(segment()).unwrap();
+        let at = at(bytes.len());
+        bytes[at] ^= 1;
+        fs::write(segment(), bytes).unwrap();
+    };
+    let is_whole = || {
+        let shown = serde_json::from_slice::<Value>(&site.output("archive show --json north", "").stdout);
+        shown.ok().filter(|it| it["entries"].as_u64() > index)
+    };
+
+    rot(|_| 0);
+    assert!(site.fail("restore propose north", "").contains("`tidewatch archive copy` writes it anew"));
+    site.run("archive copy --once north", "");
+    assert!(is_whole().is_some());
+
+    let mut copier = site.spawn("archive copy --every 100ms north");
+    copier.wait_for("level");
+    rot(|length| length - 40);
+    copier.wait_for("DAMAGED");
+    eventually(|| format!("{:#?}", copier.lines()), is_whole);
+    fs::remove_file(segment()).unwrap();
+    eventually(|| format!("{:#?}", copier.lines()), is_whole);
+    site.run("audit north --node 0", "");
+}
+
+#[test]
+fn storage_that_is_away_is_not_called_damaged() {
+    let site = pilot();
+    site.submit(1, "level=1");
+    let mut copier = site.spawn("archive copy --every 100ms north");
+    copier.wait_for("level");
+    fs::rename(site.path("north"), site.path("away")).unwrap();
+    copier.wait_for("cannot be checked");
+    fs::rename(site.path("away"), site.path("north")).unwrap();
+    copier.wait_for("finds nothing wrong");
+    assert!(!copier.has_said("DAMAGED"), "{:#?}", copier.lines());
+}
