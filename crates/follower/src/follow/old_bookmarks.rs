@@ -102,7 +102,7 @@ fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> io::Result
             .into_iter()
             .map(|(alert, left_out)| Ok((draft(alert)?, left_out)))
             .collect::<io::Result<_>>()?;
-        let subject = Subject { waiting, is_sending: false, spent, sent: sent.into() };
+        let subject = Subject { waiting, spent, sent: sent.into(), ..Subject::default() };
         outbox.subjects.insert((rule_at(rules, place)?.name.clone(), gauge), subject);
     }
     Ok(outbox)

@@ -1,8 +1,8 @@
 //! Alerts whose CAP documents are not yet out, and how many each subject may have.
 //!
 //! A stolen key can cross a threshold thousands of times a second. So each subject has an allowance of documents,
-//! and beyond it the newest change takes the place of the one that waits. The calmest subject goes first. None of
-//! this touches the state that gates act on.
+//! and beyond it the newest change takes the place of the one that waits. An all-clear stays if its alert is out.
+//! The calmest subject goes first. None of this touches the state that gates act on.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,6 +28,9 @@ pub(super) struct Subject {
     /// Whether the first of those is being sent.
     #[borsh(skip)]
     pub(super) is_sending: bool,
+    /// Whether it may borrow one document from the next refill, so that an all-clear is not left last in a flood.
+    #[borsh(skip)]
+    pub(super) may_borrow: bool,
     pub(super) spent: usize,
     /// The places of its newest documents.
     pub(super) sent: VecDeque<u64>,
@@ -40,17 +43,31 @@ pub(super) struct Delivery {
     pub(super) replaces: Option<Moment>,
 }
 
+impl Subject {
+    /// Whether the last that waits is being sent, or ends an alert that has gone out or will.
+    fn is_last_owed(&self) -> bool {
+        let is_told = |at: &Moment| {
+            self.sent.contains(&at.place_bits())
+                || self.waiting.iter().any(|(it, _)| it.at == *at && it.clears.is_empty())
+        };
+        self.is_sending && self.waiting.len() == 1
+            || self.waiting.back().is_some_and(|(it, _)| it.clears.iter().any(is_told))
+    }
+}
+
 impl Outbox {
     pub(super) fn push(&mut self, draft: Draft) {
         let subject = self.subjects.entry((draft.rule.clone(), draft.gauge)).or_default();
-        let is_over = subject.spent + subject.waiting.len() > ALLOWANCE;
+        let is_over = subject.spent + subject.waiting.len() > ALLOWANCE && !subject.is_last_owed();
         let left_out = subject.waiting.pop_back_if(|_| is_over).map_or(0, |(_, earlier)| earlier + 1);
         subject.waiting.push_back((draft, left_out));
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).
     pub(super) fn start(&mut self, rules: &[Rule]) -> Option<Delivery> {
-        let is_ready = |it: &Subject| !it.is_sending && !it.waiting.is_empty() && it.spent < ALLOWANCE;
+        let is_ready = |it: &Subject| {
+            !it.is_sending && !it.waiting.is_empty() && it.spent < ALLOWANCE + usize::from(it.may_borrow)
+        };
         let has_rule = |name: &str| rules.iter().any(|rule| rule.name == name);
         let ready = self.subjects.iter_mut().filter(|((name, _), it)| is_ready(it) && has_rule(name));
         let subject = ready.map(|(_, it)| it).min_by_key(|subject| subject.spent + subject.waiting.len())?;
@@ -70,7 +87,11 @@ impl Outbox {
 
     /// Allows each subject one more document.
     pub(super) fn refill(&mut self) {
-        self.subjects.values_mut().for_each(|subject| subject.spent = subject.spent.saturating_sub(1));
+        for it in self.subjects.values_mut() {
+            it.spent = it.spent.saturating_sub(1);
+            let is_overtaken = it.waiting.len() > 1 && !it.waiting[0].0.clears.is_empty();
+            it.may_borrow = is_overtaken && it.spent < ALLOWANCE;
+        }
     }
 }
 
@@ -106,6 +127,36 @@ mod tests {
             (last.draft.at.index, last.left_out, last.replaces.map(|it| it.index)),
             (999, 743, Some(0))
         );
+    }
+
+    #[test]
+    fn each_alert_that_goes_out_has_its_all_clear_within_the_ration_and_none_is_left_last_in_a_flood() {
+        for per_minute in 1..8 {
+            let (mut outbox, mut index, mut standing, mut count) = (Outbox::default(), 0, Vec::new(), 0);
+            for minute in 0..40 {
+                let changes = match minute {
+                    0 => 300,
+                    1..=30 => per_minute,
+                    _ => 0,
+                };
+                for _ in 0..changes {
+                    let clears = Vec::from_iter((index % 2 == 1).then(|| Moment::from_bits(index - 1, 0)));
+                    outbox.push(Draft { clears, ..draft(0, index) });
+                    index += 1;
+                }
+                outbox.refill();
+                let before = count;
+                while let Some(Delivery { draft, .. }) = outbox.start(&rules()) {
+                    outbox.sent(&draft);
+                    standing.retain(|at| !draft.clears.contains(at));
+                    standing.extend(draft.clears.is_empty().then_some(draft.at));
+                    count += 1;
+                }
+                assert!(count <= ALLOWANCE + minute + 1);
+                assert!(count == before || index % 2 == 0 || !standing.is_empty(), "minute {minute}");
+            }
+            assert_eq!(standing, [], "{per_minute} changes a minute");
+        }
     }
 
     #[test]
