@@ -1,0 +1,30 @@
+//! An export's file, as a full disk, a kill or a power cut has left it.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+const BLOCK_BYTES: u64 = 1 << 16;
+
+/// Cuts off what follows its last line's end. Half a row of CSV would pass for a whole one if it were merely ended.
+pub(super) fn cut_to_whole_lines(mut file: &File) -> io::Result<()> {
+    let length = file.metadata()?.len();
+    let mut end = length;
+    while end > 0 {
+        let start = end.saturating_sub(BLOCK_BYTES);
+        let mut block = vec![0; (end - start) as usize];
+        // A shell opens it for writing alone.
+        File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?.read_exact_at(&mut block, start)?;
+        end = start;
+        if let Some(last) = block.iter().rposition(|byte| *byte == b'\n') {
+            end += last as u64 + 1;
+            break;
+        }
+    }
+    if end < length {
+        file.set_len(end)?;
+        file.seek(SeekFrom::End(0))?;
+    }
+    Ok(())
+}
