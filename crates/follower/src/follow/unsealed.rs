@@ -180,8 +180,9 @@ impl Lookout {
         for subject in all.chunks(if rule.agree.is_some() { all.len() } else { 1 }) {
             let (sensor, date) =
                 (subject[0].reading.sensor, subject.iter().map(|it| it.reading.time_ms).max());
+            let gauge = rule.agree.is_none().then_some(sensor);
             let told = self.told.entry(rule.name.clone()).or_default();
-            let told = told.entry(rule.agree.is_none().then_some(sensor)).or_default();
+            let told = told.entry(gauge).or_default();
             if self.tasks.len() < TASKS_MAX
                 && watch.answer_for(sensor) != Answer::Alert
                 && date.is_some_and(|date| told.admits(date, not_saved::life_ms(rule) / 2))
@@ -193,7 +194,7 @@ impl Lookout {
                 });
                 let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());
-                self.tasks.spawn(self.outputs.clone().send_not_saved(rule.name.clone(), message));
+                self.tasks.spawn(self.outputs.clone().send_not_saved((rule.name.clone(), gauge), message));
             }
         }
     }
