@@ -8,13 +8,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rumqttc::mqttbytes::QoS;
-use rumqttc::mqttbytes::v5::Packet;
-use rumqttc::{AsyncClient, Event};
+use rumqttc::mqttbytes::v5::{Packet, SubscribeReasonCode};
+use rumqttc::{AsyncClient, ConnectionError, Event};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use super::Mqtt;
 use super::publisher::{Link, RECONNECT_AFTER};
+use super::trouble::Trouble;
 use crate::state::{Challenge, Secret, wall_ms};
 
 /// A challenge is named in the states of this long.
@@ -52,14 +53,19 @@ struct Notes {
 
 impl Challenges {
     /// A subscriber cannot tell a dead connection from a quiet one. So it takes a new one whenever the `state`'s is lost.
-    pub(super) fn listen(mqtt: &Mqtt, secret: Secret, mut state: watch::Receiver<Link>) -> Self {
+    pub(super) fn listen(
+        mqtt: &Mqtt,
+        secret: Secret,
+        mut state: watch::Receiver<Link>,
+        notify: super::Notify,
+    ) -> Self {
         let mut options = mqtt.broker.options(&format!("tidewatch-follow-{}.challenge", mqtt.prefix));
         options.set_max_packet_size(Some(PACKET_BYTES_MAX));
         let (client, mut events) = AsyncClient::builder(options).capacity(1).build();
         let (topic, heard) = (Challenge::topic(&mqtt.prefix), Arc::<Heard>::default());
         let (mut connection, noted) = (JoinSet::new(), heard.clone());
         connection.spawn(async move {
-            let mut losses = 0;
+            let (mut losses, mut trouble) = (0, Trouble::default());
             loop {
                 let event = tokio::select! {
                     event = events.poll() => event,
@@ -78,8 +84,20 @@ impl Challenges {
                             noted.note(challenge);
                         }
                     }
+                    Ok(Event::Incoming(Packet::SubAck(answer))) => match answer.return_codes.first() {
+                        Some(SubscribeReasonCode::Success(_)) | None => _ = trouble.end(),
+                        Some(code) => {
+                            trouble.tell(&notify, format!("no gate's challenge can be heard: {code:?}"))
+                        }
+                    },
                     Ok(_) => {}
-                    Err(_) => tokio::time::sleep(RECONNECT_AFTER).await,
+                    Err(error) => {
+                        // The other connections tell of a broker that is away, but this one may be refused alone.
+                        if matches!(error, ConnectionError::ConnectionRefused(_)) {
+                            trouble.tell(&notify, format!("no gate's challenge can be heard: {error}"));
+                        }
+                        tokio::time::sleep(RECONNECT_AFTER).await;
+                    }
                 }
             }
         });

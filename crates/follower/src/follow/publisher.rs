@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::trouble::Trouble;
 use super::{FollowError, Mqtt, Notify};
 
 /// Messages waiting for the connection. Beyond these, the follower waits too.
@@ -123,7 +124,7 @@ async fn stay_connected(
     link: watch::Sender<Link>,
     notify: Notify,
 ) {
-    let mut away = false;
+    let mut trouble = Trouble::default();
     loop {
         let event = match &mut watchdog {
             Some(watchdog) => watchdog.poll(&mut events).await,
@@ -146,14 +147,12 @@ async fn stay_connected(
             });
         }
         match event {
-            Ok(_) if std::mem::take(&mut away) => notify("the broker is back".into()),
+            Ok(_) if trouble.end() => notify("the broker is back".into()),
             Ok(_) => {}
             Err(ConnectionError::RequestsDone) => return,
             Err(error) => {
                 link.send_modify(|link| link.losses += u64::from(link.is_up.replace(false) == Some(true)));
-                if !std::mem::replace(&mut away, true) {
-                    notify(format!("waiting for the broker: {error}"));
-                }
+                trouble.tell(&notify, format!("waiting for the broker: {error}"));
                 // A silence has been waited out already.
                 if !matches!(&error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::TimedOut) {
                     tokio::time::sleep(RECONNECT_AFTER).await;
