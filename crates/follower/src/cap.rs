@@ -26,6 +26,8 @@ const NAMED_MAX: usize = 16;
 const CIRCLES_MAX: usize = 64;
 /// Documents of rules from this version on have an expiry, a shape and a receipt among their parameters.
 const FULL_SINCE: u32 = 3;
+/// From this version on, the document of a late reading always has the mark that dates it.
+const MARKED_SINCE: u32 = 4;
 /// A reading is late if it was logged after one part in so many of its document's life.
 const LATE_PARTS: u64 = 10;
 /// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
@@ -200,6 +202,14 @@ impl Received {
     /// Reads a follower's document, in any layout.
     pub fn parse(xml: &str) -> Result<Self, NotAnAlert> {
         Self::read(xml).map_err(|error| NotAnAlert(error.to_string()))
+    }
+
+    /// Whether it passes for the document of a timely reading, which by now can have been logged late.
+    pub fn may_lack_its_mark(&self, rules: &Rules, now_ms: u64) -> bool {
+        let Draft { rule, at, origin, .. } = &self.claim;
+        self.logged.is_none()
+            && origin.is_some_and(|(version, _)| version >= MARKED_SINCE)
+            && rules.rules.iter().any(|it| it.name == *rule && is_late(it, *at, now_ms))
     }
 
     fn read(xml: &str) -> Result<Self, Box<dyn std::error::Error>> {

@@ -1,13 +1,19 @@
 //! The part of `verify` that derives alerts again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_follower::cap::Received;
 use tidewatch_follower::recheck::{Case, Replay, Support};
+use tidewatch_follower::state::Clocks;
 use tidewatch_proof::Roster;
 use tidewatch_rules::Rules;
+use tokio::time::{Instant, timeout_at};
+
+/// Nodes that give no reading's log time for this long count as away. A document can be checked without them.
+const MARK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A document whose receipts are verified.
 pub(super) struct Alert {
@@ -38,7 +44,15 @@ pub(super) async fn recheck(
 ) -> anyhow::Result<()> {
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
+    let mut deadline = Instant::now() + MARK_PATIENCE;
     for Alert { name, received, checked } in alerts {
+        if let Ok(reader) = reader
+            && received.may_lack_its_mark(rules, Clocks::now().time_ms)
+        {
+            let proof = timeout_at(deadline, reader.time_proof(received.claim.at.index)).await;
+            received.logged = proof.ok().and_then(Result::ok);
+            deadline = received.logged.as_ref().map_or(deadline, |_| Instant::now() + MARK_PATIENCE);
+        }
         let tipping = match (received.receipts.first(), reader.clone()) {
             (Some(receipt), _) => Ok(receipt.clone()),
             (None, Ok(reader)) => reader.receipt(received.claim.at.index).await.map_err(|it| it.to_string()),

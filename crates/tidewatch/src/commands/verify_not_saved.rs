@@ -3,15 +3,21 @@
 use anyhow::ensure;
 use tidewatch_follower::cap::not_saved::readings_in;
 use tidewatch_follower::export::timestamp;
-use tidewatch_proof::{Reading, Roster};
+use tidewatch_proof::{Reading, Roster, Unsealed};
 
 /// What is to be said of a document, if it is such an alert. It fails unless the gauges have signed its readings.
 pub(super) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<Option<String>> {
     let Some(signed) = readings_in(xml)? else { return Ok(None) };
+    let is_present = roster.check_unsealed(&signed);
     ensure!(
-        !signed.is_empty() && roster.check_unsealed(&signed),
-        "its readings are not signed with their gauges' present keys"
+        !signed.is_empty() && (is_present || were_signed(signed.clone(), roster)?),
+        "its readings are not signed by their gauges"
     );
+    let retired = if is_present {
+        ""
+    } else {
+        " One has signed with a key that is no longer in force, and may be stolen."
+    };
     let line = |Reading { sensor, number, time_ms, measurements }| {
         let (gauge, values) =
             (&roster.sensors()[sensor.index()].name, measurements.iter().map(ToString::to_string));
@@ -20,6 +26,18 @@ pub(super) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<
     let lines = String::from_iter(signed.iter().flat_map(|it| it.entry().readings()).map(line));
     Ok(Some(format!(
         "{lines}UNVERIFIED {name}: the gauges have signed these readings, and nothing else in it was checked. \
-         No seal covers them: `tidewatch history` shows whether they have been saved since."
+         No seal covers them: `tidewatch history` shows whether they have been saved since.{retired}"
     )))
+}
+
+/// Whether each is under a key that its gauge has had. No seal says in which roster's time they were signed.
+fn were_signed(mut signed: Vec<Unsealed>, newest: &Roster) -> anyhow::Result<bool> {
+    let (mut roster, mut changes) = (newest.first(), newest.transitions());
+    loop {
+        signed.retain(|it| !roster.check_unsealed(std::slice::from_ref(it)));
+        match changes.next().filter(|_| !signed.is_empty()) {
+            Some(change) => roster = roster.follow_verified(change)?,
+            None => return Ok(signed.is_empty()),
+        }
+    }
 }

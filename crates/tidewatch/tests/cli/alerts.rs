@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::bookmarks::log_levels;
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site};
@@ -177,4 +178,36 @@ fn a_follower_removes_the_drafts_that_no_other_is_writing() {
     files[1].lock().unwrap();
     site.spawn("follow --rules rules.toml --alerts alerts").wait_for("STALE");
     assert_eq!(paths.map(|path| path.exists()), [false, true, true, true, true]);
+}
+
+/// The exit code for the alert of a late reading, which has lost its mark and has the expiry of a timely one.
+fn verdict_on_an_early_expiry(options: &str) -> Option<i32> {
+    let site = Site::start();
+    let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
+    // No gate is clear until the log has a time.
+    (1..=3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    wait_for_answer(&site, "close-the-gate --state state", CLEAR, "");
+    log_levels(&site, [(1_700_000_120, 5)]);
+    let file = file_of(&follower.wait_for("2.5 m at gauge-0 (5 m)"));
+    site.run(&format!("verify --rules rules.toml {file}{options}"), "");
+    let mut xml = site.read(&file);
+    for (from, to, new) in
+        [(",\"mark\":", "</value>", "}"), ("<expires>", "</", "<expires>2023-11-17T22:15:20-00:00")]
+    {
+        let start = xml.find(from).expect(from);
+        xml.replace_range(start..start + xml[start..].find(to).expect(to), new);
+    }
+    site.output(&format!("verify --rules rules.toml{options}"), &xml).status.code()
+}
+
+#[test]
+fn an_alert_that_is_edited_to_have_expired_is_false() {
+    assert_eq!(verdict_on_an_early_expiry(""), Some(1));
+}
+
+/// Without the nodes it is the very document of a reading that was logged in time.
+#[test]
+#[should_panic(expected = "it is verified")]
+fn known_issue_an_alert_that_is_edited_to_have_expired_is_not_verified_offline() {
+    assert_ne!(verdict_on_an_early_expiry(" --offline"), Some(0), "it is verified");
 }

@@ -7,6 +7,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_proof::{Reading, SensorId, Unsealed};
 
+use crate::alerts::file_of;
+use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, FORD, UNKNOWN, wait_for_answer};
 use crate::harness::{Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -135,4 +137,28 @@ fn the_flood_of_each_outage_has_its_document() {
         (1..4).for_each(|node| site.node(node).signal(Signal::CONT));
         wait_for_answer(&site, FORD, ALERT, "alert: high");
     }
+}
+
+#[test]
+fn a_document_that_the_disk_refused_is_written_later_and_is_not_false_once_its_key_is_retired() {
+    let mut site = pilot();
+    let mut follower = site.spawn(FOLLOW);
+    follower.wait_for("fresh");
+    fs::remove_dir(site.path("alerts")).unwrap();
+    cut_off(&mut site);
+    let flood = preview(&site, 0, 1, 0, "level=4");
+    let is_refused = || {
+        post(&site, "/v1/unsealed", json!({ "unsealed": [flood] }));
+        follower.has_said("has not gone out everywhere").then_some(())
+    };
+    eventually(|| format!("a failed write in {:#?}", follower.lines()), is_refused);
+    fs::create_dir(site.path("alerts")).unwrap();
+    let file = file_of(&follower.wait_for("ALERT"));
+    eventually(|| file.clone(), || site.path(&file).exists().then_some(()));
+
+    (1..4).for_each(|node| site.node(node).signal(Signal::CONT));
+    enact(&site, "revoke gauge-0");
+    let verdict = site.output(&format!("verify {file}"), "");
+    let is_named = String::from_utf8_lossy(&verdict.stdout).contains("no longer in force");
+    assert!(verdict.status.code() == Some(3) && is_named, "{verdict:?}");
 }

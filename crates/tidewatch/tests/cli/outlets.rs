@@ -1,6 +1,6 @@
 //! A follower whose files or broker fail for a while.
 
-use std::fs::{self, File};
+use std::fs::File;
 
 use serde_json::Value;
 
