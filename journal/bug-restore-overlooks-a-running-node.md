@@ -13,14 +13,14 @@ Reading the guard showed one more hole. It allowed every node two more entries, 
 
 ## The fix
 
-`restore/survivors.rs` asks for `/v1/roster`, which every client may read and which waits for nothing. A refusal, a fault of TLS or a malformed answer now stops the restore. The two entries are allowed only under a later roster.
+`restore/survivors.rs` asks for `/v1/roster`, which needs no login and which waits for nothing. A refusal, a fault of TLS or a malformed answer now stops the restore. The two entries are allowed only under a later roster.
 
 To stop for silence too was weighed. But a drowned machine is silent, and that is the very case for a restore, so the operator would learn to wave all nodes through. The command says how many were silent.
 A stranger who has inherited a node's address could now block a restore, so `--ignore-node` passes over it.
 
 ## What it costs
 
-On a private log, a restore needs a client's login while any node runs. A silent node costs 5 s at each step, where it cost 2 s.
+Under a private CA, a restore needs `--ca` while any node runs. A silent node costs 5 s at each step, where it cost 2 s.
 
 ## Test
 

@@ -70,7 +70,14 @@ fn a_restore_stops_for_a_node_with_more_whoever_may_ask_it() {
         || ureq::get(format!("http://{operators}/v1/roster")).call().ok()?.into_body().read_to_string().ok();
     eventually(|| "node 3".into(), || status()?.parse::<Value>().ok());
 
-    assert!(site.fail("restore propose north --token-file token", "").contains("node 3 runs, and says"));
+    assert!(site.fail("restore propose north", "").contains("node 3 runs, and says"));
+
+    // Something in front of it refuses all questions.
+    site.nodes[3] = None;
+    let runtime = tokio::runtime::Runtime::new().expect("a runtime");
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(site.address(3))).expect("a free port");
+    let refuser = axum::Router::new().fallback(async || axum::http::StatusCode::FORBIDDEN);
+    runtime.spawn(axum::serve(listener, refuser).into_future());
     assert!(site.fail("restore propose north", "").contains("node 3 runs, and may hold more"));
     site.run("restore propose north --ignore-node 3", "");
 }

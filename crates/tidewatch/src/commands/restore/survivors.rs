@@ -45,8 +45,8 @@ pub(super) async fn check(roster: &Roster, size: u64, ignored: &[u16]) -> anyhow
             }
             Err(HttpError::OtherNetwork { .. }) => {}
             Err(why) => bail!(
-                "node {node} runs, and may hold more than the archive, but does not tell: {why}. Give this command the `--ca` and \
-                 the login that a client needs. If that node lies, or is no node any more, give `--ignore-node {node}`"
+                "node {node} runs, and may hold more than the archive, but does not tell: {why}. Give this command any `--ca` \
+                 that a client needs. If that node lies, or is no node any more, give `--ignore-node {node}`"
             ),
         }
     }
