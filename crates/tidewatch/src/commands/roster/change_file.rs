@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tidewatch_client::roster::SignedChange;
+use tidewatch_disk::durable;
 use tidewatch_proof::{
     Change, ChangeText, Error, HolderSecret, Order, Purpose, Roster, Staging, Successor, Terms,
     VoteSignature, redact,
@@ -48,7 +49,8 @@ impl ChangeFile {
     }
 
     pub(crate) fn save(&self, path: &Path) -> anyhow::Result<()> {
-        tidewatch_disk::durable::replace(path, toml::to_string(self)?.as_bytes())
+        let write = if path.exists() { durable::rewrite } else { durable::replace };
+        write(path, toml::to_string(self)?.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

@@ -19,14 +19,9 @@ pub(crate) fn extend(path: &Path, roster: &Roster) -> anyhow::Result<()> {
     )
 }
 
-/// Replaces a file's text. It keeps its permissions, and any link that leads to it.
 pub(super) fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    let replace = || {
-        let (target, permissions) = (path.canonicalize()?, path.metadata()?.permissions());
-        tidewatch_disk::durable::replace_shared(&target, text.as_bytes())?;
-        fs::set_permissions(target, permissions)
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    tidewatch_disk::durable::rewrite(path, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Keeps a newer roster for the next start. A service cannot write its configuration, so it has a copy in its state folder.
