@@ -40,6 +40,19 @@ impl Connect {
         self.newest_roster(roster).await
     }
 
+    /// What `find` makes of the roster, or else of the newest, in case it names a gauge that has been enrolled since.
+    pub(crate) async fn find<T>(
+        &self,
+        roster: Arc<Roster>,
+        find: impl Fn(&Roster) -> anyhow::Result<T>,
+    ) -> anyhow::Result<(Arc<Roster>, T)> {
+        if let Ok(found) = find(&roster) {
+            return Ok((roster, found));
+        }
+        let newest = self.newest_roster(roster).await;
+        find(&newest).map(|found| (newest, found))
+    }
+
     /// The last roster that any node can show to follow this one.
     pub(crate) async fn newest_roster(&self, roster: Arc<Roster>) -> Arc<Roster> {
         let (newest, _) = tidewatch_client::roster::newest(Arc::unwrap_or_clone(roster)).await;

@@ -81,15 +81,11 @@ impl Args {
 
 impl Question {
     async fn ask(&self, keep: Keep) -> anyhow::Result<(Reader, Answered)> {
-        let (span, mut roster) = (self.span()?, self.connect.roster()?);
+        let span = self.span()?;
         let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_sensor(roster, gauge)).collect();
-        let mut sensors: anyhow::Result<Vec<_>> = find(&roster);
-        if sensors.is_err() {
-            roster = self.connect.newest_roster(roster).await;
-            sensors = find(&roster);
-        }
+        let (roster, sensors): (_, Vec<_>) = self.connect.find(self.connect.roster()?, find).await?;
         let reader = self.connect.reader(roster, None)?;
-        let answered = reader.history(&sensors?, span, keep).await.context("cannot read the history")?;
+        let answered = reader.history(&sensors, span, keep).await.context("cannot read the history")?;
         Ok((reader, answered))
     }
 
