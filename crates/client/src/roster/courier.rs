@@ -130,6 +130,15 @@ impl Parcel {
     }
 }
 
+/// Shows a node of a roster the changes that it lacks. It may know none of the peers that could tell it over UDP.
+pub async fn bring_up_to_date(roster: Arc<Roster>, node: NodeId) -> Result<(), HttpError> {
+    let record = &roster.nodes()[node.index()];
+    let (http, key) = (Http::of([record]).in_network(roster.params().network), record.keys.key);
+    // No node reaches that epoch, so there is nothing to stage.
+    let parcel = Parcel::new(http, roster, u32::MAX, Hash::default(), Bytes::new(), false);
+    parcel.visit(NodeId(0), key).await.map(drop)
+}
+
 pub(super) fn json(value: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(value).expect("the API's types have a form in JSON").into()
 }

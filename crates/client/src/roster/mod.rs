@@ -13,6 +13,7 @@ use tidewatch_proof::{NodeId, Roster};
 use tokio::time::timeout;
 
 pub use self::apply::{ApplyOptions, SignedChange, apply};
+pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
 pub(crate) use self::tracker::Tracker;
 use crate::Http;

@@ -8,13 +8,15 @@ use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use tidewatch_client::api::{
     BODY_BYTES_MAX, OrderSubmission, Problem, RosterHash, RosterQuery, RosterStatus, path,
 };
-use tidewatch_proof::{ChangeText, Error, Order, Purpose, Roster, Staging, Transition};
+use tidewatch_client::roster::bring_up_to_date;
+use tidewatch_proof::{ChangeText, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
 use tidewatch_protocol::{Input, Refusal, Standing};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
@@ -27,6 +29,9 @@ use crate::{Program, heap};
 const CHANGE_BYTES_MAX: usize = 2 * ChangeText::BYTES_MAX + BODY_BYTES_MAX;
 /// How long an answer waits for a change to reach the disk.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
+/// So all nodes together look at one stray peer a second, and no peer can keep one of them for longer than this.
+const STRAY_PAUSE_PER_NODE: Duration = Duration::from_secs(1);
+const STRAY_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Where the node stands among the rosters
 #[utoipa::path(get, path = path::ROSTER, tag = "roster", params(RosterQuery), responses(
@@ -191,5 +196,24 @@ impl Api {
         // The answer tells how far it has come.
         let _ = timeout(SAVE_TIME_MAX, places.wait_for(|place| is_done(&place.standing))).await;
         Ok(Json(self.roster_status()))
+    }
+}
+
+/// Looks now and then at one peer that is not heard. If the nodes have changed since its roster, it may know none of them.
+pub(super) async fn fetch_strays(api: Arc<Api>) {
+    loop {
+        sleep(STRAY_PAUSE_PER_NODE * api.roster().params().nodes as u32).await;
+        let roster = api.roster();
+        if roster.params().seated_in > 1
+            && api.bridge.is_serving()
+            && let Ok(status) = api.status().await
+        {
+            let nodes = (0..roster.nodes().len() as u16).map(NodeId);
+            let stray = nodes.filter(|node| !status.protocol.live.contains(node)).choose(&mut rand::rng());
+            if let Some(stray) = stray {
+                // Most are simply down.
+                _ = timeout(STRAY_TIME_MAX, bring_up_to_date(roster, stray)).await;
+            }
+        }
     }
 }

@@ -19,7 +19,7 @@ use crate::harness::Site;
 const SIGN: &str = "roster sign --key holder-0.key --yes";
 
 /// Starts four newcomers, and returns the names of their parts.
-fn start_newcomers(site: &mut Site) -> [String; 4] {
+pub(crate) fn start_newcomers(site: &mut Site) -> [String; 4] {
     [(); 4].map(|()| {
         let id = prepare_newcomer(site);
         site.start_node(id);

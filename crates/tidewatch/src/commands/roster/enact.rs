@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde_json::json;
 use tidewatch_client::roster::{self, ApplyError, ApplyOptions, Progress, Step};
-use tidewatch_proof::{Error, HolderSecret, Order, Roster, RosterFile, Successor, secret_file};
+use tidewatch_proof::{Error, HolderSecret, Order, Params, Roster, RosterFile, Successor, secret_file};
 
 use super::change_file::ChangeFile;
 use super::{RosterPath, copy, propose, words};
@@ -17,6 +17,8 @@ use crate::output::{say, warn};
 
 /// `apply` has neither failed nor finished: its change is in force, or may yet be.
 const EXIT_UNFINISHED: i32 = 3;
+/// Time for each follower, and each archive at its usual pace, to call twice.
+const FAREWELL: Duration = Duration::from_secs(21);
 
 #[derive(clap::Subcommand)]
 pub(super) enum Enactment {
@@ -205,8 +207,30 @@ impl Apply {
                 roster.first_index()
             ));
         }
+        if strands_clients(&roster) {
+            bid_farewell(&roster).await;
+        }
         Ok(announce(&roster, json)?)
     }
+}
+
+async fn bid_farewell(roster: &Roster) {
+    let gauges = roster.sensors().iter().filter(|gauge| gauge.is_active());
+    let longest = gauges.filter_map(|gauge| gauge.period_s).max();
+    warn(format!(
+        "Clients can learn of this change only from the nodes that leave, so those get {} s to tell them. Keep them \
+         running longer for any gauge or archive that calls less often{}, or give it the new roster by hand.",
+        FAREWELL.as_secs(),
+        longest.map_or(String::new(), |seconds| format!(" (the longest period is {seconds} s)"))
+    ));
+    tokio::time::sleep(FAREWELL).await;
+}
+
+/// Whether so few nodes of the last roster have stayed that all of them may be down or lying.
+fn strands_clients(roster: &Roster) -> bool {
+    let old = || roster.directory().peers().iter().filter(|peer| peer.last_seat.is_some());
+    old().filter(|peer| peer.seat.is_some()).count()
+        <= Params { nodes: old().count(), ..roster.params() }.faults()
 }
 
 fn unfinished(words: String) -> ! {

@@ -1,0 +1,64 @@
+//! Programs whose roster's file is from before a change.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+use crate::applying::start_newcomers;
+use crate::changes::{check_everywhere, enact, follow_guide, pilot, prepare_newcomer};
+use crate::harness::{Site, eventually};
+
+#[test]
+fn a_gauge_that_is_newer_than_the_file_can_be_named() {
+    let mut site = pilot();
+    follow_guide(&mut site, "A new gauge", 0);
+    site.write("follower.toml", &site.read("first.toml"));
+    assert!(site.run("tail --once --sensor culvert --roster first.toml", "").contains("level=0.4"));
+    let rule = "name = 'low'\nkind = 'level'\nabove = 0.1\ngauges = { culvert = 8 }";
+    site.write("rules.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}"));
+    site.spawn("follow --rules rules.toml --from 0 --roster follower.toml").wait_for("ALERT");
+}
+
+#[test]
+fn a_file_that_is_rewritten_keeps_its_owner_and_mode() {
+    let mut site = Site::laid_out();
+    let path = site.path("roster.toml");
+    // Only root can. For others, the test is of the mode alone.
+    _ = chown(&path, Some(1234), Some(4321));
+    fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+    let access = || fs::metadata(&path).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    follow_guide(&mut site, "A valley that has no authority", 0);
+    assert_eq!(access(), before);
+}
+
+#[test]
+fn a_running_archive_outlives_the_release_of_every_node() {
+    let mut site = pilot();
+    let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    site.run(&add, "");
+    let mut copier = site.spawn("archive copy --roster first.toml north");
+    copier.wait_for("level with");
+    enact(&site, "remove 0 1 2 3");
+    site.nodes[..4].fill_with(|| None);
+    site.submit(0, "level=1.25");
+    let has_it =
+        || String::from_utf8_lossy(&site.output("archive export north", "").stdout).contains("level=1.25");
+    eventually(|| format!("{:#?}", copier.lines()), || has_it().then_some(()));
+}
+
+#[test]
+fn a_newcomer_that_knows_none_of_the_present_nodes_is_fetched_by_them() {
+    let mut site = pilot();
+    let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    site.run(&add, "");
+    enact(&site, "remove 0 1");
+    let late = prepare_newcomer(&mut site);
+    let add = format!("roster add node-{late}.toml");
+    for words in [&add, "roster remove 2 3", "roster sign --key holder-0.key --yes", "roster apply --spare 0"]
+    {
+        site.run(words, "");
+    }
+    site.nodes[..4].fill_with(|| None);
+    site.start_node(late);
+    check_everywhere(&site, &[site.submit(0, "level=1")]);
+}
