@@ -6,6 +6,7 @@
 //! Three more threads wait for the disk (`syncer`): for the journal, for its next segment, and for the log.
 
 mod adoption;
+mod books;
 mod bridge;
 mod checkers;
 mod clock;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tidewatch_proof::{NodeId, NodePublic, NodeSecret, Roster};
 use tidewatch_protocol::epoch::Host;
-use tidewatch_protocol::{Engine, Keys, Setup, Standing, Status};
+use tidewatch_protocol::{Books, Engine, Keys, Setup, Standing, Status};
 
 use crate::Condition;
+use crate::books::Bookkeeper;
 use crate::bridge::Bridge;
 use crate::keys::SharedKeys;
 
@@ -33,6 +34,7 @@ pub(crate) struct NodeHost {
     pub(crate) secret: NodeSecret,
     pub(crate) protocol: u16,
     pub(crate) wrap: Wrap,
+    pub(crate) bookkeeper: Bookkeeper,
 }
 
 impl Place {
@@ -97,6 +99,14 @@ impl Host for NodeHost {
 
     fn protocol(&self) -> u16 {
         self.protocol
+    }
+
+    fn books(&self) -> Books {
+        self.bookkeeper.books.clone()
+    }
+
+    fn keep(&mut self, books: Books) {
+        self.bookkeeper.keep(books);
     }
 
     fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, roster: &Roster) -> Box<dyn Engine> {

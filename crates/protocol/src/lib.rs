@@ -38,6 +38,7 @@ mod wire;
 pub use engine::*;
 pub use keys::*;
 pub use machine::Machine;
+pub use mempool::allowance::Books;
 pub use peers::schedule;
 pub use safety::order;
 pub use safety::wal::disown_journal;

@@ -38,8 +38,8 @@ use crate::safety::ledger::closing_mark;
 use crate::tuning::CROSSING_SERVES_FOR;
 use crate::wire::envelope::{Envelope, Letter};
 use crate::{
-    Changes, Engine, EpochStorage, Input, Keys, Log, Machine, Phase, Recovered, Refusal, Rejected, Setup,
-    Standing, Status, Storage, Time, View, Wire,
+    Books, Changes, Engine, EpochStorage, Input, Keys, Log, Machine, Phase, Recovered, Refusal, Rejected,
+    Setup, Standing, Status, Storage, Time, View, Wire,
 };
 
 /// The protocol that this program speaks. A node does not vote under a roster that names another.
@@ -65,6 +65,14 @@ pub trait Host: Send {
     fn protocol(&self) -> u16 {
         PROTOCOL
     }
+
+    /// The last books that it was given to keep, in this start or an earlier one.
+    fn books(&self) -> Books {
+        Books::default()
+    }
+
+    /// Keeps the books of the gauges' allowances, without waiting for a disk. If they are lost, each gets a day's anew.
+    fn keep(&mut self, _books: Books) {}
 
     /// Lets a drill put a liar around an epoch's machine.
     fn wrap(&mut self, engine: Box<dyn Engine>, _setup: &Setup, _roster: &Roster) -> Box<dyn Engine> {
@@ -252,6 +260,7 @@ impl Member {
         let mut machine =
             Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;
         machine.handle(now, Input::Roster(roster.clone()));
+        machine.recall(&self.host.books());
         self.role = Some(Role::Seated(Seat::new(machine, |engine| self.host.wrap(engine, &setup, roster))));
         let mut early = std::mem::take(&mut self.early);
         for (from, peer) in self.chain.directory().clone().iter() {
@@ -277,6 +286,9 @@ impl Member {
         if let (Some(Role::Seated(seat)), None) = (&mut self.role, self.chain.closing()) {
             let (epoch, seated) = (self.chain.epoch(), self.chain.directory().seated());
             seat.engine.step(now, &mut EpochWire { wire, epoch, seated })?;
+            if let Some(books) = seat.machine().draw_up_books() {
+                self.host.keep(books);
+            }
         }
         let params = self.chain.roster().params();
         if self.chain.closing().is_none()

@@ -6,7 +6,7 @@ use super::Machine;
 use crate::mempool::Outlook;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
-use crate::{Refusal, Rejected};
+use crate::{Books, Phase, Refusal, Rejected};
 
 impl Machine {
     /// Checks an entry, and answers for getting it to the log.
@@ -44,6 +44,17 @@ impl Machine {
             .min(entry.first_number().saturating_sub(last.saturating_add(1)) as usize);
         let is_allowed = self.allowances.admits(entry, before, self.cx.now, self.clock.read(self.cx.now));
         if is_allowed || self.mempool.holds(entry) { Ok(()) } else { Err(Refusal::Overloaded) }
+    }
+
+    /// Takes up the books of an earlier start or epoch, once it has been given the roster.
+    pub(crate) fn recall(&mut self, books: &Books) {
+        self.allowances.recall(books);
+    }
+
+    /// The books of the gauges' allowances, if they are due. They go by last numbers, so the log must be level.
+    pub(crate) fn draw_up_books(&mut self) -> Option<Books> {
+        let clock = self.clock.read(self.cx.now).filter(|_| self.rejoin.phase() == Phase::Serving)?;
+        self.allowances.draw_up(|sensor| self.storage.last_number(sensor), self.cx.now, clock)
     }
 
     /// The round of this node's next vertex, if it holds a lane.

@@ -6,10 +6,14 @@
 //!
 //! Every node counts from its own log, so a gauge gains nothing by going to many. They need not agree, since a node only
 //! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all.
+//!
+//! A node keeps its [`Books`] across restarts and epochs. They hold the number that each gauge could go up to, which spending
+//! does not change. So books that are minutes old give a thief only what it has earned and not used.
 
 use std::num::NonZeroU32;
 
-use tidewatch_proof::{Entry, Params, Roster};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Entry, Params, Roster, SensorId, SensorRecord};
 
 use crate::Time;
 use crate::tuning::*;
@@ -23,7 +27,21 @@ pub(crate) struct Allowances {
     /// The bytes of the last rounds' entries, and of those among them that were beyond their allowances.
     bytes: f64,
     excess_bytes: f64,
+    /// When the books were last drawn up, and whether a gap has moved a gauge's numbers on since.
+    booked_at: Option<Time>,
+    has_new_gap: bool,
 }
+
+/// What each gauge had left at one moment.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Books {
+    unix_ms: u64,
+    /// By id, each one's terms and the highest number that it had credit or trust for.
+    reaches: Vec<(Terms, u64)>,
+}
+
+/// The start of a gauge's key, and its allowance. A new one of either opens a new account.
+type Terms = ([u8; 4], Option<NonZeroU32>);
 
 struct Account {
     credit: Credit,
@@ -31,6 +49,9 @@ struct Account {
     /// The node cannot know what a gauge had earned before its own start. So its door takes so many entries on trust: a long
     /// silence's worth if they are from before that, and a burst if not. They count as beyond the allowance all the same.
     trust: f64,
+    terms: Terms,
+    /// The number at which that trust ended by the books, and their time of day.
+    booked: Option<(u64, Time)>,
 }
 
 /// A token bucket, in entries.
@@ -52,20 +73,53 @@ impl Allowances {
             started_at: now,
             bytes: 1.0,
             excess_bytes: 1.0,
+            booked_at: None,
+            has_new_gap: false,
         }
     }
 
     /// Takes the gauges' allowances. Until then nothing is refused, and all that is logged counts as beyond them.
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
-        self.accounts =
-            roster.sensors().iter().map(|it| Account::new(it.allowance, self.started_at)).collect();
+        self.accounts = roster.sensors().iter().map(|it| Account::new(it, self.started_at)).collect();
+    }
+
+    /// Trusts no gauge further than earlier books allow.
+    pub(crate) fn recall(&mut self, books: &Books) {
+        for (account, &(terms, reach)) in self.accounts.iter_mut().zip(&books.reaches) {
+            account.booked = (terms == account.terms).then_some((reach, Time::from_millis(books.unix_ms)));
+        }
+    }
+
+    /// The books, if they are due. `last` gives a gauge's last number.
+    pub(crate) fn draw_up(
+        &mut self,
+        last: impl Fn(SensorId) -> u64,
+        now: Time,
+        clock: Time,
+    ) -> Option<Books> {
+        let pause = if self.has_new_gap { BOOKS_PAUSE_MIN } else { BOOKS_PAUSE_MAX };
+        if self.booked_at.is_some_and(|at| now < at + pause) {
+            return None;
+        }
+        (self.booked_at, self.has_new_gap) = (Some(now), false);
+        let reach = |(account, id): (&Account, u32)| {
+            let (last, credit) = (last(SensorId(id)), account.credit.at(now, SILENCE_MAX));
+            let most = (credit + account.trust).min(account.credit.most(SILENCE_MAX));
+            let trusted = last.saturating_add(most as u64).min(account.trusted_up_to(Some(clock)));
+            (account.terms, trusted.max(last.saturating_add(credit as u64)))
+        };
+        Some(Books {
+            unix_ms: clock.as_millis() as u64,
+            reaches: self.accounts.iter().zip(0..).map(reach).collect(),
+        })
     }
 
     /// Whether a client may hand in this entry, when so many readings are `waiting` before it. `clock` is the time of day.
     /// A pack cannot be split, so it passes on the credit for its first reading, and leaves a debt for the rest.
     pub(crate) fn admits(&self, entry: &Entry, waiting: usize, now: Time, clock: Option<Time>) -> bool {
         let Some(account) = self.accounts.get(entry.sensor().index()) else { return true };
-        let trust = account.trust(age(entry, clock), now - self.started_at);
+        let last = entry.first_number().saturating_sub(waiting as u64 + 1);
+        let trust = account.trust(age(entry, clock), last, now - self.started_at, clock);
         // Other nodes lend from the same pool, and their loans have yet to reach the log.
         let loan =
             if account.may_borrow { self.pool.at(now, Time::ZERO).max(0.0) / self.nodes as f64 } else { 0.0 };
@@ -78,8 +132,13 @@ impl Allowances {
         for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
             let age = age(entry, clock);
             let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
-            account.trust = account.trust(age, now - self.started_at);
-            let Account { credit, trust, may_borrow } = account;
+            account.trust = account.trust(age, entry.first_number() - 1, now - self.started_at, clock);
+            let Account { credit, trust, may_borrow, booked, .. } = account;
+            if !entry.has_readings() {
+                self.has_new_gap = true;
+                *booked = booked
+                    .map(|(reach, at)| (reach.saturating_add(entry.number() - entry.first_number()), at));
+            }
             let cost = entry.reading_count().max(1) as f64;
             bytes += entry.bytes().len();
             if credit.at(now, age) >= 1.0 {
@@ -106,16 +165,33 @@ impl Allowances {
 }
 
 impl Account {
-    fn new(per_hour: Option<NonZeroU32>, now: Time) -> Self {
+    fn new(gauge: &SensorRecord, now: Time) -> Self {
+        let (per_hour, [a, b, c, d, ..]) = (gauge.allowance, gauge.key.0);
         let per_s = per_hour.map_or(ALLOWANCE_PER_S, |entries| f64::from(entries.get()) / 3600.0);
         let trust = per_s * SILENCE_MAX.as_secs_f64();
-        Self { credit: Credit { per_s, entries: 1.0, at: now }, may_borrow: per_hour.is_none(), trust }
+        Self {
+            credit: Credit { per_s, entries: 1.0, at: now },
+            may_borrow: per_hour.is_none(),
+            trust,
+            terms: ([a, b, c, d], per_hour),
+            booked: None,
+        }
     }
 
-    /// What is left of its trust for an entry of this age. The burst fades as true credit takes its place.
-    fn trust(&self, age: Time, uptime: Time) -> f64 {
+    /// What is left of its trust for an entry of this age, after its `last` number. The burst fades as true credit takes its place.
+    fn trust(&self, age: Time, last: u64, uptime: Time, clock: Option<Time>) -> f64 {
         let burst = self.credit.per_s * BURST_TIME.saturating_sub(uptime).as_secs_f64();
-        if age > uptime + BURST_TIME { self.trust } else { self.trust.min(burst) }
+        let backlog =
+            if age > uptime + BURST_TIME { self.trusted_up_to(clock).saturating_sub(last) } else { 0 };
+        self.trust.min(burst.max(backlog as f64))
+    }
+
+    /// The highest number that it can have earned by this time of day, as far as the books tell.
+    fn trusted_up_to(&self, clock: Option<Time>) -> u64 {
+        self.booked.zip(clock).map_or(u64::MAX, |((reach, at), clock)| {
+            let earned = self.credit.per_s * clock.saturating_sub(at).as_secs_f64();
+            reach.saturating_add(earned as u64)
+        })
     }
 }
 
@@ -192,6 +268,24 @@ mod tests {
     #[test]
     fn a_backlog_from_before_the_nodes_start_passes_on_trust() {
         assert_eq!(log(&mut allowances(), 0, 0, (-40_000..0).step_by(2)), 20_000);
+    }
+
+    #[test]
+    fn the_books_carry_what_was_left_and_what_is_earned_across_a_restart() {
+        let mut before = allowances();
+        assert_eq!(log(&mut before, 0, 0, -80_000..-30_000), 50_000);
+        let books = before.draw_up(|_| 50_000, Time::ZERO, START - Time::from_secs(100)).unwrap();
+        let mut after = allowances();
+        after.recall(&books);
+        let passes = |after: &Allowances, number| {
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+            let reading = Payload::Reading(Reading { sensor: SensorId(0), number, time_ms: 0, measurements });
+            after.admits(&Entry::new(&reading, [0; 64]).unwrap(), 1000, Time::ZERO, Some(START))
+        };
+        assert_eq!([86_500, 86_510].map(|number| passes(&after, number)), [true, false]);
+        let gap = Payload::Gap(tidewatch_proof::Gap { sensor: SensorId(0), from: 50_001, to: 1_050_001 });
+        after.charge(&[Entry::new(&gap, [0; 64]).unwrap()], Time::ZERO, Some(START));
+        assert_eq!([1_086_500, 1_086_510].map(|number| passes(&after, number)), [true, false]);
     }
 
     #[test]

@@ -53,6 +53,10 @@ pub(crate) const POOL_PER_S_MIN: f64 = 500.0;
 pub(crate) const BURST_TIME: Duration = Duration::from_secs(30);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
+/// How often a node draws up what the gauges have left: after a gap, which moves a gauge's numbers on, and otherwise.
+pub(crate) const BOOKS_PAUSE_MIN: Duration = Duration::from_secs(5);
+pub(crate) const BOOKS_PAUSE_MAX: Duration = Duration::from_secs(600);
+
 /// The bytes a second that rounds may carry beyond the allowances, which lying nodes can bring in past every door.
 pub(crate) const EXCESS_BYTES_PER_S: f64 = 1.5e6;
 
