@@ -44,6 +44,8 @@ pub enum Notice {
     Absent(PathBuf, String),
     /// This followed file has been emptied or replaced, and no copy of what it held lies beside it.
     Replaced(PathBuf),
+    /// Rows of this file may be missing, for this reason.
+    Unsure(PathBuf, &'static str),
     /// This file of an earlier release's spool has a bad sector. The rest of it is imported.
     Unread(PathBuf),
     /// A row with this time has come again, and is not logged again. It is said once.
@@ -121,6 +123,7 @@ impl fmt::Display for Notice {
             Self::Replaced(path) => {
                 write!(f, "{} was emptied or replaced, and is read from its beginning", path.display())
             }
+            Self::Unsure(path, why) => write!(f, "{} {why}", path.display()),
             Self::Unread(path) => {
                 write!(f, "{} has a bad sector, whose rows are not imported", path.display())
             }

@@ -8,10 +8,12 @@ use std::time::UNIX_EPOCH;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::lines::Line;
+use super::tips::Tips;
 use crate::delivery::{Progress, Saved};
 use crate::{digest, encode};
 
-const VERSION: u8 = 1;
+/// Version 1 had no tips.
+const VERSION: u8 = 2;
 const FNV_PRIME: u64 = 0x100_0000_01b3;
 const FNV_PRIME_INVERSE: u64 = 0xce96_5057_aff6_957b;
 
@@ -23,6 +25,7 @@ pub(crate) struct Cursor {
     pub(crate) line: Line,
     /// As it was here. Another input may have changed the gauge's since.
     pub(crate) decoder: Vec<u8>,
+    pub(crate) tips: Tips,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -64,8 +67,11 @@ pub(crate) struct Identity {
 
 impl Cursor {
     pub(super) fn of(input: u64, saved: &Saved) -> Option<Self> {
-        let (version, cursor) = borsh::from_slice::<(u8, Self)>(saved.cursors.get(&input)?).ok()?;
-        (version == VERSION).then_some(cursor)
+        match saved.cursors.get(&input)?.split_first()? {
+            (1, cursor) => borsh::from_slice(&[cursor, &encode(&Tips::default())].concat()).ok(),
+            (&VERSION, cursor) => borsh::from_slice(cursor).ok(),
+            _ => None,
+        }
     }
 
     pub(crate) fn progress(self, input: u64) -> Progress {
@@ -94,6 +100,10 @@ impl Identity {
     pub(super) fn of(file: &Metadata) -> Self {
         let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         Self { boot: input_id(boot()), inode: file.ino(), born: born.map(|born| born.as_nanos() as u64) }
+    }
+
+    pub(super) fn is_surely_of(self, file: &Metadata) -> bool {
+        self.inode == file.ino() && self.is_of(file)
     }
 
     /// FAT numbers its files anew each time that it is mounted.

@@ -2,10 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use super::cursor::{Cursor, FilePlace, Identity, Place, input_id, modified};
 use super::lines::{Line, Lines};
+use super::zeros::Zeros;
 use super::{Outlet, name_of};
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
@@ -28,6 +31,8 @@ pub(super) struct OpenFile {
     windows: [Vec<u8>; 2],
     /// What the last read found behind the last whole record.
     pub(super) rest: Vec<u8>,
+    /// If it is still being written.
+    zeros: Option<Zeros>,
 }
 
 pub(super) enum Next {
@@ -47,7 +52,19 @@ impl OpenFile {
         place.identity = Identity::of(&found);
         place.modified = modified(&found);
         place.is_saved = false;
-        Ok(Self { windows: windows(&file, place.position)?, file, place, end: u64::MAX, rest: Vec::new() })
+        Ok(Self {
+            windows: windows(&file, place.position)?,
+            file,
+            place,
+            end: u64::MAX,
+            rest: Vec::new(),
+            zeros: None,
+        })
+    }
+
+    /// Has it leave zeros for its writer to fill in.
+    pub(super) fn growing(self, patience: Duration) -> Self {
+        Self { zeros: Some(Zeros::new(patience)), ..self }
     }
 
     /// Goes on at a cursor of an earlier start, which may have had another declaration.
@@ -57,14 +74,19 @@ impl OpenFile {
             return Self::from(file, place.start);
         }
         if std::mem::take(&mut lines.is_declared_anew) {
-            // Only for its header and its counters.
-            let (line, mut again) = (lines.line.clone(), Self::from(file.try_clone()?, place.start)?);
-            again.end = place.position;
-            lines.begin();
-            while let Next::Rows(_) = again.next(lines)? {}
+            let line = lines.line.clone();
+            Self::replay(file.try_clone()?, place.start..place.position, lines)?;
             lines.line = line;
         }
         Self::at(file, place)
+    }
+
+    /// Reads the whole records among these bytes only for their header and their counters.
+    pub(super) fn replay(file: File, bytes: Range<u64>, lines: &mut Lines) -> io::Result<Self> {
+        let mut again = Self { end: bytes.end, ..Self::from(file, bytes.start)? };
+        lines.begin();
+        while let Next::Rows(_) = again.next(lines)? {}
+        Ok(Self { end: u64::MAX, ..again })
     }
 
     /// Reads the next whole records.
@@ -76,6 +98,7 @@ impl OpenFile {
             if windows(&self.file, self.place.position)? != self.windows {
                 return Ok(Next::Changed);
             }
+            bytes.truncate(self.written_part(&bytes)?);
             let length = match bytes.iter().take_while(|&&byte| byte == 0).count() {
                 hole @ HOLE_BYTES_MIN.. => hole,
                 hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
@@ -92,6 +115,29 @@ impl OpenFile {
             }
             wanted *= 2;
         }
+    }
+
+    /// How many of these bytes at the cursor come before any zeros that may yet be filled in.
+    fn written_part(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(zeros) = &mut self.zeros else { return Ok(bytes.len()) };
+        let mut at = 0;
+        for run in bytes.chunk_by(|one, next| (*one == 0) == (*next == 0)) {
+            // In UTF-16, a character may end in a zero.
+            let start = at + usize::from(at % 2 == 1 && bytes[..at].contains(&0));
+            if run.starts_with(&[0; HOLE_BYTES_MIN])
+                && !zeros.are_hole(&self.file, self.place.position + start as u64)?
+            {
+                return Ok(start);
+            }
+            at += run.len();
+        }
+        Ok(bytes.len())
+    }
+
+    /// Whether it has anything but zeros that the last read did not take.
+    pub(super) fn has_bytes_to_come(&self) -> io::Result<bool> {
+        let end = self.place.position + self.rest.len() as u64;
+        Ok(super::zeros::end_of_bytes(&self.file, end..self.file.metadata()?.len())?.is_some())
     }
 
     /// Deals with a last row that has no newline.
@@ -116,10 +162,22 @@ impl OpenFile {
         rows
     }
 
-    /// Whether what it holds now is a beginning of what was read, as it is for a moment while it is written anew.
-    pub(super) fn may_come_back(&self) -> io::Result<bool> {
-        let is_shorter = self.file.metadata()?.len() < self.place.position;
-        Ok(is_shorter && self.windows[0].starts_with(&read_at(&self.file, 0, WINDOW_BYTES as usize)?))
+    /// Whether `file` is a beginning of what was read, as it is for a moment while it is written anew.
+    pub(super) fn began_as(&self, file: &File) -> io::Result<bool> {
+        Ok(self.windows[0].starts_with(&read_at(file, 0, WINDOW_BYTES as usize)?))
+    }
+
+    /// If only the middle of what was read has changed, this takes the new bytes for read.
+    pub(super) fn accept_edit(&mut self) -> io::Result<bool> {
+        let is_edit = windows(&self.file, self.place.position)? == self.windows;
+        if is_edit {
+            self.place.hash = hashed(&self.file, &self.place)?.hash;
+        }
+        Ok(is_edit)
+    }
+
+    pub(super) fn is_readable(&self) -> bool {
+        self.file.metadata().is_ok() && read_at(&self.file, self.place.position, 1).is_ok()
     }
 
     pub(super) fn progress(&self, input: u64, lines: &Lines) -> Progress {
@@ -164,9 +222,11 @@ pub(super) async fn read_once(
     }
     let (cursor, mut open);
     (cursor, file) = blocking(move || (cursor_that_holds(&file, Cursor::of(input, &saved)), file)).await;
-    if let Some(Cursor { place: Place::File(place), line, decoder }) = cursor? {
+    if let Some(cursor) = cursor?
+        && let Place::File(place) = cursor.place.clone()
+    {
         let resumed;
-        lines = Lines::new(declaration, &decoder, line);
+        lines = Lines::at(declaration, &cursor);
         (resumed, lines) = blocking(move || (OpenFile::resume(file, place, &mut lines), lines)).await;
         open = resumed?;
     } else {
@@ -232,13 +292,17 @@ fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
 
 /// Whether the file has the very bytes that were read up to `place`.
 pub(super) fn begins_with(file: &File, place: &FilePlace) -> io::Result<bool> {
+    hashed(file, place).map(|found| (found.position, found.hash) == (place.position, place.hash))
+}
+
+fn hashed(file: &File, place: &FilePlace) -> io::Result<FilePlace> {
     let mut found = FilePlace { position: place.start, ..FilePlace::default() };
     while let bytes @ [_, ..] =
         &read_at(file, found.position, (place.position - found.position).min(1 << 16) as usize)?[..]
     {
         found.advance(bytes);
     }
-    Ok((found.position, found.hash) == (place.position, place.hash))
+    Ok(found)
 }
 
 /// Whether `file` begins with all of `copy`, as far as both ends of that show.
@@ -247,7 +311,7 @@ pub(super) fn extends(file: &File, copy: &File) -> io::Result<bool> {
     Ok(windows(file, length)? == windows(copy, length)?)
 }
 
-fn windows(file: &File, position: u64) -> io::Result<[Vec<u8>; 2]> {
+pub(super) fn windows(file: &File, position: u64) -> io::Result<[Vec<u8>; 2]> {
     let length = position.min(WINDOW_BYTES);
     Ok([read_at(file, 0, length as usize)?, read_at(file, position - length, length as usize)?])
 }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
+use super::tips::Tips;
 use crate::decode::{
     BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Oversize, Record, SetAside,
 };
@@ -18,6 +19,7 @@ pub(crate) struct Lines {
     pub(super) is_only_copy: bool,
     /// The time of the last row that was set aside.
     refused_ms: u64,
+    tips: Tips,
 }
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
@@ -59,11 +61,22 @@ pub(crate) enum Ending {
 impl Lines {
     pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
         let decoder = Decoder::new(declaration, saved);
-        Self { is_declared_anew: decoder.state() != saved, decoder, line, is_only_copy: false, refused_ms: 0 }
+        Self {
+            is_declared_anew: decoder.state() != saved,
+            decoder,
+            line,
+            is_only_copy: false,
+            refused_ms: 0,
+            tips: Tips::default(),
+        }
+    }
+
+    pub(super) fn at(declaration: Declaration, cursor: &Cursor) -> Self {
+        Self { tips: cursor.tips.clone(), ..Self::new(declaration, &cursor.decoder, cursor.line.clone()) }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
-        Cursor { place, line: self.line.clone(), decoder: self.decoder.state() }
+        Cursor { place, line: self.line.clone(), decoder: self.decoder.state(), tips: self.tips.clone() }
     }
 
     /// The next byte is the first of a file or pipe.
@@ -71,6 +84,7 @@ impl Lines {
         self.decoder.begin();
         self.is_declared_anew = false;
         self.line = Line::default();
+        self.tips = Tips::default();
     }
 
     /// Decodes the whole records that `bytes` begins with, and gives their length.
@@ -149,7 +163,10 @@ impl Lines {
                 let stored = decoded.rows.len().min(self.line.rows_stored as usize);
                 decoded.rows.drain(..stored);
                 self.line.rows_stored -= stored as u32;
+                let tips =
+                    Vec::from_iter(decoded.rows.iter().filter(|row| self.tips.may_hide_tip(row)).cloned());
                 rows.add(|| self.place(), decoded);
+                tips.iter().for_each(|tip| rows.add(|| self.place(), Tips::set_aside(tip, now_ms)));
             }
         }
         self.count_lines(bytes);

@@ -9,11 +9,12 @@ mod named_pipe;
 mod outlet;
 mod pump;
 mod reads;
-mod rotation;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod tips;
 mod unread;
+mod zeros;
 
 use std::fs::{self, File};
 use std::io;

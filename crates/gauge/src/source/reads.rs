@@ -102,10 +102,10 @@ impl Reads {
         if let Some((_, lines, begun)) = self.current.take().filter(|(input, ..)| *input == about.input) {
             return (lines, begun);
         }
-        if let Some(Cursor { place: Place::Stream(begun), line, decoder }) =
-            Cursor::of(about.input, &self.saved)
+        if let Some(cursor) = Cursor::of(about.input, &self.saved)
+            && let Place::Stream(begun) = &cursor.place
         {
-            return (Lines::new(self.declaration.clone(), &decoder, line), begun);
+            return (Lines::at(self.declaration.clone(), &cursor), begun.clone());
         }
         let mut lines = Lines::new(self.declaration.clone(), &self.saved.decoder, Line::default());
         // The logger on a port does not begin anew with the gauge.

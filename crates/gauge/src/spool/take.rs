@@ -16,8 +16,8 @@ use crate::{Notice, now_ms};
 
 /// The most rows that wait: 46 days at one every 2 s.
 const WAITING_MAX: u64 = 2_000_000;
-/// The most inputs whose cursors are kept. The one that was read longest ago is forgotten first.
-const CURSORS_MAX: usize = 64;
+/// The most cursors that are kept, of which a followed file has two. The one that moved longest ago is forgotten first.
+const CURSORS_MAX: usize = 128;
 
 impl Spool {
     /// Stores all of these deliveries. If the disk or the spool is full, it stores none.

@@ -56,6 +56,22 @@ fn a_followed_file_is_logged_once_through_rotation_truncation_a_kill_and_failing
     assert_eq!(last_reading(&site, 8).measurements[0].to_string(), "rain=8");
 }
 
+/// As on NFS, when the file is replaced on its server.
+#[test]
+fn a_followed_file_whose_descriptor_goes_stale_is_opened_again() {
+    let site = Site::start();
+    site.write("weir.csv", "1\n2\n");
+    let mut gauge = follow(&site);
+    gauge.wait_for("saved number 2 ");
+    Fault::Unreadable { path: "gone/", from: 0, times: u32::MAX }.set(&site);
+    fs::create_dir(site.path("gone")).unwrap();
+    site.write("draft", "1\n2\n3\n");
+    fs::rename(site.path("weir.csv"), site.path("gone/weir.csv")).unwrap();
+    fs::rename(site.path("draft"), site.path("weir.csv")).unwrap();
+    gauge.wait_for("saved number 3 ");
+    assert_eq!(logged(&site, 3), counted(3));
+}
+
 #[test]
 fn downloads_that_overlap_are_logged_once_however_they_replace_a_followed_file() {
     let site = Site::start();

@@ -1,7 +1,9 @@
 //! Sources on real files and pipes, before a spool in memory that is killed when the test says.
 
 mod documents;
+mod following;
 mod gaps;
+mod logger;
 
 use std::io::Write;
 use std::os::fd::OwnedFd;

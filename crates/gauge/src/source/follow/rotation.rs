@@ -1,0 +1,256 @@
+//! Which file holds a follower's place, and which ones come after it.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::Path;
+
+use super::listing::{Listed, Listing, inode};
+use super::names::Rank;
+use super::trail::{Done, Trail};
+use crate::source::cursor::{FilePlace, Identity, modified};
+use crate::source::file::{begins_with, extends};
+
+/// The files of an input, and what is known of them.
+pub(super) struct Survey {
+    pub(super) listing: Listing,
+    pub(super) own: Option<File>,
+    trail: Trail,
+    /// For each rotated file.
+    done: Vec<Option<Done>>,
+}
+
+/// The rotated files that come after the place.
+pub(super) struct Later {
+    /// In their order.
+    pub(super) files: Vec<Listed>,
+    /// Backups of the file that holds it.
+    pub(super) parts: Vec<Listed>,
+    /// One that may have come after it, and is not read.
+    pub(super) doubted: Option<Listed>,
+}
+
+impl Survey {
+    /// With no `trail`, as of a release that kept none, it is done with all that is no newer than the place.
+    pub(super) fn take(path: &Path, trail: Option<&Trail>, place: Option<&FilePlace>) -> io::Result<Self> {
+        let listing = Listing::take(path, trail.and_then(Trail::target))?;
+        let has_place = |file: &Listed| place.is_some_and(|place| place.identity.is_surely_of(&file.about));
+        let is_old = |file: &Listed| place.is_none_or(|place| file.modified() <= place.modified);
+        let done = match trail {
+            Some(trail) => {
+                trail.recognize(&listing.rotated, !listing.own.iter().chain(&listing.rotated).any(has_place))
+            }
+            None => listing
+                .rotated
+                .iter()
+                .map(|file| is_old(file).then(|| Done::of(file, file.about.len())))
+                .collect(),
+        };
+        let own = listing.own.as_ref().map(Listed::open).transpose()?;
+        Ok(Self { listing, own, trail: trail.cloned().unwrap_or_default(), done })
+    }
+
+    pub(super) fn is_own(&self, file: &Metadata) -> bool {
+        self.listing.own.as_ref().is_some_and(|own| own.is(file))
+    }
+
+    /// Whether its name says that its logger has put it aside, and begun another.
+    pub(super) fn is_rotated(&self, file: &Metadata) -> bool {
+        self.listing.rotated.iter().any(|it| it.is(file) && !self.listing.names.contains(&it.path))
+    }
+
+    /// Whether it is still in its folder, under any name but that which rsync and editors give a backup.
+    pub(super) fn is_put_aside(&self, file: &Metadata) -> io::Result<bool> {
+        let names = self.listing.any_that(|other| inode(other) == inode(file))?;
+        Ok(names.iter().any(|it| !it.path.to_string_lossy().ends_with('~')))
+    }
+
+    /// The file that begins with all that was read. Of several it takes the very one, and then the earliest.
+    pub(super) fn holder(&self, place: &FilePlace, open: Option<&File>) -> io::Result<Option<File>> {
+        let is_same = |file: &Metadata| place.identity.is_surely_of(file);
+        let may_be_emptied = |it: &&Listed| !place.is_spent && !self.is_rotated(&it.about);
+        if !self
+            .listing
+            .own
+            .iter()
+            .chain(self.listing.rotated.iter().filter(may_be_emptied))
+            .any(|it| is_same(&it.about))
+        {
+            if let Some(open) = open
+                && begins_with(open, place)?
+            {
+                return open.try_clone().map(Some);
+            }
+            let is_renumbered =
+                |it: &&Listed| place.identity.is_of(&it.about) && it.modified() == place.modified;
+            let renamed = self.listing.any_that(is_same)?;
+            if let Some(file) =
+                first_with(place, renamed.iter().chain(self.listing.rotated.iter().filter(is_renumbered)))?
+            {
+                return Ok(Some(file));
+            }
+        }
+        match self.copy(place, None)? {
+            None => first_with(place, self.listing.rotated.iter().filter(|it| is_same(&it.about))),
+            copy => Ok(copy),
+        }
+    }
+
+    /// The same by the bytes alone, `except` for one file. The followed file comes last, since it may have been copied
+    /// and emptied, and have come to begin as it did before.
+    pub(super) fn copy(&self, place: &FilePlace, except: Option<&Metadata>) -> io::Result<Option<File>> {
+        let overwritten = self.changed().map(|(file, _)| file).filter(|_| place.is_spent);
+        let all =
+            self.unknown().chain(overwritten).filter(|file| !except.is_some_and(|other| file.is(other)));
+        let (mut newer, mut older): (Vec<_>, Vec<_>) =
+            all.cloned().partition(|file| file.modified() >= place.modified);
+        if !place.is_spent {
+            // Where no row was read, any file would seem to hold the place.
+            let is_newest = |file: &Listed| self.known_beside(file).all(|rank| file.rank.is_after(rank));
+            newer.extend(older.drain(..).filter(is_newest));
+        }
+        for copy in [newer, older].into_iter().flat_map(|lot| self.in_order(lot, None)) {
+            if !self.is_backup(&copy)?
+                && let Some(file) = first_with(place, [&copy])?
+            {
+                return Ok(Some(file));
+            }
+        }
+        first_with(
+            place,
+            self.listing.own.iter().filter(|own| place.is_spent || place.identity.is_of(&own.about)),
+        )
+    }
+
+    /// What follows the file that holds the place, or the place itself if none does.
+    pub(super) fn later(&self, place: &FilePlace, holder: Option<&File>) -> io::Result<Later> {
+        let about = holder.map(File::metadata).transpose()?;
+        let is_holder = |file: &Listed| about.as_ref().is_some_and(|about| file.is(about));
+        let named = self.listing.rotated.iter().find(|it| is_holder(it));
+        let since = about.as_ref().map_or(place.modified, modified);
+        let born = |file: &Listed| Identity::of(&file.about).born;
+        let is_between = |it: &&Listed| {
+            since < it.modified() && self.listing.own.iter().all(|own| it.modified() <= own.modified())
+        };
+        let (mut files, mut doubted) = (Vec::new(), self.listing.strays.iter().find(is_between).cloned());
+        let mut parts = Vec::new();
+        for file in self.unknown().filter(|file| !is_holder(file) && file.about.len() > 0) {
+            let is_younger = self.listing.own.as_ref().is_some_and(|own| born(file) > born(own));
+            let is_part = || holder.map_or(Ok(false), |holder| extends(holder, &file.open()?));
+            let is_newer = file.modified() > since;
+            if is_younger && self.is_backup(file)? {
+                continue;
+            }
+            if named.is_some_and(|named| file.is_named_like(named) && (file.rank > named.rank || is_newer)) {
+                files.push(file.clone());
+            } else if is_part()? {
+                parts.push(file.clone());
+            } else if is_newer {
+                files.push(file.clone());
+            } else {
+                doubted = Some(file.clone());
+            }
+        }
+        Ok(Later { files: self.in_order(files, named), parts, doubted })
+    }
+
+    /// The longest copy that was made of the followed file since `place`, and before its last write. It may have been emptied in between.
+    pub(super) fn backup_since(&self, place: &FilePlace) -> io::Result<Option<File>> {
+        let times = place.modified..self.listing.own.as_ref().map_or(place.modified, Listed::modified);
+        let mut recent = Vec::from_iter(self.unknown().filter(|file| times.contains(&file.modified())));
+        recent.sort_by_key(|file| file.about.len());
+        for file in recent.into_iter().rev() {
+            if self.is_backup(file)? {
+                return file.open().map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The files that have been written to since the follower was done with them.
+    pub(super) fn changed(&self) -> impl Iterator<Item = (&Listed, Done)> {
+        self.known().filter(|(file, done)| !done.is_unchanged(file))
+    }
+
+    /// Notes that so much of a file is read.
+    pub(super) fn finish(&mut self, file: &Metadata, length: u64) {
+        if let Some(at) = self.listing.rotated.iter().position(|it| it.is(file)) {
+            self.done[at] = Some(Done::of(&self.listing.rotated[at], length));
+        }
+    }
+
+    /// The place is in the followed file, so all others lie behind it. A backup of that file may yet turn out to be its rotation.
+    pub(super) fn finish_all(&mut self, has_row: impl Fn(&File) -> io::Result<bool>) {
+        for at in 0..self.done.len() {
+            let file = &self.listing.rotated[at];
+            let is_open = || io::Result::Ok(self.is_backup(file)? && has_row(&file.open()?)?);
+            if self.done[at].is_none() && !is_open().unwrap_or(false) {
+                self.done[at] = Some(Done::of(file, file.about.len()));
+            }
+        }
+        self.listing.own.iter().for_each(|own| self.trail.set_target(&own.path));
+    }
+
+    pub(super) fn trail(&self) -> Trail {
+        let mut trail = self.trail.clone();
+        // While the path leads nowhere, the other files may be out of sight too.
+        if self.own.is_some() || self.done.iter().flatten().count() >= trail.done.len() {
+            trail.done = self.done.iter().flatten().copied().collect();
+        } else {
+            trail.done.splice(
+                ..0,
+                self.done.iter().flatten().filter(|done| !self.trail.done.contains(done)).copied(),
+            );
+        }
+        trail
+    }
+
+    /// Whether it has a rotated file's name, and the followed file begins with all of it.
+    pub(super) fn is_backup(&self, file: &Listed) -> io::Result<bool> {
+        self.own
+            .as_ref()
+            .filter(|_| !self.listing.names.contains(&file.path))
+            .map_or(Ok(false), |own| extends(own, &file.open()?))
+    }
+
+    fn known(&self) -> impl Iterator<Item = (&Listed, Done)> {
+        self.listing.rotated.iter().zip(&self.done).filter_map(|(file, done)| Some((file, (*done)?)))
+    }
+
+    fn unknown(&self) -> impl Iterator<Item = &Listed> {
+        self.listing.rotated.iter().zip(&self.done).filter(|(_, done)| done.is_none()).map(|(file, _)| file)
+    }
+
+    fn known_beside(&self, file: &Listed) -> impl Iterator<Item = &Rank> {
+        self.known().filter(|(done, _)| done.path.parent() == file.path.parent()).map(|(done, _)| &done.rank)
+    }
+
+    /// By their names if those tell it, and else by their times. Counts do so once an `earlier` file shows which way they run.
+    fn in_order(&self, mut files: Vec<Listed>, earlier: Option<&Listed>) -> Vec<Listed> {
+        files.sort_by_key(|file| (file.modified(), file.rank.clone()));
+        let Some(first) =
+            files.first().cloned().filter(|first| files.iter().all(|it| it.is_named_like(first)))
+        else {
+            return files;
+        };
+        let earlier = earlier.filter(|it| it.is_named_like(&first)).map(|it| &it.rank);
+        let earlier = earlier.or_else(|| self.known_beside(&first).find(|rank| rank.is_like(&first.rank)));
+        if !matches!(first.rank, Rank::Count(_))
+            || earlier.is_some_and(|earlier| files.iter().all(|it| it.rank > *earlier))
+        {
+            files.sort_by(|one, other| one.rank.cmp(&other.rank));
+        } else if earlier.is_some_and(|earlier| files.iter().all(|it| it.rank < *earlier)) {
+            files.sort_by(|one, other| other.rank.cmp(&one.rank));
+        }
+        files
+    }
+}
+
+fn first_with<'a>(place: &FilePlace, all: impl IntoIterator<Item = &'a Listed>) -> io::Result<Option<File>> {
+    for listed in all.into_iter().filter(|it| it.about.len() >= place.position) {
+        let file = listed.open()?;
+        if begins_with(&file, place)? {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
+}
