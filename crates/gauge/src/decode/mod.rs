@@ -198,6 +198,9 @@ impl Pass<'_> {
         {
             return;
         }
+        if json::refuse_rest(self, text) {
+            return;
+        }
         let read_line = match self.declaration.format {
             None if !text.trim_start().starts_with(['[', '{']) => table::read,
             // Units under a header may stand in brackets.

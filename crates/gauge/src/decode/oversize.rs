@@ -1,4 +1,4 @@
-//! Finds the end of a JSON document that is too long to hold, so that no part of it passes for a record.
+//! Finds the end of a JSON document that is broken or too long to hold, so that no part of it passes for a record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

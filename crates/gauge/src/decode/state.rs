@@ -9,6 +9,7 @@ use tidewatch_proof::Kind;
 
 use super::counter::{Counter, Doubt};
 use super::only::Matches;
+use super::oversize::Oversize;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::table::{Table, Titles};
@@ -55,6 +56,8 @@ pub(super) struct Added {
     /// The width of a comment among the rows that may have been a wider header.
     pub(super) wider_comment: u32,
     pub(super) commands: Commands,
+    /// How far a JSON document has come that was refused at its fault.
+    pub(super) broken: Option<Oversize>,
 }
 
 impl State {
@@ -79,6 +82,7 @@ impl State {
         self.is_after_return = false;
         self.table.begin();
         self.added.section = Section::default();
+        self.added.broken = None;
         self.added.matches.begin();
         self.added.commands = Commands::default();
         self.exchange = Exchange::default();

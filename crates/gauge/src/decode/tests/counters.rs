@@ -56,3 +56,10 @@ fn a_counter_that_has_truly_begun_anew_loses_no_storm() {
         assert_eq!(steps(rule, totals), expected, "{totals}");
     }
 }
+
+/// The same totals come from a reset and a storm.
+#[test]
+#[should_panic(expected = "24.4")]
+fn known_issue_a_small_glitch_of_a_counter_that_resets_is_no_rain() {
+    assert_eq!(steps("scale = 0.2, resets = true", "120 121 0 122"), "0.2 0 0.2");
+}

@@ -272,3 +272,28 @@ fn a_spreadsheets_error_in_the_first_cell_does_not_make_its_row_a_comment() {
         read("", format!("level,rain\n#NOTE,1\n#STOP!\n{error},0.2\n")).is(&["rain=0.2"], &["its level"]);
     }
 }
+
+#[test]
+fn no_part_of_a_broken_document_passes_for_a_row() {
+    let head = "{\n\"unit\": \"ft\",\n\"forecast\": [\n{\"level\": NaN},\n";
+    read("", format!("{head}{{\"level\": 2}}\n]\n}}\n{{\"level\":1}}\n"))
+        .is(&["level=1"], &["at line 4", "broken document"]);
+    let numbers = "{\"t\": [\n1,\n2,\nNaN,\n4\n]}\n";
+    assert_eq!(read("", format!("{numbers}{{\"level\":1}}\n")).values(), "level=1");
+    // One that is broken off costs no later document.
+    assert_eq!(read("", format!("{head}{{\"level\": 2}}\n{{\"level\":1}}\n")).values(), "level=1");
+}
+
+/// The same bytes come from a logger that prints a word for a failed value.
+#[test]
+#[should_panic(expected = "level=12")]
+fn known_issue_rows_under_an_unknown_header_of_one_word_are_not_read_by_the_old_one() {
+    assert_eq!(read("", "1.25\nNiederschlag\n12\n").values(), "level=1.25");
+}
+
+/// Its first lines look like a JSON line that was cut short, with whole ones behind it.
+#[test]
+#[should_panic(expected = "level=2")]
+fn known_issue_no_part_of_a_document_that_breaks_in_its_first_lines_passes_for_a_row() {
+    assert_eq!(read("", "{\"unit\": \"ft\", \"rows\": [\nNaN,\n{\"level\": 2}\n]}\n").values(), "");
+}

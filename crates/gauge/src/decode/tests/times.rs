@@ -188,3 +188,12 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
         assert_eq!(times(rule, &[text]), ["2026-11-03T17:00:00Z"]);
     }
 }
+
+/// The same rows come from a bucket that tips in both passes.
+#[test]
+#[should_panic(expected = "signed again")]
+fn known_issue_rows_that_are_repeated_in_the_hour_that_comes_twice_keep_their_times() {
+    let cells = ["00:45", "01:00", "01:15", "01:00"].map(|time| format!("2026-10-25 {time}"));
+    let read = times("zone = 'Europe/London'", &cells.each_ref().map(String::as_str));
+    assert!(!read.contains(&"2026-10-25T01:00:00Z".into()), "it is signed again an hour later");
+}
