@@ -24,3 +24,7 @@ A chain is verified once more for each list that its CA has in the file. A certi
 ## The tests
 
 Two tests in `cli/revocations.rs` failed before. The third is the honest side.
+
+## Attempts to break it
+
+An independent test had two CAs of one name, as in a change of keys. Every chain then met the other key's list in some set, so all clients were refused. We dropped the sets. The library checks a client's own certificate as it did before, and every certificate that a client shows is then looked up by issuer and serial number in all lists. That also ends the cost of each further list. The second CA of one name is still refused, as it always was.

@@ -1,6 +1,6 @@
 //! Which client certificates are good: their CAs, and those CAs' lists of revoked ones.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,45 +8,71 @@ use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use x509_cert::Certificate;
 use x509_cert::crl::{CertificateList, TbsCertList};
 use x509_cert::der::Decode;
+use x509_cert::{Certificate, TbsCertificate};
 
 use crate::{Chain, FileError, files, provider};
 
 type List = (CertificateRevocationListDer<'static>, TbsCertList);
 
-/// The CAs whose certificates let a client in. A certificate must pass every verifier.
-pub struct ClientCa(Vec<Arc<dyn ClientCertVerifier>>);
+/// The CAs whose certificates let a client in.
+pub struct ClientCa {
+    /// `None` if they are all revoked.
+    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    revoked: Revoked,
+}
+
+/// The issuers and serial numbers on all lists. A verifier heeds only the first list of each issuer.
+struct Revoked(BTreeSet<(String, Vec<u8>)>);
 
 impl ClientCa {
     /// Reads the CAs' certificates, and their lists of revoked ones.
     pub fn load(ca: &Path, crl: Option<&Path>) -> Result<Self, FileError> {
         let lists = crl.map(read_lists).transpose()?.unwrap_or_default();
-        let roots = Arc::new(unrevoked_roots(ca, &lists)?);
-        if roots.is_empty() {
-            return Ok(Self(Vec::new()));
-        }
-        let builder = || WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let revoked = Revoked::on(&lists);
+        let roots = unrevoked_roots(ca, &revoked)?;
         // The CA of a client's own certificate must have a list. That of an intermediate need not.
-        let own =
-            builder().with_crls(lists.iter().map(|list| list.0.clone())).only_check_end_entity_revocation();
-        let chains =
-            layers(lists).into_iter().map(|it| builder().with_crls(it).allow_unknown_revocation_status());
-        let verifiers: Result<_, _> =
-            [own].into_iter().chain(chains).map(|builder| builder.build()).collect();
-        verifiers.map(Self).map_err(|error| FileError::at(crl.unwrap_or(ca), error))
+        let verifier = (!roots.is_empty()).then(|| {
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider())
+                .with_crls(lists.into_iter().map(|(bytes, _)| bytes))
+                .only_check_end_entity_revocation()
+                .build()
+        });
+        Ok(Self {
+            verifier: verifier.transpose().map_err(|error| FileError::at(crl.unwrap_or(ca), error))?,
+            revoked,
+        })
     }
 
     /// Says why the certificate is no good at present, if it is not.
     pub fn check(&self, chain: &Chain) -> Result<(), String> {
-        if self.0.is_empty() {
-            return Err("every CA for clients is revoked".into());
+        let verifier = self.verifier.as_ref().ok_or("every CA for clients is revoked")?;
+        verifier
+            .verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now())
+            .map_err(|error| error.to_string())?;
+        for bytes in chain.intermediates.iter().chain([&chain.own]).filter(|_| !self.revoked.0.is_empty()) {
+            if self
+                .revoked
+                .has(&Certificate::from_der(bytes).map_err(|error| error.to_string())?.tbs_certificate)
+            {
+                return Err("it is revoked, or one of its intermediates is".into());
+            }
         }
-        self.0.iter().try_for_each(|verifier| {
-            let verdict = verifier.verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now());
-            verdict.map(drop).map_err(|error| error.to_string())
-        })
+        Ok(())
+    }
+}
+
+impl Revoked {
+    fn on(lists: &[List]) -> Self {
+        Self(BTreeSet::from_iter(lists.iter().flat_map(|(_, list)| {
+            let listed = list.revoked_certificates.iter().flatten();
+            listed.map(|it| (list.issuer.to_string(), it.serial_number.as_bytes().into()))
+        })))
+    }
+
+    fn has(&self, certificate: &TbsCertificate) -> bool {
+        self.0.contains(&(certificate.issuer.to_string(), certificate.serial_number.as_bytes().into()))
     }
 }
 
@@ -60,32 +86,18 @@ fn read_lists(path: &Path) -> Result<Vec<List>, FileError> {
     files::sections(path, "revocation list")?.into_iter().map(parse).collect()
 }
 
-/// A verifier heeds only the first list of each issuer, so every list must be the first in some set.
-fn layers(lists: Vec<List>) -> Vec<Vec<CertificateRevocationListDer<'static>>> {
-    let (mut layers, mut counts) = (Vec::new(), BTreeMap::<_, usize>::new());
-    for (bytes, list) in lists {
-        let count = counts.entry(list.issuer.to_string()).or_default();
-        layers.resize_with(layers.len().max(*count + 1), Vec::new);
-        layers[*count].push(bytes);
-        *count += 1;
-    }
-    layers
-}
-
 /// A verifier never doubts a trusted CA. So one that a list revokes is left out, with those that it has signed.
-fn unrevoked_roots(path: &Path, lists: &[List]) -> Result<RootCertStore, FileError> {
+fn unrevoked_roots(path: &Path, revoked: &Revoked) -> Result<RootCertStore, FileError> {
     let mut all: Vec<CertificateDer> = files::sections(path, "certificate")?;
-    let mut revoked = Vec::new();
+    let mut left_out = Vec::new();
     loop {
         let parsed =
             all.iter().enumerate().filter_map(|(at, it)| Some((at, Certificate::from_der(it).ok()?)));
-        let found = parsed.map(|(at, it)| (at, it.tbs_certificate)).find(|(_, ca)| {
-            let own = lists.iter().filter(|(_, list)| list.issuer == ca.issuer);
-            let mut listed = own.flat_map(|(_, list)| list.revoked_certificates.iter().flatten());
-            revoked.contains(&ca.issuer) || listed.any(|it| it.serial_number == ca.serial_number)
-        });
+        let found = parsed
+            .map(|(at, it)| (at, it.tbs_certificate))
+            .find(|(_, ca)| left_out.contains(&ca.issuer) || revoked.has(ca));
         let Some((at, ca)) = found else { return files::roots_of(path, all) };
         all.remove(at);
-        revoked.push(ca.subject);
+        left_out.push(ca.subject);
     }
 }
