@@ -32,3 +32,7 @@ A true total that jumps onto a code is reported as a fault, and its rain comes w
 ## What is left
 
 With `resets = true`, `120 0 122` at 0.2 mm is a glitch or a reset and a storm of 24 mm. The gauge signs the storm, which is the safe side.
+
+## Attempts to break it
+
+An independent test let a true total of 999 be skipped just before a reset, so that no later total held its rain. That now leaves a gap. It also showed that a glitch to 0 passed for a wrap. A wrap to just 0 by a leap is now set aside, and the doubt outlasts a wrap as it does a reset.

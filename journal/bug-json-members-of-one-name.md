@@ -12,3 +12,7 @@ The search for the same mistake found a SenML record with a name and no value, w
 Each JSON row is scanned once more for each level of its nesting.
 
 `json_members_of_one_name_are_all_read_or_are_refused` and `a_senml_record_with_a_name_and_no_value_of_its_own_is_not_dropped` failed before.
+
+## Attempts to break it
+
+An independent test had `{"bv":102.5,"n":"level","v":null}` signed as 102.5 m, by our reading of a missing value as zero. A record with no value is now always refused.

@@ -24,3 +24,7 @@ A new gauge on a shared topic reports one fault if its own instrument is silent 
 ## The tests
 
 `an_input_that_ends_before_only_has_ever_matched_is_a_fault`, `a_live_input_says_once_that_only_has_matched_nothing` and `a_line_whose_label_for_rain_is_garbled_leaves_a_gap` failed before.
+
+## Attempts to break it
+
+An independent test mistyped the `only` of rain in rows that also have a level, and the name of a section. Both were still silent, and both are now reported.

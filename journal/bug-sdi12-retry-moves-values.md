@@ -27,3 +27,7 @@ A sensor whose replies within one measurement are equal needs an input that show
 ## The tests
 
 All five in `decode/tests/buses.rs` failed before.
+
+## Attempts to break it
+
+An independent test garbled the command of a measurement whose rain equalled the last. It passed for a retry, and left no gap. A repeat after a whole measurement now leaves one. It also showed an older fault: a neighbour's unanswered command at a line's start hid the gauge's own command behind it.

@@ -27,3 +27,7 @@ A logger that writes local times with a false `Z`, and was corrected by a patter
 ## The tests
 
 The last four in `decode/tests/times.rs` failed before.
+
+## Attempts to break it
+
+An independent test found three faults in this fix. `T1115Z` was padded to 00:11:15, the `-00-00` of a pattern passed for an offset, and a header's `GMT/BST` for UTC. It also had a span with seconds signed. Each is mended, and is a case in those tests.

@@ -28,3 +28,7 @@ A title that names the unit of some other column can refuse a value that has non
 ## The tests
 
 Four tests in `decode/tests/stated_units.rs` failed before, and so did `rows_that_fit_a_wider_header_in_a_comment_are_not_read_by_the_old_one`. `a_title_that_measures_something_else_costs_no_value` is the honest side.
+
+## Attempts to break it
+
+An independent test stopped a gauge with `# level checked at the foot of the bridge`, and had feet signed after a repeated header. Our rule for titles was too loose in what it read, and too quick to forget. A unit must now stand straight behind the name or the word "unit". It is tied to the kind that was named, and holds until another of its kind or another input's header comes.

@@ -28,11 +28,13 @@ pub(super) struct Doubt {
     /// The total before the last step that was set aside, from which the counter may have begun anew.
     between: Option<Decimal>,
     rises: u8,
+    /// Whether its last total was skipped as a failure code. If that was true, a reset loses its rain.
+    pub(super) has_skipped: bool,
 }
 
 pub(super) struct Step {
     pub(super) measurement: Measurement,
-    /// Whether what is taken for the counter's return may have been a storm.
+    /// Whether rain may be missing, as it is if what is taken for the counter's return was a storm.
     pub(super) may_be_short: bool,
 }
 
@@ -74,36 +76,38 @@ impl Counter {
             kind == Kind::RAIN && rule.converted(kind, step).is_none_or(|mm| mm > LEAP_MM.into())
         };
         let base = bases().filter(|base| *base <= total).max();
+        let may_fall = rule.resets || rule.wraps_at.is_some();
+        let is_in_doubt = doubt.between.is_some() || !may_fall && self.before_doubt.is_some();
+        // A leap round to just 0 is more likely a glitch.
+        let step_back =
+            |base| step_back(rule, base, total).filter(|step| !(total.is_zero() && is_leap(*step)));
         let step = match base {
-            Some(base)
-                if !rule.resets
-                    && self.before_doubt.is_some_and(|it| it != base)
-                    && is_leap(total - base) =>
-            {
+            Some(base) if is_in_doubt && self.before_doubt != Some(base) && is_leap(total - base) => {
                 Err(format!("the counter leapt to {total} from {base}, which was in doubt"))
             }
             Some(base) => Ok(total - base),
-            None => bases().map(|base| step_back(rule, base, total)).min().flatten().ok_or_else(|| {
+            None => bases().map(step_back).min().flatten().ok_or_else(|| {
                 format!(
                     "the counter went back from {last} to {total}, which no `wraps_at` or `resets` explains"
                 )
             }),
         };
         let measurement = step.and_then(|step| rule.convert(kind, step));
-        let may_be_short = (doubt.rises > 0 || rule.resets) && base.is_some_and(|base| base > last);
+        let may_be_short = std::mem::take(&mut doubt.has_skipped) && base.is_none()
+            || (doubt.rises > 0 || may_fall) && base.is_some_and(|base| base > last);
         // A glitch may last for several rows, so the doubt changes only when the counter moves.
         if total != last {
             let good = self.before_doubt.unwrap_or(last);
-            let is_unsettled = self.before_doubt.is_some() || base.is_none() && rule.resets;
+            let is_unsettled = self.before_doubt.is_some() || base.is_none();
             let rises = doubt.rises + u8::from(base.is_some());
             (self.before_doubt, *doubt) = if measurement.is_err() {
-                (Some(good), Doubt { between: Some(last), rises: 0 })
+                (Some(good), Doubt { between: Some(last), ..Doubt::default() })
             } else if is_unsettled
                 && base != Some(good)
                 && rises <= RISES_MAX
                 && is_leap((good - total).abs())
             {
-                (Some(good), Doubt { between: None, rises })
+                (Some(good), Doubt { rises, ..Doubt::default() })
             } else {
                 (None, Doubt::default())
             };

@@ -248,7 +248,10 @@ impl Pass<'_> {
                     );
                     self.refuse(BadInput::Form(why), content);
                 }
-                (Some(_), Section::Other) => self.state.added.titles.note_row(),
+                (Some(_), Section::Other) => {
+                    self.state.added.titles = table::Titles::default();
+                    self.note_passed();
+                }
                 (Some(_), Section::Wanted) => {}
             }
         }

@@ -10,6 +10,8 @@ use super::{BadInput, Pass, SetAside};
 
 /// How long a live input may bring only rows of other series before that is said.
 const PATIENCE_MS: u64 = 60_000;
+/// `section` counts as a condition. No other has this bit, since a row has 32 fields at most, and one is a value.
+const SECTION_BIT: u32 = 31;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Matches {
@@ -33,31 +35,52 @@ impl Matches {
     }
 
     pub(super) fn fault(&self, declaration: &Declaration) -> Option<SetAside> {
-        let unmet = Vec::from_iter(declaration.fields.iter().filter_map(|field| match field.role {
+        let mut unmet = Vec::from_iter(declaration.fields.iter().filter_map(|field| match field.role {
             Role::Condition(nth) if self.met & 1 << nth == 0 => {
                 let texts = declaration.conditions[usize::from(nth)].texts.0.iter().map(|text| quoted(text));
                 Some(format!("{} in {}", Vec::from_iter(texts).join(" or "), field.from))
             }
             _ => None,
         }));
+        if declaration.section.is_some() && self.met & 1 << SECTION_BIT == 0 {
+            unmet.push("the declared section".into());
+        }
         (self.passed != Passed::None && !unmet.is_empty()).then(|| {
-            let why =
-                format!("rows were passed over, and none has had {}: check `only`", unmet.join(" and "));
+            let why = format!(
+                "rows were passed over, and none has had {}: check `only` and `section`",
+                unmet.join(" and ")
+            );
             SetAside { why: BadInput::Form(why), kept: String::new() }
         })
     }
 }
 
 impl Pass<'_> {
-    /// Notes the values that `only` has let through of a row, which may be none.
-    pub(super) fn note_matches(&mut self, values: &[Cell<'_>]) {
-        let (matches, conditions) = (&mut self.state.added.matches, &self.declaration.conditions);
-        for (nth, condition) in conditions.iter().enumerate() {
+    /// Notes the values that `only` has let through of a row, and those that it has `passed` over.
+    pub(super) fn note_matches(&mut self, values: &[Cell<'_>], passed: &[Cell<'_>]) {
+        let (matches, declaration) = (&mut self.state.added.matches, self.declaration);
+        for (nth, condition) in declaration.conditions.iter().enumerate() {
             let is_met =
                 values.iter().any(|cell| condition.kind.is_none() || condition.kind == cell.role.kind());
             matches.met |= u32::from(is_met) << nth;
         }
-        if !values.is_empty() || matches.met.count_ones() as usize == conditions.len() {
+        matches.met |= u32::from(declaration.section.is_some()) << SECTION_BIT;
+        // A field that several kinds share is not lost if one of them takes it.
+        let from = |cell: &Cell<'_>| {
+            declaration.fields.iter().find(|it| it.role == cell.role).map(|it| it.from.to_string())
+        };
+        let is_lost =
+            |cell: &Cell<'_>| !cell.text.is_empty() && values.iter().all(|own| from(own) != from(cell));
+        if values.is_empty() || passed.iter().any(is_lost) {
+            self.note_passed();
+        }
+    }
+
+    /// Notes a row that is passed over as one of another series.
+    pub(super) fn note_passed(&mut self) {
+        let matches = &mut self.state.added.matches;
+        let choices = self.declaration.conditions.len() + usize::from(self.declaration.section.is_some());
+        if matches.met.count_ones() as usize >= choices {
             return;
         }
         match matches.passed {

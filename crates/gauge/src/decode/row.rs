@@ -55,12 +55,13 @@ impl Pass<'_> {
 
     /// `None` if the row is of another series, or is set aside for its time.
     pub(super) fn date<'a>(&mut self, cells: Vec<Cell<'a>>, origin: Origin<'a>) -> Option<Dated<'a>> {
-        let (mut values, others): (Vec<_>, Vec<_>) =
+        let (values, others): (Vec<_>, Vec<_>) =
             cells.into_iter().partition(|cell| cell.role.kind().is_some());
         let had_values = !values.is_empty();
         let is_wanted = self.is_wanted(None, &others);
-        values.retain(|cell| is_wanted && self.is_wanted(cell.role.kind(), &others));
-        self.note_matches(&values);
+        let (mut values, passed): (Vec<_>, Vec<_>) =
+            values.into_iter().partition(|cell| is_wanted && self.is_wanted(cell.role.kind(), &others));
+        self.note_matches(&values, &passed);
         if !is_wanted || had_values && values.is_empty() {
             return None;
         }
@@ -207,6 +208,7 @@ impl Pass<'_> {
             return Ok(None);
         }
         if raw.is_failure_code() && !counter.is_just_below(total) {
+            self.state.added.doubts.entry(kind).or_default().has_skipped = true;
             return code();
         }
         let doubts = &mut self.state.added.doubts;

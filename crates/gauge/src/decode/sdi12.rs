@@ -55,21 +55,22 @@ enum Asked {
 pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let line = line.trim();
     let address = pass.declaration.address;
-    if !line.starts_with(address.unwrap_or('0')) {
-        if address.is_none() || !line.starts_with(|first: char| first.is_ascii_alphanumeric()) {
+    // A command has no line end, so those that got no answer stand before the next.
+    let (commands, reply) = line.rsplit_once('!').unwrap_or(("", line));
+    let commands = commands.split('!').map(str::trim).filter(|it| !it.is_empty());
+    for command in commands.clone().filter_map(|it| it.strip_prefix(address.unwrap_or('0'))) {
+        pass.state.added.commands.asked = obey(pass, command);
+    }
+    let last = commands.clone().next_back().unwrap_or(line);
+    if !last.starts_with(address.unwrap_or('0')) {
+        if address.is_none() || !last.starts_with(|first: char| first.is_ascii_alphanumeric()) {
             pass.refuse(BadInput::Form("it is not from the gauge's SDI-12 `address`".into()), line);
         }
         return;
     }
-    // A command has no line end, so those that got no answer stand before the next.
-    let (commands, reply) = line.rsplit_once('!').unwrap_or(("", line));
-    for command in commands.split('!').map(str::trim).filter_map(|it| it.strip_prefix(address.unwrap_or('0')))
-    {
-        pass.state.added.commands.asked = obey(pass, command);
-    }
     let reply = reply.trim_start();
     let Some(body) = reply.strip_prefix(address.unwrap_or('0')) else {
-        if !reply.is_empty() && !commands.contains('!') {
+        if !reply.is_empty() {
             pass.refuse(BadInput::Form("its reply is not from the address that was asked".into()), line);
         }
         return;
@@ -135,6 +136,10 @@ fn receive(pass: &mut Pass<'_>, asked: Asked, reply: &str, line: &str) -> Result
         );
     }
     let Some(first) = commands.place(exchange, asked, digest(&[reply.as_bytes()]) as u32)? else {
+        // After a whole measurement, it may as well be of an equal one whose command was garbled.
+        if exchange.announced.is_none_or(|count| exchange.received == count) {
+            pass.decoded.lose(Kind::RAIN, None, false);
+        }
         return Ok(());
     };
     exchange.received = first.saturating_add(length);

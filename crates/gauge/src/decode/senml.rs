@@ -159,9 +159,8 @@ fn resolve(pack: &RawValue) -> Result<Vec<Resolved>, String> {
         base.bu = record.bu.or(base.bu);
         base.bv = record.bv.or(base.bv);
         base.bs = record.bs.or(base.bs);
-        // A missing value counts as zero beside its base. Any other is refused, where the record's name is wanted.
-        let lacking = || record.bv.map_or(Value::Null, |_| 0.into());
-        let value = record.v.or_else(|| (record.n.is_some() && record.s.is_none()).then(lacking));
+        // A name with no value is refused. Beside a base value it may mean that base, or a failed measurement.
+        let value = record.v.or((record.n.is_some() && record.s.is_none()).then_some(Value::Null));
         if value.is_some() || record.s.is_some() {
             let own_name = record.n.unwrap_or_default();
             resolved.push(Resolved {

@@ -82,6 +82,7 @@ impl State {
         self.is_after_return = false;
         self.table.begin();
         self.added.section = Section::default();
+        self.added.titles.begin_input();
         self.added.broken = None;
         self.added.matches.begin();
         self.added.commands = Commands::default();

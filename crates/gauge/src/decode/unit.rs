@@ -123,6 +123,15 @@ impl Unit {
         Self::of(kind).is_some_and(|own| own.quantity == self.quantity)
     }
 
+    pub(super) fn is_like(self, other: Self) -> bool {
+        self.quantity == other.quantity
+    }
+
+    /// Whether some kind is measured in it.
+    pub(super) fn converts(self) -> bool {
+        self.quantity != Quantity::Other
+    }
+
     /// The names of those that pass the test.
     pub(super) fn list(is_listed: impl Fn(Self) -> bool) -> String {
         Vec::from_iter(UNITS.iter().filter(|unit| is_listed(**unit)).map(|unit| unit.name())).join(", ")
@@ -139,9 +148,8 @@ impl Unit {
 impl<'de> Deserialize<'de> for Unit {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
-        let converts = |unit: Self| unit.quantity != Quantity::Other;
-        Self::named(&text).filter(|unit| converts(*unit)).ok_or_else(|| {
-            let (text, units) = (quoted(&text), Self::list(converts));
+        Self::named(&text).filter(|unit| unit.converts()).ok_or_else(|| {
+            let (text, units) = (quoted(&text), Self::list(Self::converts));
             serde::de::Error::custom(format!(
                 "{text} cannot be converted: give a `scale` instead, or use {units}"
             ))

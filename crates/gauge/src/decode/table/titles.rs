@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
-use crate::decode::declaration::{Declaration, Selector};
+use crate::decode::declaration::{Declaration, Field, Selector};
 use crate::decode::unit::Unit;
 use crate::decode::unit_field::{among, unit_in};
 
@@ -12,27 +12,51 @@ const UNITS_MAX: usize = 8;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(in crate::decode) struct Titles {
-    units: Vec<String>,
-    /// Whether rows have followed them, so that the next title or header is of another table.
+    /// Each with the kind that its title named, if any.
+    units: Vec<(Option<Kind>, String)>,
+    /// The kind whose name was all of the line before.
+    subject: Option<Kind>,
+    /// Whether rows have followed them, so that the next unit replaces those of its quantity.
     have_rows: bool,
+    /// Whether they are of an earlier input, and so end with its header.
+    are_old: bool,
 }
 
 impl Titles {
     /// Takes a line that is neither a header nor a row.
     pub(in crate::decode) fn read(&mut self, declaration: &Declaration, line: &str) {
-        let units = units_in(declaration, line);
-        if !units.is_empty() {
-            self.begin_table();
+        // ZRXP writes its keys and their values as one word.
+        let line = line.replace("CUNIT", " unit ");
+        let words = line.split(|letter: char| letter.is_whitespace() || "#:=,;|()[]\"".contains(letter));
+        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+        let own = if let [word] = words[..] { kind_named(declaration, word) } else { None };
+        let found = units_in(declaration, &words, std::mem::replace(&mut self.subject, own));
+        if found.is_empty() {
+            return;
         }
-        for name in units.into_iter().map(|unit| unit.name().to_owned()) {
-            if !self.units.contains(&name) && self.units.len() < UNITS_MAX {
-                self.units.push(name);
+        self.begin_table();
+        if std::mem::take(&mut self.have_rows) {
+            let is_replaced = |(of, name): &(Option<Kind>, String)| {
+                found.iter().any(|(kind, unit)| match of.zip(*kind) {
+                    Some((of, kind)) => of == kind,
+                    None => Unit::named(name).is_some_and(|old| old.is_like(*unit)),
+                })
+            };
+            self.units.retain(|old| !is_replaced(old));
+        }
+        for new in found.into_iter().map(|(kind, unit)| (kind, unit.name().to_owned())) {
+            if !self.units.contains(&new) && self.units.len() < UNITS_MAX {
+                self.units.push(new);
             }
         }
     }
 
+    pub(in crate::decode) fn begin_input(&mut self) {
+        self.are_old = !self.units.is_empty();
+    }
+
     pub(super) fn begin_table(&mut self) {
-        if self.have_rows {
+        if self.are_old {
             *self = Self::default();
         }
     }
@@ -43,30 +67,36 @@ impl Titles {
 
     /// `kinds` are all that are read from the row.
     pub(super) fn unit_of(&self, declaration: &Declaration, kind: Kind, kinds: &[Kind]) -> Option<Unit> {
-        let units = Vec::from_iter(self.units.iter().filter_map(|name| Unit::named(name)));
-        if units.is_empty() { None } else { among(declaration, units, kind, kinds) }
+        let of = |kind| self.units.iter().filter(move |it| it.0 == kind).filter_map(|it| Unit::named(&it.1));
+        of(Some(kind)).next_back().or_else(|| match &Vec::from_iter(of(None))[..] {
+            [] => None,
+            [unit] if kinds.len() == 1 && !unit.converts() => Some(*unit),
+            units => among(declaration, units.into(), kind, kinds),
+        })
     }
 }
 
-/// Those behind the word "unit" or a value's name. One behind a number belongs to that, as in `Stage datum: 12 ft`.
-fn units_in(declaration: &Declaration, line: &str) -> Vec<Unit> {
-    // ZRXP writes its keys and their values as one word.
-    let line = line.replace("CUNIT", " unit ");
-    let words = line.split(|letter: char| letter.is_whitespace() || "#:=,;|()[]\"".contains(letter));
-    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
-    let is_label = |word: &&str| {
-        let word = word.to_lowercase();
-        let mut values = declaration.fields.iter().filter(|field| field.role.kind().is_some());
-        ["unit", "units", "uom"].contains(&&*word)
-            || word.parse().is_ok_and(|kind| declaration.fields.is_empty() || declaration.values.contains_key(&kind))
-            || values.any(|field| {
-                matches!(&field.from, Selector::Name(name) if name.to_lowercase().rsplit(' ').next() == Some(&word))
-            })
-    };
-    let rest = &words[words.iter().position(is_label).unwrap_or(words.len())..];
-    let is_unit = |at: &usize| {
-        rest[at - 1].contains(char::is_alphabetic)
-            && (!rest[*at].eq_ignore_ascii_case("in") || at + 1 == rest.len())
-    };
-    (1..rest.len()).filter(is_unit).filter_map(|at| unit_in(rest[at], at == 1)).collect()
+/// The kind that a word names, by its own name or the last word of its column's.
+fn kind_named(declaration: &Declaration, word: &str) -> Option<Kind> {
+    let word = word.to_lowercase();
+    let is_named = |field: &&Field| matches!(&field.from, Selector::Name(name) if name.to_lowercase().rsplit(' ').next() == Some(&word));
+    declaration.fields.iter().filter(is_named).find_map(|field| field.role.kind()).or(word.parse().ok())
+}
+
+/// Those that stand straight behind a value's name or the word "unit", with at most an "in" between.
+fn units_in(declaration: &Declaration, words: &[&str], subject: Option<Kind>) -> Vec<(Option<Kind>, Unit)> {
+    let (mut found, mut kind, mut is_due) = (Vec::new(), subject, false);
+    for (at, word) in words.iter().enumerate() {
+        let is_last = at + 1 == words.len();
+        match &*word.to_lowercase() {
+            "unit" | "units" | "uom" => is_due = true,
+            "in" if !is_last => {}
+            _ if is_due && let Some(unit) = unit_in(word, is_last) => found.push((kind.take(), unit)),
+            _ => {
+                kind = kind_named(declaration, word);
+                is_due = kind.is_some();
+            }
+        }
+    }
+    found
 }

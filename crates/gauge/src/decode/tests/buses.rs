@@ -58,3 +58,16 @@ fn a_measurement_of_rain_that_gives_nothing_leaves_a_gap() {
         assert_eq!(outcome.rain, ["1", "gap", "2"], "{lost}");
     }
 }
+
+#[test]
+fn an_equal_measurement_of_rain_whose_command_is_garbled_leaves_a_gap() {
+    let outcome =
+        bus("format = 'sdi12'\nrain.from = 1", "0M!00011 0D0!0+1 0?!00011 0D0!0+1 0M!00011 0D0!0+2");
+    assert_eq!(outcome.rain, ["1", "gap", "2"]);
+}
+
+#[test]
+fn a_neighbours_unanswered_command_hides_none_of_the_gauges_own() {
+    bus("format = 'sdi12'\naddress = 0\nlevel.from = 1", "1R0!0R0!0+4.25 1M!0M1!00011 0D0!0+12.6")
+        .is(&["level=4.25"], &[]);
+}

@@ -38,6 +38,8 @@ fn a_glitch_of_several_totals_is_no_rain() {
         ("scale = 0.2", "1200 1201 0 1 1202", "0.2 gap 0.2 gap 0.2"),
         ("scale = 0.2, resets = true", "1200 1201 0 0 1202 1203", "0.2 0 0 gap 0.2 0.2"),
         ("scale = 0.2, resets = true", "120 121 50000 110 111", "0.2 gap 0.2"),
+        ("scale = 0.2, wraps_at = 4096", "3000 3001 0 3002", "0.2 gap 0.2"),
+        ("scale = 0.1, resets = true", "799 800 999 999 0", "0.1 gap 0"),
         ("scale = 1", "212.2 212.4 212.1 211.8 211.5 212.4 212.6", "0.2 gap 0 0.2"),
     ] {
         assert_eq!(steps(rule, totals), expected, "{totals}");
@@ -50,6 +52,7 @@ fn a_counter_that_has_truly_begun_anew_loses_no_storm() {
         ("resets = true", "0.2 0.4 0 0 0.6", "0.2 0 0 0.6"),
         ("resets = true", "299 300 0 80", "1 0 80"),
         ("scale = 1", "199 200 0 1 2 3 4 90 210", "1 gap 1 1 1 1 86 120"),
+        ("scale = 0.2, wraps_at = 1024", "998 1000 276 600", "0.4 60 64.8"),
         ("scale = 1", "40 41 0 2 45", "1 gap 2 43"),
         ("scale = 1", "1200 1201 30 30 0 30 31", "1 gap 0 gap 0 1"),
     ] {

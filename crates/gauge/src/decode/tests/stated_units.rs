@@ -59,9 +59,15 @@ fn a_unit_in_the_lines_above_a_table_is_checked() {
 
 #[test]
 fn a_title_that_measures_something_else_costs_no_value() {
-    for title in
-        ["Elevation: 120 ft", "# Stage datum: 12 ft", "Unit 7 in Mill Lane", "Unit: m\nUnit: mm", "UNIT: °C"]
-    {
+    for title in [
+        "Elevation: 120 ft",
+        "# level checked at the foot of the bridge",
+        "# Water level at Ft. Collins",
+        "# Stage datum: 12 ft",
+        "Unit 7 in Mill Lane",
+        "Unit: m\nUnit: mm",
+        "UNIT: °C",
+    ] {
         read(NAMED, format!("{title}\n{TABLE}")).is(&["level=4.25"], &[]);
     }
     read(NAMED, "Unit: ft\nDate,Stage (m)\n1800000000,4.25\n").is(&["level=4.25"], &[]);
@@ -72,4 +78,14 @@ fn an_array_of_units_is_checked_row_by_row() {
     let declaration = "format = 'json'\ntime.from = 't'\nlevel.from = 'v'";
     read(declaration, r#"{"t":[1800000000,1800000001],"v":[1.3,4.25],"unit":["m","ft"]}"#)
         .is(&["level=1.3"], &["in `ft`"]);
+}
+
+#[test]
+fn a_titles_unit_holds_for_its_own_kind_whatever_other_lines_say() {
+    read(NAMED, format!("Level unit: ft\nElevation unit: m\n{TABLE}")).is(&[], &["in `ft`"]);
+    read(NAMED, format!("UNIT: ft\n{TABLE}# battery volts\n{TABLE}")).is(&[], &["in `ft`"; 2]);
+    for title in ["UNIT: psi", "LEVEL\nUNIT: psi\nTEMPERATURE\nUNIT: °C"] {
+        read(NAMED, format!("{title}\n{TABLE}")).is(&[], &["the input has it in"]);
+    }
+    read("", "# Level in mm\n# Rain in mm\nlevel,rain\n425,2\n").is(&["rain=2"], &["in `mm`"]);
 }

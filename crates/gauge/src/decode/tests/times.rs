@@ -128,6 +128,7 @@ fn a_times_own_zone_comes_before_the_declared_one() {
         ("%d %b %Y %H:%M GMT", "3 Nov 2026 13:00 GMT"),
         ("%b %d %T UTC %Y", "Nov 3 13:00:00 UTC 2026"),
         ("%F %H:%M (UTC-05:00)", "2026-11-03 08:00 (UTC-05:00)"),
+        ("%F-%H-00-00", "2026-11-03-14-00-00"),
         ("%FT%T+02:00", "2026-11-03T15:00:00+02:00"),
         ("%F %H:%M GMT%z", "2026-11-03 15:00 GMT+0200"),
     ] {
@@ -153,7 +154,11 @@ fn fields_that_touch_get_their_zeros_back_behind_any_sign() {
             "{text}"
         );
     }
-    for (format, text) in [("%Y%m%d_%H%M", "2026113_0115"), ("%F_%H%M%S", "2026-11-03_0815")] {
+    for (format, text) in [
+        ("%Y%m%d_%H%M", "2026113_0115"),
+        ("%F_%H%M%S", "2026-11-03_0815"),
+        ("%Y%m%dT%H%M%SZ", "20261103T1115Z"),
+    ] {
         assert!(
             times(&format!("format = '{format}', zone = 'UTC'"), &[text])[0].contains("not a time"),
             "{text}"
@@ -170,7 +175,7 @@ fn a_zone_in_the_header_must_agree_with_the_declared_one() {
     for name in ["At, GMT-06:00", "At (UTC)", "At [UTC+1]"] {
         table("-05:00", name).is(&[], &["`time.zone`"]);
     }
-    for name in ["At, GMT-05:00", "At (UTC-5)", "At (local)"] {
+    for name in ["At, GMT-05:00", "At (UTC-5)", "At (local)", "At (GMT/BST)"] {
         table("America/New_York", name).is(&["level=1"], &[]);
     }
 }

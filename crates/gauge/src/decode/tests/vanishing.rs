@@ -39,7 +39,7 @@ fn json_members_of_one_name_are_all_read_or_are_refused() {
 
 #[test]
 fn a_senml_record_with_a_name_and_no_value_of_its_own_is_not_dropped() {
-    read("", r#"[{"bv":1.5,"n":"level"}]"#).is(&["level=1.5"], &[]);
+    read("", r#"[{"bv":1.5,"n":"level"},{"n":"level","v":null}]"#).is(&[], &["its level"; 2]);
     read("", r#"[{"n":"level","v":1},{"n":"rain"}]"#).is(&["level=1"], &["its rain"]);
 }
 
@@ -67,6 +67,9 @@ fn an_input_that_ends_before_only_has_ever_matched_is_a_fault() {
     read_each(SITE, &[own, other]).is(&["level=1"], &[]);
     let kinds = "time.from = 1\nlevel = { from = 3, only.2 = 'H' }\nrain = { from = 3, only.2 = 'p' }";
     read(kinds, "1800000000,H,1\n1800000000,P,2\n").is(&["level=1"], &["`p`"]);
+    let graded = "time.from = 1\nlevel.from = 2\nrain = { from = 3, only.4 = 'good' }";
+    read(graded, "1800000000,1,2,Good\n").is(&["level=1"], &["`good`"]);
+    read("section = { label = 'Site:', name = 'Wier' }", "Site: Weir\n1\n").is(&[], &["section"]);
     read(kinds, "1800000000,H,1\n").is(&["level=1"], &[]);
 }
 

@@ -98,6 +98,10 @@ type Written = (DateTime, Option<TimeZone>);
 /// The offset that a text names, as `Time (UTC)` and `Date Time, GMT-05:00` do.
 pub(super) fn offset_in(text: &str) -> Option<Offset> {
     let (_, rest) = text.split_once("UTC").or_else(|| text.split_once("GMT"))?;
+    // `GMT/BST` is a zone with summer time.
+    if rest.starts_with(|next: char| next == '/' || next.is_alphabetic()) || text.contains("BST") {
+        return None;
+    }
     let rest = rest.trim_start().replace('\u{2212}', "-");
     let Some(digits) = rest.strip_prefix(['+', '-']) else { return Some(Offset::UTC) };
     let digits = digits.trim_start().split(|it: char| !it.is_ascii_digit() && !":.".contains(it)).next()?;
@@ -247,7 +251,7 @@ impl TimeRule {
     fn may_be_span(&self, text: &str) -> bool {
         let hours = text.split_once(' ').and_then(|(_, hours)| hours.split_once('-'));
         let is_span = |(start, end): (&str, &str)| {
-            start.trim_end().len() == 5 && end.len() == 5 && (end > start || end == "00:00")
+            start.trim_end().len() == end.len() && end.len() >= 5 && (end > start || end.starts_with("00:00"))
         };
         let is_declared = || {
             let (local, own) = by_iso_8601(text)?;

@@ -44,7 +44,7 @@ fn by_pattern(pattern: &str, text: &str) -> Option<Written> {
 fn zone_spelled_out(literal: &str) -> Option<TimeZone> {
     match literal.trim() {
         "Z" | "z" => Some(TimeZone::UTC),
-        text if matches!(text.as_bytes(), [b'+' | b'-', b'0'..=b'9', _, _, _, ..]) => {
+        text if matches!(text.as_bytes(), [b'+' | b'-', _, _, b':', _, _] | [b'+', _, _, _, _]) => {
             offset_in(&format!("UTC{text}")).map(TimeZone::fixed)
         }
         text => offset_in(text).map(TimeZone::fixed),
@@ -95,7 +95,10 @@ fn with_full_width(pattern: &str, text: &str) -> Option<String> {
         (run, rest) = from_run.split_at(from_run.bytes().take_while(u8::is_ascii_digit).count());
         let do_touch = fields.bytes().any(|letter| letter != fields.as_bytes()[0]);
         let lacking = if do_touch { fields.len().saturating_sub(run.len()) } else { 0 };
-        let is_number = run == "0" || !run.starts_with('0') || fields == "HHMM";
+        // Within a word, `1115` for `%H%M%S` more likely lacks its seconds.
+        let may_lack_hour = before.is_empty() || before.ends_with(' ');
+        let is_number =
+            fields == "HHMM" || (run == "0" || !run.starts_with('0')) && (lacking < 2 || may_lack_hour);
         if lacking > 0 && !(fields.starts_with('H') && is_number) {
             return None;
         }
