@@ -106,7 +106,7 @@ impl Archive {
     }
 
     /// The sizes of the last snapshot whose mark is not beyond a point and of the next, among the first `size` entries.
-    pub(crate) async fn around(&self, point: Point, size: u64) -> Result<[Option<u64>; 2]> {
+    pub async fn around(&self, point: Point, size: u64) -> Result<[Option<u64>; 2]> {
         let step = self.segment_entries();
         let (mut unsearched, mut before, mut after) = (0..size / step, None, None);
         while !unsearched.is_empty() {

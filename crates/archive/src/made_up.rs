@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
-    Change, Closing, Entry, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, Payload, Prefix, Purpose,
-    Reading, Receipt, Roster, Round, Seal, SensorId, Successor, Transition, Valley,
+    Change, Closing, Entry, Gap, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, Payload, Prefix,
+    Purpose, Reading, Receipt, Roster, Round, Seal, SensorId, Successor, Transition, Valley,
 };
 
 use crate::{Result, Source};
@@ -55,6 +55,17 @@ impl MadeUpLog {
         };
         let mark = Mark { roster: valley.roster.hash(), ..Mark::default() };
         self.end_round(readings.par_iter().map(sign).collect(), mark);
+    }
+
+    /// Logs a round with a gap for a sensor's next number.
+    pub fn log_gap(&mut self, sensor: SensorId) {
+        let (number, roster) = (self.state.sensors.get(sensor).last + 1, &self.valley.roster);
+        let gap = Payload::Gap(Gap { sensor, from: number, to: number });
+        let entry = self.valley.sensors[sensor.index()].sign(&roster.params().network, &gap);
+        self.end_round(
+            vec![entry.expect("it is within the limits")],
+            Mark { roster: roster.hash(), ..Mark::default() },
+        );
     }
 
     /// Logs rounds a second apart, with a reading of each of these sensors, until it has at least this many entries.

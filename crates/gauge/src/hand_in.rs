@@ -77,7 +77,7 @@ impl Gauge {
         self.in_flight.push_back(Box::pin(async move {
             let result = pending.await;
             let _turn = if result.is_err() { Some(asking.lock().await) } else { None };
-            match confirm(&reader, &entry, result).await {
+            match reader.confirm(&entry, result).await {
                 Err(Refused::NumberTaken(_)) if entry.is_pack() => {
                     Box::pin(hand_in_alone(&reader, &secret, &network, &entry)).await
                 }
@@ -144,18 +144,6 @@ fn needs_new_number(held: &Held, holder: &Entry) -> bool {
     }
 }
 
-/// The log may hold the same readings in another form: in a pack, or under the sensor's earlier key.
-async fn confirm(
-    reader: &Reader,
-    entry: &Entry,
-    result: Result<Receipt, Refused>,
-) -> Result<Receipt, Refused> {
-    match reader.confirm(entry, result).await {
-        Err(Refused::NumberTaken(receipt)) if receipt.entry.includes(entry) => Ok(*receipt),
-        result => result,
-    }
-}
-
 /// Something else has the first number of a pack, so the log will never take it. Each of its other numbers may be free,
 /// or hold the same reading, or another.
 async fn hand_in_alone(reader: &Reader, secret: &SensorSecret, network: &Hash, pack: &Entry) -> Vec<Outcome> {
@@ -172,7 +160,7 @@ async fn hand_in_alone(reader: &Reader, secret: &SensorSecret, network: &Hash, p
     };
     let (submitted, mut outcomes) = (Vec::from_iter(pack.readings().map(submit)), Vec::new());
     for (held, pending, entry) in submitted {
-        outcomes.push((held, Some(confirm(reader, &entry, pending.await).await)));
+        outcomes.push((held, Some(reader.confirm(&entry, pending.await).await)));
     }
     outcomes
 }

@@ -25,6 +25,7 @@ mod params;
 mod record;
 pub mod redact;
 mod retention;
+mod retired;
 mod roster;
 mod roster_file;
 mod seal;

@@ -98,7 +98,13 @@ impl TimeProof {
         for mark in self.later.iter().chain([&self.mark]).filter(|mark| mark.seal != self.receipt.seal) {
             mark.seal.verify(roster)?;
         }
+        self.receipts().try_for_each(|receipt| receipt.verify_mark(roster))?;
         Ok(time)
+    }
+
+    /// All the receipts that it rests on.
+    pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.later.iter().chain([&self.receipt, &self.mark])
     }
 
     /// The same, for a caller that checks the seals and the entry's signature itself.
@@ -114,6 +120,12 @@ impl TimeProof {
             return Ok(LogTime::NONE);
         }
         mark.dates(self.mark.index, self.receipt.index).then_some(mark.time).ok_or(Error::WrongMark)
+    }
+
+    /// The time before which the first of these proofs from an index on shows it to be sealed. They are by rising index.
+    pub(crate) fn first_to_bound(proofs: &[Self], index: u64) -> LogTime {
+        let later = &proofs[proofs.partition_point(|proof| proof.receipt.index < index)..];
+        later.first().map(Self::sealed_before).unwrap_or_default()
     }
 
     /// The time before which the entry was sealed, or [`LogTime::NONE`]. It counts only if the proof verifies.

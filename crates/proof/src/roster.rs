@@ -212,7 +212,7 @@ impl Roster {
     pub fn epoch_of_seal(&self, round: Round) -> u32 {
         let (epoch, params) =
             (epoch_of(round), |epoch| self.past.epoch(epoch).map_or(self.params, |it| it.params));
-        let is_below = |since: Params| since.restored_at > 0 && round <= since.base_of(epoch);
+        let is_below = |since: Params| (since.restored_at > 0 || epoch > 1) && round <= since.base_of(epoch);
         let earlier = (1..epoch.min(self.params.epoch)).rev();
         earlier.take_while(|ended| is_below(params(ended + 1))).last().unwrap_or(epoch)
     }

@@ -89,7 +89,7 @@ class Edition:
 
     def has_lost(self, round: int) -> bool:
         """Whether a round of this epoch or a later one is of a log that was lost before a restore."""
-        return (round - 1) % 2**40 < self.restored_at * 256
+        return round > 0 and round % 2**40 <= self.restored_at * 256
 
     def _possessed(self, key_hex: str, proof_hex: str) -> G2Point:
         if (key_hex, proof_hex) not in self._proved:

@@ -41,13 +41,13 @@ class Measurement(NamedTuple):
     def of(cls, kind: int, quantity: str | int | Decimal) -> Self:
         """Keeps the digits as written: "1.250" is 1250 × 10^-3."""
         with decoding("quantity"):
-            number = Decimal(quantity)
-            exponent = int(number.as_tuple().exponent)
-            return cls(kind, exponent, int(number.scaleb(-exponent)))
+            # Any arithmetic would round to the precision that the caller has set.
+            sign, digits, exponent = Decimal(quantity).as_tuple()
+            return cls(kind, int(exponent), int(Decimal((sign, digits, 0))))
 
     @property
     def quantity(self) -> Decimal:
-        return Decimal(self.value).scaleb(self.exponent)
+        return Decimal(f"{self.value}e{self.exponent}")
 
 
 class LogTime(NamedTuple):
@@ -209,6 +209,11 @@ class Entry:
     def signed(self) -> Payload:
         """What the signature covers."""
         return self.payload
+
+    def includes(self, other: "Entry") -> bool:
+        """Whether it says all that another entry does, alone or in a pack."""
+        own = [row.payload for _, row in self.unpack(0)]
+        return all(row.payload in own for _, row in other.unpack(0))
 
     def unpack(self, index: int) -> "list[tuple[float, Entry]]":
         """Itself at its index, or each reading of a pack, with its row as two decimals of that index."""

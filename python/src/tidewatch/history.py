@@ -1,30 +1,34 @@
 """One sensor's readings in a span, with proof that none is left out."""
 
+from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
+from itertools import groupby
 from typing import Any, Literal, NamedTuple
 
 from .chains import State, time_bits
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
 from .errors import decoding, require
-from .proofs import Receipt, Seal, StateProof
+from .proofs import Receipt, Seal, StateProof, TimeProof
 from .roster import Roster
 
 Clock = Literal["gauge", "log"]
 
-# How far a gauge's clock may be ahead, and how long a log time lasts.
-_AHEAD_MS, _PERIOD_MS = 120_000, 5_000
+# How far any clock may be ahead, how much further by a mistake of time zone, and how long a log time lasts.
+_LEEWAY_MS, _ZONES_MS, _PERIOD_MS = 120_000, 26 * 3_600_000, 5_000
 _SECONDS_MAX = 2**48 - 1
 # What a working instrument can give, and what loggers print when a measurement fails.
 _VALID: dict[int, tuple[int, int]] = {
     Kind.LEVEL: (-90, 6000),
     Kind.RAIN: (0, 2000),
     Kind.FLOW: (-20_000, 500_000),
+    Kind.BATTERY: (0, 90),
     Kind.TEMPERATURE: (-60, 80),
     Kind.VELOCITY: (-30, 30),
 }
 _FAILURE_CODES = {999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32767, 32768, 65535, 99999, 999999}
+_NEGATIVE_FAILURE_CODES = {-99, -99.9, -99.99}
 
 
 class Logged(NamedTuple):
@@ -52,7 +56,8 @@ class History:
             for measured in it.reading.measurements
             if measured.kind == kind
             and least <= (value := float(measured.quantity)) <= most
-            and abs(value) not in _FAILURE_CODES
+            and value not in _NEGATIVE_FAILURE_CODES
+            and (abs(value) if kind in _VALID else -value) not in _FAILURE_CODES
         )
         return max(found, key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
 
@@ -66,6 +71,7 @@ class Span:
         require(clock in ("gauge", "log"), 'the clock is "gauge" or "log"')
         self.clock, self.since_ms, self.until_ms = clock, _unix_ms(since), _unix_ms(until)
         self.logged_by_ms = min(_unix_ms(logged_by), _unix_ms(until if clock == "log" else None))
+        self.ahead_ms = _LEEWAY_MS + (_ZONES_MS if clock == "gauge" else 0)
         require(self.since_ms <= self.until_ms, "`until` is before `since`")
 
     def select(self, entries: Iterator[tuple[int, Entry]]) -> History:
@@ -77,7 +83,7 @@ class Span:
                     time_ms = logged_ms if self.clock == "log" else payload.time_ms
                     if self.since_ms <= time_ms <= self.until_ms:
                         found.readings.append(Logged(payload, index, entry.logged))
-                elif isinstance(payload, Gap) and not 0 < logged_ms < self.since_ms:
+                elif isinstance(payload, Gap) and (self.clock == "gauge" or self.since_ms <= logged_ms):
                     found.gaps.append(payload)
         if self.clock == "gauge":
             found.readings.sort(key=lambda it: it.reading.time_ms)
@@ -94,19 +100,65 @@ class Search:
     newest: StateProof
 
     def entries(self, span: Span) -> Iterator[tuple[int, Entry]]:
-        """They are proved only once the last has come without `Invalid`."""
+        """They are proved only once the last has come without `Invalid`. The gaps come last."""
+        gaps: list[tuple[int, Entry]] = []
+        for index, entry in self._all(span):
+            if isinstance(entry.payload, Gap):
+                gaps.append((index, entry))
+            else:
+                yield index, entry
+        for _, group in groupby(gaps, lambda it: it[1].logged and it[1].logged.era):
+            of_era = list(group)
+            yield from of_era[bisect_left(of_era, True, key=lambda it: self._may_concern(span, *it)) :]
+
+    def _may_concern(self, span: Span, index: int, gap: Entry) -> bool:
+        """Log time lags after an outage, so only a later mark shows that a gap came before the span."""
+        if not gap.logged or 1000 * gap.logged.seconds >= span.since_ms:
+            return True
+        before = self._time_proof(index).sealed_before
+        return not before or before.era != gap.logged.era or 1000 * before.seconds > span.since_ms
+
+    def _time_proof(self, index: int) -> TimeProof:
+        proof = TimeProof.from_json(self.get(f"/v1/receipts/{index}/time"))
+        require(proof.receipt.index == index, "the proof is for another entry")
+        for receipt in filter(None, (proof.receipt, proof.mark, proof.later)):
+            self.meet(receipt.seal)
+        proof.verify(self.roster)
+        return proof
+
+    def _receipt(self, index: int) -> Receipt:
+        receipt = Receipt.from_json(self.get(f"/v1/receipts/{index}"))
+        require(receipt.index == index, "the receipt is for another entry")
+        self.meet(receipt.seal)
+        receipt.verify(self.roster)
+        return receipt
+
+    def _all(self, span: Span) -> Iterator[tuple[int, Entry]]:
         sensor, now = self.newest.sensor, self.newest.mark.entry.time or LogTime(0, 0)
         reached: StateProof | None = None
         # Each era may have its own share of the span, since the log's seconds fall when one begins.
         for era in range(now.era + 1):
-            start = self._start(LogTime(era, max(span.since_ms - _AHEAD_MS - _PERIOD_MS, 0) // 1000))
-            start = max(start, reached, key=_index)
+            start = self._start_in(era, span, reached)
             last = LogTime(era, span.logged_by_ms // 1000)
             end = self._state("after", f"time={time_bits(last)}") if last < now else None
             end = end if end and time_bits(end.mark.entry.time) > time_bits(last) else self.newest
             if _index(start) < _index(end):
                 yield from self._between(sensor, start, end, span)
                 reached = end
+
+    def _start_in(self, era: int, span: Span, reached: StateProof | None) -> StateProof | None:
+        """It lies ever earlier while the sensor's last entry before it is dated in the span or after it."""
+        ahead_ms = span.ahead_ms
+        while True:
+            start = self._start(LogTime(era, max(span.since_ms - ahead_ms - _PERIOD_MS, 0) // 1000))
+            if not start or _index(start) <= _index(reached):
+                return reached
+            if span.clock == "log" or ahead_ms >= span.since_ms or not start.index:
+                return start
+            rows = (row.payload for _, row in self._receipt(start.index).entry.unpack(start.index))
+            if not any(isinstance(it, Reading) and it.time_ms >= span.since_ms for it in rows):
+                return start
+            ahead_ms *= 2
 
     def _start(self, time: LogTime) -> StateProof | None:
         """A state that was sealed before the period after `time` ended."""
@@ -134,7 +186,8 @@ class Search:
         state, indices = start.state if start else State(), range(_index(start), _index(end))
         for is_unmarked, index, entry in self._pages(sensor, indices.start, indices.stop):
             payload = entry.payload
-            follows = payload.first - 1 <= state.last < payload.last <= end.last
+            key = payload.last if isinstance(payload, Gap) else payload.first
+            follows = payload.first - 1 <= state.last < key and payload.last <= end.last
             require(follows and payload.sensor == sensor, "an entry is left out, or out of order")
             if is_unmarked:
                 require(not start and not entry.logged, "an entry is kept out of its chain")
@@ -148,11 +201,9 @@ class Search:
     def _check_unmarked(self, index: int, entry: Entry, span: Span) -> None:
         """An entry that is older than the log's first mark is in no chain."""
         self.roster.verify_entry(entry, index)
-        if span.select(iter([(index, entry)])).readings:
-            receipt = Receipt.from_json(self.get(f"/v1/receipts/{index}"))
-            require((receipt.index, receipt.entry) == (index, entry), "the receipt is for another entry")
-            self.meet(receipt.seal)
-            receipt.verify(self.roster)
+        found = span.select(iter([(index, entry)]))
+        if found.readings or found.gaps:
+            require(self._receipt(index).entry == entry, "the receipt is for another entry")
 
     def _pages(self, sensor: int, start: int, end: int) -> Iterator[tuple[bool, int, Entry]]:
         attempt = int.from_bytes(self.newest.mark.seal.root[:2])  # Another try may meet another archive.

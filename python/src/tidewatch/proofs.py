@@ -107,6 +107,10 @@ class MarkReceipt(_Inclusion[Mark]):
 
     _kind = Mark
 
+    def verify(self, roster: Roster) -> None:
+        super().verify(roster)
+        roster.verify_mark(self.entry, self.seal)
+
 
 @dataclass(frozen=True)
 class TimeProof:

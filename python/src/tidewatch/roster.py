@@ -11,10 +11,11 @@ from typing import Any, Self
 
 from nacl.signing import SigningKey
 
+from .chains import time_bits
 from .editions import Edition, epoch_of, text_summary
 from .entry import Entry, Gap, Measurement, Pack, Payload, Reading
 from .errors import decoding, require, without_seeds
-from .marks import Order
+from .marks import Mark, Order
 from .proofs import MarkReceipt, Seal
 from .signatures import ed25519_holds, enough_signed, tag
 
@@ -95,6 +96,12 @@ class Roster:
         is_signed = ed25519_holds(edition.sensor_keys[sensor], self.message(entry.signed), entry.signature)
         require(is_signed, "the entry is not its sensor's")
 
+    def was_signed(self, entry: Entry) -> bool:
+        """Whether any key that its sensor has had signed the entry."""
+        sensor, message = entry.payload.sensor, self.message(entry.signed)
+        keys = {key for edition in self._editions for key in edition.sensor_keys[sensor : sensor + 1]}
+        return any(ed25519_holds(key, message, entry.signature) for key in keys)
+
     def sealers(self, seal: Seal) -> Edition:
         """The edition whose nodes must have signed. Raises `Invalid` if its closing contradicts the seal."""
         epoch = min(epoch_of(seal.round), self.epoch)
@@ -112,6 +119,24 @@ class Roster:
         if self._editions[min(epoch, self.epoch) - 1].has_lost(seal.round):
             return True
         return epoch <= len(self._closings) and self._closings[epoch - 1].seal.size < seal.size
+
+    def verify_mark(self, mark: Mark, seal: Seal) -> None:
+        """Raises `Invalid` if a mark speaks of a later round or time than its seal can know."""
+        require(mark.dated < mark.round <= seal.round, "the mark is of a later round than its seal")
+        if epoch_of(seal.round) <= len(self._closings):
+            ended = self._closings[epoch_of(seal.round) - 1].entry.time
+            require(time_bits(mark.time) <= time_bits(ended), "the mark is later than the end of its epoch")
+
+    def rests_on_retired_keys(self, seal: Seal) -> bool:
+        """Whether replaced nodes could have forged the seal. If so, ask for its receipt again."""
+        then, now = self.sealers(seal), self._editions[-1]
+        if then.seated_in == now.seated_in or seal.size == self._closings[epoch_of(seal.round) - 1].seal.size:
+            return False
+        signers = int.from_bytes(seal.signers, "little")
+        staying = sum(
+            signers >> place & 1 for place, key in enumerate(then.vote_keys) if key in now.vote_keys
+        )
+        return staying <= (len(then.vote_keys) - 1) // 3
 
     def refuse_outdated(self, seal: Seal) -> None:
         """Raises `Invalid` for a seal that retired keys could forge. Only a kept receipt may rest on one."""

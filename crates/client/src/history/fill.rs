@@ -43,10 +43,7 @@ impl<'a> Filler<'a> {
         while let Some(mut part) = parts.try_next().await? {
             let (mut place, unmarked) = (0, part.unmarked);
             part.entries.retain(|dated| {
-                // The very first shows whether the gauge's clock was ahead.
-                let is_first = place == 0 && whole.entries.is_empty();
-                let stays =
-                    self.keep == Keep::Proof || is_first || self.span.payloads(dated).next().is_some();
+                let stays = self.keep == Keep::Proof || self.span.payloads(dated).next().is_some();
                 whole.unmarked += usize::from(stays && place < unmarked);
                 place += 1;
                 stays

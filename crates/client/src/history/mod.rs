@@ -1,25 +1,23 @@
 //! What some sensors reported in a span, read from nodes that are not trusted.
 
 mod fill;
+mod gaps;
 mod plan;
 
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewatch_proof::{
-    Evidence, History, Point, Receipt, SensorId, SpanClock, StateProof, Stretch, TimeSpan, epoch_of,
-};
+use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan, epoch_of};
 
 use self::fill::Filler;
-pub use self::plan::plan_stretches;
+pub use self::gaps::prove_early_gaps;
+pub use self::plan::{plan_history, plan_stretches};
 use crate::api::{PastState, Side, path};
 use crate::reader::{NONCE_PATIENCE, Needs, PATIENCE, unproven};
 use crate::{ReadError, Reader, Verifier};
 
 /// A liar can name states that lie far apart. So several nodes are asked before more numbers than this are read.
 const TRUSTED_NUMBERS_MAX: u64 = 100_000;
-/// The search steps back for a clock that is ahead by any mistake of time zone.
-const AHEAD_MS_MAX: u64 = 26 * 3_600_000;
 /// The time proofs that are spread over one sensor's entries, at about 6 kB each.
 const TIME_PROOFS_MAX: usize = 128;
 const SENSORS_AT_ONCE: usize = 4;
@@ -51,25 +49,19 @@ impl Reader {
         span: TimeSpan,
         keep: Keep,
     ) -> Result<Answered, ReadError> {
-        let answered = self.gather(sensors, span, keep).await?;
-        let stretches = answered.evidence.histories.iter().flat_map(|history| &history.stretches);
-        let firsts = stretches.filter(|it| it.start.is_some()).filter_map(|it| it.entries.first());
-        let lead = firsts.filter_map(|first| {
-            let date = first.entry.time_ms().filter(|&date| date >= span.since_ms)?;
-            date.checked_sub(first.time.unix_ms()?).filter(|&lead| lead > span.ahead_ms)
-        });
-        match lead.max().filter(|_| span.clock == SpanClock::Gauge) {
-            Some(lead) => {
-                let ahead_ms = span.ahead_ms + lead.min(AHEAD_MS_MAX);
-                self.gather(sensors, TimeSpan { ahead_ms, ..span }, keep).await
+        let mut answered = self.gather(sensors, span, keep).await?;
+        for History { stretches, times, .. } in &mut answered.evidence.histories {
+            for stretch in stretches {
+                times
+                    .extend(prove_early_gaps(&span, &stretch.entries, |index| self.time_proof(index)).await?);
             }
-            None => Ok(answered),
         }
+        Ok(answered)
     }
 
     /// Adds proofs of when the entries of the span were in the log: for each of a few, or for a sample and the crests.
     pub async fn add_times(&self, history: &mut History, span: &TimeSpan) -> Result<(), ReadError> {
-        let own = Vec::from_iter(history.entries().filter(|dated| span.payloads(dated).next().is_some()));
+        let own = Vec::from_iter(history.entries_in(span));
         let sample = own.iter().rev().step_by(own.len().div_ceil(TIME_PROOFS_MAX).max(1)).map(|it| it.index);
         let indices =
             BTreeSet::from_iter(sample.chain(span.crests(history.entries()).iter().map(|it| it.index)));
@@ -78,8 +70,9 @@ impl Reader {
             proof if proof.later.is_some() => Ok(proof),
             _ => other.time_proof(index).await,
         };
-        history.times = stream::iter(indices).map(prove).buffered(PROOFS_AT_ONCE).try_collect().await?;
-        history.times.retain(|proof| proof.later.is_some());
+        let proofs: Vec<_> = stream::iter(indices).map(prove).buffered(PROOFS_AT_ONCE).try_collect().await?;
+        history.times.extend(proofs.into_iter().filter(|proof| proof.later.is_some()));
+        history.times.sort_by_key(|proof| proof.receipt.index);
         Ok(())
     }
 
@@ -105,7 +98,8 @@ impl Reader {
             let mut rest = Stretch::between(Some(std::mem::replace(&mut last.end, end.clone())), end);
             filler.fill(&mut rest).await?;
             last.entries.append(&mut rest.entries);
-            assert_eq!(history.check_reach(&span, &as_of), Ok(()), "only the end can fall short");
+            let short = |why| ReadError { asked: 1, failed: 1, last: format!("{why}: try another node") };
+            history.check_reach(&span, &as_of).map_err(short)?;
         }
         let changes = self.roster().transitions().cloned().collect();
         Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
@@ -131,7 +125,13 @@ impl Reader {
     ) -> Result<(History, Receipt), ReadError> {
         let newest = self.state_proof(sensor, 0).await?;
         let plan = |needs| {
-            plan_stretches(span, &newest, move |point, side| self.past_state(sensor, point, side, needs))
+            let entry_at = move |index| async move { Ok(self.receipt(index).await?.entry) };
+            plan_history(
+                span,
+                &newest,
+                move |point, side| self.past_state(sensor, point, side, needs),
+                entry_at,
+            )
         };
         let mut stretches = plan(Needs::Any(PATIENCE)).await?;
         if stretches.iter().any(|stretch| stretch.numbers() > TRUSTED_NUMBERS_MAX) {

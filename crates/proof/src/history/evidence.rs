@@ -53,16 +53,26 @@ pub struct Stretch {
 
 impl Evidence {
     /// Checks every seal, path, signature and chain, and that nothing of the span is left out. Returns the roster
-    /// after its changes.
+    /// after its changes. A seal that [rests on retired keys](Seal::rests_on_retired_keys) is left for the caller to confirm.
     pub fn verify(&self, roster: &Roster) -> Result<Roster> {
         let mut later = self.changes.iter().skip(roster.transitions().count());
         let roster = later.try_fold(roster.clone(), |roster, change| roster.follow(change))?;
         let mut checked = Vec::<&Seal>::new();
-        for Receipt { seal, .. } in self.histories.iter().flat_map(History::receipts).chain([&self.as_of]) {
+        for receipt @ Receipt { seal, .. } in self.receipts() {
             if !checked.contains(&seal) {
                 seal.verify(&roster)?;
                 checked.push(seal);
             }
+            receipt.verify_mark(&roster)?;
+        }
+        // A forged state at a stretch's start could hide entries from any later time.
+        for stretch in self.histories.iter().flat_map(|history| &history.stretches) {
+            let is_mixed = |it: &Receipt| {
+                [&self.as_of, &stretch.end.mark]
+                    .iter()
+                    .any(|end| it.seal.is_outdated_beside(&end.seal, &roster))
+            };
+            (!stretch.marks().any(is_mixed)).then_some(()).ok_or(Error::WrongMark)?;
         }
         self.as_of.verify_path()?;
         for history in &self.histories {
@@ -72,12 +82,22 @@ impl Evidence {
         }
         (!self.histories.is_empty()).then_some(roster).ok_or(Error::ShortOfSpan)
     }
+
+    /// All the receipts that it rests on.
+    pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.histories.iter().flat_map(History::receipts).chain([&self.as_of])
+    }
 }
 
 impl History {
     /// The entries of all its stretches, of which some lie outside the span.
     pub fn entries(&self) -> impl Iterator<Item = &Dated> {
         self.stretches.iter().flat_map(|stretch| &stretch.entries)
+    }
+
+    /// Those that hold something of a span.
+    pub fn entries_in(&self, span: &TimeSpan) -> impl Iterator<Item = &Dated> {
+        self.entries().filter(|it| span.payloads(it).next().is_some() && !span.rules_out(it, &self.times))
     }
 
     /// Whether it reaches back before the log's first mark, where a sensor that signed one number twice could have a reading hidden.
@@ -87,8 +107,7 @@ impl History {
 
     /// The time before which the entry at this index was sealed, or [`LogTime::NONE`].
     pub fn sealed_before(&self, index: u64) -> LogTime {
-        let later = &self.times[self.times.partition_point(|proof| proof.receipt.index < index)..];
-        later.first().map(TimeProof::sealed_before).unwrap_or_default()
+        TimeProof::first_to_bound(&self.times, index)
     }
 
     /// Checks that the stretches are in order, and take in the span in every era up to a mark.
@@ -112,10 +131,8 @@ impl History {
 
     /// All the receipts that it rests on.
     pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
-        let of_stretches = self.stretches.iter().flat_map(|it| {
-            it.start.iter().chain([&it.end]).map(|state| &state.mark).chain(&it.dating).chain(&it.receipts)
-        });
-        of_stretches.chain(self.times.iter().flat_map(|it| it.later.iter().chain([&it.receipt, &it.mark])))
+        let of_stretches = self.stretches.iter().flat_map(|it| it.marks().chain(&it.receipts));
+        of_stretches.chain(self.times.iter().flat_map(TimeProof::receipts))
     }
 }
 
@@ -132,7 +149,30 @@ impl Stretch {
 
     /// How many of the sensor's numbers it covers. It has no more entries than that.
     pub fn numbers(&self) -> u64 {
-        self.end.state.last.saturating_sub(self.start.as_ref().map_or(0, |start| start.state.last))
+        self.end.state.last.saturating_sub(self.first_state().last)
+    }
+
+    /// The sensor's state where it begins.
+    pub fn first_state(&self) -> SensorState {
+        self.start.as_ref().map(|start| start.state).unwrap_or_default()
+    }
+
+    /// The state after what is given as its next entry.
+    pub fn state_after(&self, state: SensorState, dated: &Dated, is_unmarked: bool) -> Result<SensorState> {
+        let Dated { time, entry, .. } = dated;
+        if entry.sensor() != self.end.sensor || !entry.follows(state.last) {
+            Err(Error::BrokenChain)
+        } else if !is_unmarked {
+            state.after_all(self.end.sensor, self.indices(), std::slice::from_ref(dated))
+        } else if self.start.is_none() && *time == LogTime::NONE {
+            Ok(SensorState { last: entry.number(), ..state })
+        } else {
+            Err(Error::BrokenChain)
+        }
+    }
+
+    fn marks(&self) -> impl Iterator<Item = &Receipt> {
+        self.start.iter().chain([&self.end]).map(|state| &state.mark).chain(&self.dating)
     }
 
     /// The entries that need receipts.
@@ -147,21 +187,13 @@ impl Stretch {
             (proof.sensor == sensor).then_some(()).ok_or(Error::WrongState)?;
         }
         self.dating.iter().chain(&self.receipts).try_for_each(Receipt::verify_path)?;
-        let (unmarked, chained) = self.entries.split_at_checked(self.unmarked).ok_or(Error::BrokenChain)?;
-        let mut state = self.start.as_ref().map(|start| start.state).unwrap_or_default();
-        for Dated { time, entry, .. } in unmarked {
-            if self.start.is_some()
-                || *time != LogTime::NONE
-                || entry.sensor() != sensor
-                || !entry.follows(state.last)
-            {
-                return Err(Error::BrokenChain);
-            }
-            state = SensorState { last: entry.number(), ..state };
-        }
+        let mut all = self.entries.iter().enumerate();
+        let state = all.try_fold(self.first_state(), |state, (place, it)| {
+            self.state_after(state, it, place < self.unmarked)
+        })?;
         let receipts = self.receipts.iter().map(|it| (it.index, &it.entry));
-        let is_whole = chained.first().is_none_or(|first| first.entry.follows(state.last))
-            && state.after_all(sensor, self.indices(), chained)? == self.end.state
+        let is_whole = self.unmarked <= self.entries.len()
+            && state == self.end.state
             && self.unmarked_in(span).map(|it| (it.index, &it.entry)).eq(receipts);
         is_whole.then_some(()).ok_or(Error::BrokenChain)?;
         let is_signed = |run: &[Dated]| roster.check_at(run.iter().map(|it| (it.index, &it.entry)));

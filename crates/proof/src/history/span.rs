@@ -5,7 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Dated;
-use crate::{Kind, LogTime, Measurement, Payload};
+use crate::{Kind, LogTime, Measurement, Payload, TimeProof};
+
+/// By the log's clock, the search begins so long before the span.
+const LEEWAY_MS: u64 = 120_000;
+/// By a gauge's clock, it allows for any mistake of time zone too.
+const ZONES_MS: u64 = 26 * 3_600_000;
 
 /// Whose clock a span is in.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,18 +54,36 @@ pub struct Crest {
 }
 
 impl TimeSpan {
-    /// A span that takes in readings which were logged at any later time, or up to two minutes before their dates.
+    /// A span that takes in readings which were logged at any later time, or up to 26 hours before their dates.
     pub fn new(clock: SpanClock, since_ms: u64, until_ms: Option<u64>) -> Self {
-        Self { clock, since_ms, until_ms, logged_by_ms: None, ahead_ms: 120_000 }
+        let ahead_ms = LEEWAY_MS + if clock == SpanClock::Gauge { ZONES_MS } else { 0 };
+        Self { clock, since_ms, until_ms, logged_by_ms: None, ahead_ms }
     }
 
-    /// Whether it takes in what has this log time. A gap has no date, so by the gauge's clock any that may concern it counts.
+    /// Whether an entry is a gap that may have been sealed before the span. Its log time does not show that it was, since that
+    /// lags after an outage.
+    pub fn may_rule_out(&self, dated: &Dated) -> bool {
+        self.clock == SpanClock::Gauge
+            && dated.entry.is_gap()
+            && dated.time.unix_ms().is_some_and(|ms| ms < self.since_ms)
+    }
+
+    /// Whether these proofs, by rising index, show that an entry is a gap from before the span.
+    pub fn rules_out(&self, dated: &Dated, proofs: &[TimeProof]) -> bool {
+        self.may_rule_out(dated) && {
+            let before = TimeProof::first_to_bound(proofs, dated.index);
+            before.era() == dated.time.era() && before.unix_ms().is_some_and(|ms| ms <= self.since_ms)
+        }
+    }
+
+    /// Whether it takes in what has this log time. A gap has no date, so by the gauge's clock each counts unless it is
+    /// [ruled out](Self::rules_out).
     pub fn holds(&self, logged: LogTime, payload: &Payload) -> bool {
         let (times, logged_ms) = (self.since_ms..=self.until_ms.unwrap_or(u64::MAX), logged.unix_ms());
         let is_within = match (self.clock, payload) {
             (SpanClock::Log, _) => times.contains(&logged_ms.unwrap_or(0)),
             (SpanClock::Gauge, Payload::Reading(reading)) => times.contains(&reading.time_ms),
-            (SpanClock::Gauge, Payload::Gap(_)) => logged_ms.is_none_or(|ms| ms >= self.since_ms),
+            (SpanClock::Gauge, Payload::Gap(_)) => true,
         };
         is_within && logged_ms <= Some(self.last_logged_ms())
     }

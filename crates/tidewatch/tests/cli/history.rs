@@ -46,6 +46,8 @@ fn hard_night(log: &mut MadeUpLog) -> Night {
         let date = |id| 1000 * (second + if id == 2 { 3600 } else { 0 });
         log.log(&Vec::from_iter((1..8).map(|id| (SensorId(id), date(id), (second % 900) as i32))));
     };
+    log.grow_to(1500, 1..8);
+    log.seconds += 2 * 86_400;
     let start = log.seconds;
     let night = Night(1000 * (start + 9000), 1000 * (start + 10_000));
     for second in start..start + 13_000 {
@@ -172,7 +174,7 @@ fn a_night_is_whole_whatever_the_clocks_did_and_wherever_it_is_kept() {
     for twist in TWISTS {
         refuse(&|file| twist(file["histories"][0]["stretches"][0]["entries"].as_array_mut().unwrap()));
     }
-    refuse(&|file| file["span"]["since_ms"] = json!(night.0 - 5_000_000));
+    refuse(&|file| file["span"]["since_ms"] = json!(night.0 - 2 * 86_400_000));
     refuse(&|file| file["histories"][0]["sensor"] = json!(3));
     refuse(&|file| drop(file["histories"][0]["stretches"].as_array_mut().unwrap().pop()));
     refuse(&|file| file["histories"][0]["stretches"][0]["entries"][0]["level"] = json!(0.5));

@@ -76,6 +76,10 @@ fn every_reader_gets_each_reading_of_a_packed_backlog_once() {
     let (index, pack) = &entries[1];
     let proof = site.run(&format!("receipt {index}.02"), "");
     assert_eq!(numbers(&objects(&site.run("verify --json", &proof))), Vec::from_iter(pack.numbers()));
+    let alone =
+        site.valley.sensors[0].sign(&site.valley.roster.params().network, &pack.payloads().nth(1).unwrap());
+    let receipt = site.run(&format!("submit --entry {}", hex::encode(alone.unwrap().bytes())), "");
+    assert_eq!(objects(&receipt)[0]["index"], *index);
     site.run("archive copy --once vault", "");
     assert_eq!(site.run("archive export --format json vault", ""), tailed);
     assert!(site.run("audit vault", "").contains("700 readings among them"));

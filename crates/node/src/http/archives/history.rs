@@ -30,6 +30,11 @@ impl Archives {
         self.ask_in_turn(self.remotes(), ask).await
     }
 
+    /// How many the roster names, which is how many attempts it takes to begin with each.
+    pub(in crate::http) fn count(&self) -> usize {
+        self.remotes().len()
+    }
+
     /// An archive's word. A client that finds it false makes another `attempt`, which begins with another archive.
     pub(in crate::http) async fn run(
         &self,

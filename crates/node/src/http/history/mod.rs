@@ -1,5 +1,6 @@
 //! One sensor's history: its entries, the past states that prove them, and its readings in a span.
 
+mod archived;
 mod pace;
 
 use std::ops::Range;
@@ -15,7 +16,7 @@ use tidewatch_client::api::{
     DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastState, PastStateQuery, Problem,
     SENSOR_ENTRIES_MAX, SensorEntries, Side, path,
 };
-use tidewatch_client::plan_stretches;
+use tidewatch_client::{plan_history, prove_early_gaps};
 use tidewatch_proof::{Dated, Payload, Point, Run, SensorId, StateProof, Stretch, TimeSpan};
 use tidewatch_store::{ReadError, Reader};
 use tokio::time::Instant;
@@ -56,13 +57,18 @@ pub(super) async fn history(
     // The first page has shown that the log is current.
     api.end(if from.is_some() { Recency::Any } else { recency }).await?;
     let newest = api.read(move |log| log.state_proof(sensor)).await?;
-    let stretches = plan_stretches(&span, &newest, |point, side| api.past_state(sensor, point, side)).await?;
+    let entry_at = |index| api.read_old(move |log| Ok(log.receipt(index)?.entry));
+    let stretches =
+        plan_history(&span, &newest, |point, side| api.past_state(sensor, point, side), entry_at).await?;
     let left = |from: u64| {
         stretches.iter().map(Stretch::indices).map(|it| it.start.max(from)..it.end).find(|it| !it.is_empty())
     };
     let (began, mut from, mut found, mut readings) = (Instant::now(), from.unwrap_or(0), Vec::new(), 0);
     while let Some(indices) = left(from).filter(|_| readings < PAGE_READINGS && began.elapsed() < PAGE_TIME) {
-        let run = api.run(sensor, indices, SENSOR_ENTRIES_MAX, rand::random()).await?;
+        let run = match indices.start < api.log.floor() {
+            true => api.archived_run(sensor, &span, indices.start).await?,
+            false => api.paced(move |api| api.log.dated(sensor, indices, SENSOR_ENTRIES_MAX)).await??,
+        };
         from = run.next;
         for dated in run.entries {
             if readings >= PAGE_READINGS {
@@ -74,6 +80,8 @@ pub(super) async fn history(
             found.extend((count > 0).then_some(dated));
         }
     }
+    let early = prove_early_gaps(&span, &found, |index| api.read(move |log| log.time_proof(index))).await?;
+    found.retain(|dated| !span.rules_out(dated, &early));
     let next = left(from).map(|indices| indices.start);
     api.paced(move |api| Ok(Json(HistoryPage { next, ..page(api, &span, &found)? }).into_response())).await?
 }

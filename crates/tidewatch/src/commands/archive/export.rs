@@ -7,7 +7,7 @@ use futures_util::TryStreamExt;
 use tidewatch_archive::Archive;
 use tidewatch_follower::export::{Format, Logged};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Dated, Entry};
+use tidewatch_proof::{Dated, Entry, LogTime, Point};
 
 use super::Stored;
 use crate::commands::tail::find_sensor;
@@ -53,12 +53,19 @@ impl Args {
             Logged::all(&roster, index, entry).try_for_each(|logged| self.format.write(&mut out, &logged))
         };
         if let Some(sensor) = sensor {
-            let mut runs =
-                pin!(archive.history(sensor, self.start(&archive, &end).await.with_context(place)?, &end));
-            while let Some((run, reach)) = runs.try_next().await.with_context(place)? {
-                run.iter().filter(|it| self.wants(it)).try_for_each(|it| write(it.index, &it.entry))?;
-                if self.until.is_some_and(|until| reach.seconds() > Some(until)) {
-                    break;
+            // Each era may have its own share of the span, since the log's seconds fall when one begins.
+            let (mut from, mut era) = (self.from, Some(0));
+            while let Some(own) = era.take() {
+                let start = self.start_in(own, &archive, &end).await.with_context(place)?;
+                let mut runs = pin!(archive.history(sensor, start.max(from), &end));
+                while let Some((run, reach)) = runs.try_next().await.with_context(place)? {
+                    let mut wanted = run.iter().filter(|it| it.index >= from && self.wants(it));
+                    wanted.try_for_each(|it| write(it.index, &it.entry))?;
+                    from = run.last().map_or(from, |last| from.max(last.index + 1));
+                    if reach.era() >= own && self.until.is_some_and(|until| reach.seconds() > Some(until)) {
+                        era = reach.era().checked_add(1);
+                        break;
+                    }
                 }
             }
         } else {
@@ -70,16 +77,17 @@ impl Args {
         Ok(out.flush()?)
     }
 
-    async fn start(&self, archive: &Archive, end: &Frontier) -> anyhow::Result<u64> {
-        let Some(before) = self.since.and_then(|since| since.checked_sub(1)) else { return Ok(self.from) };
-        Ok(archive.snapshot_until(before, end.size()).await?.map_or(0, |(prefix, _)| prefix.tree.size()))
+    async fn start_in(&self, era: u16, archive: &Archive, end: &Frontier) -> anyhow::Result<u64> {
+        let before = self.since.unwrap_or(0).saturating_sub(1).max(era.min(1).into());
+        let Some(time) = LogTime::new(era, before) else { return Ok(0) };
+        Ok(archive.around(Point::Time(time), end.size()).await?[0].unwrap_or(0))
     }
 
     /// An entry with no log time is in no span of time.
     fn wants(&self, dated: &Dated) -> bool {
         let span = self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);
         let is_in_span = dated.time.seconds().is_some_and(|time| span.contains(&time));
-        dated.index >= self.from && (is_in_span || self.since.or(self.until).is_none())
+        is_in_span || self.since.or(self.until).is_none()
     }
 }
 

@@ -50,7 +50,7 @@ impl Args {
                     .with_context(|| format!("cannot write {}", path.display()))?,
                 None => say(text)?,
             }
-            warn(Report { evidence, roster, is_current: Some(is_current) }.summary());
+            warn(Report { is_doubted: false, evidence, roster, is_current: Some(is_current) }.summary());
             exit_unless_current(is_current);
             Ok(())
         })
@@ -68,5 +68,5 @@ pub(in crate::commands) fn verify(text: &str, roster: &Roster) -> anyhow::Result
         bail!("the evidence has a field {field:?}, which no signature covers");
     }
     let roster = Arc::new(evidence.verify(roster).context("the evidence is false")?);
-    Ok(Report { evidence, roster, is_current: None })
+    Ok(Report { is_doubted: false, evidence, roster, is_current: None })
 }

@@ -69,7 +69,8 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         block_on(async {
             let (reader, Answered { evidence, is_current }) = self.question.ask(Keep::Span).await?;
-            let report = Report { evidence, roster: reader.roster(), is_current: Some(is_current) };
+            let report =
+                Report { is_doubted: false, evidence, roster: reader.roster(), is_current: Some(is_current) };
             let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
             report.write(&mut out, if self.json { Format::Json } else { self.format }, self.crest)?;
             out.flush()?;

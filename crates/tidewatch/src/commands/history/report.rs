@@ -23,8 +23,10 @@ pub(in crate::commands) enum Format {
 }
 
 pub(in crate::commands) struct Report {
-    pub(super) evidence: Evidence,
-    pub(super) roster: Arc<Roster>,
+    pub(in crate::commands) evidence: Evidence,
+    pub(in crate::commands) roster: Arc<Roster>,
+    /// Whether only the keys of retired nodes vouch for it.
+    pub(in crate::commands) is_doubted: bool,
     /// A file cannot show that.
     pub(super) is_current: Option<bool>,
 }
@@ -91,7 +93,12 @@ impl Report {
             }
             SpanClock::Log => (format!("logged {times} by the log's clock"), None),
         };
-        lines.push(format!("verified, with none left out: the readings {what}."));
+        let verdict = if self.is_doubted {
+            "UNVERIFIED, as retired nodes sealed it"
+        } else {
+            "verified, with none left out"
+        };
+        lines.push(format!("{verdict}: the readings {what}."));
         lines.push(format!(
             "That covers the log{} to index {}{}{}.",
             bound("from", earliest),
@@ -105,7 +112,7 @@ impl Report {
     /// In the order of the span's clock. A gap stays after the reading that it followed.
     fn rows<'a>(&'a self, history: &'a History) -> Vec<Row<'a>> {
         let (span, mut rows, mut date) = (&self.evidence.span, Vec::new(), 0);
-        for dated in history.entries() {
+        for dated in history.entries_in(span) {
             let (after, before) = (dated.time, history.sealed_before(dated.index));
             // The nodes' clocks were set back in between, so the two cannot be compared.
             let (after_ms, before_ms) =
@@ -131,6 +138,9 @@ impl Report {
             "logged_by": span.logged_by_ms.map(timestamp),
             "as_of": { "index": as_of.index, "time": self.as_of_ms().map(timestamp), "current": self.is_current },
         });
+        if self.is_doubted {
+            report["rests_on_retired_keys"] = true.into();
+        }
         report["gauges"] = gauges;
         report
     }
