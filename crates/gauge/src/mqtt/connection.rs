@@ -23,6 +23,8 @@ const TAKE_AGAIN: u16 = 4;
 
 /// How long after giving the new topic a broker has to end the others.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+/// A proxy hangs up while its broker starts, just as some brokers do on MQTT 5. So it takes so many fallbacks in a row.
+const FALLBACKS_MIN: u32 = 3;
 
 pub(super) struct Connection<'a> {
     session: &'a mut Session,
@@ -33,6 +35,9 @@ pub(super) struct Connection<'a> {
     /// Whether the gauge has listened before, and so may have missed something since.
     is_return: bool,
     is_version_5: bool,
+    /// Whether the other version has subscribed the session. The retain flag then means what it does in that, even after
+    /// a new subscription at Mosquitto. So such a session is only emptied, and then discarded.
+    is_foreign: bool,
     /// What the broker is to put on the messages of the gauge's topic.
     label: Option<usize>,
     topic: Topic,
@@ -64,6 +69,7 @@ impl<'a> Connection<'a> {
             change: None,
             is_return,
             is_version_5: welcome.is_version_5,
+            is_foreign: false,
             topic: Topic::Unasked,
             is_stopping: false,
         };
@@ -94,18 +100,26 @@ impl<'a> Connection<'a> {
     async fn begin(&mut self, welcome: &Welcome) -> Result<(), End> {
         let session = &mut *self.session;
         session.inbox.reconnect(welcome.has_session).await;
+        if !welcome.has_session {
+            session.is_in_doubt = false;
+            session.inbox.forget(|_| true).await;
+            if !std::mem::take(&mut session.noted).is_empty() {
+                session.inbox.miss("has kept no session for the gauge").await;
+            }
+        }
+        let was_version_5 = session.inbox.habits.is_version_5;
+        self.is_foreign = !session.noted.is_empty() && was_version_5 == Some(!welcome.is_version_5);
+        session.fallbacks = if welcome.is_version_5 { 0 } else { session.fallbacks.saturating_add(1) };
         if !welcome.is_version_5 {
+            if was_version_5 != Some(false) && session.fallbacks < FALLBACKS_MIN {
+                return Err(End::Fallback);
+            }
             session.warn("speaks only MQTT 3.1.1".into()).await;
         }
         if let Some(seconds) = welcome.expiry_s.filter(|&seconds| seconds < session.hello.expiry_s) {
             session.warn(format!("keeps messages for only {seconds} s while the gauge is away")).await;
         }
-        if !welcome.has_session {
-            session.inbox.forget(|_| true).await;
-            if !std::mem::take(&mut session.noted).is_empty() {
-                session.inbox.miss("has kept no session for the gauge").await;
-            }
-        } else if session.is_in_doubt {
+        if session.is_in_doubt {
             // A session that was made unseen has no topic. So a message before this ping's answer shows the old one.
             return Ok(self.link.send(Request::Ping)?);
         }
@@ -117,6 +131,11 @@ impl<'a> Connection<'a> {
     async fn take_up_session(&mut self) {
         let session = &mut *self.session;
         session.is_in_doubt = false;
+        if self.is_foreign {
+            self.change.insert(Change::new(Vec::new())).give_up_at(Instant::now() + LEAVE_PATIENCE);
+            return session.inbox.note_topics(&session.noted).await;
+        }
+        session.inbox.habits.is_version_5 = Some(self.is_version_5);
         let earlier = Vec::from_iter(session.noted.iter().filter(|topic| **topic != session.topic).cloned());
         if !earlier.is_empty() {
             session.inbox.tell(Notice::Leaving(earlier.join(" and "))).await;
@@ -147,6 +166,7 @@ impl<'a> Connection<'a> {
         match stored {
             Stored::Topics
                 if self.topic == Topic::Unasked
+                    && !self.is_foreign
                     && !self.session.is_in_doubt
                     && self.session.inbox.has_noted_topics() =>
             {
@@ -163,7 +183,9 @@ impl<'a> Connection<'a> {
 
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
         match event {
-            Event::Message(message) => {
+            Event::Message(mut message) => {
+                // Only a subscription brings old messages.
+                message.is_retained |= self.is_foreign && std::mem::take(&mut message.is_old);
                 if self.session.is_in_doubt {
                     self.take_up_session().await;
                 }
@@ -181,9 +203,11 @@ impl<'a> Connection<'a> {
                 self.take_up_session().await;
             }
             Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
-                self.session
-                    .warn("does not let the earlier topic be left, so its session is begun anew".into())
-                    .await;
+                let why = match self.is_foreign {
+                    true => "has changed its version of MQTT",
+                    false => "does not let the earlier topic be left",
+                };
+                self.session.warn(format!("{why}, so its session is begun anew")).await;
                 return Err(End::Stuck);
             }
             Event::Answer(..) | Event::Pong => {}

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 /// No topic begins so, since `#` can only end one.
 const AT_MOST_ONCE: &str = "#0 ";
 const REUSES_IDS: &str = "#ids";
+const VERSIONS: [&str; 2] = ["#3.1.1", "#5"];
 const TOPICS_MAX: usize = 16;
 
 #[derive(Clone, PartialEq)]
@@ -13,6 +14,8 @@ pub(super) struct Habits {
     at_most_once: BTreeSet<u64>,
     /// Whether a new message may have the last one's identifier, and so pass for its repeat.
     pub(super) reuses_ids: bool,
+    /// Whether MQTT 5 has subscribed the session, if that is known.
+    pub(super) is_version_5: Option<bool>,
 }
 
 impl Habits {
@@ -21,12 +24,17 @@ impl Habits {
         Self {
             at_most_once: session.split('\0').filter_map(topic).collect(),
             reuses_ids: session.split('\0').any(|part| part == REUSES_IDS),
+            is_version_5: session
+                .split('\0')
+                .find(|part| VERSIONS.contains(part))
+                .map(|it| it == VERSIONS[1]),
         }
     }
 
     pub(super) fn behind(&self, topics: &[String]) -> String {
         let own = self.at_most_once.iter().map(|topic| format!("{AT_MOST_ONCE}{topic}"));
         let own = own.chain(self.reuses_ids.then(|| REUSES_IDS.into()));
+        let own = own.chain(self.is_version_5.map(|is_5| VERSIONS[usize::from(is_5)].into()));
         Vec::from_iter(topics.iter().cloned().chain(own)).join("\0")
     }
 

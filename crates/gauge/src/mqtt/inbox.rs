@@ -28,7 +28,7 @@ pub(super) struct Inbox {
     retention: Retention,
     /// As they were last noted.
     topics: Vec<String>,
-    habits: Habits,
+    pub(super) habits: Habits,
     gauge: mpsc::Sender<Delivery>,
     /// The spool's marks, as they will be once all is stored. A repeat must not move the decoder's counters either.
     marks: BTreeMap<u16, u64>,

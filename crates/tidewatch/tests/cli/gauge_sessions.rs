@@ -2,6 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
 use rustix::process::Signal;
@@ -12,6 +14,11 @@ use crate::mosquitto::Mosquitto;
 
 /// A way to the broker on which MQTT 5 gets this answer, and then no more.
 fn without_version_5(broker: &Mosquitto, refusal: &'static [u8]) -> SocketAddr {
+    proxy(broker, move |is_version_5| is_version_5.then_some(refusal))
+}
+
+/// A way to the broker that ends each connection for which there is a `refusal`. That is told whether it is of MQTT 5.
+fn proxy(broker: &Mosquitto, refusal: impl Fn(bool) -> Option<&'static [u8]> + Send + 'static) -> SocketAddr {
     let (listener, broker) = (TcpListener::bind("127.0.0.1:0").expect("a free port"), broker.address);
     let address = listener.local_addr().expect("it is bound");
     let pass = |mut from: TcpStream, mut to: TcpStream| {
@@ -20,7 +27,7 @@ fn without_version_5(broker: &Mosquitto, refusal: &'static [u8]) -> SocketAddr {
     let serve = move |mut gauge: TcpStream| {
         let mut hello = [0; 512];
         let length = gauge.read(&mut hello)?;
-        if hello[2..].starts_with(b"\0\x04MQTT\x05") {
+        if let Some(refusal) = refusal(hello[2..].starts_with(b"\0\x04MQTT\x05")) {
             return gauge.write_all(refusal);
         }
         let mut broker = TcpStream::connect(broker)?;
@@ -157,4 +164,52 @@ fn a_dry_run_takes_no_message_from_a_running_gauge() {
     assert_eq!(logged(&site, 4), ["1", "2", "3", "4"]);
     dry.stop();
     gauge.stop();
+}
+
+/// A proxy hangs up while its broker starts.
+#[test]
+fn hang_ups_cost_no_retained_message_and_leave_the_gauge_on_version_5() {
+    let site = Site::start();
+    let (broker, hang_ups) = (Mosquitto::start(&site), Arc::new(AtomicUsize::new(2)));
+    let left = hang_ups.clone();
+    let address = proxy(&broker, move |_| {
+        let count = left.load(SeqCst);
+        left.store(count.saturating_sub(1), SeqCst);
+        (count > 0).then_some(&[])
+    });
+    let command = format!("{GAUGE} --mqtt {address} --topic weir");
+    listening(&site, &broker, "weir").stop();
+    broker.publish("weir", "time=1700000000,rain=20", &["--retain"]);
+    broker.publish("weir", "rain=30", &["--retain"]);
+    let mut gauge = site.spawn(&command);
+    gauge.wait_for("listening");
+    assert!(hang_ups.load(SeqCst) == 0 && !gauge.has_said("3.1.1"), "{:#?}", gauge.lines());
+    broker.publish("weir", "rain=2", &["--retain"]);
+    assert_eq!(logged(&site, 3), ["20", "30", "2"]);
+    gauge.stop();
+}
+
+#[test]
+fn a_session_of_the_other_version_is_emptied_and_begun_anew_behind_a_gap() {
+    for was_version_5 in [true, false] {
+        let site = Site::start();
+        let (broker, has_version_5) = (Mosquitto::start(&site), Arc::new(AtomicBool::new(was_version_5)));
+        let allows = has_version_5.clone();
+        let address =
+            proxy(&broker, move |is_version_5| (is_version_5 && !allows.load(SeqCst)).then_some(&[]));
+        let command = format!("{GAUGE} --mqtt {address} --topic weir");
+        broker.publish("weir", "rain=9", &["--retain"]);
+        let mut gauge = site.spawn(&command);
+        gauge.wait_for("listening");
+        broker.publish("weir", "rain=1", &[]);
+        gauge.wait_for("saved number 1 ");
+        gauge.stop();
+        broker.publish("weir", "rain=20", &["--retain"]);
+        broker.publish("weir", "rain=30", &["--retain"]);
+        has_version_5.store(!was_version_5, SeqCst);
+        let mut gauge = site.spawn(&command);
+        gauge.wait_for("listening");
+        broker.publish("weir", "rain=2", &["--retain"]);
+        assert_eq!(logged(&site, 5), ["1", "20", "30", "gap 4-4", "2"]);
+    }
 }
