@@ -8,6 +8,7 @@
 //! the sensor's sealed state, whose [`Chain`] proves them all. Where that differs from the gauge's own, the
 //! [`Collector`] asks for each number's receipt.
 
+mod ahead;
 mod hedge;
 mod spread;
 mod walk;
@@ -95,6 +96,8 @@ struct Session {
     has_told_end: bool,
     /// A number before the spool's oldest for which it says that the log waits. If that is false, a gap there is harmless.
     hole: Option<u64>,
+    /// Whether it has been sent the newest readings ahead of their turn.
+    has_had_newest: bool,
 }
 
 #[derive(Clone)]
@@ -178,6 +181,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// If a request is due, writes it, and returns which of the nodes it is for and its length. Call it until there is none.
     pub fn poll(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
         let own = self.poll_own(now, datagram).inspect(|_| self.session.has_new_tag = false);
+        let own = own.or_else(|| self.poll_ahead(now, datagram));
         own.or_else(|| self.poll_walk(now, datagram)).or_else(|| match self.has_interval() {
             true => self.poll_spread(now, datagram),
             false => self.poll_hedge(now, datagram),

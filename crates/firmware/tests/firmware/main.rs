@@ -3,6 +3,7 @@
 
 mod chains;
 mod link;
+mod outages;
 mod tags;
 mod vectors;
 mod world;
