@@ -13,6 +13,7 @@ pub mod audit;
 mod client;
 mod follower;
 mod freshness;
+mod held_up;
 mod history;
 mod http;
 mod packing;

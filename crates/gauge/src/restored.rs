@@ -8,13 +8,15 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewatch_client::ReadError;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::spool::is_full;
 use crate::{Error, Gauge, Notice};
 
 /// The least time between two questions, each of which wakes the valley. The first is for a gauge that waits to end.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
+/// A gauge that is held up asks once the valley seems quick, and after this long whatever the nodes say.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(60);
 
 /// The question whether the log still holds what it has saved.
 #[derive(Default)]
@@ -22,8 +24,8 @@ pub(crate) struct Inquiry {
     /// With the number that the log is thought to reach.
     open: Option<(u64, BoxFuture<'static, Result<u64, ReadError>>)>,
     is_wanted: bool,
-    /// When the last was asked, and in which epoch.
-    asked: Option<(Instant, u32)>,
+    /// When the last came to its end.
+    ended: Option<Instant>,
     /// Whether rows have been passed over as logged, and nothing has shown since that they still are.
     is_relied_on: bool,
     has_told: bool,
@@ -34,20 +36,13 @@ impl Inquiry {
         self.is_wanted = self.open.is_none();
     }
 
-    /// A restore always begins an epoch.
-    pub(crate) fn want_once_in(&mut self, epoch: u32) {
-        if epoch > self.asked.map_or(1, |(_, epoch)| epoch) {
-            self.want();
-        }
-    }
-
     pub(crate) fn rely_on_log(&mut self) {
         self.is_relied_on = true;
     }
 
     /// The log has reached a new number, so it has all before that.
     pub(crate) fn close(&mut self) {
-        *self = Self { asked: self.asked, ..Self::default() };
+        *self = Self { ended: self.ended, ..Self::default() };
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -58,24 +53,31 @@ impl Inquiry {
     pub(crate) async fn answer(&mut self) -> (u64, Result<u64, ReadError>) {
         let Some((logged, answer)) = &mut self.open else { return std::future::pending().await };
         let answered = (*logged, answer.await);
-        self.open = None;
+        (self.open, self.ended) = (None, Some(Instant::now()));
         answered
     }
 }
 
 impl Gauge {
     /// Asks, if there is cause. While rows wait, their receipts will show as much.
-    pub(crate) fn inquire(&mut self, waits_to_end: bool) {
+    pub(crate) fn inquire(&mut self, waits_to_end: bool, is_held_up: bool) {
         let has_cause = self.inquiry.is_wanted || self.inquiry.is_relied_on && self.counts.waiting == 0;
         if self.counts.logged == 0 {
             self.inquiry.close();
-        } else if has_cause && self.inquiry.open.is_none() {
+        } else if (has_cause || is_held_up) && self.inquiry.open.is_none() {
             let pause = if waits_to_end { PAUSES.0 } else { PAUSES.1 };
-            let at = self.inquiry.asked.map_or_else(Instant::now, |(at, _)| Instant::now().max(at + pause));
-            let question = self.ask_last_number();
-            self.inquiry.open = Some((self.counts.logged, sleep_until(at).then(|()| question).boxed()));
-            (self.inquiry.is_wanted, self.inquiry.asked) =
-                (false, Some((at, self.reader.roster().params().epoch)));
+            let at = self.inquiry.ended.map_or_else(Instant::now, |at| Instant::now().max(at + pause));
+            let (reader, secret, sensor) = (self.reader.clone(), self.secret.clone(), self.sensor);
+            let up_to = self.counts.logged + self.counts.waiting;
+            let question = async move {
+                sleep_until(at).await;
+                if !has_cause {
+                    _ = timeout(OUTAGE_PAUSE, reader.seems_quick()).await;
+                }
+                reader.own_last(sensor, &secret, up_to).await
+            };
+            (self.inquiry.open, self.inquiry.is_wanted) =
+                (Some((self.counts.logged, question.boxed())), false);
         }
     }
 

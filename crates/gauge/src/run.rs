@@ -90,7 +90,7 @@ impl Gauge {
         loop {
             if asking.is_none() {
                 self.hand_in().await?;
-                self.inquire(!inlet.is_open);
+                self.inquire(!inlet.is_open, is_held_up);
             }
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
@@ -134,13 +134,7 @@ impl Gauge {
                     if Instant::now() >= held_up_at {
                         held_up_at = Instant::now() + HELD_UP.1;
                         self.tell_held_up(is_full);
-                        // A valley that has come back from backups has no new epoch to show for it.
-                        if std::mem::replace(&mut is_held_up, true) {
-                            self.inquiry.want();
-                        }
-                    }
-                    if is_held_up {
-                        self.inquiry.want_once_in(self.reader.roster().params().epoch);
+                        is_held_up = true;
                     }
                 }
                 () = sleep_until(tend_at), if self.counts.needs_tending => {
@@ -259,7 +253,7 @@ impl Gauge {
     }
 
     /// The last number that was saved before the question, by a proof that no liar can feign.
-    pub(crate) fn ask_last_number(&self) -> impl Future<Output = Result<u64, ReadError>> + use<> {
+    fn ask_last_number(&self) -> impl Future<Output = Result<u64, ReadError>> + use<> {
         let (reader, sensor) = (self.reader.clone(), self.sensor);
         async move { Ok(reader.last(sensor).await?.map_or(0, |receipt| receipt.entry.number())) }
     }

@@ -3,8 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
+use tidewatch_ed25519::{Claim, all_hold};
 
-use crate::{Entry, Hash, Payload, Reading, Result, Signable, Unsealed, VoteSignature, bls, entry};
+use crate::params::tagged;
+use crate::{
+    Entry, Hash, Payload, Reading, Result, Roster, SensorId, Signable, Unsealed, VoteSignature, bls, entry,
+};
 
 /// A sensor's Ed25519 secret.
 #[derive(Clone)]
@@ -41,6 +45,24 @@ impl SensorSecret {
         let message = Unsealed::Preview(Entry::new(&payload, [0; 64])?).message(network);
         Entry::new(&payload, self.0.sign(&message).to_bytes()).map(Unsealed::Preview)
     }
+
+    /// Signs the question where this sensor's entries end, which a private log answers if that is not past `up_to`.
+    pub fn sign_question(&self, network: &Hash, sensor: SensorId, up_to: u64) -> [u8; 64] {
+        self.0.sign(&question(network, sensor, up_to)).to_bytes()
+    }
+}
+
+impl Roster {
+    /// Whether an active sensor has [signed this question](SensorSecret::sign_question).
+    pub fn check_question(&self, sensor: SensorId, up_to: u64, signature: &[u8; 64]) -> bool {
+        let message = question(&self.params().network, sensor, up_to);
+        let claim = self.sensor_key(sensor).and_then(|key| Claim::new(key, &message, signature));
+        claim.is_some_and(|claim| all_hold(vec![claim]))
+    }
+}
+
+fn question(network: &Hash, sensor: SensorId, up_to: u64) -> Vec<u8> {
+    tagged("tidewatch/2/question", &[network, &sensor.0.to_le_bytes(), &up_to.to_le_bytes()])
 }
 
 /// A node's secrets: Ed25519 for its headers and links, and BLS for its votes.

@@ -313,7 +313,11 @@ impl Http {
         Ok(self.read(node, path, Form::json(bytes_max)).await?.1)
     }
 
-    async fn get_proof<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
+    pub(crate) async fn get_proof<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        path: &str,
+    ) -> Result<T, HttpError> {
         decode(&self.read(node, path, Form::json(PROOF_BYTES_MAX)).await?.1)
     }
 

@@ -154,8 +154,15 @@ fn is_open<B>(request: &Request<B>) -> bool {
     match (request.method(), request.uri().path()) {
         (&Method::POST, path) => matches!(path, path::SUBMIT | path::UNSEALED),
         (_, path::LAG | path::ROSTER | "/livez" | "/readyz") => true,
-        (_, path) => path.starts_with(path::CHANGES),
+        (_, path) => path.starts_with(path::CHANGES) || is_signed_question(request.uri()),
     }
+}
+
+/// Whether it asks for a sensor's last number with that sensor's signature, which the handler checks.
+fn is_signed_question(uri: &axum::http::Uri) -> bool {
+    let sensor = uri.path().strip_prefix(path::SENSOR.trim_end_matches("{sensor}"));
+    sensor.is_some_and(|id| id.parse::<u32>().is_ok())
+        && uri.query().is_some_and(|query| query.split('&').any(|part| part.starts_with("signature=")))
 }
 
 /// A bearer token, or the password of a browser's login under any name.

@@ -2,8 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use tidewatch_proof::SensorId;
+
 use crate::changes::pilot;
 use crate::gauges::{GAUGE, logged};
+use crate::harness::Program;
 use crate::retention::Guided;
 
 fn dated(levels: RangeInclusive<u32>) -> String {
@@ -46,4 +49,58 @@ fn a_running_gauge_logs_lost_rows_without_times_again_before_those_that_have_wai
     gauge.wait_for("saved number 4 ");
     assert_eq!(logged(&guided.site, 3)[..3], ["1", "2", "3"]);
     assert_eq!(logged(&guided.site, 5)[3..], ["4", "gap 5-5"]);
+}
+
+/// A gauge is held up while no node of a restored valley runs. They then start with these settings, and it finds out.
+fn meet_restored_valley(guided: &mut Guided, settings: &str) -> Program {
+    guided.site.run(GAUGE, &dated(1..=1));
+    guided.site.run("archive copy --once north", "");
+    guided.site.run(GAUGE, &dated(2..=3));
+    restore(guided);
+    let site = &mut guided.site;
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| site.configure(node, settings));
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line(dated(4..=4).trim());
+    gauge.wait_for("waiting on disk");
+    (0..4).for_each(|node| site.start_node(node));
+    gauge.wait_for("restored without numbers 2 to 3");
+    gauge
+}
+
+/// It says so once a minute.
+#[test]
+fn a_gauge_that_is_held_up_notices_a_restore_before_it_says_so_again() {
+    let lines = meet_restored_valley(&mut Guided::new(pilot()), "").lines();
+    let before = lines.iter().take_while(|line| !line.contains("restored without"));
+    assert_eq!(before.filter(|line| line.contains("waiting on disk")).count(), 1, "{lines:#?}");
+}
+
+#[test]
+fn a_gauge_whose_token_has_lapsed_goes_on_after_a_restore() {
+    let mut guided = Guided::new(pilot());
+    guided.site.shell("umask 077; openssl rand -hex 16 > tokens");
+    let mut gauge = meet_restored_valley(&mut guided, "tokens = '../tokens'");
+    let site = &guided.site;
+    gauge.wait_for("saved number 4 ");
+    drop(gauge);
+    // It ends only once it knows that the rows which it passes over are still in the log.
+    site.run(GAUGE, &dated(1..=4));
+
+    let network = site.valley.roster.params().network;
+    let signed =
+        |by: usize, up_to| hex::encode(site.valley.sensors[by].sign_question(&network, SensorId(0), up_to));
+    for (question, status) in [
+        (format!("0?up_to=9&signature={}", signed(0, 9)), "200"),
+        (format!("0?up_to=3&signature={}", signed(0, 3)), "403"),
+        (format!("0?up_to=9&signature={}", signed(0, 3)), "403"),
+        (format!("0?up_to=9&signature={}", signed(1, 9)), "403"),
+        (format!("1?up_to=9&signature={}", signed(0, 9)), "403"),
+        (format!("0/readings?up_to=9&signature={}", signed(0, 9)), "401"),
+        ("0?up_to=9&signature=".into(), "400"),
+        ("0?up_to=9".into(), "401"),
+    ] {
+        let answer = site.curl(&format!("'http://{}/v1/sensors/{question}'", site.address(0)));
+        assert!(answer.ends_with(status), "{question}: {answer}");
+    }
 }
