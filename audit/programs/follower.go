@@ -137,7 +137,12 @@ func (p *Programs) stateIndex(prefix string) int64 {
 func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...string) {
 	for dice := p.Dice(id); !p.isStopping.Load(); kit.Sleep(100) {
 		rule := kit.Pick(dice, rules...)
-		p.Run(kind, rule, append([]string{"gate", rule}, source...)...)
+		arguments := append([]string{"gate", rule}, source...)
+		// A gate that waits for a newer view says clear in fewer cases, and would be asked a tenth as often.
+		if source[0] == "--state" && !p.ToolsAreEarlier.Load() {
+			arguments = append(arguments, "--trust-clock")
+		}
+		p.Run(kind, rule, arguments...)
 	}
 }
 
