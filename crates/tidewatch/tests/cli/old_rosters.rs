@@ -62,3 +62,15 @@ fn a_newcomer_that_knows_none_of_the_present_nodes_is_fetched_by_them() {
     site.start_node(late);
     check_everywhere(&site, &[site.submit(0, "level=1")]);
 }
+
+#[test]
+#[should_panic(expected = "the gauge finds no node")]
+fn known_issue_a_gauge_that_was_silent_while_every_node_left_finds_the_new_ones() {
+    let mut site = pilot();
+    let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    site.run(&add, "");
+    enact(&site, "remove 0 1 2 3");
+    site.nodes[..4].fill_with(|| None);
+    let submit = "submit --roster first.toml --timeout 5s --key sensors/0.key level=1";
+    assert!(site.output(submit, "").status.success(), "the gauge finds no node");
+}

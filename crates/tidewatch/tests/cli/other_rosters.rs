@@ -132,3 +132,29 @@ fn new_rosters_that_differ_in_what_nodes_act_on_are_never_one_network() {
     site.write("edited.toml", &format!("{text}\n[retention]\nkeep_days = 1\ncopies = 2"));
     assert!(site.fail("roster check edited.toml", "").contains("set-retention"));
 }
+
+/// Such a valley must keep its id.
+#[test]
+#[should_panic(expected = "one network")]
+fn known_issue_rosters_with_no_salt_differ_in_their_network_if_their_allowances_do() {
+    let site = Site::laid_out();
+    site.write(
+        "edited.toml",
+        &site.read("roster.toml").replacen("[[sensor]]", "[[sensor]]\nallowance = 60", 1),
+    );
+    assert_ne!(network(&site, "roster.toml"), network(&site, "edited.toml"), "they are one network");
+}
+
+/// A verifier has only the roster, and that is the same.
+#[test]
+#[should_panic(expected = "the trial's receipt verifies")]
+fn known_issue_a_valley_that_begins_anew_on_the_same_roster_refuses_its_old_receipts() {
+    let mut site = Site::start();
+    let receipt = site.submit(0, "level=9.9").to_string();
+    site.nodes.fill_with(|| None);
+    for node in 0..4 {
+        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
+        site.run(&format!("init --config node-{node}/node.toml"), "");
+    }
+    assert!(!site.output("verify", &receipt).status.success(), "the trial's receipt verifies");
+}
