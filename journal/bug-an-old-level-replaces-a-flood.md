@@ -37,13 +37,14 @@ Each rule on the page begins from the newest reading of its own kind.
   So a date is judged by the first mark that dates its round. Until that mark comes, the row is *doubted*, and its gauge is read again if log time then reaches the date.
 - That lag also made an outage of an hour look like an hour of backfill, so the flood lapsed when log time leapt. Such a round now counts as logged five minutes before it was dated.
 - A row from an earlier era was thought to lapse by itself. The test by property found otherwise at its eighth seed: the row outranked an hour of later ones. At its 34th, a bound from a later era ended the search in an earlier one. Times now carry their era.
+- As first landed, a reading from a clock that was ahead hid all rows that were dated before it was logged. An independent test gave a gauge whose rows come 30 minutes late one wrong date, which then hid a flood.
+  Letting any later row win would bring the first bug back for clocks that are always ahead. The two cases look the same, so the higher value is shown.
+- It also showed no value until it was sure of it. The same test stopped both archives, and a node withheld a flood that it held. It now shows the best that it has read, and the page is not green meanwhile.
 
 ## What it costs
 
 The writer does less than before. The first request after five idle minutes reads at least two minutes of the log, and each gauge's last 32 readings. For a gauge whose dates are far behind it reads up to an hour.
 `/v1/sensors` now goes through the surveying thread, so it can wait 0.1 s longer, and its first answer can need the disk or an archive.
-
-A reading from a clock that is ahead now hides rows that are dated before it was logged. Before, any later row replaced it. The two cases look the same, and this way the gauge is shown as `silent`.
 
 ## What is left
 

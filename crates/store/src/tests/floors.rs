@@ -12,6 +12,7 @@ use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered};
 use super::model::{
     HISTORY, Model, OWNER, SENSORS, Step, append, create, open, publish, scrub_all, short_run,
 };
+use crate::newest::{Newest, Sought};
 use crate::{FolderDisk, MemoryDisk, ReadError, Reader, Store, Want, Wanted};
 
 /// A piece and its path, as a true archive gives them.
@@ -96,6 +97,14 @@ fn check_whole(store: &Store) {
             before = page.next;
         }
         assert!(own.len() >= 200 || paged == own, "sensor {sensor}");
+    }
+    // With no loan, every sensor whose last entry is held is listed with that.
+    let mut newest = Newest::new(reader);
+    assert!(matches!(newest.search(Sought::ReadingOrGap, || true), Ok(true) | Err(ReadError::Archived(_))));
+    for (sensor, gauge) in (0..).map(SensorId).zip(newest.gauges()) {
+        let last = HISTORY.of_sensor(sensor, size).pop().map(|(index, _)| index);
+        let listed = gauge.last_gap().map(|gap| gap.0).or(gauge.reading().map(|row| row.0));
+        assert!(listed == last || listed.is_none() && last < Some(reader.floor()), "sensor {sensor}");
     }
 }
 

@@ -155,6 +155,16 @@ fn reading_in(payload: &Payload) -> Option<&Reading> {
     if let Payload::Reading(reading) = payload { Some(reading) } else { None }
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    rank: (u16, u64, u64),
+    number: u64,
+    slot: u64,
+    is_timed: bool,
+    is_ahead: bool,
+    value: Option<i32>,
+}
+
 fn by_definition(rounds: &[Round]) -> Numbers {
     let marks = || rounds.iter().map(|(_, mark)| mark).filter(|mark| mark.time != LogTime::NONE);
     let mut all = BTreeMap::<_, Vec<_>>::new();
@@ -167,19 +177,30 @@ fn by_definition(rounds: &[Round]) -> Numbers {
             let is_ahead = latest_ms.is_some_and(|ms| reading.time_ms > ms + 120_000);
             let measured_ms = if is_ahead { time.unix_ms().map_or(0, |ms| ms - 1) } else { reading.time_ms };
             let slot = time.to_bits().max(by.saturating_sub(300)) / 300;
-            let kinds = reading.measurements.iter().filter(|it| it.is_plausible()).map(|it| Some(it.kind));
-            for kind in kinds.chain([None]) {
-                let row = (((time.era(), measured_ms), reading.time_ms, reading.number), slot, is_timed);
-                all.entry((reading.sensor, kind)).or_default().push(row);
+            let values = || reading.measurements.iter().filter(|it| it.is_plausible());
+            for kind in values().map(|it| Some(it.kind)).chain([None]) {
+                let value = values().find(|it| it.kind == kind.unwrap_or(Kind::LEVEL)).map(|it| it.value);
+                let (rank, number) = ((time.era(), measured_ms, reading.time_ms), reading.number);
+                all.entry((reading.sensor, kind)).or_default().push(Row {
+                    rank,
+                    number,
+                    slot,
+                    is_timed,
+                    is_ahead,
+                    value,
+                });
             }
         }
     }
-    let newest = |rows: Vec<((_, u64, u64), u64, bool)>| {
-        let (last, last_slot, _) = rows[rows.len() - 1];
-        let stands = |&((.., number), slot, is_timed): &((_, u64, u64), u64, bool)| {
-            last_slot - slot < 12 && (is_timed || last.2 / 512 - number / 512 < 4)
-        };
-        rows.windows(2).filter(|pair| stands(&pair[1])).map(|pair| pair[0].0).fold(last, Ord::max).2
+    let newest = |rows: Vec<Row>| {
+        let last = &rows[rows.len() - 1];
+        let is_recent =
+            |it: &Row| last.slot - it.slot < 12 && (it.is_timed || last.number / 512 - it.number / 512 < 4);
+        let standing =
+            || rows.windows(2).filter(|pair| is_recent(&pair[1])).map(|pair| &pair[0]).chain([last]);
+        let best = standing().max().unwrap();
+        let believed = standing().filter(|it| !it.is_ahead && it.number >= best.number).max();
+        believed.filter(|it| it.value.is_none() || it.value >= best.value).unwrap_or(best).number
     };
     all.into_iter().map(|(series, rows)| (series, newest(rows))).collect()
 }
@@ -312,6 +333,8 @@ fn a_wrong_clock_hides_no_reading_for_long() {
     assert_eq!(after(&[(5_000, 900, "level=1"), (900, 900, "level=5")]).0, "level=5");
     let set_back = [(900, 900, "level=1"), (1, 901, "level=2"), (2, 902, "level=2"), (62, 962, "level=5")];
     assert_eq!(after(&set_back).0, "level=5");
+    let late = [(870, 900, "level=1"), (2_300, 901, "level=1"), (872, 902, "level=5"), (9, 902, "level=1")];
+    assert_eq!(after(&late).0, "level=5");
     // Nor does a backfill hide the readings of a clock that is ahead.
     assert_eq!(after(&[(960, 900, "level=5"), (10, 901, "level=1")]).0, "level=5");
 }

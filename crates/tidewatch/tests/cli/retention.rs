@@ -307,6 +307,23 @@ fn dropped_history_frees_the_disk_and_is_still_served() {
 }
 
 #[test]
+fn a_node_shows_the_flood_that_it_holds_though_no_archive_answers() {
+    let (mut guided, _) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_drops(0..1);
+    guided.started.clear();
+    let (site, late_s) = (&guided.site, UNIX_EPOCH.elapsed().unwrap().as_secs() - 900);
+    let own = site.get(0, "/v1/sensors/7/state")["state"]["last"].as_u64().unwrap();
+    let reading = json!({ "reading": { "sensor": 7, "number": own + 1, "time_ms": 1_000 * late_s,
+        "measurements": [{ "kind": 1, "exponent": 0, "value": 9 }] } });
+    let payload: tidewatch_proof::Payload = serde_json::from_value(reading.clone()).unwrap();
+    let entry = site.valley.sensors[7].sign(&site.valley.roster.params().network, &payload).unwrap();
+    site.run(&format!("submit --entry {}", hex::encode(entry.bytes())), "");
+    assert_eq!(site.get(0, "/v1/gauges")["gauges"][7]["values"]["level"], 9.0);
+    assert_eq!(site.get(0, "/v1/sensors")["readings"][7]["reading"], reading["reading"]);
+}
+
+#[test]
 fn a_crowd_that_asks_for_dropped_history_is_served_and_not_refused() {
     let (mut guided, log) = Guided::old();
     guided.follow("Bounding the nodes' disks");

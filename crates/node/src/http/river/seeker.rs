@@ -13,6 +13,8 @@ use crate::http::archives::Archives;
 const SEARCH_TIME: Duration = Duration::from_millis(200);
 /// The same for the search that may never end, which every survey pays for.
 const DEEP_SEARCH_TIME: Duration = Duration::from_millis(100);
+/// Archives that take longer over a loan count as failed until it is made.
+const LOAN_PATIENCE: Duration = Duration::from_secs(5);
 /// After the archives have failed, they are left alone for this long.
 const ARCHIVES_REST: Duration = Duration::from_secs(2);
 
@@ -20,8 +22,8 @@ pub(super) struct Seeker {
     pub(super) newest: Newest,
     archives: Arc<Archives>,
     runtime: Handle,
-    /// Tells whether the loan that is under way was made.
-    loan: Option<mpsc::Receiver<bool>>,
+    /// Tells whether the loan that is under way was made, and when it was asked for.
+    loan: Option<(mpsc::Receiver<bool>, Instant)>,
     refused_at: Option<Instant>,
 }
 
@@ -50,13 +52,15 @@ impl Seeker {
         if self.refused_at.is_some_and(|then| then.elapsed() < ARCHIVES_REST) {
             return Some(false);
         }
-        let loan = self.loan.get_or_insert_with(|| {
+        let (loan, asked_at) = self.loan.get_or_insert_with(|| {
             let (archives, (reply, loan)) = (self.archives.clone(), mpsc::channel());
             self.runtime.spawn(async move { reply.send(archives.borrow_in_turn(want).await) });
-            loan
+            (loan, Instant::now())
         });
         let is_made = match loan.recv_timeout(ends.saturating_duration_since(Instant::now())) {
-            Err(mpsc::RecvTimeoutError::Timeout) => return None,
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                return (asked_at.elapsed() > LOAN_PATIENCE).then_some(false);
+            }
             outcome => outcome == Ok(true),
         };
         self.loan = None;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tidewatch_client::api::Gauges;
 use tidewatch_proof::Roster;
-use tidewatch_store::newest::Sought;
+use tidewatch_store::newest::{Gauge, Sought};
 use tidewatch_store::{ReadError, Reader};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -145,13 +145,14 @@ impl<'a> Shift<'a> {
         }
     }
 
-    /// That list claims to be whole, so it waits for as long as its client does.
+    /// That list claims to be whole, so it waits for as long as its client does. It goes without what only failed archives have.
     fn list_readings(&mut self) {
         if self.waiting.iter().all(|request| request.form != Form::Readings) {
             return;
         }
         let found = self.seeker.seek(Sought::ReadingOrGap);
         if found != Ok(false) {
+            let found = if let Err(ReadError::Archived(_)) = found { Ok(true) } else { found };
             let document = found.map(|_| json(&gauges::readings(&self.seeker.newest)).into());
             let due = self.waiting.extract_if(.., |request| request.form == Form::Readings);
             due.for_each(|request| request.answer(document.clone()));
@@ -202,7 +203,11 @@ impl<'a> Shift<'a> {
                 let gauges = survey.gauges.iter().filter(|gauge| gauge.state.is_overdue()).cloned().collect();
                 json(&Gauges { gauges, ..*survey })
             }
-            View::Overview => json(&overview::of(survey, &self.lookout, self.seeking_since.is_some())),
+            View::Overview => json(&overview::of(
+                survey,
+                &self.lookout,
+                !self.seeker.newest.gauges().iter().all(Gauge::is_settled),
+            )),
             View::Metrics { is_current } => metrics::of(survey, &self.lookout, is_current),
         }
     }

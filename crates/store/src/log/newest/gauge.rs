@@ -15,7 +15,7 @@ const STEPS: usize = 8;
 /// A reading, and the index of its entry.
 pub type Row = (u64, Reading);
 
-/// The newest of what one gauge has logged. Whatever the search has yet to make sure of is `None`.
+/// The newest of what one gauge has logged, as far as the search has read back.
 #[derive(Debug, Clone)]
 pub struct Gauge {
     /// The key number and the index of the earliest entry that has been read, or else just past its last.
@@ -38,7 +38,7 @@ struct Paced {
 impl Gauge {
     /// Its newest reading, whatever that holds.
     pub fn reading(&self) -> Option<&Row> {
-        Some(&self.readings.as_ref()?.newest()?.row)
+        Some(&self.readings.as_ref()?.newest().row)
     }
 
     /// Its last entry and the index of that, if it is a gap.
@@ -48,20 +48,17 @@ impl Gauge {
 
     /// Its newest reading with a plausible value of this kind, however long ago that was.
     pub fn reading_of(&self, kind: Kind) -> Option<&Row> {
-        self.track(kind)?.newest().map(|row| &**row)
+        Some(self.track(kind)?.newest())
     }
 
     /// Its newest plausible level, and the same of each other kind that it has measured lately.
     pub fn values(&self) -> impl Iterator<Item = Measurement> {
-        self.shown_kinds().filter_map(|kind| {
-            let (_, reading) = self.reading_of(kind)?;
-            reading.measurements.iter().find(|it| it.kind == kind && it.is_plausible()).copied()
-        })
+        self.shown_kinds().filter_map(|kind| value_of(self.reading_of(kind)?, kind))
     }
 
     /// The usual seconds between its readings: the second longest of its last steps, since the longest may be an outage.
     pub fn period_s(&self) -> Option<u32> {
-        let dates = self.readings.as_ref()?.newest()?.dates.iter().rev();
+        let dates = self.readings.as_ref()?.newest().dates.iter().rev();
         let mut rising = Vec::from_iter(dates.copied());
         rising.dedup_by(|date, highest| date <= highest);
         let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
@@ -71,11 +68,19 @@ impl Gauge {
 
     /// Whether the search has made sure of its newest reading, its period and the values that it has met.
     pub fn is_settled(&self) -> bool {
-        self.has_recent_readings() && self.shown_kinds().all(|kind| self.reading_of(kind).is_some())
+        self.has_recent_readings() && self.shown_kinds().all(|kind| self.is_sure_of(kind))
+    }
+
+    pub(super) fn is_sure_of(&self, kind: Kind) -> bool {
+        self.track(kind).is_some_and(Track::is_sure)
+    }
+
+    pub(super) fn is_sure_of_reading(&self) -> bool {
+        self.readings.as_ref().is_some_and(Track::is_sure)
     }
 
     fn has_recent_readings(&self) -> bool {
-        let newest = self.readings.as_ref().and_then(Track::newest);
+        let newest = self.readings.as_ref().filter(|track| track.is_sure()).map(Track::newest);
         self.is_all_read() || newest.is_some_and(|newest| newest.dates.len() == RECENT_READINGS)
     }
 
@@ -146,6 +151,8 @@ impl Gauge {
         paced: Paced,
         take: fn(&mut Track<Paced>, Standing, Paced),
     ) {
+        let standing =
+            Standing { value: value_of(&paced.row, Kind::LEVEL).map(|it| it.to_f64()), ..standing };
         match &mut self.readings {
             Some(track) => take(track, standing, paced),
             None => self.readings = Some(Track::new(standing, paced, self.unread_until)),
@@ -158,11 +165,11 @@ impl Gauge {
         row: &Arc<Row>,
         take: fn(&mut Track<Arc<Row>>, Standing, Arc<Row>),
     ) {
-        let mut kinds =
-            Vec::from_iter(row.1.measurements.iter().filter(|it| it.is_plausible()).map(|it| it.kind));
+        let mut kinds = Vec::from_iter(row.1.measurements.iter().map(|it| it.kind));
         kinds.sort_unstable();
         kinds.dedup();
-        for kind in kinds {
+        for measured in kinds.into_iter().filter_map(|kind| value_of(row, kind)) {
+            let (kind, standing) = (measured.kind, Standing { value: Some(measured.to_f64()), ..standing });
             if let Some((_, track)) = self.kinds.iter_mut().find(|(own, _)| *own == kind) {
                 take(track, standing, row.clone());
             } else {
@@ -184,4 +191,8 @@ impl Gauge {
             self.kinds.iter().filter(move |(kind, it)| *kind == Kind::LEVEL || is_recent(it.last_number()));
         shown.map(|(kind, _)| *kind)
     }
+}
+
+fn value_of((_, reading): &Row, kind: Kind) -> Option<Measurement> {
+    reading.measurements.iter().find(|it| it.kind == kind && it.is_plausible()).copied()
 }

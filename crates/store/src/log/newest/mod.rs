@@ -8,6 +8,8 @@
 //! - A reading *lapses* once those that follow it in the series span an hour of log time, or one lies in a later era. That
 //!   is how a clock that was set back differs from a backfill.
 //! - The newest is the one that was measured last among those that have not lapsed. Of equals it is the last logged.
+//! - If that one's date is wrong, later readings with possible dates may be backfills or only late. The newest of those then
+//!   takes its place, unless its value is lower.
 //!
 //! [`Newest`] reads back through each gauge's entries until no earlier one can matter, and from then on follows the log. It
 //! stores nothing, and costs the log's writer nothing.
@@ -127,11 +129,9 @@ impl Newest {
             || gauge.read_from.0 + BORROWED_NUMBERS_MAX > self.log.shared.volumes.floor().number(sensor);
         !gauge.is_all_read()
             && match sought {
-                Sought::ReadingOrGap => gauge.last_gap().is_none() && gauge.reading().is_none(),
+                Sought::ReadingOrGap => gauge.last_gap().is_none() && !gauge.is_sure_of_reading(),
                 Sought::Values => !gauge.is_settled(),
-                Sought::Kinds(kinds) => {
-                    kinds.iter().any(|&it| gauge.reading_of(it).is_none()) && is_in_reach()
-                }
+                Sought::Kinds(kinds) => kinds.iter().any(|&it| !gauge.is_sure_of(it)) && is_in_reach(),
             }
     }
 

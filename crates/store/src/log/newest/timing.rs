@@ -45,6 +45,8 @@ impl Timing {
                 date_ms: reading.time_ms,
             },
             stamp: Stamp::new(self.roughly, self.logged != LogTime::NONE, reading.number),
+            value: None,
+            is_ahead,
             is_doubted: is_ahead && self.dated.is_none(),
         }
     }

@@ -56,13 +56,18 @@ pub(super) struct Standing {
     pub(super) number: u64,
     pub(super) rank: Rank,
     pub(super) stamp: Stamp,
-    /// Whether its date is not believed, but a later mark may bear it out.
+    /// Its value in this series. For a series of all readings that is the level, if any.
+    pub(super) value: Option<f64>,
+    /// Whether its date is not believed, and whether a later mark may yet bear it out.
+    pub(super) is_ahead: bool,
     pub(super) is_doubted: bool,
 }
 
 #[derive(Debug, Clone)]
 struct Contender<T> {
     rank: Rank,
+    value: Option<f64>,
+    is_ahead: bool,
     /// When the series' next row was logged.
     followed: Option<Stamp>,
     row: T,
@@ -82,11 +87,17 @@ pub(super) struct Track<T> {
     doubted_ms: Option<u64>,
 }
 
+impl<T> Contender<T> {
+    fn new(Standing { rank, value, is_ahead, .. }: Standing, followed: Option<Stamp>, row: T) -> Self {
+        Self { rank, value, is_ahead, followed, row }
+    }
+}
+
 impl<T> Track<T> {
     pub(super) fn new(standing: Standing, row: T, unread_until: Moment) -> Self {
         let (Standing { rank, .. }, end) = (standing, (standing.number, standing.stamp));
         Self {
-            contenders: vec![Contender { rank, followed: None, row }],
+            contenders: vec![Contender::new(standing, None, row)],
             first: end,
             last: end,
             unread_until,
@@ -101,8 +112,8 @@ impl<T> Track<T> {
         self.last = (number, stamp);
         self.contenders
             .retain_mut(|it| !it.followed.get_or_insert(stamp).is_long_before(stamp) && it.rank > rank);
-        self.contenders.dedup_by_key(|it| it.followed);
-        self.contenders.push(Contender { rank, followed: None, row });
+        self.contenders.dedup_by_key(|it| (it.followed, it.is_ahead));
+        self.contenders.push(Contender::new(standing, None, row));
     }
 
     /// Takes the row before the first. One that it has had changes nothing.
@@ -113,8 +124,8 @@ impl<T> Track<T> {
         self.note_doubt(standing);
         let (_, followed) = std::mem::replace(&mut self.first, (standing.number, standing.stamp));
         if standing.rank > self.contenders[0].rank {
-            self.contenders.insert(0, Contender { rank: standing.rank, followed: Some(followed), row });
-            self.contenders.dedup_by_key(|it| it.followed);
+            self.contenders.insert(0, Contender::new(standing, Some(followed), row));
+            self.contenders.dedup_by_key(|it| (it.followed, it.is_ahead));
         }
     }
 
@@ -123,11 +134,18 @@ impl<T> Track<T> {
         self.unread_until = self.unread_until.min(until);
     }
 
-    /// The newest row, once no earlier one can be newer.
-    pub(super) fn newest(&self) -> Option<&T> {
+    /// The newest of the rows that it has taken. After a wrong date it cannot be told which that is, so it is the higher.
+    pub(super) fn newest(&self) -> &T {
         let best = &self.contenders[0];
-        let is_sure = self.unread_until == Moment::NONE || self.unread_until < best.rank.measured;
-        (is_sure || self.have_earlier_lapsed()).then_some(&best.row)
+        let is_lower = |it: &Contender<T>| it.value.zip(best.value).is_some_and(|(own, best)| own < best);
+        &self.contenders.iter().find(|it| !it.is_ahead).filter(|it| !is_lower(it)).unwrap_or(best).row
+    }
+
+    /// Whether no earlier row can be newer.
+    pub(super) fn is_sure(&self) -> bool {
+        self.unread_until == Moment::NONE
+            || self.unread_until < self.contenders[0].rank.measured
+            || self.have_earlier_lapsed()
     }
 
     pub(super) fn last_number(&self) -> u64 {
