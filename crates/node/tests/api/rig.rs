@@ -39,6 +39,8 @@ pub(crate) struct Script {
     pub(crate) share: Option<u32>,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
+    /// How much of the log is under a synced seal, unless all is.
+    pub(crate) kept_size: Option<u64>,
     /// How long a nonce takes to be proved, unless no peer answers.
     pub(crate) proof_takes: Option<Time>,
     /// What [`View::nonce_time`] says.
@@ -112,6 +114,7 @@ impl Rig {
             lag: Time::from_millis(250),
             share: None,
             is_called: false,
+            kept_size: None,
             proof_takes: Some(Time::ZERO),
             nonce_time: Time::ZERO,
             nonces: vec![],
@@ -366,6 +369,7 @@ impl Engine for Scripted {
             decided: Vec::new(),
             is_roll_open: false,
             counted_at: Time::MAX,
+            kept_size: script.kept_size.unwrap_or(script.status.log_size),
             is_stopped: true,
         }
     }

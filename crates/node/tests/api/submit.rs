@@ -130,6 +130,19 @@ fn while_the_log_is_slow_a_copy_is_held_unchecked_until_it_is_overdue() {
     assert_eq!(receipts(&rig, &held.last().unwrap())[0].entry.number(), 2);
 }
 
+/// The gauge would delete its reading, and after a power cut the node would follow a log without it.
+#[test]
+fn an_entry_has_no_receipt_until_its_seal_is_synced() {
+    let rig = Rig::serving();
+    let run = [rig.reading(0, 1, 5)];
+    rig.script().kept_size = Some(0);
+    rig.script().waiting.push(run[0].clone());
+    until(|| rig.script().status.log_size > 0);
+    assert_eq!(rig.submit(&run, 0).1.outcomes, [Outcome::Waiting]);
+    rig.script().kept_size = None;
+    assert_eq!(receipts(&rig, &rig.submit(&run, LONG).1)[0].entry, run[0]);
+}
+
 #[test]
 fn each_receipt_of_a_run_is_in_one_line_only() {
     let rig = Rig::serving();

@@ -441,7 +441,11 @@ impl Engine for Member {
     fn view(&self, now: Time) -> View {
         let view = match &self.role {
             Some(Role::Seated(seat)) => seat.engine.view(now),
-            Some(Role::Learner(learner)) => View { is_stopped: learner.is_durable(), ..View::default() },
+            Some(Role::Learner(learner)) => {
+                let kept = learner.log().seal().filter(|_| learner.is_durable());
+                let kept_size = kept.map_or(0, |seal| seal.head.size);
+                View { is_stopped: learner.is_durable(), kept_size, ..View::default() }
+            }
             None => View::default(),
         };
         View { phase: self.phase(now, view.phase), is_stopped: view.is_stopped && self.is_stopping, ..view }

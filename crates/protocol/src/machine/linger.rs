@@ -1,4 +1,4 @@
-//! Timing the syncs: whether the disk is quick, and when a slow one begins its next sync.
+//! When a slow disk begins its next sync.
 //!
 //! A sync ends, and the echoes that waited for it leave. If the quorum needed them, their certificate is back in a round
 //! trip, and the vote for the seal follows. Had the next sync begun at once, that vote would just miss it, and wait for two.
@@ -8,7 +8,7 @@ use std::io;
 
 use super::Machine;
 use crate::Time;
-use crate::tuning::{LINGER_RETRIES, QUICK_SYNCS, quick_sync};
+use crate::tuning::LINGER_RETRIES;
 use crate::wire::vote::Stage;
 
 #[derive(Default)]
@@ -19,18 +19,6 @@ pub(super) struct Linger {
     was_slow: bool,
     /// The latest that the next may begin.
     until: Time,
-    /// The time in which that sync would be quick, and the part of such times that syncs have lately left unused.
-    quick: Time,
-    spare: f64,
-}
-
-impl Linger {
-    /// Whether the disk counts as quick after this sync. One very slow sync ends that at once, but not for long.
-    fn is_quick_after(&mut self, took: Time) -> bool {
-        let spare = 1.0 - took.div_duration_f64(self.quick).min(QUICK_SYNCS + 1.0);
-        self.spare += (spare - self.spare) / QUICK_SYNCS;
-        self.spare > 0.0
-    }
 }
 
 impl Machine {
@@ -39,7 +27,6 @@ impl Machine {
         let (now, longest) = (self.cx.now, self.cx.timers.retry() * LINGER_RETRIES);
         if let Some(began_at) = self.linger.began_at.take_if(|_| self.cx.wal.syncing().is_none()) {
             let took = now - began_at;
-            self.storage.set_quick(self.linger.is_quick_after(took));
             if std::mem::replace(&mut self.linger.was_slow, took > longest) && took > longest {
                 self.linger.until = now + longest.min(took / 2);
             }
@@ -47,11 +34,9 @@ impl Machine {
         if now < self.linger.until && self.awaits_certificate() && !self.cx.is_due(self.linger.until) {
             return Ok(false);
         }
-        let bytes = self.cx.wal.bytes();
         let has_ended = self.cx.wal.sync(&mut *self.storage)?;
         if self.cx.wal.syncing().is_some() && self.linger.began_at.is_none() {
             (self.linger.began_at, self.linger.until) = (Some(now), Time::ZERO);
-            self.linger.quick = quick_sync(&self.cx.params, bytes);
         }
         Ok(has_ended)
     }
@@ -65,19 +50,5 @@ impl Machine {
                 && dag.slots(round).all(|slot| safety.vote(Stage::Echo, slot).is_some())
                 && safety.has_synced_echoes(wal, round)
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_very_slow_sync_ends_a_quick_spell_and_a_slightly_slow_one_does_not() {
-        let mut linger = Linger { quick: Time::from_millis(10), ..Linger::default() };
-        let mut after =
-            |count, ms| (0..count).fold(false, |_, _| linger.is_quick_after(Time::from_millis(ms)));
-        assert_eq!([after(100, 11), after(100, 1), after(1, 30)], [false, true, true]);
-        assert_eq!([after(100, 0), after(1, 800), after(8, 1)], [true, false, true]);
     }
 }

@@ -25,15 +25,6 @@ pub(crate) const CHORE_TIME_USUAL_MAX: Duration = Duration::from_secs(60);
 /// that have just left, and for half of a sync at most. That allows for a lost vote or two.
 pub(crate) const LINGER_RETRIES: u32 = 4;
 
-/// Syncs count as quick while they take no longer than this on average. A second one then adds a fortieth of the pace at
-/// most, beyond the time that it saves by not writing these bytes twice.
-pub(crate) fn quick_sync(params: &Params, bytes: usize) -> Duration {
-    Duration::from_millis(params.pace_ms.into()) / 20 + Duration::from_nanos(20 * bytes as u64)
-}
-
-/// That average is over about so many syncs.
-pub(crate) const QUICK_SYNCS: f64 = 8.0;
-
 /// In a busy valley, a seal that added entries waits this many paces for a vote's sync to take it along.
 pub(crate) const SEAL_SYNC_PACES: u32 = 4;
 

@@ -3,8 +3,8 @@
 use tidewatch_proof::{Entry, Head, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::Statement;
-use tidewatch_protocol::{PIECE_ENTRIES, Rejected};
-use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, reading};
+use tidewatch_protocol::{Input, PIECE_ENTRIES, Rejected};
+use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, marked, reading};
 
 use crate::fetches::serve_piece;
 use crate::{JOINED, NEXT, wait_until};
@@ -113,19 +113,41 @@ fn no_seal_that_a_liar_can_show_stops_a_node() {
     assert!(node.is_running());
 }
 
-/// A receipt does not wait for the sync of its seal. The node's own vote proves nothing, since it may be a wrong guess.
+/// Whatever sync the power fails at. The node's own vote proves nothing, since it may be a wrong guess.
 #[test]
-#[should_panic(expected = "it has not stopped at the fork")]
-fn known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival() {
-    let (mut node, rival) = (Puppet::serving(JOINED), head(OWN, &readings(1, 3)));
-    node.commit_round(NEXT, &readings(0, 2));
-    node.commit_round(OWN, &[reading(0, 3)]);
+fn a_node_that_could_give_a_receipt_stops_at_a_rival_after_a_power_cut() {
+    let could_give = |syncs_left| {
+        let (mut node, rival) = (Puppet::serving(JOINED), head(OWN, &readings(1, 3)));
+        node.commit_round(NEXT, &readings(0, 2));
+        node.commit_round(OWN, &[reading(0, 3)]);
+        node.disk().syncs_left = Some(syncs_left);
+        node.certify(Statement::Seal(head(OWN, &readings(0, 3))));
+        assert_eq!(node.status().log_size, 3);
+        node.handle(Input::Keep(3));
+        node.wait_ms(1);
+        let could_give = node.view().kept_size == 3;
+        node.power_cut();
+        if could_give {
+            node.disk().syncs_left = None;
+            node.certify(Statement::Seal(rival));
+            assert_stops_at(&mut node, rival);
+        }
+        could_give
+    };
+    assert_eq!([0, 1, 2].map(could_give), [false, true, true]);
+}
+
+/// Only the echoes of the third round after it show that a quorum has synced a seal.
+#[test]
+fn a_node_whose_syncs_hang_gives_a_receipt_once_a_quorum_has_synced_the_seal() {
+    let (mut node, log) = (Puppet::serving(JOINED), marked(NEXT, &[reading(0, 1)]));
     node.disk().syncs_left = Some(0);
-    node.certify(Statement::Seal(head(OWN, &readings(0, 3))));
-    assert_eq!(node.status().log_size, 3);
-    node.power_cut();
-    node.certify(Statement::Seal(rival));
-    assert_stops_at(&mut node, rival);
+    node.seal_round(NEXT, &[], &log);
+    let kept = [1, 2, 3].map(|later| {
+        node.seal_round(NEXT + later, &log, &[]);
+        node.view().kept_size
+    });
+    assert_eq!(kept, [0, 0, log.len() as u64]);
 }
 
 /// The order to stop may come at any step on the way to the halt.

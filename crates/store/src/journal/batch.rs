@@ -5,8 +5,8 @@
 //! record, whatever a peer put in it, can pass for a batch.
 //!
 //! Each batch is written a second time further on, as its *twin*, where later batches will write over it. A twin's
-//! checksums have a salt of their own, so a program from before twins takes them for a torn tail. On a quick disk a long
-//! batch has only the first sector of its twin, and waits for the [mark](super::mark) instead.
+//! checksums have a salt of their own, so a program from before twins takes them for a torn tail. A long
+//! batch has only the first sector of its twin.
 
 use std::ops::Range;
 

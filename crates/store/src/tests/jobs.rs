@@ -176,7 +176,7 @@ fn a_job_that_fails_or_is_dropped_stops_the_store() {
 
 /// Every vote waits for a batch, so a batch must not wait for the syncs that a new segment takes.
 #[test]
-fn a_batch_takes_one_sync_however_long_the_next_segment_takes() {
+fn a_batch_takes_two_syncs_however_long_the_next_segment_takes() {
     let disk = MemoryDisk::new();
     let (mut store, [mut syncs, _checkpoints, mut segments]) = cranked(&disk);
     let mut records = Vec::new();
@@ -187,7 +187,7 @@ fn a_batch_takes_one_sync_however_long_the_next_segment_takes() {
         while !store.poll_sync().unwrap() {
             syncs.turn();
         }
-        assert!(batch == 0 || disk.counts().syncs == before + 1, "batch {batch}");
+        assert!(batch == 0 || disk.counts().syncs == before + 2, "batch {batch}");
         if batch % 7 == 0 {
             segments.turn();
         }

@@ -41,10 +41,13 @@ fn with_receipts_now_and_then_readings_are_seen_as_soon() {
     assert!(matches!(&report.violations[..], [only] if only.contains("link_bytes_per_reading")), "{report}");
 }
 
+/// One seed gives anything from 387 to 414 bytes, so the limit is on the mean.
 #[test]
 fn with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes() {
-    let report = passed(&by_radio("receipt_interval_ms = 9000, copies = 0", ""), &Options::default());
-    assert!(report.link_bytes_per_reading < Some(400.0), "{report}");
+    let scenario = |seed| Scenario { seed, ..by_radio("receipt_interval_ms = 9000, copies = 0", "") };
+    let bytes = |seed| passed(&scenario(seed), &Options::default()).link_bytes_per_reading.unwrap();
+    let all = Vec::from_iter((1..=16).map(bytes));
+    assert!(all.iter().sum::<f64>() / 16.0 < 400.0, "{all:?}");
 }
 
 /// The copies that keep liars from holding a reading back cost 260 bytes, and a state is longer than a receipt.
