@@ -34,6 +34,9 @@ pub(crate) const READS_BURST: u32 = 64;
 /// How many reads may wait for the disk for one peer. Further requests are declined.
 pub(crate) const PEER_READS_MAX: usize = 8;
 
+/// What a peer's disk is given for each read, beyond the link's time, once all answers have come too late for the least of these.
+pub(crate) const READ_SLACK: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(8);
+
 /// A damaged piece is asked for even without its proof after the first number of requests in a row have brought nothing
 /// new. After the second it waits until the other damaged pieces have had their turns, or after the third if
 /// a part of it has come.

@@ -7,6 +7,7 @@
 
 mod copies;
 mod piece;
+mod slack;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use tidewatch_proof::{Head, NodeId, Seal};
 
 use self::copies::Copies;
 use self::piece::{Piece, State};
+use self::slack::Slack;
 use self::sources::Sources;
 use crate::context::Context;
 use crate::peers::inflow::Subject;
@@ -43,6 +45,7 @@ pub(crate) struct Fetch {
     /// A target that was given up, because its log does not begin with this node's.
     foreign: Option<Seal>,
     sources: Sources,
+    slack: Slack,
 }
 
 impl Fetch {
@@ -158,7 +161,17 @@ impl Fetch {
                 }
             }
         }
-        let Some((transfer, piece)) = asked else { return Ok(()) };
+        let Some((transfer, piece)) = asked else {
+            let is_awaited = |piece: &Piece| {
+                piece.span.start == fragment.span.start
+                    && piece.failures > 0
+                    && !matches!(piece.state, State::Checked(..))
+            };
+            if fragment.count > 0 && self.pieces.iter().chain(&self.mending).any(is_awaited) {
+                self.slack.note_late_answer(cx.now);
+            }
+            return Ok(());
+        };
         if fragment.count == 0 {
             // A copy without a proof counts only if one peer sent all of it, so that peer has until it expires.
             if transfer.has_answered && piece.copies.as_ref().is_some_and(Copies::are_wanted) {
@@ -170,6 +183,7 @@ impl Fetch {
             piece.unassign();
             return Ok(());
         }
+        self.slack.note_answer();
         piece.add(cx, fragment)?;
         if let State::Checked(entries, _, before) = &piece.state
             && (before.is_some()
@@ -177,6 +191,7 @@ impl Fetch {
         {
             cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
             self.sources.served(from);
+            self.slack.note_served(cx.now - transfer.since);
         }
         Ok(())
     }
@@ -240,7 +255,8 @@ impl Fetch {
         let (mut is_full, mut has_sources) = (false, true);
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
         for (place, piece) in self.mending.iter_mut().enumerate().chain(self.pieces.iter_mut().enumerate()) {
-            if let Some(transfer) = piece.expire(cx) {
+            if let Some(transfer) = piece.expire(cx, self.slack.time()) {
+                self.slack.note_timeout(cx.now);
                 self.sources.failed(transfer.peer, transfer.since, cx.now);
             }
             let is_assigned = piece.transfer().is_some();

@@ -10,7 +10,7 @@ use super::copies::Copies;
 use crate::context::Context;
 use crate::peers::inflow::Subject;
 use crate::sync::serve::usual_fragments;
-use crate::tuning::{QUEUE_MIN, TARGET_EXPIRY};
+use crate::tuning::{PEER_READS_MAX, QUEUE_MIN, TARGET_EXPIRY};
 use crate::wire::fragments::{join, parity_for, with_parity};
 use crate::wire::message::{Excerpt, Fragment, Message, Span};
 use crate::{Rejected, Time};
@@ -136,14 +136,14 @@ impl Piece {
     }
 
     /// Gives up on a peer that lied, is silent or drips. Failures give the next peer longer, since the fault may be this
-    /// node's own link.
-    pub(super) fn expire(&mut self, cx: &mut Context) -> Option<Transfer> {
+    /// node's own link. Each read that may wait at the peer's disk gets `slack` more.
+    pub(super) fn expire(&mut self, cx: &mut Context, slack: Time) -> Option<Transfer> {
         let transfer = self.transfer()?;
         // Where links are full, the answer may be waiting at its peer, and a second peer's would add to the load.
         let retry = cx.inflow.retry(&cx.timers) * if cx.inflow.has_headroom(cx.now) { 1 } else { 3 };
         let patience = |wait: Time| (wait + QUEUE_MIN) * (1 + (self.failures / 2).min(8));
-        let mut ends_at =
-            (transfer.since + patience(retry * 5)).min(transfer.heard_at + patience(retry * 5 / 4));
+        let mut ends_at = (transfer.since + patience(retry * 5) + slack * PEER_READS_MAX as u32)
+            .min(transfer.heard_at + patience(retry * 5 / 4) + slack);
         if !cx.timers.trip.is_measured() {
             // On long links the first guess of the round trip would fail every peer before any could answer.
             ends_at = ends_at.max(transfer.since + TARGET_EXPIRY);

@@ -174,3 +174,27 @@ fn signers_that_have_failed_are_not_preferred_once_they_have_rested() {
     let chosen = fetch.sources.choose(&mut cx, Some(&signers), &fetch.pieces[0], true);
     assert!(!signers.contains(chosen.unwrap()));
 }
+
+/// The link takes 2 ms, and every peer's disk takes 3 s. Each answer came after its peer had been given up on.
+#[test]
+fn peers_whose_disks_are_slow_come_to_be_waited_for() {
+    let (mut cx, mut fetch) = (Context::first_of_seven(Time::from_secs(10)), Fetch::default());
+    let trip = Time::from_millis(2);
+    (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), trip, trip, cx.now));
+    fetch.aim(&cx, seal_of(PIECE_ENTRIES));
+    fetch.plan(0);
+    let mut reads = VecDeque::new();
+    while !fetch.pieces[0].has_begun() {
+        assert!(cx.now < Time::from_secs(40), "no answer is ever in time");
+        tick(&mut cx, &mut fetch);
+        let asked = fetch.pieces[0].transfer().map(|transfer| (transfer.peer, transfer.since));
+        reads.extend(asked.filter(|asked| !reads.contains(asked)));
+        if let Some((peer, since)) = reads.pop_front_if(|(_, since)| cx.now >= *since + Time::from_secs(3)) {
+            let fragment = Fragment { span: fetch.pieces[0].span, index: 0, count: 30, bytes: vec![0] };
+            // One that is asked again by chance does not count.
+            if asked == Some((peer, since)) || holder(&fetch) != Some(peer) {
+                fetch.on_fragment(&mut cx, peer, fragment).unwrap();
+            }
+        }
+    }
+}
