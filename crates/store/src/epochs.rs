@@ -29,7 +29,8 @@ struct EpochStore {
 
 impl Store {
     /// All that a node needs of its disk across epochs. `runner` saves changes, and reads the log for learners.
-    pub fn into_disk(self, recovered: Recovered, runner: Option<Box<dyn Runner>>) -> io::Result<Disk> {
+    pub fn into_disk(mut self, recovered: Recovered, runner: Option<Box<dyn Runner>>) -> io::Result<Disk> {
+        let recovered = self.with_remains(recovered)?;
         let (log, mut changes) = (self.reader(), Changes::default());
         while let Some(transition) =
             read(log.files(), &transition_name(changes.transitions.len() as u32 + 1))?

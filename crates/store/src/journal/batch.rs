@@ -97,6 +97,26 @@ pub(super) fn sectors(segment: &[u8]) -> Vec<Option<Sector<'_>>> {
     segment.chunks_exact(SECTOR_BYTES).enumerate().map(parse).collect()
 }
 
+/// Each batch whose first sector is known to be its first, and the sectors from there on. A peer chooses the bytes of a
+/// vertex, so the rest of a damaged batch must not pass for one.
+pub(super) fn beginnings<'a, 'b>(
+    sectors: &'a [Option<Sector<'b>>],
+    first: Option<BatchNumber>,
+) -> Vec<(BatchNumber, Role, &'a [Option<Sector<'b>>])> {
+    let (mut found, mut next) = (Vec::new(), first.map(|batch| (0, batch)));
+    for (at, sector) in sectors.iter().enumerate().filter_map(|(at, sector)| Some((at, sector.as_ref()?))) {
+        let mut begins = sector.begins_twin;
+        if sector.role == Role::Original {
+            // Each batch that is missing in between has taken a sector at least.
+            let is_next = |(start, batch)| at >= start && sector.batch == batch + (at - start) as u64;
+            begins = at == 0 || next.is_some_and(is_next);
+            next = Some((at + 1 + sector.following as usize, sector.batch + 1));
+        }
+        found.extend(begins.then(|| (sector.batch, sector.role, &sectors[at..])));
+    }
+    found
+}
+
 /// Takes batch `number` off the front of `sectors`, if all of it is there, and gives its records.
 pub(super) fn take(
     sectors: &mut &[Option<Sector>],

@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tidewatch_node::Condition;
 
+use crate::gauges::{counted, logged};
 use crate::harness::{Program, Site, eventually};
 
 const TRUST: &str = "trust_lost_journal = true\n";
@@ -51,6 +52,46 @@ fn four_lost_journals_of_seven_cost_no_reading_that_one_disk_still_holds() {
         }
     }
     site.run("audit --node 0,1,2,3,4,5,6", "");
+}
+
+/// Three nodes save so many readings of one gauge, and are killed with those in their journals alone. The fourth never ran.
+fn killed_before_a_checkpoint(count: usize) -> Site {
+    let mut site = Site::laid_out();
+    let names = (0..3)
+        .flat_map(|node| ["a", "b"].map(|copy| site.path(&format!("node-{node}/data/checkpoint.{copy}"))));
+    let checkpoints = Vec::from_iter(names);
+    (0..3).for_each(|node| site.start_node(node));
+    site.run("gauge --key sensors/0.key --spool spool", &(counted(count).join("\n") + "\n"));
+    site.nodes.fill_with(|| None);
+    checkpoints.iter().for_each(|path| fs::remove_file(path).expect("it is there"));
+    site
+}
+
+#[test]
+fn the_way_out_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() {
+    let mut site = killed_before_a_checkpoint(20);
+    (0..2).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap());
+    let mut journal = fs::read(site.path("node-2/data/journal-0")).unwrap();
+    journal[20] ^= 1;
+    fs::write(site.path("node-2/data/journal-0"), journal).unwrap();
+    (0..4).for_each(|node| site.start_node(node));
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::JournalsLost));
+    site.nodes[2] = None;
+    site.start_node(2);
+    assert!(site.wait_for_status(2, |it| it.protocol.live.len() == 4).protocol.journal_lost);
+    (0..2).for_each(|node| restart_with(&mut site, node, |config| format!("{TRUST}{config}")));
+    site.submit(1, "level=1");
+    site.wait_until_serving();
+    assert_eq!(site.readings(1)[0].1.sensor().0, 0, "saved readings are gone");
+    site.readings(21);
+}
+
+/// One piece of the log is whole in its file, and no peer can bring a log on that ends there.
+#[test]
+fn a_young_valley_that_has_lost_all_its_checkpoints_goes_on_from_its_journals() {
+    let mut site = killed_before_a_checkpoint(600);
+    site.start_all();
+    assert_eq!(logged(&site, 600), counted(600));
 }
 
 /// Keeps the gauges busy until each has ten more receipts. Further readings are then still on their way.

@@ -1,0 +1,47 @@
+//! What a host may do with a journal's records before the node starts, when it finds its disk old or damaged.
+
+use std::io;
+
+use tidewatch_proof::{Round, Seal};
+
+use crate::safety::wal::{Memory, Record};
+use crate::wire::vote::Certificate;
+use crate::{Journal, Recovered};
+
+/// Has a journal that its host has found to be old count as lost, from this start on. Its records stay, since they may
+/// hold the last copy of a saved reading.
+///
+/// # Panics
+/// If the journal does not end a sync within the call that begins it.
+pub fn disown_journal(journal: &mut dyn Journal, recovered: &mut Recovered) -> io::Result<()> {
+    let Recovered::Sound(records) = recovered else { return Ok(()) };
+    let record = Record::Memory(Memory::Lost).encode();
+    // A machine records its memory anew before it prunes anything.
+    journal.record(0, &record).and_then(|()| journal.begin_sync())?;
+    assert!(journal.poll_sync()?, "a loss is durable before the node starts");
+    records.push(record);
+    Ok(())
+}
+
+/// Begins a journal that counts as lost with what is left of a damaged one: all that a log can be derived from, and no vote.
+pub fn salvage_journal(
+    journal: &mut dyn Journal,
+    mut remains: Vec<(Round, Vec<u8>)>,
+) -> io::Result<Recovered> {
+    remains.retain(|(_, record)| {
+        Record::decode(record)
+            .is_ok_and(|it| !matches!(it, Record::Vote(..) | Record::Head(_) | Record::Memory(_)))
+    });
+    remains.push((0, Record::Memory(Memory::Lost).encode()));
+    remains.iter().try_for_each(|(round, record)| journal.record(*round, record))?;
+    Ok(Recovered::Sound(remains.into_iter().map(|(_, record)| record).collect()))
+}
+
+/// The seals among a journal's records.
+pub fn journal_seals<'a>(records: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<Seal> {
+    let seal = |record: &Vec<u8>| match Record::decode(record) {
+        Ok(Record::Certificate(aggregate)) => Certificate::recall(aggregate).to_seal(),
+        _ => None,
+    };
+    records.into_iter().filter_map(seal).collect()
+}
