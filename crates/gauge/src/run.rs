@@ -140,6 +140,7 @@ impl Gauge {
                 () = sleep_until(tend_at), if self.counts.needs_tending => {
                     tend_at = Instant::now() + TEND_PERIOD;
                     self.with_spool(Spool::tend).await;
+                    self.with_spool(Spool::scrub).await;
                 }
             }
             if is_idle {

@@ -158,6 +158,16 @@ impl Mirror {
         link.slot > 2 * (HEADS + self.live.len() as u32) + 4 * STEP_PAGES
     }
 
+    /// The pages that the root leads to.
+    pub(super) fn links(&self) -> BTreeSet<Link> {
+        links_of(&self.live)
+    }
+
+    /// Has the next reads come from the disk itself.
+    pub(super) fn drop_cache(&self) -> io::Result<()> {
+        self.files()?.iter().try_for_each(|file| file.drop_cache())
+    }
+
     /// Makes the parity anew, if it does not fit the pages in use.
     pub(super) fn check_parity(&self) {
         let links = links_of(&self.live);

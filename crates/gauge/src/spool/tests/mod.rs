@@ -197,6 +197,18 @@ fn a_spool_with_no_parity_or_a_stale_one_gets_one_at_its_start() {
     }
 }
 
+#[test]
+fn faults_in_the_pages_of_waiting_rows_do_not_add_up() {
+    let disk = MemoryDisk::new();
+    let mut spool = open(&disk);
+    take(&mut spool, 0..40_000, false).unwrap();
+    for name in FILES {
+        (2..130).for_each(|page| disk.flip(name, page * PAGE));
+        (0..3).for_each(|_| spool.scrub());
+    }
+    assert!(drain(&mut spool).into_iter().eq(0..40_000));
+}
+
 /// A change to this hash is a change of format, which needs a new version and a way to read this one.
 #[test]
 fn the_bytes_of_format_2_stay_as_they_are() {
