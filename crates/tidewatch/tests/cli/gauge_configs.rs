@@ -6,6 +6,7 @@ use std::io::Write;
 use rustix::process::Signal;
 
 use crate::bad_disk::{Fault, on_bad_disk};
+use crate::changes::{enact, pilot};
 use crate::gauge_inputs::readings;
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -120,4 +121,19 @@ fn gauges_whose_disk_hangs_stop_no_other() {
     }
     fault.lift(&site);
     wait_for_all(&gauges, "saved number 3 ", HUNG + 1);
+}
+
+#[test]
+fn a_rekeyed_gauge_that_starts_on_its_old_roster_in_an_outage_is_not_left_out() {
+    let mut site = pilot();
+    site.write("old.toml", &site.read("roster.toml"));
+    site.write("new.toml", &site.run("keygen sensor --key new.key --name gauge-3", ""));
+    enact(&site, "rekey new.toml");
+    site.nodes.fill_with(|| None);
+    site.write("rows", "1\n");
+    site.write("all.toml", "gauge.a = { key = 'new.key', spool = 'a', follow = 'rows' }");
+    let mut gauges = site.spawn("gauge --roster old.toml --config all.toml");
+    assert!(gauges.wait_for("no sensor with this key").contains("starts again"));
+    site.start_all();
+    gauges.wait_for("a: saved number 1 ");
 }

@@ -56,9 +56,10 @@ pub(super) async fn sign_all(
     let (reader, mut running) = (connect.reader(roster.clone(), None)?, JoinSet::new());
     for ((voice, settings), seed) in gauges.into_iter().zip(seeds) {
         let job = seed.and_then(|seed: [u8; 32]| {
-            let sensor =
-                roster.find_sensor(&SensorSecret::from_seed(seed).public()).ok_or(Error::UnknownKey)?;
-            let home = connect.home(&roster, roster.sensor(sensor).map(|sensor| sensor.km))?;
+            let sensor = roster.find_sensor(&SensorSecret::from_seed(seed).public());
+            ensure!(sensor.is_some() || is_started_again(&voice, &settings), Error::UnknownKey);
+            let home =
+                connect.home(&roster, sensor.and_then(|id| roster.sensor(id)).map(|sensor| sensor.km))?;
             let declaration = settings.declaration().map_err(|why| anyhow!(why))?;
             anyhow::Ok(Job {
                 voice: voice.clone(),
@@ -107,18 +108,18 @@ async fn wait_for(running: JoinSet<anyhow::Result<bool>>) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// A gauge that runs alone is started again by its service manager. One of a config has only [`Job::serve`].
+fn is_started_again(voice: &Voice, settings: &Settings) -> bool {
+    voice.is_named() && settings.is_endless()
+}
+
 impl Job {
-    /// A gauge that runs alone is started again by its service manager. One of a config has only this.
     async fn serve(self, stop: Stop) -> anyhow::Result<()> {
         let mut pause = RESTART_PAUSES.0;
         loop {
             let start = Instant::now();
             let error = match self.run(stop.clone()).await {
-                Err(error)
-                    if self.voice.is_named() && self.settings.is_endless() && stop.peek().is_none() =>
-                {
-                    error
-                }
+                Err(error) if is_started_again(&self.voice, &self.settings) && stop.peek().is_none() => error,
                 outcome => return outcome,
             };
             if start.elapsed() > RESTART_PAUSES.1 {
@@ -135,6 +136,10 @@ impl Job {
     async fn run(&self, stop: Stop) -> anyhow::Result<()> {
         let (reader, secret, voice) =
             (self.reader.clone(), SensorSecret::from_seed(self.seed), self.voice.clone());
+        if reader.roster().find_sensor(&secret.public()).is_none() {
+            // Any node's answer leads to the newest roster, which may have the key.
+            tokio::select! { _ = reader.longest() => {}, () = stop.clone() => {} }
+        }
         let spool = self.settings.spool.clone().context("it has no spool")?;
         let open = move || {
             let teller = voice.clone();
