@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use super::cursor::{Cursor, FilePlace, Identity, Place, input_id, modified};
@@ -33,6 +33,8 @@ pub(super) struct OpenFile {
     pub(super) rest: Vec<u8>,
     /// If it is still being written.
     zeros: Option<Zeros>,
+    /// So many bytes were there by this time, long before they are read.
+    waited: Option<(u64, u64)>,
 }
 
 pub(super) enum Next {
@@ -59,12 +61,25 @@ impl OpenFile {
             end: u64::MAX,
             rest: Vec::new(),
             zeros: None,
+            waited: None,
         })
     }
 
     /// Has it leave zeros for its writer to fill in.
     pub(super) fn growing(self, patience: Duration) -> Self {
         Self { zeros: Some(Zeros::new(patience)), ..self }
+    }
+
+    /// Gives the time of its last change to the rows that it has now, if they have none and that is longer ago than `margin`.
+    pub(super) fn date_waiting_rows(&mut self, margin: Duration) -> io::Result<()> {
+        let found = self.file.metadata()?;
+        // A download may keep the time of a logger whose clock is wrong, which the inode's own does not.
+        let (seconds, nanoseconds) = modified(&found).max((found.ctime(), found.ctime_nsec()));
+        let time_ms =
+            u64::try_from(seconds.saturating_mul(1_000).saturating_add(nanoseconds / 1_000_000)).ok();
+        let is_old = |time_ms: &u64| Duration::from_millis(now_ms().saturating_sub(*time_ms)) > margin;
+        self.waited = time_ms.filter(is_old).map(|time_ms| (found.len(), time_ms));
+        Ok(())
     }
 
     /// Goes on at a cursor of an earlier start, which may have had another declaration.
@@ -99,10 +114,11 @@ impl OpenFile {
                 return Ok(Next::Changed);
             }
             bytes.truncate(self.written_part(&bytes)?);
+            let waited = self.waited.filter(|(end, _)| self.place.position + bytes.len() as u64 <= *end);
             let length = match bytes.iter().take_while(|&&byte| byte == 0).count() {
                 hole @ HOLE_BYTES_MIN.. => hole,
                 hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
-                _ => lines.read(&bytes, false, now_ms(), &mut rows),
+                _ => lines.read(&bytes, false, waited.map_or_else(now_ms, |(_, time_ms)| time_ms), &mut rows),
             };
             if length > 0 {
                 self.rest = bytes.split_off(length);
@@ -110,7 +126,7 @@ impl OpenFile {
                 self.place.lacks_newline = false;
                 return Ok(Next::Rows(rows));
             } else if bytes.len() < wanted {
-                self.rest = bytes;
+                (self.rest, self.waited) = (bytes, None);
                 return Ok(Next::End);
             }
             wanted *= 2;

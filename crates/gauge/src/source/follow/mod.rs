@@ -37,6 +37,8 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(1);
 const RECHECK_BYTES_PER_S: u32 = 100_000;
 /// A file's time may stay the same through changes that are this far apart, as on FAT.
 const TIME_STEP: Duration = Duration::from_secs(2);
+/// A follower that has not been at its file's end for so long may have missed rows, and does not know when the next came.
+const WATCH_LAPSE: Duration = Duration::from_secs(10);
 
 pub(super) struct Follower {
     path: PathBuf,
@@ -190,6 +192,9 @@ impl Follower {
         }
         let Some(open) = &mut self.open else { return Ok(false) };
         let now = stamp(&open.file.metadata()?);
+        if self.seen.end_at.is_none_or(|at| at.elapsed() > WATCH_LAPSE) {
+            open.date_waiting_rows(TIME_STEP)?;
+        }
         match open.next(&mut self.lines)? {
             Next::Rows(rows) => self.deliver(rows),
             Next::Changed => return self.find(),

@@ -7,18 +7,15 @@ use std::time::{Duration, Instant};
 
 use tidewatch_proof::Kind;
 
-use super::Follower;
 use super::listing::inode;
 use super::rotation::{Later, Survey};
+use super::{Follower, WATCH_LAPSE};
 use crate::decode::{BadInput, LINE_BYTES_MAX, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
 use crate::source::file::{Next, OpenFile, read_at};
 use crate::source::lines::{Doubt, Line, Lines};
 use crate::{Notice, now_ms};
-
-/// A follower that has not been at its file's end for so long may have missed rows when that is emptied.
-const WATCH_LAPSE: Duration = Duration::from_secs(10);
 
 const MAY_BE_NEW: &str = "has only equal rows without times, so nothing shows whether they were written anew";
 const WAS_EDITED: &str =

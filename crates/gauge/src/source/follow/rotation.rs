@@ -89,9 +89,15 @@ impl Survey {
                 return Ok(Some(file));
             }
         }
-        match self.copy(place, None)? {
-            None => first_with(place, self.listing.rotated.iter().filter(|it| is_same(&it.about))),
-            copy => Ok(copy),
+        match self.copy(place, None) {
+            Ok(None) => first_with(place, self.listing.rotated.iter().filter(|it| is_same(&it.about))),
+            // Somebody's private backup must not hold up the very file that has the rows.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && place.is_spent => {
+                first_with(place, self.listing.own.iter().filter(|it| is_same(&it.about)))?
+                    .ok_or(error)
+                    .map(Some)
+            }
+            copy => copy,
         }
     }
 
@@ -159,7 +165,7 @@ impl Survey {
         let mut recent = Vec::from_iter(self.unknown().filter(|file| times.contains(&file.modified())));
         recent.sort_by_key(|file| file.about.len());
         for file in recent.into_iter().rev() {
-            if self.is_backup(file)? {
+            if self.is_backup(file).unwrap_or(false) {
                 return file.open().map(Some);
             }
         }

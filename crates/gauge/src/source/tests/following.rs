@@ -164,3 +164,41 @@ fn equal_tips_of_one_time_leave_a_gap_and_rows_that_overlap_leave_none() {
     assert_eq!(stored(&["@1,2", "@1,2"]), ("2 gap".into(), 1));
     assert_eq!(stored(&["@1,0 @1,0 @2,2 @3,2 @2,2 @3,2 @4,6 @4,6"]), ("0 2 2 6".into(), 0));
 }
+
+/// An old, low level must not pass for the present one.
+#[test]
+fn a_row_without_a_time_that_has_waited_in_a_file_is_no_newer_than_that_file() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n");
+    let written_by = crate::now_ms();
+    std::thread::sleep(Duration::from_millis(2_100));
+    rig.read(true);
+    let held = rig.spool.hand_out(1, false).unwrap();
+    assert!(
+        matches!(&held[0], Held::Reading { sample, .. } if (written_by - 600_000..=written_by).contains(&sample.time_ms))
+    );
+}
+
+/// Nothing shows whether `--file` has been given the same rows again, or new ones that look alike.
+#[test]
+#[should_panic(expected = "rows are doubled")]
+fn known_issue_a_file_without_times_that_has_grown_doubles_no_row_though_it_is_not_said_to_grow() {
+    let mut rig = Rig::new();
+    for rows in ["rain=1\nrain=2\n", "rain=3\n"] {
+        rig.append("rows", rows);
+        rig.read(false);
+    }
+    assert_eq!(rig.rain(), "1 2 3", "rows are doubled");
+}
+
+/// A cursor has only one hash of all that was read, so this looks like a new file.
+#[test]
+#[should_panic(expected = "rows are doubled")]
+fn known_issue_an_edit_among_rows_without_times_doubles_none_while_no_gauge_runs() {
+    let mut rig = Rig::new();
+    for rows in ["1\n2\n3\n", "1\n4\n3\n"] {
+        rig.write("rows", rows);
+        rig.read(true);
+    }
+    assert_eq!(rig.stored(), levels(&[1, 2, 3]), "rows are doubled");
+}
