@@ -34,6 +34,20 @@ fn uploads<'a>(log: &'a [Event], has_outages: bool, rng: &mut StdRng) -> Vec<&'a
     log.split_inclusive(is_last).collect()
 }
 
+/// Whether no alert stands once each gauge has gone on for five hours with its last reading, by its own clock and in order.
+fn is_ended_by_calm_hours(mut watch: Watch, log: &[Event], mut index: u64) -> bool {
+    let last =
+        Vec::from_iter((0..3).filter_map(|gauge| log.iter().rfind(|it| it.gauge == gauge && !it.is_copy)));
+    for now in (1..=30).map(|step| log[log.len() - 1].now + 10 * step) {
+        for mut event in last.iter().map(|it| **it) {
+            (event.dated, event.now) = (event.dated + now - event.now, now);
+            watch.take(Record { index, logged: event.time(0), payload: &event.payload() });
+            index += 1;
+        }
+    }
+    watch.standing().raised.is_empty()
+}
+
 fn search(clock: Clock) {
     let roster = Valley::new([1; 32], 4, 4).expect("a sound valley").roster;
     let (mut faults, mut answers) = (Vec::new(), [[[0u64; 3]; 2]; 2]);
@@ -85,6 +99,7 @@ fn search(clock: Clock) {
         // A clock that stays behind makes every reading look old.
         check(answer == Clear || clock == Clock::SetBack || has_outages, index, "never clear");
         check(!stands || has_outages, index, "no all-clear");
+        check(is_ended_by_calm_hours(watch, &log, index), index, "no all-clear after the last outage");
     }
     println!(
         "{clock:?}: [clear, unknown, alert] when calm and in a flood, without and with outages: {answers:?}"
