@@ -403,3 +403,11 @@ fn an_agreement_with_a_gauge_that_kept_its_crest_through_an_edit_is_not_called_f
     log = log.read(1, &[(2, 4.0)]);
     assert_eq!(log.verdict(&log.xml(&log.documents[0])), Some(Wording));
 }
+
+/// It counted the copy as rain.
+#[test]
+#[should_panic(expected = "unverified")]
+fn known_issue_each_document_that_the_first_release_wrote_is_verified() {
+    let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
+    assert_eq!(log.verdicts(4, None, 36)[0], Some(Whole), "unverified");
+}

@@ -115,6 +115,24 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "may all lie")]
+    fn known_issue_a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
+        let (roster, start) = (Valley::new([1; 32], 16, 1).unwrap().roster, Instant::now());
+        let [gauge, follower] = [14, 15].map(|home| {
+            let (mut nearby, mut visited) =
+                (Nearby::new(&roster, NodeId(home), &[SensorId(0)]), BTreeSet::new());
+            for now in (0..1_000).map(|step| start + step * VISIT_EVERY) {
+                for node in nearby.due(now) {
+                    nearby.note(node, true, now);
+                    visited.insert(node);
+                }
+            }
+            visited
+        });
+        assert!(gauge.intersection(&follower).count() > 5, "those may all lie");
+    }
+
+    #[test]
     fn a_gauge_and_a_follower_meet_at_four_nodes_whichever_are_in_reach() {
         let (roster, now) = (Valley::new([1; 32], 100, 400).unwrap().roster, Instant::now());
         let settled = |home, sensors: &[SensorId]| {

@@ -180,3 +180,12 @@ fn a_gate_whose_clock_has_gained_on_ours_waits_for_a_newer_view_once() {
     notes.add("after a pause".into(), 3_650);
     assert_eq!(notes.answerable(view), ["first", "second"]);
 }
+
+/// Their clocks still agree.
+#[test]
+#[should_panic(expected = "from before the pause")]
+fn known_issue_a_gate_that_was_paused_with_its_follower_waits_for_a_newer_view() {
+    let (mut notes, before) = (Notes::default(), Instant::now() - Duration::from_secs(1));
+    notes.add("after the pause".into(), 0);
+    assert!(notes.answerable(before).is_empty(), "it has a view from before the pause");
+}

@@ -88,3 +88,21 @@ fn an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown() 
     assert_eq!((&*story.replace('.', ""), log.answer()), ("!", Unknown));
     assert_eq!((&*log.story(&[(2, 200, "level=1")]), log.answer()), ("o", Clear));
 }
+
+/// It may report every 15 minutes.
+#[test]
+#[should_panic(expected = "still clear")]
+fn known_issue_a_gauge_that_drowns_before_it_has_shown_its_pace_is_soon_in_doubt() {
+    let log = &mut Log::new(LEVEL);
+    [0, 2].into_iter().for_each(|second| arrive(log, second, second));
+    assert_eq!(log.answer_at(90_000), Unknown, "still clear");
+}
+
+/// The second was made at minute 40, by a clock that was an hour ahead. The log is that of a calm day.
+#[test]
+#[should_panic(expected = "an hour old")]
+fn known_issue_a_low_reading_that_is_held_back_until_its_wrong_date_is_not_clear() {
+    let mut log = Log::new(LEVEL);
+    log.live(0, &[(30, 1.0), (100, 1.0)]);
+    assert_eq!(log.answer(), Unknown, "clear on a reading that is an hour old");
+}

@@ -174,3 +174,15 @@ fn light_is_refused_with_a_rule_over_all_gauges() {
     let refusal = Site::laid_out().fail("follow --light --rules rules.toml", "");
     assert!(refusal.contains("each rule to name its gauges"), "{refusal}");
 }
+
+/// No alert waits for the past, so rules that know nothing of it stand in.
+#[test]
+#[should_panic(expected = "a later reading")]
+fn known_issue_a_follower_that_lost_its_cache_has_the_same_documents_though_the_past_is_held_back() {
+    let follow = format!("{FOLLOW} --whole-log");
+    let site = crash_between_showers(&follow);
+    fs::remove_file(site.path("kept.cache")).unwrap();
+    let _fronts = Liars::start(&site, 4, Lie::HoldsTheStart);
+    let alert = site.spawn(&format!("{follow} --roster lying.toml")).wait_for("-wet:");
+    assert!(alert.contains(&format!("-{}-wet:", site.index(2))), "a later reading has raised it: {alert}");
+}

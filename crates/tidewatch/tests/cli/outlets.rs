@@ -64,18 +64,39 @@ fn an_export_says_when_it_is_behind_and_when_it_has_caught_up() {
     follower.wait_for("the export has caught up");
 }
 
-#[test]
-fn a_document_that_the_broker_refused_is_sent_once_it_is_allowed() {
-    let site = Site::start();
+/// A broker that has refused an alert and will allow all once it restarts, its subscriber, and the follower.
+fn refuse_an_alert(site: &Site) -> (Mosquitto, Program, Program) {
     let allow = |topics: &str| site.write("acl", &format!("topic read #\ntopic tidewatch/{topics}\n"));
     allow("hello");
     let settings = format!("allow_anonymous true\npersistence true\nacl_file {}", site.path("acl").display());
-    let mut broker = Mosquitto::with_settings(&site, "strict", &settings);
-    let mut siren = broker.subscribe();
+    let broker = Mosquitto::with_settings(site, "strict", &settings);
+    let siren = broker.subscribe();
     site.submit(0, "level=4");
-    let mut follower = site.spawn(&format!("follow --rules rules.toml --mqtt {}", broker.address));
+    let mut follower =
+        site.spawn(&format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address));
     follower.wait_for("the broker gets no document");
     allow("#");
+    (broker, siren, follower)
+}
+
+#[test]
+#[should_panic(expected = "forgotten")]
+fn known_issue_a_document_that_the_broker_refused_is_sent_after_a_restart() {
+    let site = Site::start();
+    let (mut broker, mut siren, mut follower) = refuse_an_alert(&site);
+    follower.stop();
+    broker.restart();
+    let _follower =
+        site.spawn(&format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address));
+    site.submit(0, "level=1");
+    siren.wait_for("All clear: The ford");
+    assert!(siren.has_said("<headline>The ford"), "the alert is forgotten");
+}
+
+#[test]
+fn a_document_that_the_broker_refused_is_sent_once_it_is_allowed() {
+    let site = Site::start();
+    let (mut broker, mut siren, _follower) = refuse_an_alert(&site);
     broker.restart();
     siren.wait_for("tidewatch/alerts/ford-high");
 }

@@ -176,3 +176,14 @@ fn follow_two_packed_floods(options: &str) {
     assert_eq!(files.len(), 4);
     site.run(&format!("verify --rules named.toml {}", Vec::from_iter(files).join(" ")), "");
 }
+
+#[test]
+#[should_panic(expected = "taken for repeats")]
+fn known_issue_a_program_that_rounds_the_index_keeps_every_packed_reading() {
+    let site = Site::start();
+    site.write("rows.csv", &rows(1..=700));
+    site.run(&format!("{GAUGE} --file rows.csv"), "");
+    let mut lines = objects(&site.run("tail --from 0 --once --json", ""));
+    lines.dedup_by_key(|line| line["index"].as_f64().map(f64::trunc));
+    assert_eq!(lines.len(), 700, "the others are taken for repeats");
+}
