@@ -104,3 +104,17 @@ fn a_gauge_whose_token_has_lapsed_goes_on_after_a_restore() {
         assert!(answer.ends_with(status), "{question}: {answer}");
     }
 }
+
+/// The log reaches the gauge's last number again, and only the entries themselves would show the loss.
+#[test]
+#[should_panic(expected = "the lost row is missing")]
+fn known_issue_a_lost_row_is_logged_again_though_its_number_was_used_after_the_restore() {
+    let mut guided = Guided::new(pilot());
+    guided.site.run(GAUGE, &dated(1..=1));
+    guided.site.run("archive copy --once north", "");
+    guided.site.run(GAUGE, &dated(2..=2));
+    restore(&mut guided);
+    guided.site.submit(0, "level=9");
+    guided.site.run(GAUGE, &dated(1..=3));
+    assert!(guided.site.run("tail --from 0 --once", "").contains("level=2"), "the lost row is missing");
+}
