@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use tidewatch_protocol::epoch::Outdated;
-use tidewatch_protocol::{Fork, Impasse};
+use tidewatch_protocol::{Fork, Impasse, OtherLog};
 
 /// A result with this crate's error.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -71,11 +71,17 @@ pub enum Error {
         seals = serde_json::to_string(.0).unwrap_or_default()
     )]
     Fork(Box<Fork>),
+    /// The same, for a node that has no seal of its own yet.
+    #[error(
+        "the node has stopped, because {0}.\nIf the valley has been restored since this folder was filled, start the node \
+         empty. Otherwise keep the folder, and see \"If the log forks\" in docs/operating.md."
+    )]
+    OtherLog(OtherLog),
     /// It was to recover the valley from lost journals, and the remaining disks lack a part of the log.
     #[error(
         "the node has stopped, because {0}.\nGauges may hold receipts for that round, so the log cannot go on without it. \
          Nothing has been thrown away. Bring up and connect every node that still has a disk, and start this one again. \
-         If there is no other disk, see \"Lost journals\" in docs/operating.md."
+         If there is no other disk, restore the valley from an archive: see \"Lost journals\" in docs/operating.md."
     )]
     Impasse(Impasse),
     /// The valley has moved on to a roster that this program cannot follow.
@@ -101,7 +107,8 @@ pub enum Error {
 impl Error {
     /// Why the protocol could not go on.
     pub(crate) fn halt(error: io::Error) -> Self {
-        let rest = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::Outdated);
+        let last = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::OtherLog);
+        let rest = |error: io::Error| error.downcast().map_or_else(last, Self::Outdated);
         let other = |error: io::Error| error.downcast().map_or_else(rest, Self::Impasse);
         error.downcast().map_or_else(other, |fork| Self::Fork(Box::new(fork)))
     }

@@ -88,6 +88,8 @@ pub mod path {
     pub const STAGED: &str = "/v1/roster/staged";
     /// `POST` an [`OrderSubmission`](super::OrderSubmission), for a `RosterStatus`.
     pub const ORDER: &str = "/v1/roster/order";
+    /// `POST` a [`Seal`](tidewatch_proof::Seal) that the nodes may have lost, for a `RosterStatus`.
+    pub const SEALS: &str = "/v1/seals";
     /// `GET` a [`Status`](super::Status), among the further fields that a node shows to its operator.
     pub const STATUS: &str = "/v1/status";
 }

@@ -170,7 +170,7 @@ impl Api {
     }
 
     /// Reads a body, and checks it against the roster where the pairings hold up no other client.
-    async fn checked<T: DeserializeOwned, U: Send + 'static>(
+    pub(super) async fn checked<T: DeserializeOwned, U: Send + 'static>(
         self: &Arc<Self>,
         body: Body,
         bytes_max: usize,
@@ -189,7 +189,11 @@ impl Api {
         .await
     }
 
-    async fn hand_over(&self, input: Input, is_done: impl Fn(&Standing) -> bool) -> Answer<RosterStatus> {
+    pub(super) async fn hand_over(
+        &self,
+        input: Input,
+        is_done: impl Fn(&Standing) -> bool,
+    ) -> Answer<RosterStatus> {
         let mut places = self.bridge.place.subscribe();
         let handed = timeout(SAVE_TIME_MAX, self.bridge.ask(|reply| Request::Handle(input, reply))).await;
         handed.ok().flatten().ok_or_else(Failure::busy)?;

@@ -9,7 +9,7 @@ use tidewatch_proof::{Entry, Hash, Seal, epoch_of};
 use crate::machine::edge::Legacy;
 use crate::tuning::{CHECKPOINT_PAUSE, DOWNLOADS_MAX};
 use crate::wire::envelope::Subject;
-use crate::{Fork, Log, PIECE_ENTRIES, Status, Time};
+use crate::{Fork, Log, OtherLog, PIECE_ENTRIES, Status, Time};
 
 pub(super) struct Learner {
     pub(super) legacy: Legacy,
@@ -173,8 +173,6 @@ pub(super) fn piece_end(start: u64) -> u64 {
 fn fork(log: &dyn Log, rival: &Seal) -> io::Error {
     match log.seal() {
         Some(own) => io::Error::other(Fork { own: own.clone(), rival: rival.clone() }),
-        None => io::Error::other(
-            "the log has forked: two seals that this node has copied from are not of one log",
-        ),
+        None => io::Error::other(OtherLog),
     }
 }

@@ -1,6 +1,6 @@
 //! Certificates and tickets that arrive, and what follows from them.
 
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::{NodeId, Round, Seal};
 
 use super::Machine;
 use crate::aggregation;
@@ -10,7 +10,7 @@ use crate::safety::wal::Record;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
 use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic, all_lanes};
-use crate::{Rejected, Time};
+use crate::{Phase, Rejected, Time};
 
 impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
@@ -164,6 +164,15 @@ impl Machine {
             self.on_fork(own, rival);
         }
         Ok(())
+    }
+
+    /// Takes a seal from outside the valley as if a peer had kept it. Where no journal is lost, some peer has.
+    pub(super) fn on_shown_seal(&mut self, seal: Seal) {
+        let (.., lost) = self.rejoin.progress(&self.cx, &self.dag);
+        if self.rejoin.phase() == Phase::Asking && (lost > 0 || !self.rejoin.is_sound()) {
+            // One of another epoch is of no use here.
+            _ = self.on_certificate(self.cx.me, seal.into());
+        }
     }
 
     /// Whether an aggregate claims a vote of this node's that its journal should hold and does not.

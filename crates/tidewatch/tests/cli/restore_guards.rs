@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde_json::Value;
 use tidewatch_archive::{Archive, Copier, Place};
 use tidewatch_client::{Http, Reader, SealCache};
-use tidewatch_node::free_addresses;
+use tidewatch_node::{Condition, free_addresses};
 use tidewatch_proof::{NodeId, Roster};
 
 use crate::archives::load;
@@ -80,4 +80,65 @@ fn a_restore_stops_for_a_node_with_more_whoever_may_ask_it() {
     runtime.spawn(axum::serve(listener, refuser).into_future());
     assert!(site.fail("restore propose north", "").contains("node 3 runs, and may hold more"));
     site.run("restore propose north --ignore-node 3", "");
+}
+
+#[test]
+fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    let calm = site.submit(1, "level=1");
+    site.wait_for_logs(&[calm]);
+    site.node(3).stop();
+    let flood = site.submit(1, "level=9.9");
+    site.run("archive copy --once north", "");
+    site.nodes.fill_with(|| None);
+    (0..3).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there"));
+    (0..4).for_each(|node| site.start_node(node));
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::JournalsLost));
+    let mut copier = site.spawn("archive copy north");
+    copier.wait_for("STUCK");
+
+    let configs = [0, 1].map(|node| (node, format!("node-{node}/node.toml")));
+    let trust = "trust_lost_journal = true\n";
+    for (node, config) in &configs {
+        site.nodes[*node] = None;
+        site.write(config, &format!("{trust}{}", site.read(config)));
+        site.start_node(*node as u16);
+    }
+    let has_stopped = || {
+        assert_eq!(site.get(3, "/v1/roster")["serving"], false);
+        (0..2).any(|node| site.node(node).has_said("no peer serves")).then_some(())
+    };
+    eventually(|| "a trusted node to stop".into(), has_stopped);
+    assert!(copier.has_said("no node has more than"), "{:#?}", copier.lines());
+
+    copier.stop();
+    site.nodes.fill_with(|| None);
+    configs.iter().for_each(|(_, config)| site.write(config, &site.read(config).replace(trust, "")));
+    guided.restore();
+    assert_eq!(guided.site.get(3, &format!("/v1/receipts/{}", flood["index"]))["entry"], flood["entry"]);
+}
+
+#[test]
+fn a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk() {
+    let mut guided = Guided::new(pilot());
+    for name in ["south", "north"] {
+        guided.site.submit(1, "level=1");
+        guided.site.run(&format!("archive copy --once {name}"), "");
+    }
+    let site = &mut guided.site;
+    site.nodes.fill_with(|| None);
+    site.shell("mv node-3/data lost");
+    site.run("restore propose south", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.run("restore node --config node-3/node.toml south", "");
+    site.shell("mv node-3/data first-try; mv lost node-3/data; rm change.toml");
+
+    guided.restore();
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    site.shell("rm -r node-3/data; mv first-try node-3/data");
+    site.start_node(3);
+    let said = site.node(3).wait_for("the node has stopped");
+    assert!(said.contains("forked") && !said.contains("disk"), "{said}");
 }

@@ -11,6 +11,9 @@ use super::listen::Listen;
 use crate::commands::connect::{Connect, interrupted};
 use crate::output::{progress, warn};
 
+/// While no node serves, they are asked again this soon, which is before one of them would trust a lost journal.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(2);
+
 /// Copy the log to an archive, and go on as it grows
 ///
 /// It makes the archive if there is none, and otherwise goes on from its end. Each segment is read back and verified.
@@ -117,8 +120,10 @@ impl Args {
     async fn keep_copying(&self, copier: &mut Copier, mut reader: Reader, server: &Server) {
         let mut told = None;
         loop {
+            let size = log_size(copier, &reader).await;
+            let pause = if size.is_ok() { self.every } else { self.every.min(OUTAGE_PAUSE) };
             let outcome = async {
-                let size = reader.longest().await.context("cannot learn where the log ends")?;
+                let size = size?;
                 while !copier.copy_towards(&reader, size).await.context("cannot copy")? {
                     server.report(copier, Some(Duration::ZERO));
                 }
@@ -149,9 +154,21 @@ impl Args {
             }
             // A liar that is always asked first could keep the archive behind.
             reader = reader.asking_the_next();
-            sleep(self.every).await;
+            sleep(pause).await;
         }
     }
+}
+
+async fn log_size(copier: &Copier, reader: &Reader) -> anyhow::Result<u64> {
+    let size = reader.longest().await.context("cannot learn where the log ends");
+    if size.is_err()
+        && let Some(longest) = super::witness::speak_up(copier).await
+    {
+        return size.context(format!(
+            "no node has more than {longest} entries, of those that answer. If no better disk is left, restore the valley from an archive"
+        ));
+    }
+    size
 }
 
 /// An archive that is longer than the log has nothing to copy, and would otherwise pass for level.

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 use crate::output::warn;
 
 /// How long a node has to show that it is alive, and how many are asked at once.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
-const ASKED_AT_ONCE: usize = 256;
+pub(in crate::commands) const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+pub(in crate::commands) const ASKED_AT_ONCE: usize = 256;
 /// A restore appends its order and its mark.
 const CLOSING_ENTRIES: u64 = 2;
 
