@@ -7,10 +7,11 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Prefix, Roster, Snapshot, Transition};
+use tidewatch_proof::{Entry, Hash, LogTime, Point, Prefix, Roster, Snapshot, Transition};
 
 use crate::objects::Objects;
 use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
@@ -45,8 +46,7 @@ pub struct Archive {
 impl Archive {
     /// Opens an archive, and follows the changes that it holds beyond `roster`.
     pub async fn open(place: &Place, roster: Arc<Roster>) -> Result<Self> {
-        let objects = Objects::open(place)?;
-        let Manifest { network, segment_entries, .. } = manifest(&objects).await?;
+        let (objects, Manifest { network, segment_entries, .. }) = find(place).await?;
         if network != roster.params().network {
             return Err(Error::OtherNetwork);
         }
@@ -75,8 +75,7 @@ impl Archive {
 
     /// The roster that an archive holds, on its own word alone.
     pub async fn own_roster(place: &Place) -> Result<Arc<Roster>> {
-        let objects = Objects::open(place)?;
-        manifest(&objects).await?;
+        let (objects, _) = find(place).await?;
         Ok(Self::open(place, first_roster(&objects).await?).await?.roster)
     }
 
@@ -242,6 +241,22 @@ impl Archive {
         Ok(found)
     }
 
+    /// The last snapshot within the first `size` entries before which the retention lets nodes drop all, at the second `now`.
+    pub async fn old_snapshot(&self, now: u64, size: u64) -> Result<Option<(Prefix, Snapshot)>> {
+        let Some(retention) = &self.roster.file().retention else { return Ok(None) };
+        let ending_at = async |end: Option<u64>| {
+            OptionFuture::from(end.map(|it| self.snapshot(it - 1))).await.transpose()
+        };
+        let (mut stretch, mut old_end) = (Some((LogTime::NONE, false)), None);
+        while let Some((until, is_old)) = stretch {
+            let [before, after] = self.around(Point::Time(until), size).await?;
+            old_end = if is_old { before } else { old_end };
+            let next = ending_at(after).await?.and_then(|(_, snapshot)| snapshot.entries.first()?.mark());
+            stretch = next.and_then(|mark| retention.stretch(mark.time, now));
+        }
+        ending_at(old_end).await
+    }
+
     /// Stores the changes that `roster` has, and goes on under it if it is later.
     pub(crate) async fn store_roster(&mut self, roster: Arc<Roster>, stored: &mut usize) -> Result<()> {
         if roster.params().epoch > self.roster.params().epoch {
@@ -373,6 +388,16 @@ impl Segment {
         self.entries[..(size - tree.size()) as usize].iter().for_each(|entry| tree.push(entry.leaf()));
         tree
     }
+}
+
+/// Where both places have an archive, the escaped one is that which the earlier release has kept up.
+async fn find(place: &Place) -> Result<(Objects, Manifest)> {
+    let objects = match Objects::escaped(place) {
+        Some(escaped) if escaped.shows(MANIFEST).await? => escaped,
+        _ => Objects::open(place)?,
+    };
+    let manifest = manifest(&objects).await?;
+    Ok((objects, manifest))
 }
 
 pub(crate) async fn manifest(objects: &Objects) -> Result<Manifest> {

@@ -1,13 +1,16 @@
 //! The few things that an archive asks of a folder or a bucket.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
+use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use tidewatch_disk::DiskFile;
+use tokio::task::spawn_blocking;
 
 use crate::{Error, Result, s3};
 
@@ -26,7 +29,10 @@ pub enum Place {
 }
 
 #[derive(Debug, Clone)]
-pub(crate) struct Objects(Arc<dyn ObjectStore>);
+pub(crate) struct Objects {
+    store: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+}
 
 impl FromStr for Place {
     type Err = &'static str;
@@ -70,22 +76,48 @@ impl Objects {
             Place::Folder(path) => {
                 let folder = LocalFileSystem::new_with_prefix(path).map_err(failed("open", "the folder"))?;
                 // By default it never syncs.
-                Ok(Self(Arc::new(folder.with_fsync(true))))
+                Ok(Self { store: Arc::new(folder.with_fsync(true)), folder: Some(path.clone()) })
             }
             Place::S3 { bucket, prefix } => {
-                s3::open(bucket, prefix, |name| std::env::var(name).ok()).map(Self)
+                Self::in_bucket(bucket, Path::parse(prefix).unwrap_or_else(|_| prefix.as_str().into()))
             }
         }
     }
 
+    /// Where earlier releases kept an archive, if that is elsewhere. They escaped most signs in a prefix.
+    pub(crate) fn escaped(place: &Place) -> Option<Self> {
+        let Place::S3 { bucket, prefix } = place else { return None };
+        let escaped = Some(Path::from(prefix.as_str())).filter(|it| it.as_ref() != prefix)?;
+        Self::in_bucket(bucket, escaped).ok()
+    }
+
+    fn in_bucket(bucket: &str, prefix: Path) -> Result<Self> {
+        Ok(Self { store: s3::open(bucket, prefix, |name| std::env::var(name).ok())?, folder: None })
+    }
+
+    /// All of an object, from the storage itself. The page cache would hide a disk's rot for as long as it has the file.
     pub(crate) async fn read(&self, name: &str) -> Result<Bytes> {
+        if let Some(path) = self.folder.as_ref().map(|folder| folder.join(name)) {
+            // The read says what is wrong with a file that cannot be opened.
+            _ = spawn_blocking(move || fs::File::open(path)?.drop_cache()).await;
+        }
         self.read_part(name, None).await
+    }
+
+    /// Whether an object is there, and these keys may see it. They may be good for another prefix alone.
+    pub(crate) async fn shows(&self, name: &str) -> Result<bool> {
+        match self.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. } | object_store::Error::PermissionDenied { .. }) => {
+                Ok(false)
+            }
+            found => found.map(|_| true).map_err(failed("read", name)),
+        }
     }
 
     /// As much of a range as the object has.
     pub(crate) async fn read_part(&self, name: &str, range: Option<std::ops::Range<u64>>) -> Result<Bytes> {
         let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
-        let read = async { self.0.get_opts(&name.into(), options).await?.bytes().await };
+        let read = async { self.store.get_opts(&name.into(), options).await?.bytes().await };
         read.await.map_err(|error| match error {
             object_store::Error::NotFound { .. } => Error::Missing(name.into()),
             error => failed("read", name)(error),
@@ -94,7 +126,7 @@ impl Objects {
 
     /// Writes an object durably, and all at once. One that is there already stays as it is.
     pub(crate) async fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        match self.0.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
             Err(error) => Err(failed("write", name)(error)),
         }
@@ -102,23 +134,42 @@ impl Objects {
 
     /// The same, in place of one that is damaged.
     pub(crate) async fn replace(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        self.0.put(&name.into(), bytes.into()).await.map(drop).map_err(failed("write", name))
+        self.store.put(&name.into(), bytes.into()).await.map(drop).map_err(failed("write", name))
     }
 
     pub(crate) async fn remove(&self, name: &str) -> Result<()> {
-        self.0.delete(&name.into()).await.map_err(failed("remove", name))
+        self.store.delete(&name.into()).await.map_err(failed("remove", name))
     }
 
     /// The last parts of the names of the objects and folders in a folder.
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        // The library fails a whole listing for one name that it would not have written, such as macOS's `Icon\r`.
+        if let Some(path) = self.folder.as_ref().map(|it| it.join(folder)) {
+            return spawn_blocking(move || names_in(&path))
+                .await
+                .unwrap_or_else(|why| Err(why.into()))
+                .map_err(failed("list", folder));
+        }
         let listed =
-            self.0.list_with_delimiter(Some(&folder.into())).await.map_err(failed("list", folder))?;
+            self.store.list_with_delimiter(Some(&folder.into())).await.map_err(failed("list", folder))?;
         let paths = listed.objects.iter().map(|object| &object.location).chain(&listed.common_prefixes);
         Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
     }
 }
 
-fn failed(action: &'static str, name: &str) -> impl FnOnce(object_store::Error) -> Error {
+fn names_in(folder: &std::path::Path) -> io::Result<Vec<String>> {
+    let names = match fs::read_dir(folder) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Vec::new()
+        }
+        found => found?.map(|it| Ok(it?.file_name())).collect::<io::Result<_>>()?,
+    };
+    // A file that is being written has a `#` in its name.
+    let is_object = |name: &String| name.chars().all(|it| it.is_ascii_alphanumeric() || "-.".contains(it));
+    Ok(names.into_iter().filter_map(|name| name.into_string().ok()).filter(is_object).collect())
+}
+
+fn failed<Why: ToString>(action: &'static str, name: &str) -> impl FnOnce(Why) -> Error {
     // A server's words end up on terminals and in logs.
     move |error| Error::Storage {
         action,

@@ -12,6 +12,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
     HttpService,
 };
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 use tidewatch_net::{Dialer, Target};
@@ -35,7 +36,7 @@ struct Transport;
 /// The keys are always handed over, because a builder without any would ask the cloud's metadata address for some.
 pub(crate) fn open(
     bucket: &str,
-    prefix: &str,
+    prefix: Path,
     setting: impl Fn(&str) -> Option<String>,
 ) -> Result<Arc<dyn ObjectStore>> {
     let setting = |name| setting(name).filter(|value| !value.is_empty());
@@ -51,6 +52,8 @@ pub(crate) fn open(
         .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
         .with_http_connector(Transport)
         .with_bucket_name(bucket)
+        // Several services have no `DeleteObjects`.
+        .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: RETRIES_MAX, ..RetryConfig::default() });
     builder = match (setting("AWS_ENDPOINT_URL"), setting("AWS_REGION")) {
         (None, None) => {
@@ -128,7 +131,7 @@ mod tests {
             let setting = |name: &str| {
                 all.iter().find(|(it, _)| *it == name && name != lacking).map(|(_, value)| value.to_string())
             };
-            open("bucket", "", setting).map(drop).map_err(|error| error.to_string())
+            open("bucket", Path::default(), setting).map(drop).map_err(|error| error.to_string())
         };
         assert_eq!(without(""), Ok(()));
         for (name, _) in all {

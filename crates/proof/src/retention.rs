@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_ed25519::{Claim, Key};
 
 use crate::params::tagged;
-use crate::{Hash, SensorRecord, address};
+use crate::{Hash, LogTime, SensorRecord, address};
 
 /// When nodes may drop old history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,17 @@ impl Retention {
     /// How long a node keeps an entry at least, in seconds.
     pub fn keep_s(&self) -> u64 {
         u64::from(self.keep_days.get()) * 86_400
+    }
+
+    /// For a walk along the log that looks for its old part. At a mark of this time, it gives the time up to which the walk
+    /// may go on, and whether all before that is then old. It gives `None` if the mark is young at the second `now`.
+    ///
+    /// Seconds rise only within an era. A mark from after `now` is of clocks that have been set back since, and is old
+    /// only if a later one is. But a mark that looks young is taken as young, whatever follows it.
+    pub fn stretch(&self, time: LogTime, now: u64) -> Option<(LogTime, bool)> {
+        let (seconds, old) = (time.seconds()?, now.saturating_sub(self.keep_s()));
+        let until = LogTime::saturating(time.era(), if seconds <= old { old } else { u64::MAX });
+        (seconds <= old || seconds > now).then_some((until, seconds <= old))
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
