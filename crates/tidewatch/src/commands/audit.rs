@@ -16,7 +16,7 @@ use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, redact};
 use tidewatch_store::{Floor, FolderDisk, Inspection};
 
 use super::connect::block_on;
-use crate::output::{progress, say};
+use crate::output::{progress, say, warn};
 
 /// Check whole copies of the log: every signature, each sensor's order, the marks, the tree and the seal
 ///
@@ -48,12 +48,23 @@ enum Source {
     Node(NodeId, Seal),
 }
 
+impl Source {
+    fn floor(&self) -> Floor {
+        if let Self::Folder(folder, _) = self { folder.floor().clone() } else { Floor::default() }
+    }
+
+    /// Whether what seemed damaged has been dropped meanwhile. It then begins again at its new floor.
+    fn skip_dropped(&mut self) -> bool {
+        if let Self::Folder(folder, _) = self { folder.skip_dropped().unwrap_or(false) } else { false }
+    }
+}
+
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         block_on(self.audit())
     }
 
-    async fn audit(self) -> anyhow::Result<()> {
+    async fn audit(&self) -> anyhow::Result<()> {
         let mut roster = Arc::new(Roster::load(&self.roster)?);
         let is_repeat =
             |(at, place): (usize, &Place)| self.places[..at].iter().any(|it| it.is_same_as(place));
@@ -85,17 +96,25 @@ impl Args {
             }
         }
         copies.sort_by_key(|(_, head, _)| Reverse(head.size));
-        for (name, head, source) in copies {
+        for (name, head, mut source) in copies {
             let bar = progress(&name, head.size);
-            let floor = if let Source::Folder(folder, _) = &source {
-                folder.floor().clone()
-            } else {
-                Floor::default()
+            let (start, outcome) = loop {
+                let floor = source.floor();
+                let start = floor.tree().size();
+                bar.set_position(start);
+                let pass = audit.begin_after(head, floor.tree(), |sensor| floor.number(sensor));
+                let outcome = check(pass, &mut source, &http, &seals, &bar).await;
+                if outcome.is_ok() || !source.skip_dropped() {
+                    break (start, outcome);
+                }
+                if source.floor().tree().size() > head.size {
+                    bar.finish_and_clear();
+                    warn(format!(
+                        "{name}: its node has dropped all that was to be checked, so the audit begins again"
+                    ));
+                    return Box::pin(self.audit()).await;
+                }
             };
-            let start = floor.tree().size();
-            bar.set_position(start);
-            let pass = audit.begin_after(head, floor.tree(), |sensor| floor.number(sensor));
-            let outcome = check(pass, source, &http, &seals, &bar).await;
             bar.finish_and_clear();
             passed += usize::from(outcome.is_ok());
             self.report(&name, &outcome.map(|readings| (head, start, readings)))?;
@@ -177,14 +196,14 @@ fn admit(audit: &mut Audit, name: &str, source: &Source) -> anyhow::Result<Head>
 /// Returns the number of readings.
 async fn check(
     mut pass: Pass<'_, '_>,
-    source: Source,
+    source: &mut Source,
     http: &Http,
     seals: &SealCache,
     bar: &ProgressBar,
 ) -> anyhow::Result<u64> {
     let mut damaged_cells = 0;
     match source {
-        Source::Node(node, _) => pass.fetch(http, seals, node, |entries| bar.inc(entries)).await?,
+        Source::Node(node, _) => pass.fetch(http, seals, *node, |entries| bar.inc(entries)).await?,
         Source::Archive(archive, end) => {
             let mut runs = pin!(archive.entries(0, &end.tree));
             while let Some((_, entries)) = runs.try_next().await? {
@@ -192,8 +211,8 @@ async fn check(
                 bar.inc(entries.len() as u64);
             }
         }
-        Source::Folder(mut inspection, _) => {
-            for piece in &mut inspection {
+        Source::Folder(inspection, _) => {
+            for piece in &mut *inspection {
                 let entries = piece.map_err(|range| {
                     anyhow!(
                         "entries {} to {} are damaged; a running node mends them",
