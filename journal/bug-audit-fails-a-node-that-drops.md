@@ -19,4 +19,4 @@ It costs one more read of the checkpoint after a failure.
 
 ## Test
 
-`drops::an_audit_passes_a_node_that_drops_history_meanwhile`.
+`drops::an_audit_passes_a_node_that_drops_history_meanwhile` failed on the old program.

@@ -16,4 +16,4 @@ That case has an error of its own, `OtherLog`, whose message says what to do. To
 
 ## Test
 
-`restore_guards::a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk`.
+`restore_guards::a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk` failed on the old program.

@@ -35,4 +35,4 @@ An archive whose copier is stopped or cut off cannot speak, and to the nodes tha
 
 ## Test
 
-`restore_guards::trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive`.
+`restore_guards::trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive` failed on the old program.

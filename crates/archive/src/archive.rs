@@ -224,23 +224,6 @@ impl Archive {
         Ok((header.after, snapshot))
     }
 
-    /// The last snapshot within the first `size` entries whose mark has a log time up to this second.
-    pub async fn snapshot_until(&self, seconds: u64, size: u64) -> Result<Option<(Prefix, Snapshot)>> {
-        let (mut unsearched, mut found) = (0..size / self.segment_entries, None);
-        while !unsearched.is_empty() {
-            let middle = unsearched.start.midpoint(unsearched.end);
-            let (prefix, snapshot) = self.snapshot(middle * self.segment_entries).await?;
-            match snapshot.entries.first().and_then(Entry::mark).and_then(|mark| mark.time.seconds()) {
-                Some(time) if time > seconds => unsearched.end = middle,
-                time => {
-                    found = time.map(|_| (prefix, snapshot));
-                    unsearched.start = middle + 1;
-                }
-            }
-        }
-        Ok(found)
-    }
-
     /// The last snapshot within the first `size` entries before which the retention lets nodes drop all, at the second `now`.
     pub async fn old_snapshot(&self, now: u64, size: u64) -> Result<Option<(Prefix, Snapshot)>> {
         let Some(retention) = &self.roster.file().retention else { return Ok(None) };

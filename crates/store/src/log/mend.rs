@@ -2,12 +2,31 @@
 
 use std::io;
 
-use tidewatch_proof::Hash;
-use tidewatch_protocol::Basis;
+use tidewatch_proof::{Entry, Hash};
+use tidewatch_protocol::{Basis, PIECE_ENTRIES};
 
-use super::Shared;
 use super::index::Index;
 use super::piece::Piece;
+use super::{Reader, Shared};
+use crate::job::Operations;
+
+impl Reader {
+    /// The first piece from this one on that is known to be damaged.
+    pub fn first_damaged(&self, from: u64) -> Option<u64> {
+        self.shared.volumes.first_damaged(from)
+    }
+
+    /// Durably mends a piece that is known to be damaged, with entries that no peer has sent.
+    pub fn mend(&self, piece: u64, entries: &[Entry], basis: Basis) -> io::Result<()> {
+        let (volumes, mut job) = (&self.shared.volumes, Operations::new(&self.shared.volumes.files));
+        let is_written = piece < self.shared.view.lock().written;
+        if is_written && entries.len() as u64 == PIECE_ENTRIES && self.first_damaged(piece) == Some(piece) {
+            self.shared.mend(piece, &Piece::new(entries.to_vec()), basis)?;
+            volumes.sync_volume(volumes.geometry.volume_of(piece), &mut job);
+        }
+        job.run()
+    }
+}
 
 impl Shared {
     /// Whether the root of a piece is still known, and is not this one.

@@ -40,7 +40,7 @@ impl Guided {
     }
 
     /// A valley with ten days of history, which it has from an archive. Sensor 7 has been silent for most of them.
-    fn old() -> (Self, MadeUpLog) {
+    pub(crate) fn old() -> (Self, MadeUpLog) {
         let (guided, log, ()) = Self::with_history(|log| {
             let now = log.seconds + 10 * DAY_S;
             log.grow_to(1000, 1..8);

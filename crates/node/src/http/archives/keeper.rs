@@ -1,22 +1,26 @@
 //! Deciding what a node may do without.
 //!
 //! There is one rule, both for dropping old entries and for skipping to a snapshot: **enough archives have just signed that
-//! they hold all of it, and each has just served samples of it that verify.** A word given earlier counts for nothing,
+//! they hold all of it, and each has just [served](super::checks) what the node gives up.** A word given earlier counts for nothing,
 //! since an archive can lose its disk.
 
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeSet;
+use std::hash::RandomState;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Holding, Retention, Roster};
+use tidewatch_proof::{Holding, LogTime, Point, Prefix, Retention, Roster, Snapshot};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::{Floor, ReadError, Reader};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use super::checks::Check;
+use super::mend::mend;
 use super::remote::{Answer, Remote};
 use super::{ArchiveStatus, lock};
 use crate::adoption;
@@ -30,11 +34,6 @@ const PAUSE_BEHIND_MAX: Duration = Duration::from_secs(3);
 /// One drop takes at most so many entries, and at least this share of what the node holds, or that many.
 const DROP_ENTRIES_MAX: u64 = 1 << 22;
 const DROP_SHARE: u64 = 64;
-/// Each segment is sampled by about so many nodes, or by all.
-const SAMPLERS: u64 = 16;
-/// The most samples of one archive for a drop, and for a snapshot, which a node waits for.
-const DROP_SAMPLES_MAX: u64 = 64;
-const SNAPSHOT_SAMPLES_MAX: u64 = 3;
 /// An archive whose whole segments end this far before the log does is behind: nine minutes of the full valley.
 const LAG_ENTRIES_MAX: u64 = 1 << 20;
 /// A fetch that has stood still this long is given up for a snapshot: soon if the log is old enough for peers to have
@@ -44,10 +43,7 @@ const STALL_MAX: Duration = Duration::from_secs(120);
 
 struct Keeper {
     api: Arc<Api>,
-    /// Chooses the samples. No archive can know them, and they stay the same when a drop is tried again.
     lots: RandomState,
-    /// Samples that have failed. An archive is not sound until it serves its own.
-    debts: Vec<(Arc<Remote>, Frontier, u64)>,
     /// The log's size while it is behind, and since when.
     stall: Option<(u64, Instant)>,
 }
@@ -60,7 +56,7 @@ struct Look {
 
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(in crate::http) async fn keep(api: Arc<Api>) {
-    let mut keeper = Keeper { api, lots: RandomState::new(), debts: Vec::new(), stall: None };
+    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None };
     loop {
         let roster = keeper.api.archives.roster();
         let mut pause = (PAUSE_PER_NODE * roster.params().nodes as u32).max(PAUSE_MIN);
@@ -72,6 +68,8 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
         }
         if let Some(retention) = &roster.file().retention {
             let mut looks = keeper.look(&roster).await;
+            let holders = Vec::from_iter(looks.iter().map(|look| (look.remote.clone(), look.size())));
+            mend(&keeper.api.log, &holders, retention.copies_needed()).await;
             if is_serving {
                 keeper.stall = None;
                 let floor = keeper.approve_drop(&mut looks, retention).await;
@@ -88,35 +86,24 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
 }
 
 impl Keeper {
-    async fn look(&mut self, roster: &Roster) -> Vec<Look> {
-        let (network, debts) = (&roster.params().network, &self.debts);
+    async fn look(&self, roster: &Roster) -> Vec<Look> {
         let look = async |remote: Arc<Remote>| {
             let holding = async {
-                let holding = remote.holding(network).await?;
-                let debt = debts.iter().find(|(debtor, ..)| Arc::ptr_eq(debtor, &remote));
-                if let Some((_, tree, piece)) = debt.filter(|_| !holding.is_stuck) {
-                    remote.piece(tree, *piece).await?;
-                }
-                Ok(holding)
+                let holding = remote.holding(&roster.params().network).await?;
+                remote.settle(&holding).await.map(|()| holding)
             };
             Look { holding: holding.await, remote }
         };
-        let looks = join_all(self.api.archives.remotes().into_iter().map(look)).await;
-        let still_owes = |look: &Look| !look.holding.as_ref().is_ok_and(|holding| !holding.is_stuck);
-        self.debts.retain(|(debtor, ..)| {
-            looks.iter().any(|look| Arc::ptr_eq(debtor, &look.remote) && still_owes(look))
-        });
-        looks
+        join_all(self.api.archives.remotes().into_iter().map(look)).await
     }
 
     /// The floor that the log may rise to now.
     async fn approve_drop(&mut self, looks: &mut [Look], retention: &Retention) -> Option<Floor> {
-        let (log, keep_s, is_working) =
-            (self.api.log.clone(), retention.keep_s(), |it: &Holding| !it.is_stuck);
+        let (log, own, is_working) = (self.api.log.clone(), retention.clone(), |it: &Holding| !it.is_stuck);
         let (start, vouched) = (log.floor(), vouched(looks, retention, is_working)?);
-        let floor = spawn_blocking(move || next_floor(&log, vouched, keep_s)).await.ok()?.ok()??;
+        let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
-        let passed = self.sample(looks, start, &tree, DROP_SAMPLES_MAX, is_working).await;
+        let passed = self.check(looks, start..tree.size(), &tree, is_working).await;
         // The floor rises with the next checkpoint, which takes a round.
         (passed >= retention.copies_needed()).then(|| self.api.bridge.want_seal()).map(|()| floor)
     }
@@ -146,17 +133,10 @@ impl Keeper {
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
         let (vouched, own) =
             (vouched(looks, retention, |_| true)?, self.api.status().await.ok()?.protocol.log_size);
-        let mut found = Vec::new();
-        for look in looks.iter_mut().filter(|look| own < vouched && look.size() >= vouched) {
-            match look.remote.snapshot(roster, vouched).await {
-                Ok(snapshot) => found.push(snapshot),
-                Err(why) => look.holding = Err(why),
-            }
-        }
-        let (prefix, snapshot) = found.into_iter().max_by_key(|(prefix, _)| prefix.tree.size())?;
+        let (prefix, snapshot) =
+            agreed_snapshot(looks, roster, retention, Some(vouched).filter(|&it| it > own)?).await?;
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
-        let passed =
-            self.sample(looks, self.api.log.floor(), &prefix.tree, SNAPSHOT_SAMPLES_MAX, |_| true).await;
+        let passed = self.check(looks, self.api.log.floor()..own, &prefix.tree, |_| true).await;
         // A fetch that has got there meanwhile has made the snapshot needless.
         if passed < retention.copies_needed() || self.api.status().await.ok()?.protocol.log_size >= size {
             return None;
@@ -170,41 +150,22 @@ impl Keeper {
         Some(())
     }
 
-    /// Asks each archive that vouches for `tree` for pieces from `start` on. Returns how many have served them all.
-    async fn sample(
-        &mut self,
+    /// Checks each archive that vouches for `tree`, of which the node holds these entries. Returns how many have passed.
+    async fn check(
+        &self,
         looks: &mut [Look],
-        start: u64,
+        held: Range<u64>,
         tree: &Frontier,
-        count_max: u64,
         counts: impl Fn(&Holding) -> bool,
     ) -> usize {
-        let (nodes, lots) = (self.api.archives.roster().params().nodes as u64, &self.lots);
-        let pieces = start / PIECE_ENTRIES..tree.size() / PIECE_ENTRIES;
-        let check = async |look: &mut Look| {
-            let holding = look.holding.clone().ok().filter(|it| it.size >= tree.size() && counts(it))?;
-            let segment = holding.segment_entries.min(DROP_ENTRIES_MAX / SAMPLERS) / PIECE_ENTRIES;
-            let stride = segment.max((pieces.end - pieces.start).div_ceil(count_max)).max(1);
-            let drawn = (pieces.start / stride..pieces.end.div_ceil(stride)).filter_map(|stretch| {
-                let lot = lots.hash_one(stretch);
-                (lot % nodes < SAMPLERS).then_some(stretch * stride + lot / nodes % stride)
-            });
-            for piece in drawn.map(|piece| piece.clamp(pieces.start, pieces.end - 1)).chain([pieces.end - 1])
-            {
-                if let Err(why) = look.remote.piece(tree, piece).await {
-                    look.holding = Err(why);
-                    return Some(Err((look.remote.clone(), tree.clone(), piece)));
-                }
-            }
-            Some(Ok(()))
+        let check =
+            Check { tree, held, nodes: self.api.archives.roster().params().nodes as u64, lots: &self.lots };
+        let vouches =
+            |look: &&mut Look| look.holding.as_ref().is_ok_and(|it| it.size >= tree.size() && counts(it));
+        let passes = async |look: &mut Look| {
+            look.remote.passes(&check).await.map_err(|why| look.holding = Err(why)) == Ok(true)
         };
-        let outcomes = Vec::from_iter(join_all(looks.iter_mut().map(check)).await.into_iter().flatten());
-        let passed = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
-        for debt in outcomes.into_iter().filter_map(Result::err) {
-            self.debts.retain(|(debtor, ..)| !Arc::ptr_eq(debtor, &debt.0));
-            self.debts.push(debt);
-        }
-        passed
+        join_all(looks.iter_mut().filter(vouches).map(passes)).await.into_iter().filter(|&it| it).count()
     }
 
     fn report(&self, looks: &[Look]) {
@@ -246,27 +207,56 @@ fn vouched(looks: &[Look], retention: &Retention, counts: impl Fn(&Holding) -> b
     sizes.into_iter().nth_back(retention.copies_needed() - 1)
 }
 
+/// The newest snapshot up to a size that enough archives agree on. Its seal is not enough, since retired keys can make one,
+/// and nothing proves where it says that the log's first mark is.
+async fn agreed_snapshot(
+    looks: &mut [Look],
+    roster: &Roster,
+    retention: &Retention,
+    vouched: u64,
+) -> Option<(Prefix, Snapshot)> {
+    let mut sizes = BTreeSet::from([vouched]);
+    while let Some(size) = sizes.pop_last() {
+        let mut found = Vec::<(Prefix, Snapshot)>::new();
+        for look in looks.iter_mut().filter(|look| look.size() >= size) {
+            match look.remote.snapshot(roster, size).await {
+                Ok((prefix, snapshot)) => {
+                    let agrees = |it: &&(Prefix, Snapshot)| {
+                        it.0.tree == prefix.tree && it.1.first_mark == snapshot.first_mark
+                    };
+                    if found.iter().filter(agrees).count() + 1 >= retention.copies_needed() {
+                        return Some((prefix, snapshot));
+                    }
+                    found.push((prefix, snapshot));
+                }
+                // Its first segment may be longer than another archive's last.
+                Err(_) if look.holding.as_ref().is_ok_and(|it| size < it.segment_entries) => {}
+                Err(why) => look.holding = Err(why),
+            }
+        }
+        // Archives may have segments of different sizes, or be behind a liar. Each gets to name one earlier place.
+        if size == vouched {
+            let named =
+                found.iter().map(|(prefix, _)| prefix.tree.size()).chain(looks.iter().map(Look::size));
+            sizes.extend(named.filter(|it| (1..vouched).contains(it)));
+        }
+    }
+    None
+}
+
 /// The next step of the floor, if all below it is vouched for and old enough. Steps are aligned, so nodes take the same ones.
-fn next_floor(log: &Reader, vouched: u64, keep_s: u64) -> Result<Option<Floor>, ReadError> {
+fn next_floor(log: &Reader, vouched: u64, retention: &Retention) -> Result<Option<Floor>, ReadError> {
     let (floor, size) = (log.floor(), log.size());
     let step =
         (size.saturating_sub(floor) / DROP_SHARE).clamp(PIECE_ENTRIES, DROP_ENTRIES_MAX).next_power_of_two();
     let aligned = |index: u64| index - index % step;
     let now = log.newest_mark().and_then(|(_, mark)| mark.time.seconds());
-    let Some(old) = now.and_then(|now| now.checked_sub(keep_s)).filter(|_| aligned(vouched) > floor) else {
-        return Ok(None);
-    };
-    // Entries with no time come before all others. They are old only if a later one is.
-    let (mut unsearched, mut old_end) = (floor / step + 1..size / step + 1, 0);
-    while !unsearched.is_empty() {
-        let middle = unsearched.start.midpoint(unsearched.end);
-        match log.mark_after(middle * step - 1)?.entry.mark().and_then(|mark| mark.time.seconds()) {
-            Some(time) if time > old => unsearched.end = middle,
-            time => {
-                old_end = if time.is_some() { middle * step } else { old_end };
-                unsearched.start = middle + 1;
-            }
-        }
+    let Some(now) = now.filter(|_| aligned(vouched) > floor) else { return Ok(None) };
+    let (mut next, mut old_end) = (log.first_mark_after(Point::Time(LogTime::NONE))?, 0);
+    while let Some((until, is_old)) = next.and_then(|(_, mark)| retention.stretch(mark.time, now)) {
+        next = log.first_mark_after(Point::Time(until))?;
+        let end = next.as_ref().and_then(|(_, mark)| mark.previous).filter(|_| is_old);
+        old_end = end.map_or(old_end, |last| last + 1);
     }
     log.floor_below(aligned(old_end.min(vouched).min(floor + DROP_ENTRIES_MAX)))
 }

@@ -4,8 +4,10 @@
 //! drops old entries, or skips to a snapshot. None of this is on the protocol's thread.
 
 mod borrow;
+mod checks;
 mod history;
 mod keeper;
+mod mend;
 mod remote;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -1,6 +1,7 @@
 //! One archive, as a node reaches it. An error completes the sentence "The archive …".
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use borsh::BorshDeserialize;
 use tidewatch_client::Http;
@@ -12,6 +13,8 @@ use tidewatch_proof::{
 };
 use tidewatch_protocol::PIECE_ENTRIES;
 
+use super::checks::Checked;
+
 const SHORT_BYTES_MAX: usize = 1 << 10;
 const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 << 10);
 /// Enough for the states of 150,000 sensors.
@@ -21,12 +24,13 @@ pub(super) type Answer<T> = Result<T, String>;
 
 pub(super) struct Remote {
     pub(super) record: ArchiveRecord,
+    pub(super) checked: Mutex<Checked>,
     http: Http,
 }
 
 impl Remote {
     pub(super) fn new(record: ArchiveRecord) -> Self {
-        Self { http: Http::at([record.http.clone()]), record }
+        Self { http: Http::at([record.http.clone()]), record, checked: Mutex::default() }
     }
 
     /// Its own word, given now.
@@ -43,15 +47,25 @@ impl Remote {
         let start = piece.saturating_mul(PIECE_ENTRIES);
         let peak = tree.peak_around(start).ok_or("names an entry that it cannot have")?;
         let (size, root) = (peak.end - peak.start, tree.peak(&peak).unwrap_or_default());
-        let path =
-            path::PIECE.replace("{piece}", &piece.to_string()).replace("{height}", &size.ilog2().to_string());
         let is_true = |(entries, path): &(Vec<Entry>, Vec<Hash>)| {
             let leaves = Vec::from_iter(entries.iter().map(Entry::leaf));
-            leaves.len() as u64 == PIECE_ENTRIES
-                && merkle::verify_range(start - peak.start, &leaves, path, size, &root)
+            merkle::verify_range(start - peak.start, &leaves, path, size, &root)
         };
-        let answer = decode(&self.get(&path, PIECE_BYTES_MAX).await?).filter(is_true);
+        let answer = self.piece_among(piece, size).await?.filter(is_true);
         answer.ok_or_else(|| format!("gives false entries from index {start} on"))
+    }
+
+    /// What it says are a piece's entries.
+    pub(super) async fn unproved_piece(&self, piece: u64) -> Option<Vec<Entry>> {
+        Some(self.piece_among(piece, PIECE_ENTRIES).await.ok()??.0)
+    }
+
+    /// A piece and its path in the subtree of `size` entries around it, unless the answer is malformed.
+    async fn piece_among(&self, piece: u64, size: u64) -> Answer<Option<(Vec<Entry>, Vec<Hash>)>> {
+        let path =
+            path::PIECE.replace("{piece}", &piece.to_string()).replace("{height}", &size.ilog2().to_string());
+        let answer = decode::<(Vec<Entry>, _)>(&self.get(&path, PIECE_BYTES_MAX).await?);
+        Ok(answer.filter(|(entries, _)| entries.len() as u64 == PIECE_ENTRIES))
     }
 
     /// Its last snapshot up to a size, verified.

@@ -211,6 +211,8 @@ impl Fetch {
                 false => self.mending = None,
             }
         }
+        // Its host may have mended it from an archive, or dropped it.
+        self.mending.take_if(|it| log.damage(it.span.start).is_none_or(|range| range.start != it.span.start));
         let is_hopeless = |piece: &mut Piece| {
             piece.copies.as_ref().is_some_and(|copies| copies.is_hopeless(piece.has_begun()))
         };

@@ -33,7 +33,7 @@ use crate::output::{progress, say, warn};
 /// A checkpoint holds open all files that it syncs, so one is taken after so many runs of entries.
 const CHECKPOINT_RUNS: usize = 256;
 
-/// Rebuild a valley that has lost EVERY disk, from an archive and the nodes' keys
+/// Rebuild a valley from an archive and the nodes' keys, if NO disk is left that holds as much
 ///
 /// Run `propose`, have the holders sign that change, run `node` for each node, and then `seal`.
 #[derive(clap::Args)]
@@ -142,7 +142,10 @@ async fn restore_node(
     let closing = end.closing(roster, &order, id, &node.secret);
     let start = match also {
         Some(also) => shared_snapshot(&archive, place, also, &end).await.with_context(|| also.to_string())?,
-        None => old_snapshot(&archive, &end).await.with_context(|| place.to_string())?,
+        None => archive
+            .old_snapshot(end.seconds().unwrap_or(0), end.tree.size())
+            .await
+            .with_context(|| place.to_string())?,
     };
 
     // Until it is whole, the folder has a lost journal, so a node that is started on half of it does no harm.
@@ -217,15 +220,6 @@ async fn open(place: &Place, roster: Arc<Roster>, ignored: &[u16]) -> anyhow::Re
 async fn tell_of_holes(archive: &Archive, place: &Place, size: u64) -> anyhow::Result<()> {
     holes(archive, size).await?.iter().for_each(|holes| warn(format!("{place}: {holes}")));
     Ok(())
-}
-
-/// The newest snapshot that is older than the retention, if there is one.
-async fn old_snapshot(archive: &Archive, end: &End) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
-    let retention = archive.roster().file().retention.as_ref();
-    let Some(seconds) = retention.and_then(|it| end.seconds()?.checked_sub(it.keep_s())) else {
-        return Ok(None);
-    };
-    Ok(archive.snapshot_until(seconds, end.tree.size()).await?)
 }
 
 /// The newest snapshot that a second archive holds too.

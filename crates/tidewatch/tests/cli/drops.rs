@@ -1,0 +1,167 @@
+//! What a node makes sure of before it does without history, and what it gets back from the archives.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use axum::Router;
+use axum::http::{StatusCode, Uri};
+use tidewatch_node::free_addresses;
+use tokio::runtime::Runtime;
+
+use crate::changes::enact;
+use crate::harness::{Program, Site, eventually};
+use crate::retention::Guided;
+
+const DAY_S: u64 = 86_400;
+
+/// Two archives under a retention. The south's answers pass through a front that may change them.
+struct Archives {
+    is_honest: Arc<AtomicBool>,
+    lies: Arc<AtomicU32>,
+    _running: ([Program; 2], Runtime),
+}
+
+impl Archives {
+    fn start(site: &Site, lies_at: &'static str, lie: fn(&mut Vec<u8>)) -> Self {
+        let (is_honest, lies) = (Arc::<AtomicBool>::default(), Arc::<AtomicU32>::default());
+        let [north, south, front] = free_addresses(3).expect("free ports").try_into().expect("three");
+        fs::remove_dir_all(site.path("south")).expect("it is there");
+        site.run("archive copy --once --segment-entries 4096 south", "");
+        let copiers = [("north", north, north), ("south", south, front)].map(|(name, own, listed)| {
+            let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{listed}");
+            site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
+            site.spawn(&format!("archive copy {name} --key {name}.key --http {own} --every 500ms"))
+        });
+        let shared = (is_honest.clone(), lies.clone());
+        let pass_on = async move |uri: Uri| {
+            let ask = || ureq::get(format!("http://{south}{}", uri.path())).call()?.into_body().read_to_vec();
+            let mut answer = tokio::task::block_in_place(ask).map_err(|_| StatusCode::BAD_GATEWAY)?;
+            if uri.path().contains(lies_at) && !shared.0.load(SeqCst) {
+                lie(&mut answer);
+                shared.1.fetch_add(1, SeqCst);
+            }
+            Ok::<_, StatusCode>(answer)
+        };
+        let runtime = Runtime::new().expect("a runtime");
+        let listener = runtime.block_on(tokio::net::TcpListener::bind(front)).expect("a free port");
+        runtime.spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
+        enact(site, "set-retention --keep-days 7 north.toml south.toml");
+        Self { is_honest, lies, _running: (copiers, runtime) }
+    }
+
+    fn honest(site: &Site) -> Self {
+        Self::start(site, "", |_| {})
+    }
+}
+
+fn floor(site: &Site, node: usize) -> u64 {
+    site.wait_for_status(node, |_| true).retention.map_or(0, |it| it.floor)
+}
+
+#[test]
+fn nothing_is_dropped_while_an_archive_withholds_one_piece_of_a_segment() {
+    let (guided, _) = Guided::old();
+    let archives = Archives::start(&guided.site, "/pieces/3/", Vec::clear);
+    for node in 0..4 {
+        guided.site.wait_for_status(node, |status| {
+            assert!(status.retention.iter().all(|it| it.floor == 0), "{status:?}");
+            status.summary.contains("gives false entries from index 1536")
+        });
+    }
+    archives.is_honest.store(true, SeqCst);
+    guided.wait_for_floors(0..4, 8000);
+}
+
+#[test]
+fn a_blank_node_takes_no_snapshot_on_one_archives_word() {
+    let (mut guided, _) = Guided::old();
+    let move_first_mark = |answer: &mut Vec<u8>| *answer.last_chunk_mut().unwrap() = 3000u64.to_le_bytes();
+    let archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
+    guided.wait_for_floors(0..3, 8000);
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    site.start_node(3);
+    let has_asked_often = || {
+        assert!(!site.node(3).has_said("from a snapshot"));
+        (archives.lies.load(SeqCst) >= 3).then_some(())
+    };
+    eventually(|| "the node to ask again".into(), has_asked_often);
+    archives.is_honest.store(true, SeqCst);
+    site.wait_for_status(3, |it| it.status.serving);
+}
+
+#[test]
+fn no_young_entry_is_given_up_because_the_clocks_were_wrong_for_a_while() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        let now = log.seconds + 10 * DAY_S;
+        // A year ahead, right for nine days, nine days behind, and right again.
+        let (old, young) = (now - 10 * DAY_S, now - DAY_S);
+        for (era, seconds, size) in [
+            (0, now + 365 * DAY_S, 1000),
+            (1, old, 4500),
+            (1, young, 5500),
+            (2, old, 13_000),
+            (2, young, 14_000),
+        ] {
+            (log.era, log.seconds) = (era, seconds);
+            log.grow_to(size, 1..7);
+        }
+    });
+    let archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..1, 4000);
+    assert_eq!(floor(&guided.site, 0), 4096);
+
+    drop(archives);
+    guided.site.run("archive copy --once north", "");
+    guided.site.nodes.fill_with(|| None);
+    (0..3).for_each(|node| fs::remove_dir_all(guided.site.path(&format!("node-{node}/data"))).unwrap());
+    guided.follow("Every disk is lost");
+    guided.site.start_node(0);
+    assert_eq!(floor(&guided.site, 0), 4096);
+}
+
+#[test]
+fn a_rotten_piece_that_no_peer_serves_is_mended_from_the_archives() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.seconds += 9 * DAY_S;
+        log.grow_to(5000, 1..7);
+    });
+    let site = &mut guided.site;
+    let _archives = Archives::honest(site);
+    site.wait_for_status(0, |it| it.retention.is_some());
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    let file = fs::File::options().write(true).open(site.path("node-0/data/log-000000.entries")).unwrap();
+    file.write_all_at(b"rotten bytes", 5000).unwrap();
+    assert!(!site.output("audit node-0/data", "").status.success());
+    site.start_node(0);
+    eventually(|| "the mend".into(), || site.output("audit node-0/data", "").status.success().then_some(()));
+}
+
+#[test]
+fn an_audit_passes_a_node_that_drops_history_meanwhile() {
+    let (guided, _) = Guided::old();
+    let site = &guided.site;
+    let receipt = site.submit(1, "level=1").to_string();
+    site.run("archive copy --once north", "");
+    eventually(
+        || "a checkpoint".into(),
+        || site.output("audit node-0/data", "").status.success().then_some(()),
+    );
+    // It opens its copies first, and then waits for the receipt.
+    site.shell("mkfifo receipt; cp -r north east");
+    let mut audit = site.spawn("audit east node-0/data --receipt receipt");
+    let mut pipe = fs::File::options().write(true).open(site.path("receipt")).unwrap();
+    let _archives = Archives::honest(site);
+    guided.wait_for_floors(0..1, 8000);
+    let is_gone = || fs::read(site.path("node-0/data/log-000000.entries")).unwrap()[..4096] == [0; 4096];
+    eventually(|| "the room to be freed".into(), || is_gone().then_some(()));
+    pipe.write_all(receipt.as_bytes()).unwrap();
+    drop(pipe);
+    assert_eq!(audit.exit_code(), Some(0), "{:#?}", audit.lines());
+}
