@@ -95,8 +95,17 @@ fn a_liar_can_fake_neither_a_last_number_nor_a_receipt() {
 
 #[test]
 fn a_node_that_serves_the_log_and_holds_receipts_back_does_not_delay_document_after_document() {
+    expect_other_nodes_to_give_receipts(Lie::HoldsReceipts);
+}
+
+#[test]
+fn a_node_that_gives_each_receipt_just_in_time_does_not_delay_document_after_document() {
+    expect_other_nodes_to_give_receipts(Lie::DawdlesOverReceipts);
+}
+
+fn expect_other_nodes_to_give_receipts(lie: Lie) {
     let site = Site::start();
-    let liar = Liars::start(&site, 1, Lie::HoldsReceipts);
+    let liar = Liars::start(&site, 1, lie);
     log_levels(&site, (0..21).map(|step| (1_700_000_000 + 60 * step, if step % 2 == 0 { 3 } else { 1 })));
     site.write("rules.toml", "sender = 'a@b'\n[[rule]]\nname = 'high'\nkind = 'level'\nabove = 2");
     let mut follower = site.spawn("follow --rules rules.toml --roster lying.toml --node 0");
