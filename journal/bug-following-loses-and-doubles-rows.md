@@ -50,6 +50,11 @@ The first form of the fix failed 273, mostly by needless gaps. These were its re
 It then passed 6,000 seeds. CI runs 400. The model leaves out three cases that give a gap: a file of fewer than two different rows that is replaced, one that is replaced before any row of it was read,
 and counts that run upwards when the clock goes back between two files.
 
+## What the model missed
+
+It has no real time. A real gauge beside a fast logger then showed a fault of the fix itself: the second that a shortened file gets to come back was not begun afresh for the next rewrite, so a file that was written anew in place was doubled.
+`each_rewrite_of_a_file_gets_its_own_time_to_put_the_rows_back` failed until that was mended.
+
 ## What it costs
 
 A followed file is read again at up to 100 kB/s while it grows. A rotation takes one more commit. A file of equal tips without times gets a gap each time that a download replaces it.

@@ -52,7 +52,7 @@ pub(super) struct Follower {
     /// What the spool had at the start, until a place is found.
     saved: Saved,
     /// Zero if it reads only to the file's present end.
-    patience: Duration,
+    pub(super) patience: Duration,
     /// The file that it has left last, and its length then.
     left: Option<(File, u64)>,
     /// Whether the last file ended within a row, whose rest may begin the next.
@@ -196,7 +196,10 @@ impl Follower {
             open.date_waiting_rows(TIME_STEP)?;
         }
         match open.next(&mut self.lines)? {
-            Next::Rows(rows) => self.deliver(rows),
+            Next::Rows(rows) => {
+                self.seen.shorter = None;
+                self.deliver(rows);
+            }
             Next::Changed => return self.find(),
             Next::End => {
                 let position = open.place.position;
@@ -205,7 +208,7 @@ impl Follower {
                     // It has been written to, and not at its end.
                     return self.find();
                 } else if around[0].is_some_and(|own| own.0 == now.0) {
-                    self.seen.end_at = Some(Instant::now());
+                    (self.seen.end_at, self.seen.shorter) = (Some(Instant::now()), None);
                     return Ok(false);
                 }
                 return Ok(self.seen.stayed.replace(around) != Some(around) && self.leave()?);

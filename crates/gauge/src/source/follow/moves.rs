@@ -13,7 +13,7 @@ use super::{Follower, WATCH_LAPSE};
 use crate::decode::{BadInput, LINE_BYTES_MAX, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
-use crate::source::file::{Next, OpenFile, read_at};
+use crate::source::file::{Next, OpenFile, begins_with, read_at};
 use crate::source::lines::{Doubt, Line, Lines};
 use crate::{Notice, now_ms};
 
@@ -220,17 +220,23 @@ impl Follower {
         }
     }
 
-    /// Whether the followed file is short of the place, and may be in the middle of being written anew.
+    /// Whether the followed file may be in the middle of being written anew.
     fn awaits_rewrite(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
         let length = own.metadata()?.len();
-        if length >= place.position || !self.open.as_ref().map_or(Ok(true), |open| open.began_as(own))? {
+        if length >= place.position {
+            // It may have come back since it was looked at.
+            let is_back = place.is_spent && begins_with(own, place)? && !self.has_equal_rows(own)?;
+            self.seen.stayed.take_if(|_| is_back);
+            return Ok(is_back);
+        } else if !self.open.as_ref().map_or(Ok(true), |open| open.began_as(own))? {
             return Ok(false);
         }
         // A slow download gets more time while it grows. Equal rows would seem to be coming back for ever.
         let is_coming_back = self.open.is_some() && !self.has_equal_rows(own)?;
         self.seen.shorter.take_if(|(_, before)| is_coming_back && *before < length);
         self.seen.stayed = None;
-        Ok(self.seen.shorter.get_or_insert((Instant::now(), length)).0.elapsed() < self.patience)
+        let now = Instant::now();
+        Ok(now - self.seen.shorter.get_or_insert((now, length)).0 < self.patience)
     }
 
     /// What may be lost on the way to the later files.

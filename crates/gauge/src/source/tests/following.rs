@@ -202,3 +202,19 @@ fn known_issue_an_edit_among_rows_without_times_doubles_none_while_no_gauge_runs
     }
     assert_eq!(rig.stored(), levels(&[1, 2, 3]), "rows are doubled");
 }
+
+#[test]
+fn each_rewrite_of_a_file_gets_its_own_time_to_put_the_rows_back() {
+    let mut rig = Rig::new();
+    let (mut follower, mut rows) = (rig.follower("rows"), String::new());
+    follower.patience = Duration::from_millis(10);
+    for value in 1..=4 {
+        rows += &format!("rain={value}\n");
+        rig.write("rows", "");
+        rig.catch_up(&mut follower);
+        rig.append("rows", &rows);
+        rig.catch_up(&mut follower);
+        std::thread::sleep(follower.patience);
+    }
+    assert_eq!(rig.rain(), "1 2 3 4");
+}
