@@ -128,6 +128,15 @@ impl Others {
         is_new
     }
 
+    /// The node has refused a spare request, and is due one that it may not refuse. Returns false if it had that already.
+    pub(crate) fn insist(&mut self, node: u16) -> bool {
+        let peer = &mut self.peers[usize::from(node) % PEERS_MAX];
+        if peer.is_spare {
+            peer.stage = Stage::Due;
+        }
+        core::mem::take(&mut peer.is_spare)
+    }
+
     pub(crate) fn count_answered(&self) -> usize {
         self.peers.iter().filter(|peer| peer.has_answered).count()
     }

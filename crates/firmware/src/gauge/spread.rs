@@ -5,6 +5,9 @@
 //!
 //! A node that does not answer may be dead, or hidden by a fade. So the gauge goes on to newer readings, but takes nothing
 //! for done until enough nodes have it. A node that then says that the log lacks earlier ones gets those too: a *repair*.
+//!
+//! A correct node refuses a spare copy only while the log lags and lacks it. So in each errand the gauge insists with one
+//! node that refuses, and with each of those in turn.
 
 use core::time::Duration;
 
@@ -14,7 +17,7 @@ use crate::coap::{Answer, Head, Response};
 use crate::others::PEERS_MAX;
 use crate::{Keys, REQUEST_BYTES_MAX, Spool};
 
-/// So many copies are made on any link, and are not marked as spare, so that nodes take them however their logs lag.
+/// A round has so many copies on any link, and they are not marked as spare, so that nodes take them however their logs lag.
 const COPIES_SURE: usize = 4;
 /// A link must carry this for each copy beyond that. A round of them then takes an eighth of a second.
 const BYTES_PER_S_EACH: u32 = 1_000;
@@ -36,6 +39,9 @@ pub(super) struct Spread {
     rounds: u32,
     round_at: Option<Duration>,
     kept_until: Duration,
+    /// Whether it has insisted in this errand, and a bit for each node that has had its turn at that.
+    has_insisted: bool,
+    insisted: u16,
 }
 
 impl Spread {
@@ -95,6 +101,11 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     }
 
     pub(super) fn take_spread(&mut self, node: u16, response: &Response) {
+        let bit = 1u16.rotate_left(node.into());
+        let is_its_turn = !self.spread.has_insisted && self.spread.insisted & bit == 0;
+        if matches!(response.answer, Answer::Unavailable) && is_its_turn && self.others.insist(node) {
+            (self.spread.has_insisted, self.spread.insisted) = (true, self.spread.insisted | bit);
+        }
         let Answer::Acknowledged(logged) = response.answer else { return };
         let lacks = logged.unwrap_or(u64::MAX).max(self.spread.done).saturating_add(1);
         if !(lacks < *self.others.numbers().start() && self.others.repair(node, lacks)) {
@@ -105,6 +116,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn begin_spread(&mut self, now: Duration, first: u64, scratch: &mut [u8]) {
         let (end, _) = self.write_copies(first, self.queue.last(), scratch);
         self.begin_errand(first..=end);
+        if !core::mem::take(&mut self.spread.has_insisted) {
+            self.spread.insisted = 0;
+        }
         // The same nodes each time: with fresh choices, more readings would meet only liars and dead nodes at first.
         (self.others.cursor, self.spread.rounds, self.spread.goal) = (self.retry.node(), 0, end);
         self.spread.kept_until = now + self.settings.answer_wait * ROUNDS_MIN;
@@ -115,7 +129,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.spread.rounds += 1;
         let doublings = self.spread.rounds.checked_sub(ROUNDS_QUICK).map_or(0, |late| late + 2);
         self.spread.round_at = Some(now + self.settings.answer_wait * 2u32.saturating_pow(doublings));
-        for copy in self.others.count_done(self.retry.node())..self.copies() {
+        let room =
+            COPIES_SURE.max((self.settings.bytes_per_s / BYTES_PER_S_EACH).try_into().unwrap_or(usize::MAX));
+        for copy in (self.others.count_done(self.retry.node())..self.copies()).take(room) {
             self.others.deal(self.retry.node(), self.settings.addresses, copy >= COPIES_SURE);
         }
     }
@@ -125,11 +141,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         super::write((first..=last).map(|number| (number, self.entry(number))), datagram)
     }
 
-    /// How many further nodes are to have each reading: as many as may lie, if the list and the link allow.
+    /// How many further nodes are to have each reading: as many as may lie, if the list allows.
     fn copies(&self) -> usize {
-        let room =
-            COPIES_SURE.max((self.settings.bytes_per_s / BYTES_PER_S_EACH).try_into().unwrap_or(usize::MAX));
-        let room = self.spread.copies_max.map_or(room, |copies| copies.min(room));
+        let room = self.spread.copies_max.unwrap_or(usize::MAX);
         self.liars().min(usize::from(self.settings.addresses).min(PEERS_MAX).saturating_sub(1)).min(room)
     }
 }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod chains;
+mod copies;
 mod link;
 mod outages;
 mod tags;
