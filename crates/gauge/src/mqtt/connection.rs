@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use tidewatch_mqtt::link::{Answer, Event, Link, Message, Request, Welcome};
+use tidewatch_mqtt::may_overlap;
 use tokio::time::{Instant, sleep_until};
 
 use super::change::Change;
@@ -137,13 +138,14 @@ impl<'a> Connection<'a> {
         }
         session.inbox.habits.is_version_5 = Some(self.is_version_5);
         let earlier = Vec::from_iter(session.noted.iter().filter(|topic| **topic != session.topic).cloned());
-        if !earlier.is_empty() {
+        // Each new topic is a change of its own.
+        session.inbox.habits.keeps_topics &= session.noted.last() == Some(&session.topic);
+        if !earlier.is_empty() && !session.inbox.habits.keeps_topics {
             session.inbox.tell(Notice::Leaving(earlier.join(" and "))).await;
             self.change = Some(Change::new(earlier));
         }
-        if !session.noted.contains(&session.topic) {
-            session.noted.push(session.topic.clone());
-        }
+        session.noted.retain(|topic| *topic != session.topic);
+        session.noted.push(session.topic.clone());
         // A topic is on disk before the broker is asked for it, or a kill could leave it in the session for ever.
         session.inbox.note_topics(&session.noted).await;
     }
@@ -203,15 +205,30 @@ impl<'a> Connection<'a> {
                 self.take_up_session().await;
             }
             Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
-                let why = match self.is_foreign {
-                    true => "has changed its version of MQTT",
-                    false => "does not let the earlier topic be left",
-                };
-                self.session.warn(format!("{why}, so its session is begun anew")).await;
-                return Err(End::Stuck);
+                self.on_drained().await?;
             }
+            Event::Pong if self.session.inbox.is_idle() => self.session.inbox.relapse.end_replay(),
             Event::Answer(..) | Event::Pong => {}
         }
+        Ok(())
+    }
+
+    /// The session has subscriptions that the gauge cannot be rid of. To discard it loses what is published meanwhile.
+    async fn on_drained(&mut self) -> Result<(), End> {
+        let session = &mut *self.session;
+        let why = match self.is_foreign {
+            true => "has changed its version of MQTT",
+            false => "does not let the earlier topic be left",
+        };
+        let brings_copies = |topic: &String| *topic != session.topic && may_overlap(topic, &session.topic);
+        if self.is_foreign || session.noted.iter().any(brings_copies) {
+            session.warn(format!("{why}, so its session is begun anew")).await;
+            return Err(End::Stuck);
+        }
+        session.warn(format!("{why}, so its messages are ignored")).await;
+        (self.change, session.inbox.habits.keeps_topics) = (None, true);
+        session.inbox.note_topics(&session.noted).await;
+        self.tell_if_listening().await;
         Ok(())
     }
 

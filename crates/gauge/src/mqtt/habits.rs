@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 /// No topic begins so, since `#` can only end one.
 const AT_MOST_ONCE: &str = "#0 ";
 const REUSES_IDS: &str = "#ids";
+const LAST_ID: &str = "#id ";
+const KEEPS_TOPICS: &str = "#keeps";
 const VERSIONS: [&str; 2] = ["#3.1.1", "#5"];
 const TOPICS_MAX: usize = 16;
 
@@ -16,6 +18,10 @@ pub(super) struct Habits {
     pub(super) reuses_ids: bool,
     /// Whether MQTT 5 has subscribed the session, if that is known.
     pub(super) is_version_5: Option<bool>,
+    /// The packet identifier of the newest message.
+    pub(super) last_id: Option<u16>,
+    /// Whether the session has failed to leave a topic.
+    pub(super) keeps_topics: bool,
 }
 
 impl Habits {
@@ -24,6 +30,8 @@ impl Habits {
         Self {
             at_most_once: session.split('\0').filter_map(topic).collect(),
             reuses_ids: session.split('\0').any(|part| part == REUSES_IDS),
+            last_id: session.split('\0').find_map(|part| part.strip_prefix(LAST_ID)?.parse().ok()),
+            keeps_topics: session.split('\0').any(|part| part == KEEPS_TOPICS),
             is_version_5: session
                 .split('\0')
                 .find(|part| VERSIONS.contains(part))
@@ -35,6 +43,8 @@ impl Habits {
         let own = self.at_most_once.iter().map(|topic| format!("{AT_MOST_ONCE}{topic}"));
         let own = own.chain(self.reuses_ids.then(|| REUSES_IDS.into()));
         let own = own.chain(self.is_version_5.map(|is_5| VERSIONS[usize::from(is_5)].into()));
+        let own = own.chain(self.last_id.map(|id| format!("{LAST_ID}{id}")));
+        let own = own.chain(self.keeps_topics.then(|| KEEPS_TOPICS.into()));
         Vec::from_iter(topics.iter().cloned().chain(own)).join("\0")
     }
 

@@ -7,6 +7,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::habits::Habits;
 use super::identifiers::UNACKNOWLEDGED_MAX;
+use super::overflow::Overflow;
+use super::relapse::Relapse;
 use super::retention::Retention;
 use crate::decode::{Decoder, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
@@ -19,6 +21,8 @@ pub(super) const ASKING: &str = "\0";
 
 const MAY_BE_TWIN: &str = "it is marked as a repeat, but this broker may have given an equal message the same identifier: \
                            put the time in the message";
+const MAY_BE_OLD: &str = "the broker has gone back to an old state, and had sent an equal message under this identifier: \
+                          put the time in the message";
 
 pub(super) struct Inbox {
     filter: String,
@@ -26,6 +30,8 @@ pub(super) struct Inbox {
     /// A counter's next total makes good any message that is lost.
     counts_rain: bool,
     retention: Retention,
+    pub(super) relapse: Relapse,
+    overflow: Overflow,
     /// As they were last noted.
     topics: Vec<String>,
     pub(super) habits: Habits,
@@ -70,6 +76,8 @@ impl Inbox {
             habits: Habits::read(&String::from_utf8_lossy(&saved.session)),
             decoder: Decoder::new(declaration, &saved.decoder),
             retention: Retention::default(),
+            relapse: Relapse::default(),
+            overflow: Overflow::default(),
             gauge,
             marks: saved.marks,
             recent: VecDeque::new(),
@@ -90,14 +98,26 @@ impl Inbox {
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
+        let (before, new) = (self.habits.clone(), origin.filter(|_| !is_known));
+        if new.is_some_and(|origin| self.relapse.hear(origin, &mut self.habits)) {
+            self.recent.clear();
+            self.miss("has gone back to an old state of the session").await;
+        }
+        if origin.is_some_and(|origin| self.overflow.hear(origin)) {
+            self.miss("has skipped some identifiers, as it does while its queue is full").await;
+        }
+        let may_be_old = new.is_some_and(|origin| self.relapse.remember(origin));
         let rows = match is_known {
+            _ if self.is_unwanted(message) => Rows::default(),
             true => self.doubt_repeat(message),
             false if is_copy() => Rows::default(),
+            false if may_be_old => self.doubt(message, MAY_BE_OLD, |_| true),
             false => self.decode(message, topic, digest),
         };
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
-        let session = self.note_habits(message, topic, &rows);
+        self.note_habits(message, topic, &rows);
+        let session = (self.habits != before).then(|| self.habits.behind(&self.topics).into());
         let progress = Progress { decoder: Some(self.decoder.state()), session, ..Progress::default() };
         // The spool would drop a repeat whole, with the word that it is set aside.
         let is_doubted = is_known && !rows.skipped.is_empty();
@@ -131,26 +151,36 @@ impl Inbox {
         rows
     }
 
-    /// What to store as the session, if this message has shown something new.
-    fn note_habits(&mut self, message: &link::Message, topic: u64, rows: &Rows) -> Option<Vec<u8>> {
-        let before = self.habits.clone();
+    /// Whether it has come only by a topic that could not be left.
+    fn is_unwanted(&self, message: &link::Message) -> bool {
+        let fits =
+            |filter: &String| tidewatch_mqtt::matches(&String::from_utf8_lossy(&message.topic), filter);
+        self.habits.keeps_topics && !fits(&self.filter) && self.topics.iter().any(fits)
+    }
+
+    fn note_habits(&mut self, message: &link::Message, topic: u64, rows: &Rows) {
         if rows.has_rain() && !self.counts_rain {
             self.habits.hear_rain(topic, message.id.is_none());
         }
         self.habits.reuses_ids |= !message.is_repeat && self.recent.iter().any(|it| Some(it.0) == message.id);
-        (self.habits != before).then(|| self.habits.behind(&self.topics).into())
     }
 
     /// Sets aside what looks like a repeat, if it may as well be more rain under the same identifier.
     fn doubt_repeat(&self, message: &link::Message) -> Rows {
+        match self.habits.reuses_ids && !self.counts_rain {
+            true => self.doubt(message, MAY_BE_TWIN, Rows::has_rain),
+            false => Rows::default(),
+        }
+    }
+
+    /// Passes over a message whose like has been taken. It is set aside if it has a row without a time, and `matters`.
+    fn doubt(&self, message: &link::Message, why: &str, matters: fn(&Rows) -> bool) -> Rows {
         let (name, mut trial, mut rows) =
             (String::from_utf8_lossy(&message.topic), Rows::default(), Rows::default());
-        if self.habits.reuses_ids && !self.counts_rain {
-            let record = self.record(message, &name);
-            trial.add(String::new, self.decoder.clone().decode(record));
-            if trial.has_rain() && trial.rows.iter().any(|row| !row.is_dated) {
-                rows.skip(&place_of(&name), BadInput::Form(MAY_BE_TWIN.into()), record.bytes, record.now_ms);
-            }
+        let record = self.record(message, &name);
+        trial.add(String::new, self.decoder.clone().decode(record));
+        if matters(&trial) && trial.rows.iter().any(|row| !row.is_dated) {
+            rows.skip(&place_of(&name), BadInput::Form(why.into()), record.bytes, record.now_ms);
         }
         rows
     }
@@ -206,7 +236,9 @@ impl Inbox {
 
     /// On a new connection, the identifiers of earlier messages may come to mean others.
     pub(super) async fn reconnect(&mut self, has_session: bool) {
+        self.relapse.reconnect(has_session, &mut self.habits);
         if !has_session {
+            self.overflow = Overflow::default();
             self.recent.clear();
         } else if self.habits.loses_rain_in_an_absence() {
             self.miss("keeps nothing that is published at QoS 0, as this rain is").await;

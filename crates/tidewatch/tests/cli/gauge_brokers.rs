@@ -562,3 +562,23 @@ fn a_message_that_fits_an_earlier_topic_too_is_logged_once() {
     assert_eq!(logged_before_a_mark(&site, &broker), 1);
     assert_eq!(logged(&site, 2), ["1", "5999"]);
 }
+
+#[test]
+fn a_session_is_kept_if_the_topic_that_cannot_be_left_shares_no_message_with_the_new_one() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    take_topic(&site, "u");
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // The second ping shows that the gauge has stayed.
+    for _ in 0..2 {
+        broker.expect(PINGREQ);
+        broker.send(0xd0, &[]);
+    }
+    broker.deliver(1, false, TIP);
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.send(0x32, &[&[0, 1, b'u', 0, 2, 0], TIP.as_bytes()].concat());
+    broker.expect(PUBACK);
+    broker.deliver(3, false, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
+}

@@ -213,3 +213,72 @@ fn a_session_of_the_other_version_is_emptied_and_begun_anew_behind_a_gap() {
         assert_eq!(logged(&site, 5), ["1", "20", "30", "gap 4-4", "2"]);
     }
 }
+
+/// Mosquitto saves its sessions only when it is stopped, and every half hour.
+#[test]
+fn a_broker_that_crashes_back_to_an_old_state_doubles_no_row_and_leaves_a_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=1", &[]);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    broker.publish("weir", "rain=20", &[]);
+    broker.publish("weir", "rain=30", &[]);
+    broker.restart();
+    let mut gauge = listening(&site, &broker, "weir");
+    gauge.wait_for("saved number 3 ");
+    broker.kill();
+    broker.resume();
+    broker.publish("weir", "rain=2", &[]);
+    assert_eq!(logged(&site, 5), ["1", "20", "30", "gap 4-4", "2"]);
+}
+
+#[test]
+fn rain_that_a_brokers_crash_has_taken_from_the_session_leaves_a_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    for number in 1..=2 {
+        broker.restart();
+        let mut gauge = listening(&site, &broker, "weir");
+        broker.publish("weir", "rain=1", &[]);
+        gauge.wait_for(&format!("saved number {number} "));
+        gauge.stop();
+    }
+    broker.publish("weir", "rain=20", &[]);
+    broker.kill();
+    broker.resume();
+    let _gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=1", &[]);
+    broker.publish("weir", "rain=2", &[]);
+    assert_eq!(logged(&site, 4)[..4], ["1", "1", "gap 3-3", "1"]);
+}
+
+#[test]
+fn rain_that_a_brokers_full_queue_has_dropped_leaves_a_gap() {
+    let site = Site::start();
+    let broker = Mosquitto::with_settings(&site, "small", "allow_anonymous true\nmax_queued_messages 100");
+    listening(&site, &broker, "weir").stop();
+    site.write("tips", &"rain=1\n".repeat(150));
+    broker.publish_lines("weir", &site.path("tips"));
+    let mut gauge = listening(&site, &broker, "weir");
+    gauge.wait_for("saved number 100 ");
+    broker.publish("weir", "rain=2", &[]);
+    assert_eq!(logged(&site, 101)[99..101], ["1", "gap 101-101"]);
+}
+
+/// To the gauge, this is just what a broker does that was sent nothing.
+#[test]
+#[should_panic(expected = "rain is lost with no gap")]
+fn known_issue_rain_that_was_queued_only_after_a_crashed_brokers_last_save_leaves_a_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    listening(&site, &broker, "weir").stop();
+    broker.restart();
+    broker.publish("weir", "rain=20", &[]);
+    broker.kill();
+    broker.resume();
+    let _gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=2", &[]);
+    assert_ne!(logged(&site, 1), ["2"], "rain is lost with no gap");
+}
