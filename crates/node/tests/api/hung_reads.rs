@@ -200,6 +200,36 @@ fn hung_reads_hold_up_nothing_that_needs_no_disk_and_not_the_stop() {
 }
 
 #[test]
+fn a_body_that_waits_for_a_hung_disk_is_freed_when_its_client_leaves() {
+    const BODY_BYTES: usize = 1 << 20;
+    let resident_bytes = || {
+        let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+        pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+    };
+    let (rig, _switch, _strangers) = busy_with_strangers();
+    let (before, body) = (resident_bytes(), " ".repeat(BODY_BYTES));
+    for [_, _, high, low] in (1..=200u32).map(u32::to_be_bytes) {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&std::net::SocketAddr::from(([127, 1, high, low], 0)).into()).unwrap();
+        socket.set_send_buffer_size(16 << 10).unwrap();
+        socket.connect(&rig.address.into()).unwrap();
+        let mut stream = TcpStream::from(socket);
+        write!(
+            stream,
+            "POST {} HTTP/1.1\r\nHost: node\r\nContent-Length: {BODY_BYTES}\r\n\r\n{body}",
+            path::CHANGES
+        )
+        .unwrap();
+        // Connections take turns, so the rest of the body is read meanwhile.
+        (0..5).for_each(|_| _ = rig.get(path::LAG));
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        // The node closes its end once it has read all, and has seen that the client is gone.
+        _ = io::copy(&mut stream, &mut io::sink());
+    }
+    assert!(resident_bytes() < before + 100 * BODY_BYTES);
+}
+
+#[test]
 fn a_read_that_hangs_is_refused_before_its_connection_is_closed() {
     let (rig, switch) = restarted(Limits { idle_s: 12.try_into().unwrap(), ..Limits::default() });
     switch.0.reads_hang.store(true, SeqCst);

@@ -365,3 +365,17 @@ fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
         Ok(true)
     );
 }
+
+#[test]
+#[should_panic(expected = "the level is not found")]
+fn known_issue_a_level_is_found_behind_any_number_of_other_readings_in_the_archives() {
+    let mut node = Node::new();
+    for round in 1..=2_000 {
+        let (time, value) =
+            (LogTime::from_bits(NOW_S + round), if round == 1 { "level=5" } else { "battery=12" });
+        let (time_ms, measurements) = (time.unix_ms().unwrap(), vec![value.parse().unwrap()]);
+        let reading = Payload::Reading(Reading { sensor: SensorId(0), number: round, time_ms, measurements });
+        node.log(&(vec![reading], Mark { round, dated: round - 1, time, ..Mark::default() }), false);
+    }
+    assert_eq!(node.copy(7).first_look(), node.first_look(), "the level is not found");
+}

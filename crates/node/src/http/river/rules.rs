@@ -14,10 +14,16 @@ use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watc
 use tidewatch_store::newest::{Newest, Row};
 use tidewatch_store::{ReadError, Reader};
 
+use crate::heap;
+
 /// How far from the log's end the first run begins.
 const NEAR_ENTRIES: u64 = 16_000;
 /// A run begins no further page after this.
 const STEP_TIME: Duration = Duration::from_millis(200);
+/// What the survey may hold even if the rest of the node leaves it nothing.
+const ROOM_BYTES_MIN: usize = 12 << 20;
+/// Once the rules have run out of memory, they do not read back for this long.
+const SHORT_FOR: Duration = Duration::from_secs(300);
 
 /// The rules file, and the runs of its rules.
 #[derive(Default)]
@@ -31,10 +37,15 @@ pub(super) struct Lookout {
     current: Option<Run>,
     /// It takes over once it has caught up.
     deeper: Option<Run>,
+    /// The node's limit, and when the runs last outgrew what it leaves them.
+    memory_bytes: usize,
+    outgrown_at: Option<Instant>,
 }
 
 struct Run {
     start: u64,
+    /// Whether a new run is to take its place.
+    is_spent: bool,
     /// The rules, by their places, and the gauges of which each was given a reading from before the start.
     seeded: BTreeSet<(usize, SensorId)>,
     dater: Dater,
@@ -43,14 +54,22 @@ struct Run {
 }
 
 impl Lookout {
-    pub(super) fn new(path: Option<PathBuf>) -> Self {
-        Self { path, ..Self::default() }
+    pub(super) fn new(path: Option<PathBuf>, memory_bytes: usize) -> Self {
+        Self { path, memory_bytes, ..Self::default() }
     }
 
     /// Takes in any change of the file or the roster, and the log's new entries.
     pub(super) fn look(&mut self, log: &Reader, newest: &Newest, roster: &Roster) {
+        self.give_way();
+        if self.is_short() || self.outgrown_at.take_if(|then| then.elapsed() > SHORT_FOR).is_some() {
+            self.current.iter_mut().for_each(|run| run.is_spent = true);
+        }
         self.fault =
             self.load(log, newest, roster).err().map(|why| format!("The rules cannot be run: {why}"));
+        if self.outgrown_at.is_some() {
+            let why = "The rules need more memory than `limits.memory_mb` leaves them, so they see only the newest readings.";
+            self.fault.get_or_insert(why.into());
+        }
         for run in self.current.iter_mut().chain(&mut self.deeper) {
             run.watches.iter_mut().for_each(|watch| watch.follow(roster));
         }
@@ -61,8 +80,24 @@ impl Lookout {
         }
     }
 
+    /// Whether the survey holds more than the rest of the node leaves it.
+    fn is_short(&self) -> bool {
+        heap::bytes_beside() > self.memory_bytes.saturating_sub(heap::bytes()).max(ROOM_BYTES_MIN)
+    }
+
+    /// Gives up reading back if memory is short.
+    fn give_way(&mut self) {
+        if self.current.is_some() && self.is_short() {
+            (self.deeper, self.outgrown_at) = (None, Some(Instant::now()));
+        }
+    }
+
     /// Reads on for a moment, and tells whether more could be read at once.
     pub(super) fn read_on(&mut self, log: &Reader) -> bool {
+        self.give_way();
+        if self.is_short() {
+            return false;
+        }
         let steps = [&mut self.current, &mut self.deeper].map(|run| run.as_mut().map(|run| run.step(log)));
         if steps[1] == Some(Ok(true)) {
             self.current = self.deeper.take();
@@ -106,7 +141,7 @@ impl Lookout {
     fn load(&mut self, log: &Reader, newest: &Newest, roster: &Roster) -> Result<(), String> {
         let Some(path) = &self.path else { return Ok(()) };
         let text = std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()))?;
-        let is_whole = |run: &Run| run.dater.end() >= log.floor() && !run.lacks_seed(newest);
+        let is_whole = |run: &Run| !run.is_spent && run.dater.end() >= log.floor() && !run.lacks_seed(newest);
         if text == self.text && self.current.as_ref().is_some_and(is_whole) {
             return Ok(());
         }
@@ -122,7 +157,7 @@ impl Lookout {
         let reach_ms = rules.rules.iter().map(|rule| rule.reach_ms().unsigned_abs()).max().unwrap_or(0);
         let near = newest.size().saturating_sub(NEAR_ENTRIES).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
-        self.deeper = (far < near).then(|| Run::new(newest, rules, far));
+        self.deeper = (far < near && self.outgrown_at.is_none()).then(|| Run::new(newest, rules, far));
         self.current = Some(Run::new(newest, rules, near));
         Ok(())
     }
@@ -146,7 +181,7 @@ impl Run {
                 });
             }
         }
-        Self { start, seeded, dater: Dater::new(start), watches, time: LogTime::NONE }
+        Self { start, is_spent: false, seeded, dater: Dater::new(start), watches, time: LogTime::NONE }
     }
 
     /// Whether the search has since found such a reading.

@@ -63,6 +63,7 @@ struct Sources {
     archives: Arc<Archives>,
     clock: Clock,
     rules: Option<PathBuf>,
+    memory_bytes: usize,
 }
 
 struct Request {
@@ -87,7 +88,13 @@ struct Shift<'a> {
 
 impl Surveyor {
     pub(in crate::http) fn new(node: &Node, log: Reader, archives: Arc<Archives>) -> Self {
-        let sources = Sources { log, archives, clock: node.clock.clone(), rules: node.config.rules.clone() };
+        let sources = Sources {
+            log,
+            archives,
+            clock: node.clock.clone(),
+            rules: node.config.rules.clone(),
+            memory_bytes: node.config.limits.memory_bytes(),
+        };
         Self { sources, requests: OnceLock::new() }
     }
 
@@ -119,7 +126,7 @@ impl<'a> Shift<'a> {
             sources,
             roster: first.roster.clone(),
             seeker: Seeker::new(&sources.log, sources.archives.clone(), runtime.clone()),
-            lookout: Lookout::new(sources.rules.clone()),
+            lookout: Lookout::new(sources.rules.clone(), sources.memory_bytes),
             waiting: Vec::new(),
             seeking_since: None,
         };
