@@ -185,9 +185,12 @@ impl OpenFile {
 
     /// If only the middle of what was read has changed, this takes the new bytes for read.
     pub(super) fn accept_edit(&mut self) -> io::Result<bool> {
-        let is_edit = windows(&self.file, self.place.position)? == self.windows;
+        let now = hashed(&self.file, &self.place)?;
+        let is_edit = now.position == self.place.position
+            && now.hash != self.place.hash
+            && windows(&self.file, now.position)? == self.windows;
         if is_edit {
-            self.place.hash = hashed(&self.file, &self.place)?.hash;
+            self.place.hash = now.hash;
         }
         Ok(is_edit)
     }

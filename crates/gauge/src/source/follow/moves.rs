@@ -225,7 +225,9 @@ impl Follower {
         let length = own.metadata()?.len();
         if length >= place.position {
             // It may have come back since it was looked at.
-            let is_back = place.is_spent && begins_with(own, place)? && !self.has_equal_rows(own)?;
+            let is_back = place.is_spent
+                && begins_with(own, place)?
+                && (place.identity.is_surely_of(&own.metadata()?) || !self.has_equal_rows(own)?);
             self.seen.stayed.take_if(|_| is_back);
             return Ok(is_back);
         } else if !self.open.as_ref().map_or(Ok(true), |open| open.began_as(own))? {
