@@ -4,7 +4,7 @@
 
 ## How it showed, and its cause
 
-Reading a segment again took no byte from the disk. So the read-back, the scrub, `audit` and the nodes' checks all saw memory, and rot in a folder stayed hidden until a reboot. By then nodes could have dropped their copies.
+With one bit flipped on the device under a real ext4, `audit` called the archive sound. Reading a segment again took no byte from the disk. So the read-back, the scrub, `audit` and the nodes' checks all saw memory, and rot in a folder stayed hidden until a reboot. By then nodes could have dropped their copies.
 
 ## The fix
 

@@ -28,7 +28,8 @@ A snapshot counts only if as many archives as the retention asks for give the sa
 
 In a valley of up to 32 nodes, each node reads the log once more from each archive. A sleeper with a long log returns later by that read. One started empty does not wait for it.
 In a larger valley, nodes that did not draw a bad stretch may drop it, and the others keep it.
-A blank node still only samples what it skips, since to read all would take as long as having no snapshot. With two archives of which one lies, it now fetches from its peers or waits.
+A blank node still only samples what it skips, since to read all would take as long as having no snapshot. It takes up to 64 pieces, or as many as come in 2 s, where it took 3.
+`known_issue_a_blank_node_skips_only_what_an_archive_has_served_it` shows what is left. With two archives of which one lies, it now fetches from its peers or waits.
 
 ## Tests
 

@@ -1,11 +1,12 @@
 //! What a node makes sure of before it does without history, and what it gets back from the archives.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Mutex};
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
@@ -21,13 +22,14 @@ const DAY_S: u64 = 86_400;
 /// Two archives under a retention. The south's answers pass through a front that may change them.
 struct Archives {
     is_honest: Arc<AtomicBool>,
-    lies: Arc<AtomicU32>,
+    /// The paths whose answers it has changed.
+    lies: Arc<Mutex<Vec<String>>>,
     _running: ([Program; 2], Runtime),
 }
 
 impl Archives {
     fn start(site: &Site, lies_at: &'static str, lie: fn(&mut Vec<u8>)) -> Self {
-        let (is_honest, lies) = (Arc::<AtomicBool>::default(), Arc::<AtomicU32>::default());
+        let (is_honest, lies) = (Arc::<AtomicBool>::default(), Arc::<Mutex<Vec<_>>>::default());
         let [north, south, front] = free_addresses(3).expect("free ports").try_into().expect("three");
         fs::remove_dir_all(site.path("south")).expect("it is there");
         site.run("archive copy --once --segment-entries 4096 south", "");
@@ -42,7 +44,7 @@ impl Archives {
             let mut answer = tokio::task::block_in_place(ask).map_err(|_| StatusCode::BAD_GATEWAY)?;
             if uri.path().contains(lies_at) && !shared.0.load(SeqCst) {
                 lie(&mut answer);
-                shared.1.fetch_add(1, SeqCst);
+                shared.1.lock().expect("no panic").push(uri.path().to_owned());
             }
             Ok::<_, StatusCode>(answer)
         };
@@ -88,7 +90,7 @@ fn a_blank_node_takes_no_snapshot_on_one_archives_word() {
     site.start_node(3);
     let has_asked_often = || {
         assert!(!site.node(3).has_said("from a snapshot"));
-        (archives.lies.load(SeqCst) >= 3).then_some(())
+        (archives.lies.lock().unwrap().len() >= 3).then_some(())
     };
     eventually(|| "the node to ask again".into(), has_asked_often);
     archives.is_honest.store(true, SeqCst);
@@ -164,4 +166,24 @@ fn an_audit_passes_a_node_that_drops_history_meanwhile() {
     pipe.write_all(receipt.as_bytes()).unwrap();
     drop(pipe);
     assert_eq!(audit.exit_code(), Some(0), "{:#?}", audit.lines());
+}
+
+#[test]
+#[should_panic(expected = "skipped unchecked")]
+fn known_issue_a_blank_node_skips_only_what_an_archive_has_served_it() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.grow_to(2100, 1..7);
+        log.seconds += 8 * DAY_S;
+        log.grow_to(50_000, 1..7);
+    });
+    let archives = Archives::start(&guided.site, "/pieces/", |_| {});
+    guided.wait_for_floors(0..3, 2000);
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    archives.lies.lock().unwrap().clear();
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.status.serving);
+    let served = 512 * BTreeSet::from_iter(&*archives.lies.lock().unwrap()).len() as u64;
+    assert!(served >= floor(site, 3), "entries were skipped unchecked");
 }

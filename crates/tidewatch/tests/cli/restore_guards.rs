@@ -82,10 +82,8 @@ fn a_restore_stops_for_a_node_with_more_whoever_may_ask_it() {
     site.run("restore propose north --ignore-node 3", "");
 }
 
-#[test]
-fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
-    let mut guided = Guided::new(pilot());
-    let site = &mut guided.site;
+/// Leaves the nodes waiting for the operator. Returns the receipt of a reading that only the archive `north` has.
+fn keep_only_a_stale_disk(site: &mut Site) -> Value {
     let calm = site.submit(1, "level=1");
     site.wait_for_logs(&[calm]);
     site.node(3).stop();
@@ -95,16 +93,27 @@ fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
     (0..3).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there"));
     (0..4).for_each(|node| site.start_node(node));
     (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::JournalsLost));
+    flood
+}
+
+fn trust_two(site: &mut Site) {
+    for node in 0..2 {
+        let config = format!("node-{node}/node.toml");
+        site.nodes[node] = None;
+        site.write(&config, &format!("trust_lost_journal = true\n{}", site.read(&config)));
+        site.start_node(node as u16);
+    }
+}
+
+#[test]
+fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    let flood = keep_only_a_stale_disk(site);
     let mut copier = site.spawn("archive copy north");
     copier.wait_for("STUCK");
 
-    let configs = [0, 1].map(|node| (node, format!("node-{node}/node.toml")));
-    let trust = "trust_lost_journal = true\n";
-    for (node, config) in &configs {
-        site.nodes[*node] = None;
-        site.write(config, &format!("{trust}{}", site.read(config)));
-        site.start_node(*node as u16);
-    }
+    trust_two(site);
     let has_stopped = || {
         assert_eq!(site.get(3, "/v1/roster")["serving"], false);
         (0..2).any(|node| site.node(node).has_said("no peer serves")).then_some(())
@@ -114,7 +123,7 @@ fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
 
     copier.stop();
     site.nodes.fill_with(|| None);
-    configs.iter().for_each(|(_, config)| site.write(config, &site.read(config).replace(trust, "")));
+    site.shell("sed -i /^trust_lost_journal/d node-?/node.toml");
     guided.restore();
     assert_eq!(guided.site.get(3, &format!("/v1/receipts/{}", flood["index"]))["entry"], flood["entry"]);
 }
@@ -141,4 +150,18 @@ fn a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk() {
     site.start_node(3);
     let said = site.node(3).wait_for("the node has stopped");
     assert!(said.contains("forked") && !said.contains("disk"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "went on without")]
+fn known_issue_trusted_nodes_do_not_go_on_without_what_a_stopped_archive_holds() {
+    let mut site = pilot();
+    let flood = keep_only_a_stale_disk(&mut site);
+    trust_two(&mut site);
+    site.wait_for_status(3, |it| it.status.serving);
+    assert_eq!(
+        site.get(3, "/v1/sensors/1")["receipt"]["entry"],
+        flood["entry"],
+        "the valley went on without it"
+    );
 }

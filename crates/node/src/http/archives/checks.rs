@@ -9,6 +9,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
 use tidewatch_proof::Holding;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_protocol::PIECE_ENTRIES;
@@ -20,7 +23,9 @@ use super::remote::{Answer, Remote};
 /// Each stretch is fetched by about so many nodes, or by all. It is the largest segment, which an archive reads as one.
 const CHECKERS: u64 = 32;
 const STRETCH_PIECES: u64 = 512;
-const SAMPLES: u64 = 3;
+/// A node waits for its samples, so beyond the first few it takes only as many as come in this time.
+const SAMPLES: Range<usize> = 3..64;
+const SAMPLING_TIME: Duration = Duration::from_secs(2);
 /// Few, since they share the node's link with its votes.
 const PIECES_AHEAD: usize = 2;
 /// After this the archive is asked for its word again, and the check goes on at the next look.
@@ -65,11 +70,15 @@ impl Remote {
                 return Ok(false);
             }
         }
+        let (skipped, began) = ((end - held_end) as usize, Instant::now());
         let samples =
-            (0..SAMPLES).filter_map(|lot| Some(held_end + lots.hash_one(lot).checked_rem(end - held_end)?));
-        for piece in samples.chain([end - 1]) {
-            self.serve(tree, piece).await?;
+            sample(&mut StdRng::seed_from_u64(lots.hash_one(end)), skipped, skipped.min(SAMPLES.end));
+        for (count, place) in samples.into_iter().enumerate() {
+            if count < SAMPLES.start || began.elapsed() < SAMPLING_TIME {
+                self.serve(tree, held_end + place as u64).await?;
+            }
         }
+        self.serve(tree, end - 1).await?;
         Ok(true)
     }
 
