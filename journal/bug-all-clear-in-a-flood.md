@@ -25,3 +25,8 @@ A clock that is set back by a day in a flood holds its alert for that day, or un
 
 `a_backlog_that_drains_at_about_the_speed_of_life_gives_no_all_clear` has three more speeds, and `an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown` is new. Both failed before.
 `a_wrong_clock_has_its_all_clear_…` demanded the all-clear for the very log of the first case. Its clock is now wrong from before the flood, and a new test holds the other order to its later all-clear.
+
+## What a test of this fix found
+
+A logger kept local time, and one row of its flood was dated a year ahead. The alert would have stood for that year. A lone leap of more than the rule's reach now counts at the date that its clock should have given.
+Going by the flood's last row would have let an older flood in a backlog end the newer one. The test is `one_wild_date_in_a_flood_holds_no_alert_…`.

@@ -37,3 +37,10 @@ A gauge that has given only one or two readings has no pace, and stands for 20 m
 
 `crates/rules/tests/cases/paces.rs`. Three of its tests failed before. The other two are honest gauges, with batches, lag and jitter, that must never be in doubt.
 The model in `rivers.rs` has a fixed limit, so its rules now state those 20 minutes.
+
+## What a test of this fix found
+
+- One reboot passed for a habit. A reading that had waited through it made a long pause in log time, and the next a long one in the dates, so the gauge had "paused twice". The two times are now counted apart.
+- Under a rule on silence, a clock that was an hour behind kept a drowned gauge `clear`. That rule counts from log time, and we had added the lag all the same. So had an agreement's all-clear.
+
+Each has a test in `paces.rs` that failed before.

@@ -14,3 +14,7 @@ If too few gauges remain for the rule ever to hold, the revoked ones are in doub
 ## The test
 
 `a_rules_only_gauge_is_silent_only_if_it_was_so_before_it_was_revoked_and_is_then_in_doubt` in `crates/rules/tests/cases/silences.rs`.
+
+## What a test of this fix found
+
+A gauge that was revoked, got a new key and never reported had no alert at all, since it had been dropped for good. It now stays, and has its time again from the new key. The test is `a_revoked_gauge_that_gets_a_new_key_…`.

@@ -33,3 +33,8 @@ The same log now gives other documents, so the rules' version is 4. `verify` run
 ## The tests
 
 `after_an_outage_of_any_length_…` and `a_valley_that_rests_or_limps_…` in `crates/rules/tests/cases/silences.rs`. `cli/silences.rs` has real nodes, and a light follower that reads it all afterwards.
+
+## What a test of this fix found
+
+With `--stale-after 60s` and no other gauge, every step was a skip, and each gave the time again. An alert that used to take 43 s took 219 s.
+A gauge now has its time again once, and each further skip counts as one step of 5 s. The test is `each_step_of_a_valley_that_is_asked_seldom_…`.

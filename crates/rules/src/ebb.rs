@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Millionths, Rule};
+use crate::{Millionths, Rule, SLACK_MS};
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ebb {
@@ -11,7 +11,12 @@ pub(crate) struct Ebb {
     run: Option<(i64, i64)>,
     down_since: Option<i64>,
     /// The latest date of a high reading since the gauge was last surely low. Earlier ones may be a backlog.
-    pub(crate) crest: i64,
+    crest: i64,
+    /// The same, but that a lone wild date counts as the one that its clock should have given.
+    pub(crate) likely_crest: i64,
+    /// How far the last reading was dated ahead of its log time, and the latest date that was likely for it.
+    lead: Option<i64>,
+    likely_until: i64,
 }
 
 impl Ebb {
@@ -26,13 +31,20 @@ impl Ebb {
         self.down_since = self.down_since.or(Some(date)).filter(|_| is_down);
     }
 
+    /// Takes each reading's date and log time, before anything else of it.
+    pub(crate) fn note_clock(&mut self, rule: &Rule, date: i64, logged: i64) {
+        let expected = self.lead.replace(date - logged).map_or(date, |lead| logged + lead.max(0));
+        self.likely_until = if date - expected > rule.reach_ms() + SLACK_MS { expected } else { date };
+    }
+
     pub(crate) fn rise(&mut self, date: i64) {
+        self.likely_crest = self.likely_crest.max(self.likely_until);
         self.crest = self.crest.max(date);
         self.down_since = None;
     }
 
     pub(crate) fn settle(&mut self) {
-        self.crest = 0;
+        (self.crest, self.likely_crest) = (0, 0);
     }
 
     pub(crate) fn break_off(&mut self) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidewatch_proof::{Roster, SensorId, Steps};
 
 use crate::gauge::millis;
-use crate::pace::{Habit, Pace};
+use crate::pace::Pace;
 use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
@@ -21,13 +21,28 @@ pub(crate) struct Enrolled {
     /// The longest that a gauge can be silent before that raises an alert.
     pub(crate) silence_ms_max: i64,
     pub(crate) revoked: BTreeSet<SensorId>,
-    /// Under a rule on silence, the indices over which each gauge was revoked, and the log time before them.
-    excuses: Vec<(SensorId, Range<u64>, Option<i64>)>,
+    /// Under a rule on silence, each gauge's revocations, in order.
+    excuses: Vec<Excuse>,
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
     /// Each gauge's periods, by the index at which each ceased to hold.
     periods: BTreeMap<(SensorId, u64), Option<i64>>,
+}
+
+/// A time in which a gauge's silence means nothing, since its key is revoked.
+#[derive(Debug, Clone)]
+pub(crate) struct Excuse {
+    pub(crate) sensor: SensorId,
+    span: Range<u64>,
+    /// The log times of those indices, if the log had one at the first.
+    times: Option<Range<i64>>,
+}
+
+impl Excuse {
+    pub(crate) fn times(&self, rule: &Rule) -> Option<&Range<i64>> {
+        self.times.as_ref().filter(|_| !rule.is_third)
+    }
 }
 
 impl Rules {
@@ -73,16 +88,14 @@ impl Rule {
 
     /// For how long after its date a low reading stands for its gauge, by the roster at this index.
     pub(crate) fn life_ms(&self, sensor: SensorId, index: u64, pace: &Pace) -> i64 {
-        self.paced_ms(sensor, index, pace, 2).unwrap_or(i64::MAX).min(self.silent_after_ms)
+        let lag_ms = if self.period_ms(sensor, index).is_some() { 0 } else { pace.lag_ms() };
+        self.paced_ms(sensor, index, pace, 2).map_or(i64::MAX, |ms| ms + lag_ms).min(self.silent_after_ms)
     }
 
-    /// The age of a gauge's last reading once it has missed so many. It is `None` if the rule sets its own limit.
+    /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.
     pub(crate) fn paced_ms(&self, sensor: SensorId, index: u64, pace: &Pace, missed: i64) -> Option<i64> {
-        let seen = || pace.habit().map(|Habit { pause_ms, lag_ms }| (pause_ms.into(), lag_ms.into()));
-        let period = self.period_ms(sensor, index).map(|ms| (ms, 0)).or_else(seen);
-        period
-            .filter(|_| self.is_paced_by_gauges)
-            .map(|(ms, lag_ms): (i64, i64)| missed * ms + lag_ms + GRACE_MS)
+        let period = self.period_ms(sensor, index).or_else(|| pace.pause_ms());
+        period.filter(|_| self.is_paced_by_gauges).map(|ms| missed * ms + GRACE_MS)
     }
 
     /// For how long a gauge may be silent after its reading at this index.
@@ -91,20 +104,19 @@ impl Rule {
         period.saturating_mul(self.above.0 / 1_000) / 1_000 + LAG_MS
     }
 
-    /// The gauges whose silence means nothing at this index, since their keys are revoked.
-    pub(crate) fn excused(&self, index: u64) -> impl Iterator<Item = SensorId> {
-        self.enrolled.excuses.iter().filter(move |(_, span, _)| span.contains(&index)).map(|(id, ..)| *id)
+    /// The revocations that are in force at this index.
+    pub(crate) fn excused(&self, index: u64) -> impl Iterator<Item = &Excuse> {
+        self.enrolled.excuses.iter().filter(move |it| it.span.contains(&index))
     }
 
     pub(crate) fn is_excused(&self, sensor: SensorId, index: u64) -> bool {
-        self.excused(index).any(|id| id == sensor)
+        self.excused(index).any(|it| it.sensor == sensor)
     }
 
-    /// Whether a gauge was revoked after this index, and by this log time.
-    pub(crate) fn is_revoked_between(&self, sensor: SensorId, index: u64, time: Option<i64>) -> bool {
-        let mut own =
-            self.enrolled.excuses.iter().filter(|(id, span, _)| *id == sensor && span.start > index);
-        !self.is_third && own.any(|(.., revoked)| revoked.is_some() && *revoked <= time)
+    /// The log times over which a gauge was revoked after this index.
+    pub(crate) fn revoked_after(&self, sensor: SensorId, index: u64) -> impl Iterator<Item = &Range<i64>> {
+        let own = self.enrolled.excuses.iter().filter(move |it| it.sensor == sensor && it.span.start > index);
+        own.filter_map(|it| it.times(self))
     }
 
     pub(crate) fn follow(&mut self, roster: &Roster) {
@@ -138,7 +150,8 @@ impl Rule {
                 let mut start = 0;
                 roster.sensor_records(id).filter_map(move |(end, it)| {
                     let span = std::mem::replace(&mut start, end)..end;
-                    (!it.is_active()).then(|| (id, span.clone(), time_before(span.start)))
+                    let times = || Some(time_before(span.start)?..time_before(span.end).unwrap_or(i64::MAX));
+                    (!it.is_active()).then(|| Excuse { sensor: id, span: span.clone(), times: times() })
                 })
             };
             self.enrolled.excuses = ids().flat_map(excuses).collect();

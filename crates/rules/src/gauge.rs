@@ -118,12 +118,13 @@ impl Gauge {
         if judged.class == Class::Sound {
             self.logged_by(u64::MAX, logged);
         }
+        self.ebb.note_clock(rule, sample.at, judged.logged);
         let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
         let high = self.detector.take(rule, &judged, self.history.sound_until, is_wary);
         if high.is_some() || is_wary && judged.class != Class::Sound {
             *alarm = Some(judged.logged);
         }
-        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.crest);
+        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.likely_crest);
         match judged.class {
             Class::Repeat { continues } => {
                 self.weigh_repeat(sample.at, continues, judged.logged + rule.window_ms + rule.hold_ms);

@@ -17,16 +17,16 @@ pub(crate) struct Pace {
     /// The last one's date and log time.
     last: (i64, i64),
     /// Newest first. Only `count` of them are in use.
-    arrivals: [Habit; ARRIVALS],
+    arrivals: [Arrival; ARRIVALS],
     count: u8,
 }
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Habit {
-    /// The time between readings, by their dates or by their log times.
-    pub(crate) pause_ms: u32,
+struct Arrival {
+    /// The time between readings, by their dates and by their log times.
+    pauses_ms: [u32; 2],
     /// How old the newest reading is as it is logged.
-    pub(crate) lag_ms: u32,
+    lag_ms: u32,
 }
 
 impl Pace {
@@ -37,15 +37,17 @@ impl Pace {
         if self.readings == 1 {
             return;
         }
-        if logged != last_logged || self.count == 0 {
+        let is_first = self.count == 0 && logged == last_logged;
+        if logged != last_logged || is_first {
             self.arrivals.rotate_right(1);
-            self.arrivals[0] = Habit::default();
+            self.arrivals[0] = Arrival::default();
             self.count = (self.count + 1).min(ARRIVALS as u8);
         }
         let bounded = |ms: i64| ms.clamp(0, u32::MAX.into()) as u32;
-        let pause = (date - last_date).max(logged - last_logged - LogTime::PERIOD.as_millis() as i64);
-        let pause_ms = bounded(pause).max(self.arrivals[0].pause_ms);
-        self.arrivals[0] = Habit { pause_ms, lag_ms: bounded(logged - date) };
+        let waited = logged - last_logged - LogTime::PERIOD.as_millis() as i64;
+        let pauses = [date - last_date, if is_first { date - last_date } else { waited }];
+        let pauses_ms = [0, 1].map(|which| bounded(pauses[which]).max(self.arrivals[0].pauses_ms[which]));
+        self.arrivals[0] = Arrival { pauses_ms, lag_ms: bounded(logged - date) };
     }
 
     /// The last reading's log time.
@@ -53,12 +55,18 @@ impl Pace {
         self.last.1
     }
 
-    /// The longest pause that it has lately made twice, and its least lag.
-    pub(crate) fn habit(&self) -> Option<Habit> {
-        let mut arrivals = self.arrivals;
-        let arrivals = arrivals.get_mut(..self.count.into()).filter(|_| self.readings >= READINGS_MIN)?;
-        arrivals.sort_unstable_by_key(|it| it.pause_ms);
-        let lag_ms = arrivals.iter().map(|it| it.lag_ms).min()?;
-        Some(Habit { pause_ms: arrivals[arrivals.len().saturating_sub(2)].pause_ms, lag_ms })
+    /// The longest pause that it has lately made twice. One outage can show in both of its times, so each is counted apart.
+    pub(crate) fn pause_ms(&self) -> Option<i64> {
+        let second_longest = |which: usize| {
+            let pauses = &mut self.arrivals.map(|it| it.pauses_ms[which])[..self.count.into()];
+            pauses.sort_unstable();
+            pauses[pauses.len().saturating_sub(2)]
+        };
+        (self.readings >= READINGS_MIN).then(|| second_longest(0).max(second_longest(1)).into())
+    }
+
+    /// The least that its readings have lately lagged.
+    pub(crate) fn lag_ms(&self) -> i64 {
+        self.arrivals[..self.count.into()].iter().map(|it| it.lag_ms).min().unwrap_or(0).into()
     }
 }

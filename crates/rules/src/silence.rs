@@ -19,8 +19,8 @@ pub(crate) struct Heard {
     pub(crate) at: Moment,
     /// The log time since which the log has been open to it.
     since: LogTime,
-    /// The end of the last short outage.
-    resumed: LogTime,
+    /// Until when it has to find the valley again, after short outages.
+    back_by: i64,
     pace: Pace,
 }
 
@@ -28,7 +28,7 @@ impl Heard {
     pub(crate) fn new(at: Moment, logged: LogTime, before: Option<&Self>) -> Self {
         let mut pace = before.map(|it| it.pace).unwrap_or_default();
         pace.take(date(at.time_ms), millis(logged).unwrap_or(date(at.time_ms)));
-        Self { at, since: logged, resumed: LogTime::NONE, pace }
+        Self { at, since: logged, back_by: 0, pace }
     }
 
     /// Whether it is on time, even by the pace that it has shown, and with no allowance for short outages.
@@ -40,11 +40,18 @@ impl Heard {
     }
 
     /// Takes a step of log time. If that was a leap, the valley was down or had no time, which is no gauge's fault.
-    pub(crate) fn pass(&mut self, rule: &Rule, from: LogTime, to: LogTime) {
+    pub(crate) fn pass(&mut self, rule: &Rule, sensor: SensorId, from: LogTime, to: LogTime) {
         if !Steps::Coarse.spans(from, to) {
             self.since = to;
-        } else if !Steps::Fine.spans(from, to) && !rule.is_third {
-            self.resumed = to;
+        } else if !Steps::Fine.spans(from, to)
+            && !rule.is_third
+            && let [Some(since), Some(from), Some(to)] = [self.since, from, to].map(millis)
+        {
+            let (limit, skipped) =
+                (rule.silence_ms(sensor, self.at.index), to - from - LogTime::PERIOD.as_millis() as i64);
+            // It has its time again only once. Further outages merely do not count.
+            let has_had_it = self.back_by > since.saturating_add(limit);
+            self.back_by = if has_had_it { self.back_by + skipped } else { to + limit.min(RETURN_MS_MAX) };
         }
     }
 
@@ -56,7 +63,9 @@ impl Heard {
     pub(crate) fn due(&self, rule: &Rule, sensor: SensorId) -> Option<i64> {
         let limit = rule.silence_ms(sensor, self.at.index);
         let due = millis(self.since)?.saturating_add(limit);
-        let back = millis(self.resumed).map_or(due, |then| then + limit.min(RETURN_MS_MAX));
-        Some(back.clamp(due, due.saturating_add(DELAY_MS_MAX)))
+        let due = self.back_by.clamp(due, due.saturating_add(DELAY_MS_MAX));
+        Some(rule.revoked_after(sensor, self.at.index).fold(due, |due, revoked| {
+            if revoked.start <= due { due.max(revoked.end.saturating_add(limit)) } else { due }
+        }))
     }
 }

@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 7);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 8);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -242,13 +242,11 @@ impl Watch {
         ending.retain(|_, it| self.are_too_few(it.at, before));
         let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
-            heard.pass(&self.rule, before, time);
+            heard.pass(&self.rule, *sensor, before, time);
             heard.is_overdue(&self.rule, *sensor, time)
         };
         if before != time {
             let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
-            silent
-                .retain(|(id, it)| !self.rule.is_revoked_between(*id, it.at.index, it.due(&self.rule, *id)));
             // In this order it makes no difference which times in between a light follower has missed.
             silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor));
             for (sensor, Heard { at, .. }) in silent {
@@ -368,8 +366,10 @@ impl Watch {
 
     fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
         for revoked in self.rule.excused(at.index) {
-            self.known.heard.remove(&revoked);
-            self.known.high.remove(&revoked);
+            if revoked.times(&self.rule).is_none() {
+                self.known.heard.remove(&revoked.sensor);
+            }
+            self.known.high.remove(&revoked.sensor);
         }
         let Payload::Reading(reading) = record.payload else { return None };
         reading

@@ -365,3 +365,11 @@ fn a_clock_that_is_set_back_in_a_flood_hides_no_later_one_and_has_its_all_clear_
     assert_eq!((&*behind.replace('.', ""), log.answer()), ("!", Answer::Alert));
     assert_eq!(log.live(-300, &[(1_001, 1.0)]), "o");
 }
+
+#[test]
+fn one_wild_date_in_a_flood_holds_no_alert_of_a_clock_that_keeps_local_time() {
+    let mut log = Log::new(LEVEL);
+    log.live(60, &[(100, 1.0), (102, 4.0)]);
+    log.at_minute(44).minutes(&[(365 * DAY_MINUTES, 4.0)]);
+    assert_eq!(log.live(60, &every_two_minutes(106..160, |_| 1.0)).replace('.', ""), "o");
+}

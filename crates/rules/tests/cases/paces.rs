@@ -106,3 +106,21 @@ fn known_issue_a_low_reading_that_is_held_back_until_its_wrong_date_is_not_clear
     log.live(0, &[(30, 1.0), (100, 1.0)]);
     assert_eq!(log.answer(), Unknown, "clear on a reading that is an hour old");
 }
+
+#[test]
+fn one_reboot_is_no_habit_though_it_shows_first_in_log_time_and_then_in_the_dates() {
+    let log = &mut Log::new(LEVEL);
+    (0..100).step_by(2).for_each(|second| arrive(log, second, second));
+    arrive(log, 100, 700);
+    (710..=730).step_by(2).for_each(|second| arrive(log, second, second));
+    assert!((30..=45).contains(&seconds_clear(log, 730)));
+}
+
+#[test]
+fn a_clock_that_is_behind_lengthens_no_gauges_life() {
+    for keys in [LEVEL, SILENCE] {
+        let log = &mut Log::new(keys);
+        (0..=100).step_by(2).for_each(|second| arrive(log, second, second + 600));
+        assert!((30..=37).contains(&seconds_clear(log, 700)), "{keys}");
+    }
+}

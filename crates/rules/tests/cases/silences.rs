@@ -30,18 +30,31 @@ fn revoked(keys: &str) -> Log {
 }
 
 fn revoked_at(time: LogTime, keys: &str) -> Log {
+    with_statuses(&[(SensorStatus::Revoked, time)], keys)
+}
+
+/// Gauge 0 gets each status at its time, and a new key whenever it is active again.
+fn with_statuses(statuses: &[(SensorStatus, LogTime)], keys: &str) -> Log {
     let mut valley = paced_valley().with_authority(&[2; 32], 1, None).expect("an authority");
-    let record = SensorRecord { status: SensorStatus::Revoked, ..valley.roster.sensors()[0].clone() };
-    let (sensors, authority) = ([(SensorId(0), record)].into(), valley.roster.authority().cloned());
-    let change = Change { sensors, authority, ..Change::to(&valley.roster) };
-    let (first, mut entries) = (valley.roster.clone(), vec![Mark { round: 1, ..Mark::default() }.to_entry()]);
-    let mut transition = valley.enact(&change, 2, &mut entries).expect("a sound change");
-    let closing = &mut transition.closing.mark;
-    closing.entry = Mark { time, ..closing.entry.mark().expect("a mark") }.to_entry();
-    valley.roster = first;
-    let root = merkle::root(&[&entries[0], &entries[1], &closing.entry].map(Entry::leaf));
-    closing.seal = valley.seal(Head { root, ..closing.seal.head });
-    valley.roster = valley.roster.follow(&transition).expect("the same change, at that time");
+    let mut entries = vec![Mark { round: 1, ..Mark::default() }.to_entry()];
+    for &(status, time) in statuses {
+        let (before, mut record) =
+            (valley.roster.clone(), SensorRecord { status, ..valley.roster.sensors()[0].clone() });
+        if record.is_active() {
+            record.key = crate::log::valley().roster.sensors()[7].key;
+        }
+        let (sensors, authority) = ([(SensorId(0), record)].into(), before.authority().cloned());
+        let change = Change { sensors, authority, ..Change::to(&before) };
+        let mut transition =
+            valley.enact(&change, before.params().base() + 2, &mut entries).expect("a sound change");
+        let closing = &mut transition.closing.mark;
+        closing.entry = Mark { time, ..closing.entry.mark().expect("a mark") }.to_entry();
+        entries[closing.index as usize] = closing.entry.clone();
+        valley.roster = before;
+        let root = merkle::root(&Vec::from_iter(entries.iter().map(Entry::leaf)));
+        closing.seal = valley.seal(Head { root, ..closing.seal.head });
+        valley.roster = valley.roster.follow(&transition).expect("the same change, at that time");
+    }
     Log::in_valley(&valley, keys)
 }
 
@@ -149,4 +162,20 @@ fn a_rules_only_gauge_is_silent_only_if_it_was_so_before_it_was_revoked_and_is_t
         report(log, 0, &[0], "level=1");
         assert_eq!((wait(log, 0..150).len(), log.answer()), (alerts, Unknown));
     }
+}
+
+#[test]
+fn a_revoked_gauge_that_gets_a_new_key_has_its_time_again_and_is_then_silent() {
+    let time = |second| paced(SILENCE).time(second);
+    let statuses = [(SensorStatus::Revoked, time(10)), (SensorStatus::Active, time(100))];
+    let log = &mut with_statuses(&statuses, SILENCE);
+    report(log, 0, &[0, 1, 2, 1], "level=1");
+    assert_eq!(wait(log, 0..150), [(145, vec![SensorId(0)], false)]);
+}
+
+#[test]
+fn each_step_of_a_valley_that_is_asked_seldom_counts_toward_a_silence() {
+    let log = &mut Log::new(&format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}; silent_after = '2s'"));
+    report(log, 0, &[0], "level=1");
+    assert_eq!((0..300).step_by(10).find(|second| !wait(log, *second..second + 1).is_empty()), Some(50));
 }
