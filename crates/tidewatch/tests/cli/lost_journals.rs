@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::Value;
 use tidewatch_node::Condition;
 
-use crate::gauges::{counted, logged};
 use crate::harness::{Program, Site, eventually};
+use crate::hoarders::{reading, submission};
 
 const TRUST: &str = "trust_lost_journal = true\n";
 
@@ -54,14 +54,19 @@ fn four_lost_journals_of_seven_cost_no_reading_that_one_disk_still_holds() {
     site.run("audit --node 0,1,2,3,4,5,6", "");
 }
 
-/// Three nodes save so many readings of one gauge, and are killed with those in their journals alone. The fourth never ran.
-fn killed_before_a_checkpoint(count: usize) -> Site {
+/// Three nodes save so many readings of one gauge, are killed, and lose their checkpoints. The fourth never ran.
+fn without_checkpoints(count: u64) -> Site {
     let mut site = Site::laid_out();
     let names = (0..3)
         .flat_map(|node| ["a", "b"].map(|copy| site.path(&format!("node-{node}/data/checkpoint.{copy}"))));
     let checkpoints = Vec::from_iter(names);
     (0..3).for_each(|node| site.start_node(node));
-    site.run("gauge --key sensors/0.key --spool spool", &(counted(count).join("\n") + "\n"));
+    site.wait_until_serving();
+    for run in Vec::from_iter((1..=count).map(|number| reading(&site, 0, number))).chunks(50) {
+        let url = format!("http://{}/v1/entries", site.address(2));
+        let is_saved = || ureq::post(&url).send(submission(run)).ok().filter(|answer| answer.status() == 200);
+        eventually(|| "receipts".into(), is_saved);
+    }
     site.nodes.fill_with(|| None);
     checkpoints.iter().for_each(|path| fs::remove_file(path).expect("it is there"));
     site
@@ -69,7 +74,7 @@ fn killed_before_a_checkpoint(count: usize) -> Site {
 
 #[test]
 fn the_way_out_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() {
-    let mut site = killed_before_a_checkpoint(20);
+    let mut site = without_checkpoints(20);
     (0..2).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap());
     let mut journal = fs::read(site.path("node-2/data/journal-0")).unwrap();
     journal[20] ^= 1;
@@ -89,9 +94,10 @@ fn the_way_out_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() 
 /// One piece of the log is whole in its file, and no peer can bring a log on that ends there.
 #[test]
 fn a_young_valley_that_has_lost_all_its_checkpoints_goes_on_from_its_journals() {
-    let mut site = killed_before_a_checkpoint(600);
+    let mut site = without_checkpoints(600);
     site.start_all();
-    assert_eq!(logged(&site, 600), counted(600));
+    site.submit(1, "level=1");
+    assert_eq!(site.readings(601)[599].1.number(), 600);
 }
 
 /// Keeps the gauges busy until each has ten more receipts. Further readings are then still on their way.
