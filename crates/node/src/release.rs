@@ -10,7 +10,6 @@ use std::{env, fs};
 
 use tidewatch_protocol::{epoch, link};
 use tracing::info;
-use tracing_appender::non_blocking::WorkerGuard;
 
 use crate::{Error, Result};
 
@@ -66,7 +65,7 @@ impl Program {
     }
 
     /// Becomes that program, with the same arguments and process id. The data folder must be closed.
-    pub fn take_over(self, data: &Path, diary: WorkerGuard) -> Error {
+    pub fn take_over(self, data: &Path, diary: impl Sized) -> Error {
         info!("The valley speaks protocol {}, so {} takes over.", self.protocol, self.path.display());
         drop(diary);
         let note = data.join(NOTE);

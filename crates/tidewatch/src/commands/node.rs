@@ -1,10 +1,14 @@
-use std::env;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{self, Command};
+use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::Context;
 use tidewatch_node::{Error, Node, Outdated, Parts, Program};
+
+/// How long a node that has stopped waits for its last messages to be written.
+const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Run a node until it is stopped
 #[derive(clap::Args)]
@@ -19,7 +23,19 @@ pub(crate) struct Args {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let flush = tidewatch_node::init_logging(self.json);
+        let mut flush = Some(tidewatch_node::init_logging(self.json));
+        let outcome = self.run_logged(&mut flush);
+        // Standard error may lead to the very disk that has hung, and a process that never ends is never restarted.
+        let code = i32::from(outcome.is_err());
+        _ = thread::Builder::new().spawn(move || {
+            thread::sleep(LAST_WORDS_TIME_MAX);
+            process::exit(code)
+        });
+        outcome
+    }
+
+    /// `flush` is dropped before another program takes this one's place.
+    fn run_logged(self, flush: &mut Option<impl Sized>) -> anyhow::Result<()> {
         let node = Node::load(&self.config)?;
         let data = node.config.data.clone();
         let program = match Program::of_folder(&data, node.release) {
@@ -27,7 +43,7 @@ impl Args {
             None => match serve(node) {
                 Err(Error::Outdated(Outdated::Protocol(protocol))) => Program::find(protocol)?,
                 Err(Error::Restart) => {
-                    drop(flush);
+                    drop(flush.take());
                     // It stays the same process, so whatever watches it sees no failure.
                     let failure = Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
                     return Err(failure).context(Error::Restart);
@@ -35,7 +51,7 @@ impl Args {
                 outcome => return Ok(outcome?),
             },
         };
-        Err(program.take_over(&data, flush).into())
+        Err(program.take_over(&data, flush.take()).into())
     }
 }
 

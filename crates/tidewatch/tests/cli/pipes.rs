@@ -82,3 +82,21 @@ fn a_node_whose_messages_cannot_be_written_votes_and_answers_all_the_same() {
     assert_eq!(site.get(0, "/v1/sensors/0")["last"], 1);
     site.node(0).stop();
 }
+
+/// A process that never ends is never restarted.
+#[test]
+fn a_node_that_fails_ends_though_nobody_reads_its_messages() {
+    let site = Site::laid_out();
+    let (_unread, mut full) = std::os::unix::net::UnixStream::pair().expect("a socket");
+    full.set_nonblocking(true).unwrap();
+    while io::Write::write(&mut full, &[0; 512]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let _taken = std::net::TcpListener::bind(site.address(0)).unwrap();
+    let mut node = site
+        .command("node --config node-0/node.toml")
+        .stderr(std::os::fd::OwnedFd::from(full))
+        .spawn()
+        .unwrap();
+    crate::harness::eventually(|| "the node to end".into(), || node.try_wait().unwrap());
+    assert_eq!(node.wait().unwrap().code(), Some(1));
+}
