@@ -50,6 +50,14 @@ fn with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes() {
     assert!(all.iter().sum::<f64>() / 16.0 < 400.0, "{all:?}");
 }
 
+/// Its one seed gives 401.
+#[test]
+#[should_panic(expected = "bytes a reading on its link")]
+fn known_issue_with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes_in_the_first_seed() {
+    let report = passed(&by_radio("receipt_interval_ms = 9000, copies = 0", ""), &Options::default());
+    assert!(report.link_bytes_per_reading < Some(400.0), "{report}");
+}
+
 /// The copies that keep liars from holding a reading back cost 260 bytes, and a state is longer than a receipt.
 #[test]
 #[should_panic(expected = "an interval saves no bytes")]
