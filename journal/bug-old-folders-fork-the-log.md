@@ -18,7 +18,7 @@ A node keeps **stamps** (`crates/node/src/stamps`), which name its start and its
 
 - Two are in the folder. Each names the birth time of its own file, which no copy can set, and the machine's id. One is replaced by a new file each second while the journal moves, and both at a start and a stop.
   So an old stamp that is written over a new one is in the wrong file too.
-- Up to three are outside it: beside the key, in the user's cache, and in the user's runtime folder. They are written after each sync and before its votes leave, so they never lead the journal.
+- Others are outside it: beside the key, in the user's cache, and in the user's runtime folder. These *witnesses* name the last batch that held a vote, once it is synced, so they never lead the journal.
 
 A folder that fails either test gets a record that its journal is lost, and the node takes the way of a wiped one. `tidewatch accept-move` is for an honest move. It renews the folder's stamps, and refuses if a witness knows of a later state.
 
@@ -35,6 +35,20 @@ A folder that fails either test gets a record that its journal is lost, and the 
 
 A machine's id is ignored if it lies in memory or in an overlay, since a system with a read-only root draws a new one at each boot.
 The witnesses in shared folders are named after the network, the key and the folder's path, so trial valleys with the same keys do not meet. `init --config` and `restore node` stamp their new folders so that they outrank all witnesses.
+
+## What the first version got wrong
+
+An independent test of that version found seven faults.
+
+| Fault | Now |
+|---|---|
+| A backup with no stamps passed if it was unpacked over a blank start, whose stamps named a lower batch | The number of the start is in `journal.mark` too, so a journal brings its own |
+| A node was moved with its key, and its original passed later, since witnesses went by the path | There is also one for a *lineage*, drawn at the first start |
+| A start before the disk was mounted made the true folder old | Only a vote moves the witnesses on |
+| A cache that hung stopped the node's votes, which waited for the witnesses | Each witness has a thread, and nothing waits for it |
+| A cache that was cleaned was never written again | A witness is opened for each write |
+| One unreadable stamp stopped every start | It counts as none |
+| `accept-move` said yes after the node had given up the copy's journal | It refuses, and the move can be made again |
 
 ## Whole machines
 
@@ -72,7 +86,7 @@ The tests that need a fork, and the audit's old disks, now remove the stamps, an
 
 ## What it costs
 
-- Each sync of the journal is followed by up to three small writes that are not synced. A busy node takes two more syncs a second, which nothing waits for, and a start takes four.
+- Each batch with a vote is followed by up to five small writes, and a busy node takes two more syncs a second. Up to six threads do that, and no reading waits for them. A start takes six more syncs.
 - A move to another disk or machine takes one command. Without it, the node rejoins as a lost one.
 - If more folders are put back than the valley can spare, it waits for an operator, even where the copies lacked nothing.
 
@@ -82,3 +96,6 @@ Take two histories. In one, three nodes of four return from a blackout, and the 
 The three hold the same bytes and hear the same messages. In the first they must go on within 3 s, so they do in the second. `known_issue_two_whole_machines_of_four_that_are_put_back_fork_nothing` shows it.
 
 These also pass for the true folder if no witness is left: a copy from before the node first ran with stamps, a copy on a file system with no birth times, and a copy from the last 2 s before a crash that is written back in place.
+
+One honest folder counts as old. If a node last ran with its clock ahead, a folder that `init` or `restore` makes from a shell does not outrank the witness in the service's cache. The way out of lost journals then applies.
+Counting starts without the clock would end that, but could rank a folder that was started and set aside above the one that voted later. `known_issue_a_new_folder_is_sound_after_a_start_with_a_fast_clock` shows it.

@@ -11,7 +11,7 @@ use tidewatch_proof::{
     ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
     secret_file,
 };
-use tidewatch_protocol::Recovered;
+use tidewatch_protocol::is_journal_lost;
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::node::memo_path;
@@ -102,8 +102,8 @@ pub fn first_boot(node: &Node) -> Result<()> {
 }
 
 /// Declares that the node has cast no vote after the log in this new store, which is in its data folder.
-pub fn declare_first_boot(node: &Node, store: Store) -> Result<()> {
-    let stamped = Stamps::read(node).and_then(Stamps::declare_first_boot);
+pub fn declare_first_boot(node: &Node, mut store: Store) -> Result<()> {
+    let stamped = Stamps::read(node).and_then(|stamps| stamps.declare_first_boot(&mut store));
     stamped.and_then(|()| store.declare_first_boot()).map_err(Error::file(&node.config.data))
 }
 
@@ -114,8 +114,10 @@ pub fn accept_move(node: &Node) -> Result<()> {
         return Err(Error::file(data)("the folder is empty. Move the node's files there first"));
     }
     let (store, recovered) = Store::open(node.disk()?, node.owner()).map_err(Error::file(data))?;
-    if recovered == Recovered::Lost {
-        return Err(Error::file(data)("its journal is missing or damaged. Copy the whole folder again"));
+    if is_journal_lost(&recovered) {
+        return Err(Error::file(data)(
+            "its journal is lost, as it is once the node has been started on a copy. Copy the whole of the old folder again",
+        ));
     }
     Stamps::read(node).and_then(|stamps| stamps.accept_move(&store)).map_err(Error::file(data))
 }

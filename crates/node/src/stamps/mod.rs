@@ -4,7 +4,7 @@
 //!
 //! - **Its own file's birth time,** and the machine's id. The file is made anew as the journal goes on, so an old stamp that
 //!   is written over a new one is in the wrong file too.
-//! - **Witnesses** outside the folder, which say how far the journal had come. They show a snapshot of the volume, and an
+//! - **Witnesses** outside the folder, which say how far it had come at the last vote. They show a snapshot of the volume, and an
 //!   original that was set aside while the node ran on a copy.
 //!
 //! A folder that fails either test has a lost journal. Nothing in it is deleted.
@@ -26,7 +26,6 @@ use tracing::warn;
 use self::pair::Pair;
 use self::stamp::{Progress, Stamp, machine};
 use self::stamper::Stamper;
-use self::witnesses::Places;
 use crate::Node;
 use crate::syncer::Stopping;
 
@@ -34,7 +33,6 @@ use crate::syncer::Stopping;
 pub(crate) struct Stamps {
     owner: Hash,
     pair: Pair,
-    places: Places,
     witness: Option<(Stamp, PathBuf)>,
 }
 
@@ -54,14 +52,15 @@ enum Doubt {
 impl Stamps {
     pub(crate) fn read(node: &Node) -> io::Result<Self> {
         let owner = *blake3::keyed_hash(&node.roster.params().network, &node.secret.public().key).as_bytes();
-        let places = Places::of(&node.config, &owner)?;
-        let pair = Pair::read(&node.config.data, &owner).map_err(explain("read"))?;
-        Ok(Self { owner, pair, witness: places.newest(&owner), places })
+        let pair = Pair::read(&node.config.data, &owner);
+        let places = witnesses::places(&node.config, &owner, pair.newer().lineage)?;
+        Ok(Self { owner, pair, witness: witnesses::newest(places, &owner) })
     }
 
     /// Has a new folder outrank all that came before it. It may be copied within this machine until its first start.
-    pub(crate) fn declare_first_boot(mut self) -> io::Result<()> {
-        self.renew(Progress { life: self.next_life(), batch: 0 }, false, false)
+    pub(crate) fn declare_first_boot(mut self, store: &mut Store) -> io::Result<()> {
+        let progress = self.next_life(store)?;
+        self.renew(Stamp { progress, lineage: self.newest().lineage, ..Stamp::default() }, false)
     }
 
     /// Takes the operator's word that this is the folder which the node last ran on, unless a stamp shows otherwise.
@@ -72,8 +71,7 @@ impl Stamps {
             )));
         }
         // The life stays, so that a witness which only the service can reach still has its say.
-        let Stamp { progress, is_trust_spent, .. } = self.pair.newer();
-        self.renew(progress, is_trust_spent, true)
+        self.renew(self.pair.newer(), true)
     }
 
     /// Gives up the journal if the folder is in doubt, and stamps it from now on. Returns whether `trust_lost_journal` holds.
@@ -81,7 +79,7 @@ impl Stamps {
         mut self,
         node: &Node,
         (store, recovered): (&mut Store, &mut Recovered),
-        stopping: Stopping,
+        stopping: &Stopping,
     ) -> io::Result<bool> {
         let doubt = self.outdated(store).or_else(|| self.displaced());
         if let Some(doubt) = doubt.filter(|_| *recovered != Recovered::Lost) {
@@ -93,22 +91,19 @@ impl Stamps {
             disown_journal(store, recovered)?;
         }
         let is_trust_spent = node.config.trust_lost_journal && self.newest().is_trust_spent;
-        self.renew(Progress { life: self.next_life(), batch: store.last_batch() }, is_trust_spent, true)?;
-        let witnesses = self.places.open();
-        if witnesses.write(&self.pair.newer()) == 0 {
-            warn!(
-                "The node can write neither beside its key nor in its user's cache, so it would not notice if its volume \
-                 were put back from a snapshot. Set `XDG_CACHE_HOME` to a folder on another volume."
-            );
-        }
-        let stamper = Stamper::spawn(self.pair, witnesses, node.bridge.clone(), stopping)?;
-        store.watch_batches(move |batch| stamper.note(batch));
+        let lineage = self.pair.newer().lineage.or(self.newest().lineage).or_else(|| Some(rand::random()));
+        let progress = self.next_life(store)?;
+        self.renew(Stamp { progress, lineage, is_trust_spent, ..Stamp::default() }, true)?;
+        let voted = self.witness.map(|(stamp, _)| stamp.progress).unwrap_or_default();
+        let places = witnesses::places(&node.config, &self.owner, lineage)?;
+        let stamper = Stamper::spawn(self.pair, (places, voted), node.bridge.clone(), stopping)?;
+        store.watch_batches(move |batch, has_vote| stamper.note(batch, has_vote));
         Ok(node.config.trust_lost_journal && !is_trust_spent)
     }
 
     fn outdated(&self, store: &Store) -> Option<Doubt> {
         let stamped = self.pair.newer().progress;
-        let found = Progress { batch: store.last_batch(), ..stamped };
+        let found = Progress { life: store.life(), batch: store.last_batch() };
         match &self.witness {
             Some((witness, path)) if witness.progress > found => Some(Doubt::Older(path.clone())),
             _ => (stamped > found).then_some(Doubt::Mixed),
@@ -125,22 +120,19 @@ impl Stamps {
         std::cmp::max_by_key(self.pair.newer(), witness, |stamp| (stamp.progress, stamp.is_trust_spent))
     }
 
-    /// The clock only serves to pass witnesses that are out of this process's reach.
-    fn next_life(&self) -> u64 {
+    /// Notes a new life in the journal, before any stamp names it. The clock only serves to pass witnesses that are out
+    /// of this process's reach.
+    fn next_life(&self, store: &mut Store) -> io::Result<Progress> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        now.max(self.newest().progress.life + 1)
+        let life = now.max(self.newest().progress.life.max(store.life()) + 1);
+        store.set_life(life).map(|()| Progress { life, batch: store.last_batch() })
     }
 
-    fn renew(&mut self, progress: Progress, is_trust_spent: bool, is_bound: bool) -> io::Result<()> {
-        let stamp =
-            Stamp { owner: self.owner, progress, machine: machine(), is_trust_spent, ..Stamp::default() };
-        (0..2).try_for_each(|_| self.pair.renew(stamp, is_bound)).map_err(explain("write"))
-    }
-}
-
-fn explain(action: &str) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| {
-        let advice = "Check the disk, its free room and the folder's owner, then start the node again";
-        io::Error::new(error.kind(), format!("cannot {action} the folder's stamps: {error}. {advice}"))
+    fn renew(&mut self, stamp: Stamp, is_bound: bool) -> io::Result<()> {
+        let stamp = Stamp { owner: self.owner, machine: machine(), ..stamp };
+        (0..2).try_for_each(|_| self.pair.renew(stamp, is_bound)).map_err(|error| {
+            let advice = "Check the disk, its free room and the folder's owner, then start the node again";
+            io::Error::new(error.kind(), format!("cannot write the folder's stamps: {error}. {advice}"))
+        })
     }
 }

@@ -22,20 +22,16 @@ struct Slot {
 }
 
 impl Pair {
-    pub(super) fn read(folder: &Path, owner: &Hash) -> io::Result<Self> {
-        let read = |name| {
+    /// A stamp that cannot be read counts as none, and is the first to be replaced.
+    pub(super) fn read(folder: &Path, owner: &Hash) -> Self {
+        let mut slots = ["stamp.a", "stamp.b"].map(|name| {
             let path = folder.join(name);
-            match File::open(&path) {
-                Ok(file) => Ok(Slot { path, stamp: Stamp::read(&file, owner)?, birth: birth(&file)? }),
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    Ok(Slot { path, stamp: None, birth: None })
-                }
-                Err(error) => Err(error),
-            }
-        };
-        let mut slots = [read("stamp.a")?, read("stamp.b")?];
+            let read = File::open(&path).and_then(|file| Ok((Stamp::read(&file, owner)?, birth(&file)?)));
+            let (stamp, birth) = read.unwrap_or_default();
+            Slot { path, stamp, birth }
+        });
         slots.sort_by_key(|slot| slot.stamp.map(|stamp| (stamp.progress, stamp.serial)));
-        Ok(Self { folder: folder.to_owned(), slots })
+        Self { folder: folder.to_owned(), slots }
     }
 
     pub(super) fn older(&self) -> Stamp {

@@ -1,4 +1,4 @@
-//! What a host may do with a journal's records before the node starts, when it finds its disk old or damaged.
+//! What a host needs of a journal's records, to tell that its disk is old or damaged and to make the best of that.
 
 use std::io;
 
@@ -44,4 +44,18 @@ pub fn journal_seals<'a>(records: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<
         _ => None,
     };
     records.into_iter().filter_map(seal).collect()
+}
+
+/// Whether a journal speaks for none of the node's votes.
+pub fn is_journal_lost(recovered: &Recovered) -> bool {
+    let Recovered::Sound(records) = recovered else { return true };
+    let memory =
+        |record: &Vec<u8>| if let Ok(Record::Memory(it)) = Record::decode(record) { Some(it) } else { None };
+    records.iter().rev().find_map(memory) == Some(Memory::Lost)
+}
+
+/// Whether a record is a vote, which the node must never contradict. The length spares it decoding a vertex.
+pub fn is_vote(record: &[u8]) -> bool {
+    const VOTE_BYTES_MAX: usize = 64;
+    record.len() <= VOTE_BYTES_MAX && matches!(Record::decode(record), Ok(Record::Vote(..) | Record::Head(_)))
 }

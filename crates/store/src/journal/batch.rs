@@ -29,6 +29,7 @@ pub(super) struct Batch {
     /// For each record a 1, its round, its length and its bytes. The padding's first 0 ends them.
     payload: Vec<u8>,
     pub(super) highest_round: Round,
+    pub(super) has_vote: bool,
 }
 
 /// Which of a batch's two copies a sector belongs to.

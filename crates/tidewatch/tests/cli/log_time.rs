@@ -198,3 +198,20 @@ fn an_alert_from_a_clock_that_is_years_behind_expires_by_a_log_time_that_it_prov
     assert!(site.fail(verify, &forged).contains("<expires>"));
     assert!(!site.fail(verify, &forged.replace(&hex(entry), &hex(later.to_entry()))).contains("<expires>"));
 }
+
+/// A shell does not see the service's cache, so only the clock lets the new folder outrank the stamp there. A restore is alike.
+#[test]
+#[should_panic(expected = "a new folder counts as old")]
+fn known_issue_a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
+    let mut site = valley([86_400; 4], "20m");
+    site.nodes[3] = None;
+    site.submit(0, "level=1");
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    std::fs::remove_dir_all(site.path("node-0/data")).unwrap();
+    std::fs::remove_file(site.path("node-0/node.key.stamp")).unwrap();
+    let shell = site.machine().map(|(name, _)| (name, site.path("shell")));
+    assert!(site.command("init --config node-0/node.toml").envs(shell).status().unwrap().success());
+    site.start_node(0);
+    assert!(!site.wait_for_status(0, |_| true).protocol.journal_lost, "a new folder counts as old");
+}

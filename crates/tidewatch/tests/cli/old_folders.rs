@@ -136,12 +136,81 @@ fn a_backup_is_not_accepted_as_a_move() {
     site.nodes[0] = None;
     shell(&site, 0, "cp -a data old");
     site.start_node(0);
-    site.wait_until_serving();
-    site.nodes[0] = None;
+    site.nodes[3] = None;
+    site.submit(0, "level=1");
+    site.node(0).stop();
     shell(&site, 0, "rm data/*");
     assert!(site.fail("accept-move --config node-0/node.toml", "").contains("is empty"));
     shell(&site, 0, "cp -a old/. data");
     assert!(site.fail("accept-move --config node-0/node.toml", "").contains("is older than"));
+}
+
+/// A valley that has stopped, in which node 0 has voted since this script ran there.
+fn voted_after(script: &str) -> Site {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    shell(&site, 0, script);
+    start(&mut site, &[0, 1, 2]);
+    site.submit(0, "level=1");
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    site
+}
+
+/// Starts node 0 alone after this script, and stops it again.
+fn is_lost_after(site: &mut Site, script: &str) -> bool {
+    shell(site, 0, script);
+    site.start_node(0);
+    let is_lost = site.wait_for_status(0, |_| true).protocol.journal_lost;
+    site.node(0).stop();
+    is_lost
+}
+
+#[test]
+fn a_start_before_the_disk_is_mounted_costs_nothing() {
+    let mut site = voted_after("true");
+    assert!(is_lost_after(&mut site, "mv data true"));
+    assert!(!is_lost_after(&mut site, "rm -r data; mv true data"));
+}
+
+#[test]
+fn a_backup_does_not_pass_under_the_stamps_of_a_blank_start() {
+    let mut site = voted_after("cp -a data old; rm old/stamp.*");
+    assert!(is_lost_after(&mut site, "rm -r data"));
+    assert!(is_lost_after(&mut site, "cp -a old/. data"));
+}
+
+#[test]
+fn the_original_of_a_node_that_moved_with_its_key_is_known() {
+    let program = env!("CARGO_BIN_EXE_tidewatch");
+    let mut site = voted_after(&format!(
+        r#"mkdir new; cp -a data node.key new; cp node.toml old.toml
+        sed -i 's,"data","new/data",; s,"node.key","new/node.key",' node.toml; '{program}' accept-move"#
+    ));
+    assert!(is_lost_after(&mut site, "test -e new/node.key.stamp; mv old.toml node.toml"));
+}
+
+#[test]
+fn a_move_that_is_accepted_too_late_is_refused_and_can_be_made_again() {
+    let mut site = voted_after("true");
+    assert!(is_lost_after(&mut site, "mv data old; cp -a old data"));
+    assert!(site.fail("accept-move --config node-0/node.toml", "").contains("journal is lost"));
+    shell(&site, 0, "rm -r data; cp -a old data");
+    site.run("accept-move --config node-0/node.toml", "");
+    assert!(!is_lost_after(&mut site, "true"));
+}
+
+/// To open a pipe that nobody reads takes for ever.
+#[test]
+fn a_cache_that_is_cleaned_is_written_again_and_one_that_hangs_stops_no_vote() {
+    let mut site = Site::laid_out();
+    start(&mut site, &[0, 1, 2]);
+    site.submit(0, "level=1");
+    let cache = site.path("machine/cache/stamps");
+    eventually(|| "witnesses".into(), || fs::rename(&cache, site.path("cleaned")).ok());
+    shell(&site, 0, "mkfifo pipe; mv pipe node.key.stamp");
+    (0..2).for_each(|_| _ = site.submit(0, "level=2"));
+    eventually(|| "new witnesses".into(), || cache.exists().then_some(()));
 }
 
 #[test]
