@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use tidewatch_protocol::epoch::Outdated;
 use tidewatch_protocol::{Fork, Impasse, OtherLog};
+use tidewatch_store::OpenError;
 
 /// A result with this crate's error.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -111,6 +112,22 @@ impl Error {
         let rest = |error: io::Error| error.downcast().map_or_else(last, Self::Outdated);
         let other = |error: io::Error| error.downcast().map_or_else(rest, Self::Impasse);
         error.downcast().map_or_else(other, |fork| Self::Fork(Box::new(fork)))
+    }
+
+    /// Why the data folder could not be made ready at a start, which takes writes.
+    pub(crate) fn starting(folder: &Path) -> impl FnOnce(OpenError) -> Self {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        move |error| match error {
+            OpenError::Io(error)
+                if matches!(
+                    error.kind(),
+                    StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem
+                ) =>
+            {
+                Self::Disk(error)
+            }
+            error => Self::file(folder)(error),
+        }
     }
 
     /// Turns a problem into an error that names the file.
