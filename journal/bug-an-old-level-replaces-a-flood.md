@@ -40,6 +40,8 @@ Each rule on the page begins from the newest reading of its own kind.
 - As first landed, a reading from a clock that was ahead hid all rows that were dated before it was logged. An independent test gave a gauge whose rows come 30 minutes late one wrong date, which then hid a flood.
   Letting any later row win would bring the first bug back for clocks that are always ahead. The two cases look the same, so the higher value is shown.
 - It also showed no value until it was sure of it. The same test stopped both archives, and a node withheld a flood that it held. It now shows the best that it has read, and the page is not green meanwhile.
+- A further test broke both of those mends. Wrong dates within one log time were still ranked by date, so the wrongest won. They now go by their order.
+  And with the archives down, a backfill was shown as `on_time` over a flood that only they held. Such a gauge now has its value and is `silent`.
 
 ## What it costs
 

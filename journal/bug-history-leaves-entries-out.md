@@ -31,6 +31,7 @@ Below its floor, a node folds what an archive gives into the sensor's chain, fro
 ## What it costs, and what is left
 
 A history by the gauge's clock reads 26 more hours of that gauge. At a reading every 2 s that is 46,800 entries, which an evidence file holds too. `--clock log` costs what it did.
+An independent test noted that a node which began from a snapshot within those hours now needs an archive even for the last minute, and otherwise says 503. Falling back to two minutes would leave readings out again, so that stays.
 Each page of the API's history from an archive reads that sensor's whole part of one segment. An evidence file of an earlier release may now list a gap from just before its span.
 
 A reading is still missed if it was logged over 26 hours before the span, and its gauge's last entry before the search is a gap or is dated before the span. The answer's last line says from when the log was searched.

@@ -157,7 +157,7 @@ fn reading_in(payload: &Payload) -> Option<&Reading> {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Row {
-    rank: (u16, u64, u64),
+    rank: (u16, u64),
     number: u64,
     slot: u64,
     is_timed: bool,
@@ -180,7 +180,7 @@ fn by_definition(rounds: &[Round]) -> Numbers {
             let values = || reading.measurements.iter().filter(|it| it.is_plausible());
             for kind in values().map(|it| Some(it.kind)).chain([None]) {
                 let value = values().find(|it| it.kind == kind.unwrap_or(Kind::LEVEL)).map(|it| it.value);
-                let (rank, number) = ((time.era(), measured_ms, reading.time_ms), reading.number);
+                let (rank, number) = ((time.era(), measured_ms), reading.number);
                 all.entry((reading.sensor, kind)).or_default().push(Row {
                     rank,
                     number,
@@ -335,6 +335,7 @@ fn a_wrong_clock_hides_no_reading_for_long() {
     assert_eq!(after(&set_back).0, "level=5");
     let late = [(870, 900, "level=1"), (2_300, 901, "level=1"), (872, 902, "level=5"), (9, 902, "level=1")];
     assert_eq!(after(&late).0, "level=5");
+    assert_eq!(after(&[(2_300, 900, "level=1"), (960, 900, "level=5")]).0, "level=5");
     // Nor does a backfill hide the readings of a clock that is ahead.
     assert_eq!(after(&[(960, 900, "level=5"), (10, 901, "level=1")]).0, "level=5");
 }
@@ -378,4 +379,25 @@ fn known_issue_a_level_is_found_behind_any_number_of_other_readings_in_the_archi
         node.log(&(vec![reading], Mark { round, dated: round - 1, time, ..Mark::default() }), false);
     }
     assert_eq!(node.copy(7).first_look(), node.first_look(), "the level is not found");
+}
+
+#[test]
+fn a_late_reading_is_in_doubt_while_the_archives_may_hold_a_newer_one() {
+    for (late_s, is_in_doubt) in [(0, false), (600, true)] {
+        let mut node = Node::new();
+        for round in 1..=600 {
+            let (time_ms, measurements) =
+                (1_000 * (NOW_S + round - late_s), vec!["level=1".parse().unwrap()]);
+            let reading =
+                |number| Payload::Reading(Reading { sensor: SensorId(0), number, time_ms, measurements });
+            let payloads =
+                [500, 520].iter().position(|&at| at == round).map(|place| reading(place as u64 + 1));
+            let mark =
+                Mark { round, dated: round - 1, time: LogTime::from_bits(NOW_S + round), ..Mark::default() };
+            node.log(&(Vec::from_iter(payloads), mark), false);
+        }
+        let mut newest = Newest::new(&node.copy(1).store.reader());
+        assert!(matches!(newest.search(Sought::Values, || true), Err(ReadError::Archived(_))));
+        assert_eq!(newest.gauges()[0].may_be_backfill(), is_in_doubt);
+    }
 }

@@ -25,7 +25,7 @@ pub(super) fn readings(newest: &Newest) -> Readings {
     decoded(newest.size(), newest.gauges().iter().filter_map(listed), None).0
 }
 
-/// A gauge none of whose readings could be read, or not yet, counts as silent.
+/// A gauge counts as silent if what could not be read of it, or not yet, may be well newer than what is shown.
 pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
     let describe = |(sensor, record): (SensorId, &SensorRecord)| {
         let found = newest.gauges().get(sensor.index());
@@ -39,7 +39,9 @@ pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
         let age_s = time_ms.map(|then| ((i128::from(now_ms) - i128::from(then)) / 1_000) as i64);
         let state = match found {
             _ if !record.is_active() => Reporting::Revoked,
-            Some(it) if !it.is_settled() && timed_by.is_none() => Reporting::Silent,
+            Some(it) if it.may_be_backfill() && age_s.is_none_or(|age_s| age_s > AHEAD_S_MAX) => {
+                Reporting::Silent
+            }
             _ => judge(age_s, period_s.into()),
         };
         Gauge { sensor, name: record.name.clone(), state, period_s, time_ms, age_s, values }

@@ -11,6 +11,8 @@ use super::track::{Moment, Standing, Track};
 const RECENT_READINGS: usize = 32;
 /// The steps between readings from which a period is learned.
 const STEPS: usize = 8;
+/// Unread rows can be so much newer than even a timely reading: clocks may be two minutes ahead, and log time lags.
+const LEEWAY_MS: u64 = 180_000;
 
 /// A reading, and the index of its entry.
 pub type Row = (u64, Reading);
@@ -82,6 +84,15 @@ impl Gauge {
     fn has_recent_readings(&self) -> bool {
         let newest = self.readings.as_ref().filter(|track| track.is_sure()).map(Track::newest);
         self.is_all_read() || newest.is_some_and(|newest| newest.dates.len() == RECENT_READINGS)
+    }
+
+    /// Whether its level, or else its reading, may be a backfill that hides a newer one which is still unread.
+    pub fn may_be_backfill(&self) -> bool {
+        match (self.track(Kind::LEVEL), &self.readings) {
+            (Some(levels), _) => levels.may_be_behind_by(LEEWAY_MS),
+            (None, Some(readings)) => readings.may_be_behind_by(LEEWAY_MS),
+            (None, None) => !self.is_all_read(),
+        }
     }
 
     /// One of which nothing has been read, in a log of this size.

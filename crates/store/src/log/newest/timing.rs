@@ -2,7 +2,7 @@
 
 use tidewatch_proof::{Entry, LogTime, Mark, Reading, Round};
 
-use super::track::{Moment, Rank, Stamp, Standing};
+use super::track::{Moment, Stamp, Standing};
 use crate::log::layout::entries_of;
 use crate::log::lookup::Lookup;
 
@@ -40,10 +40,8 @@ impl Timing {
             if is_ahead { self.logged.unix_ms().map_or(0, |ms| ms - 1) } else { reading.time_ms };
         Standing {
             number: reading.number,
-            rank: Rank {
-                measured: Moment { era: self.logged.era(), ms: measured_ms },
-                date_ms: reading.time_ms,
-            },
+            rank: Moment { era: self.logged.era(), ms: measured_ms },
+            date_ms: reading.time_ms,
             stamp: Stamp::new(self.roughly, self.logged != LogTime::NONE, reading.number),
             value: None,
             is_ahead,

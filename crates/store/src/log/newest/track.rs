@@ -23,14 +23,6 @@ impl Moment {
     pub(super) const ANY: Self = Self { era: u16::MAX, ms: u64::MAX };
 }
 
-/// The higher, the newer the row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    /// When it counts as measured.
-    pub(super) measured: Moment,
-    pub(super) date_ms: u64,
-}
-
 /// Roughly when a row was logged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Stamp {
@@ -54,7 +46,9 @@ impl Stamp {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Standing {
     pub(super) number: u64,
-    pub(super) rank: Rank,
+    /// When it counts as measured. Of equals, the later row is the newer.
+    pub(super) rank: Moment,
+    pub(super) date_ms: u64,
     pub(super) stamp: Stamp,
     /// Its value in this series. For a series of all readings that is the level, if any.
     pub(super) value: Option<f64>,
@@ -65,7 +59,7 @@ pub(super) struct Standing {
 
 #[derive(Debug, Clone)]
 struct Contender<T> {
-    rank: Rank,
+    rank: Moment,
     value: Option<f64>,
     is_ahead: bool,
     /// When the series' next row was logged.
@@ -95,13 +89,13 @@ impl<T> Contender<T> {
 
 impl<T> Track<T> {
     pub(super) fn new(standing: Standing, row: T, unread_until: Moment) -> Self {
-        let (Standing { rank, .. }, end) = (standing, (standing.number, standing.stamp));
+        let end = (standing.number, standing.stamp);
         Self {
             contenders: vec![Contender::new(standing, None, row)],
             first: end,
             last: end,
             unread_until,
-            doubted_ms: standing.is_doubted.then_some(rank.date_ms),
+            doubted_ms: standing.is_doubted.then_some(standing.date_ms),
         }
     }
 
@@ -141,10 +135,16 @@ impl<T> Track<T> {
         &self.contenders.iter().find(|it| !it.is_ahead).filter(|it| !is_lower(it)).unwrap_or(best).row
     }
 
+    /// Whether an earlier row may be newer by more than this.
+    pub(super) fn may_be_behind_by(&self, ms: u64) -> bool {
+        let best = self.contenders[0].rank;
+        !self.is_sure() && Moment { ms: best.ms.saturating_add(ms), ..best } < self.unread_until
+    }
+
     /// Whether no earlier row can be newer.
     pub(super) fn is_sure(&self) -> bool {
         self.unread_until == Moment::NONE
-            || self.unread_until < self.contenders[0].rank.measured
+            || self.unread_until < self.contenders[0].rank
             || self.have_earlier_lapsed()
     }
 
@@ -166,7 +166,7 @@ impl<T> Track<T> {
         self.first.1.is_long_before(self.last.1)
     }
 
-    fn note_doubt(&mut self, Standing { rank, is_doubted, .. }: Standing) {
-        self.doubted_ms = self.doubted_ms.into_iter().chain(is_doubted.then_some(rank.date_ms)).min();
+    fn note_doubt(&mut self, Standing { date_ms, is_doubted, .. }: Standing) {
+        self.doubted_ms = self.doubted_ms.into_iter().chain(is_doubted.then_some(date_ms)).min();
     }
 }
