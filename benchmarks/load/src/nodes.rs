@@ -35,7 +35,8 @@ pub(crate) struct Counters(BTreeMap<String, Vec<f64>>);
 /// A valley on this machine, whose gauges are entitled to this rate, and to their backlogs at once.
 pub(crate) fn valley(options: &Options, rate: f64) -> Result<Valley> {
     let total: f64 = (0..options.gauges).map(|gauge| weight(options, gauge)).sum();
-    Ok(Valley::with([9; 32], options.nodes, options.gauges, |file| {
+    // Nodes with the last rate's keys would take their new folders for lost journals.
+    Ok(Valley::with(rand::random(), options.nodes, options.gauges, |file| {
         file.pace_ms = options.pace_ms.unwrap_or(file.pace_ms);
         file.lanes = options.lanes.unwrap_or(file.lanes);
         for (node, port) in file.nodes.iter_mut().zip(options.port..) {
