@@ -18,7 +18,7 @@ use crate::{Entry, Hash, LogTime, NonceStep, Seal, SensorState};
 pub struct Update {
     /// Each sensor's entries, by rising id.
     pub rows: Vec<Rows>,
-    /// Marks, by rising index. The update ends with the last. The others show how log time has [moved](Self::is_step), or
+    /// Marks, by rising index. The update ends with the last. The others show how log time has [moved](Steps), or
     /// hold the nonce.
     pub marks: Vec<(u64, Entry)>,
     /// The [hashes](crate::merkle::extension_proof) that tie the cursor's log and the marks to the seal.
