@@ -318,3 +318,91 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 | [C4](bug-c4-far-candidate-test.md) | The test of a candidate that is far from the quorum could not fail for its bug | fixed |
 | [C5](bug-c5-starving-liars.md) | `starve` and `padding` were dismissed before they did harm, and liars that are not miss the 3 s | partly fixed |
 | [M2](bug-m2-shim-delivers-early.md) | The drills' shim delivered datagrams early, and its test failed now and then | fixed |
+
+### Found after `197bc41e`
+
+- [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
+- [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
+- [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
+- [`apply` denied a change that was in force, and failed one that came into force later](bug-apply-misreports.md)
+- [An archive that reached past a restore could not be opened](bug-archive-reaches-past-a-restore.md)
+- [An archive's checks read the page cache](bug-archives-read-the-cache.md)
+- [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
+- [One unreadable sector stopped a node at every start](bug-bad-sector-stops-a-node.md)
+- [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
+- [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
+- [`10M` was ten months](bug-capital-m-is-months.md)
+- [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
+- [CoAP gave strangers a private log's readings](bug-coap-gives-a-private-log-away.md)
+- [An archive of another log said that it was level](bug-copier-of-another-log-says-level.md)
+- [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
+- [The way out of lost journals dropped readings that a disk still held](bug-damaged-journal-drops-readings.md)
+- [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
+- [Drowned gauges stayed `clear` for 20 minutes](bug-drowned-gauges-stay-clear.md)
+- [An edit of a rule forgot a gauge that had drowned while high](bug-edit-forgets-a-drowned-gauge.md)
+- [Equal tips of a bucket were logged as one, in silence](bug-equal-tips-logged-as-one.md)
+- [An export lost an entry after a full disk](bug-export-after-half-a-line.md)
+- [Faults added up in a spool through a long outage](bug-faults-add-up-in-a-waiting-spool.md)
+- [A file in another encoding vanished without a word](bug-file-in-another-encoding-vanishes.md)
+- [Firmware told no node of a flood that began during an outage](bug-firmware-hides-a-flood-in-an-outage.md)
+- [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
+- [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
+- [Following a file lost or doubled rows in nine ways](bug-following-loses-and-doubles-rows.md)
+- [A fork was reported as a disk that cannot be written](bug-fork-blamed-on-the-disk.md)
+- [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
+- [A gauge stalled after a restore, for a minute or for good](bug-gauge-stalls-after-a-restore.md)
+- [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
+- ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
+- [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
+- [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
+- [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
+- [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
+- [Liars and laggards could set log time back while every clock was right](bug-liars-set-log-time-back.md)
+- [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
+- [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
+- [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
+- [Mistyped addresses passed `apply`, and stopped the valley](bug-mistyped-addresses-stop-the-valley.md)
+- [A mistyped `only` dropped every row, and a garbled label its rain](bug-mistyped-only.md)
+- [A roster that mixed IPv4 and IPv6 passed its check](bug-mixed-address-families.md)
+- [An MQTT gauge dropped rows after it fell back to 3.1.1](bug-mqtt-fallback-drops-rows.md)
+- [A name made alerts ill-formed](bug-name-breaks-alert-xml.md)
+- [A followed named pipe that was made anew was never read](bug-named-pipe-made-anew.md)
+- [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
+- [Three habits of the storage library broke archives](bug-object-store-defaults.md)
+- [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
+- [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
+- [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
+- [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
+- [Damage to a recent segment went unseen until the restore](bug-recent-segments-rot-unseen.md)
+- [A document that was refused once was never sent again](bug-refused-documents.md)
+- [Firmware that got a new key while readings waited logged nothing more](bug-rekeyed-firmware-logs-nothing.md)
+- [A rekeyed gauge was left out of its config until the next start](bug-rekeyed-gauge-left-out-of-a-config.md)
+- [Renaming a gauge stopped followers, and made true alerts false](bug-rename-stops-rules.md)
+- [A line of a broken JSON document was signed as a row](bug-rest-of-a-broken-document.md)
+- [A restore dropped saved readings that its archive held](bug-restore-drops-half-a-round.md)
+- [A restore overlooked a running node that held more](bug-restore-overlooks-a-running-node.md)
+- [Retired nodes' keys could forge what `verify` passed](bug-retired-keys-forge-evidence.md)
+- [Revoked certificates still read](bug-revoked-certificates-still-read.md)
+- [A revoked gauge raised an alert of silence](bug-revoked-gauge-is-silent.md)
+- [Root's `tail` took a roster from its service](bug-roster-loses-its-owner.md)
+- [Rosters that differed were one network](bug-rosters-that-differ-are-one-network.md)
+- [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
+- [Synced votes could vanish from a journal that passed for sound](bug-rotten-last-batch.md)
+- [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
+- [The scrub read the page cache, and never saw rot](bug-scrub-reads-the-cache.md)
+- [A retried SDI-12 reply turned a battery's volts into the level](bug-sdi12-retry-moves-values.md)
+- [A second flood that was not saved had no document](bug-second-unsaved-flood.md)
+- [A short outage of the valley raised alerts of silence](bug-short-outage-is-silence.md)
+- [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
+- [A liar could slow every document](bug-slow-receipts-delay-documents.md)
+- [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
+- [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
+- [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
+- [`submit` denied readings that were saved, and Python rounded a value](bug-submit-denies-a-saved-reading.md)
+- [A time's own zone was ignored, and `115` was 11:05](bug-times-own-zone-ignored.md)
+- [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
+- [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
+- [Feet, psi and per cent were signed as metres](bug-units-that-were-not-checked.md)
+- [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
+- [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
+- [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
