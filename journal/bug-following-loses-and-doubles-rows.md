@@ -55,6 +55,10 @@ and counts that run upwards when the clock goes back between two files.
 It has no real time. A real gauge beside a fast logger then showed a fault of the fix itself: the second that a shortened file gets to come back was not begun afresh for the next rewrite, so a file that was written anew in place was doubled.
 `each_rewrite_of_a_file_gets_its_own_time_to_put_the_rows_back` failed until that was mended.
 
+Once in about 60 such runs, three rows were lost in silence among rotations by copying. That run left no trace, so its cause is inferred: if the file was emptied in the middle of a look, its copy stopped looking like a backup, and was marked as done.
+`a_copy_is_not_taken_for_done_if_the_file_is_emptied_in_the_middle_of_a_survey` shows that race. Since there may be others, no rotated file with rows is now marked as done unread without a notice and a gap, but at a first start.
+So an old file that is unpacked under a rotated name costs a needless gap.
+
 ## What it costs
 
 A followed file is read again at up to 100 kB/s while it grows. A rotation takes one more commit. A file of equal tips without times gets a gap each time that a download replaces it.

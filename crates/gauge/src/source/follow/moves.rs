@@ -185,10 +185,9 @@ impl Follower {
                 self.keep_trail(survey, rows);
             }
         }
-        if survey.is_own(&open) {
-            survey.finish_all(|file| self.has_row(file));
-        }
-        self.keep_trail(survey, Rows::default());
+        let unread = survey.is_own(&open).then(|| survey.finish_all(|file| self.has_row(file))).flatten();
+        let rows = unread.map(|file| self.doubt(&file.path, MAY_BE_LATER)).unwrap_or_default();
+        self.keep_trail(survey, rows);
         Ok(())
     }
 

@@ -185,15 +185,24 @@ impl Survey {
     }
 
     /// The place is in the followed file, so all others lie behind it. A backup of that file may yet turn out to be its rotation.
-    pub(super) fn finish_all(&mut self, has_row: impl Fn(&File) -> io::Result<bool>) {
-        for at in 0..self.done.len() {
-            let file = &self.listing.rotated[at];
-            let is_open = || io::Result::Ok(self.is_backup(file)? && has_row(&file.open()?)?);
-            if self.done[at].is_none() && !is_open().unwrap_or(false) {
-                self.done[at] = Some(Done::of(file, file.about.len()));
+    /// It gives one that is thus passed over with rows that were never read.
+    pub(super) fn finish_all(&mut self, has_row: impl Fn(&File) -> io::Result<bool>) -> Option<Listed> {
+        let (own, mut done, mut unread) = (self.listing.own.as_ref()?, self.done.clone(), None);
+        for (file, done) in self.listing.rotated.iter().zip(&mut done).filter(|(_, done)| done.is_none()) {
+            let has_rows = file.open().and_then(|file| has_row(&file)).unwrap_or(false);
+            if !(has_rows && self.is_backup(file).unwrap_or(true)) {
+                *done = Some(Done::of(file, file.about.len()));
+                unread = unread.or(has_rows.then(|| file.clone()));
             }
         }
-        self.listing.own.iter().for_each(|own| self.trail.set_target(&own.path));
+        // If it has been emptied meanwhile, its copy no longer looks like one.
+        let now = self.own.as_ref()?.metadata().ok()?;
+        if now.len() < own.about.len() || modified(&now) != own.modified() && unread.is_some() {
+            return None;
+        }
+        self.trail.set_target(&own.path);
+        self.done = done;
+        unread
     }
 
     pub(super) fn trail(&self) -> Trail {
@@ -259,4 +268,22 @@ fn first_with<'a>(place: &FilePlace, all: impl IntoIterator<Item = &'a Listed>) 
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_is_not_taken_for_done_if_the_file_is_emptied_in_the_middle_of_a_survey() {
+        let folder = tempfile::tempdir().unwrap();
+        let [own, copy] = ["rows", "rows.1"].map(|name| folder.path().join(name));
+        [&own, &copy].into_iter().for_each(|path| fs::write(path, "1\n").unwrap());
+        let mut survey = Survey::take(&own, Some(&Trail::default()), None).unwrap();
+        fs::write(&own, "").unwrap();
+        survey.finish_all(|_| Ok(true));
+        assert!(survey.trail().done.is_empty());
+    }
 }

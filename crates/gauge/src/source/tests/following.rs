@@ -218,3 +218,17 @@ fn each_rewrite_of_a_file_gets_its_own_time_to_put_the_rows_back() {
     }
     assert_eq!(rig.rain(), "1 2 3 4");
 }
+
+/// It may be an old one that was unpacked, or the next of a logger that counts upwards and has had its clock set back.
+#[test]
+fn a_rotated_file_that_turns_up_and_is_not_read_leaves_one_gap() {
+    let mut rig = Rig::new();
+    rig.write("rows", "rain=1\n");
+    rig.read(true);
+    rig.write("rows.2", "rain=9\n");
+    for rows in ["rain=2\n", "rain=3\n"] {
+        rig.append("rows", rows);
+        rig.read(true);
+    }
+    assert_eq!(rig.rain(), "1 gap 2 3");
+}
