@@ -24,6 +24,7 @@ The same mistake was in CoAP's 4.03, in the refusal of a logged number under a n
 ## What it costs
 
 A request with a false signature or an unknown sensor is answered after one round, which is up to 2 s in a quiet valley, whatever its `wait_ms` or CoAP path. For the first 5 s of an outage it waits that long. Other requests wait no longer than before.
+An independent test objected that a true entry in the same request then waited too. Over HTTP, such a request now keeps to its wait, and its doubtful entries are `not_ready` if the round comes later.
 Over CoAP at most 128 such refusals wait, and further ones get 5.03, so that forgers take no gauge's place. They are charged as forgeries either way. The audit gives such requests, and no others, the time of a request to `/l`.
 
 ## The tests

@@ -58,8 +58,10 @@ func (j *judge) lastLimitMs(e *event) float64 {
 }
 
 // refusalLimitMs is how long a request with a forgery may wait for the round that shows the roster to be in force, and 0 for any other.
+// Over HTTP, a true entry must not wait for that.
 func (j *judge) refusalLimitMs(e *event) float64 {
-	if !j.mayBeForged(e, e.Sent...) {
+	isTrue := func(entry proof.Entry) bool { return !j.mayBeForged(e, entry) }
+	if !j.mayBeForged(e, e.Sent...) || e.Coap == nil && slices.ContainsFunc(e.Sent, isTrue) {
 		return 0
 	}
 	return j.lastLimitMs(e)

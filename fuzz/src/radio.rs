@@ -71,10 +71,18 @@ pub(crate) fn coap(mut script: &[u8]) -> bool {
 
 pub(crate) fn coap_seeds() -> Vec<Vec<u8>> {
     let posts = ["", "e", "r", "w", "s", "l"].map(|path| request(path, LOG.entries[1].bytes()));
-    let marks = ["marks/newest", "marks/after/515", "sensors/1/state"].map(|path| request(path, &[]));
+    let marks = [request("marks/after/515", &[])];
+    // A gate alone refuses these two, which wait for a round. So they share a script with one that it serves.
+    let ends = ["marks/newest", "sensors/1/state", "marks/after/515"].map(|path| (true, request(path, &[])));
     let parts =
         ["order", "closing", "holders/0", "nodes/0"].map(|it| request(&format!("rosters/1/{it}"), &[]));
-    posts.iter().chain(&marks).chain(&parts).map(|it| encode(&[(false, it), (true, it)])).collect()
+    posts
+        .iter()
+        .chain(&marks)
+        .chain(&parts)
+        .map(|it| encode(&[(false, it), (true, it)]))
+        .chain([encode(&ends)])
+        .collect()
 }
 
 fn request(path: &str, payload: &[u8]) -> Vec<u8> {

@@ -1,5 +1,7 @@
 //! A node that may have missed a change of the roster, or any other entry.
 
+use std::time::{Duration, Instant};
+
 use coap_lite::ResponseType;
 use tidewatch_client::api::{Outcome, Problem, Reason};
 use tidewatch_proof::Entry;
@@ -65,4 +67,33 @@ fn a_node_that_is_cut_off_gives_no_old_state_over_coap() {
     assert_eq!(paths.map(|path| code(&gauge.response(path, &[]))), [ResponseType::Content; 2]);
     cut_off(&rig);
     assert_eq!(paths.map(|path| code(&gauge.response(path, &[]))), [ResponseType::ServiceUnavailable; 2]);
+}
+
+/// How long these entries take with a `wait_ms` of 0, at a node that would wait half a minute for a nonce.
+fn time_with_no_nonce(rig: &Rig, entries: &[Entry]) -> Duration {
+    rig.script().proof_takes = None;
+    rig.script().nonce_time = Duration::from_secs(30);
+    // The node has taken that up once it has sealed another round.
+    rig.fill(1);
+    let began = Instant::now();
+    assert_eq!(rig.submit(entries, 0).1.outcomes[0], Outcome::refused(Reason::NotReady));
+    began.elapsed()
+}
+
+#[test]
+fn a_true_entry_does_not_wait_for_a_doubtful_one() {
+    let rig = Rig::serving();
+    assert!(
+        time_with_no_nonce(&rig, &[rig.reading(8, 1, 0), rig.reading(1, 1, 0)]) < Duration::from_secs(25)
+    );
+}
+
+#[test]
+#[should_panic(expected = "it waits for a round")]
+fn known_issue_a_request_with_only_doubtful_entries_is_answered_within_its_wait() {
+    let rig = Rig::serving();
+    assert!(
+        time_with_no_nonce(&rig, &[rig.reading(8, 1, 0)]) < Duration::from_secs(25),
+        "it waits for a round"
+    );
 }
