@@ -67,6 +67,9 @@ A followed file is read again at up to 100 kB/s while it grows. A rotation takes
 
 A file without times whose logged rows are edited while no gauge runs, or within 1,024 bytes of either end, counts as a new file. The gauge says that it reads it from its beginning.
 
+A file of which no row was read, and which is rotated by copying and then by renaming between two looks, loses the copy's rows behind a gap. That fits the 3 of 40 fast runs that mixed both ways and lost rows. None of 80 others did.
+Taking the earliest unknown file there too was not tried: it would leave a renamed file with only a header, to which its logger may still write.
+
 ## Tests
 
 The model, and `source/tests/following.rs`. All failed before, but for the one on other spellings of a path, which guards what resolving the path used to give.
