@@ -14,3 +14,8 @@ A first start cuts nothing, since that file may be somebody else's. If the follo
 ## The test
 
 `an_export_that_was_cut_off_within_a_line_goes_on_with_whole_lines_and_one_header` in `cli/outlets.rs`.
+
+## What a test of this fix found
+
+A service's file may be opened for it by root, so that it cannot read it, and the entry was then still lost. A write that fails now takes its own half line back, as `an_export_that_runs_out_of_room_leaves_whole_lines` shows.
+Only a kill or a power cut within a write still needs the right to read.

@@ -100,3 +100,15 @@ fn a_document_that_the_broker_refused_is_sent_once_it_is_allowed() {
     broker.restart();
     siren.wait_for("tidewatch/alerts/ford-high");
 }
+
+/// The next start may not be allowed to read the file.
+#[test]
+fn an_export_that_runs_out_of_room_leaves_whole_lines() {
+    let site = Site::start();
+    (0..6).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    let script = "trap '' XFSZ; ulimit -f 2; exec \"$0\" follow --roster roster.toml --json >> log";
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(site.path(""));
+    assert_eq!(Program::spawn(&mut shell).exit_code(), Some(1));
+    assert!(site.read("log").ends_with("}\n"), "{}", site.read("log"));
+}
