@@ -18,7 +18,7 @@ It is not in the bookmark, which would have needed a new format. After a restart
 ## What a test of this fix found
 
 - Mosquitto hangs up on a client that it keeps refusing. Fourteen refused documents broke the export's connection 57 times in 40 s, and its median delay went from 0.04 s to 1.4 s. One try now stands for a whole rule, and the wait grows to two minutes. A connection of its own would need a new client id in every access list.
-- The newest document took the place of an all-clear whose alert had got through, as under [rationing](bug-rationed-all-clear.md). That one is now kept.
+- The newest document took the place of an all-clear whose alert had got through, as under [rationing](bug-rationed-all-clear.md). That one is now kept. A first form dropped it once a later document got through, and the finder's script met just that moment.
 - An unsaved alert's file was written after its flood's all-clear. Any saved document now ends those tries.
 
 The test in `follow/refused.rs` has the first two. The third was checked by the finder's script alone.

@@ -37,6 +37,8 @@ struct Owed {
     messages: VecDeque<(Message, bool)>,
     since: Instant,
     tried_at: Instant,
+    /// Whether a later alert has got through, so that it must wait for the next document.
+    is_held: bool,
 }
 
 impl Refused {
@@ -50,13 +52,19 @@ impl Refused {
     ) -> Result<(), FollowError> {
         let earlier = self.0.lock().await.remove(&subject).and_then(|mut it| it.messages.pop_front());
         let messages = earlier.filter(|(_, ends)| *ends).into_iter().chain([(message.clone(), is_all_clear)]);
-        let mut owed = Owed { messages: messages.collect(), since: Instant::now(), tried_at: Instant::now() };
+        let mut owed = Owed {
+            messages: messages.collect(),
+            since: Instant::now(),
+            tried_at: Instant::now(),
+            is_held: false,
+        };
         let mut outcome = owed.deliver(to, &subject.0).await;
         if owed.messages.len() > 1 {
             // The earlier may be refused for its size alone.
             outcome = to.deliver(&subject.0, message).await;
+            owed.is_held = owed.messages.pop_back_if(|_| outcome.is_ok()).is_some_and(|(_, ends)| !ends);
         }
-        if outcome.is_err() {
+        if !owed.messages.is_empty() {
             self.0.lock().await.insert(subject, owed);
         }
         outcome
@@ -78,7 +86,9 @@ impl Refused {
                 let is_due = |it: &&mut Owed| {
                     it.tried_at.elapsed() >= (3 * (it.tried_at - it.since)).clamp(WAIT_MIN, T::WAIT_MAX)
                 };
-                let Some(owed) = all.get_mut(&subject).filter(is_due) else { continue };
+                let Some(owed) = all.get_mut(&subject).filter(|it| !it.is_held).filter(is_due) else {
+                    continue;
+                };
                 if owed.deliver(to, &subject.0).await.is_ok() {
                     all.remove(&subject);
                 } else {
