@@ -1,6 +1,6 @@
 //! Gates that keep a sensor's last number proved. Every liar's node gives them old answers in spells.
 
-use super::known_issues::assert_timely_with;
+use super::known_issues::{OFTEN, assert_timely_with};
 use super::*;
 
 const FLOOD: &str = "load = { sensors = 60, period_ms = 1000, gates = 16 }";
@@ -29,20 +29,12 @@ fn no_view_goes_stale_on_a_dry_day_though_every_author_drops_nonces() {
         network = { loss = 0.2 }
         liars = [{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }]
         expect = { view_age_ms = 5000 }";
-    assert_timely_with(&scenario(100, 30, rest), &Options::default(), 3);
+    assert_timely_with(&scenario(100, 30, rest), &Options::default(), OFTEN);
 }
 
 #[test]
 fn authors_that_all_drop_nonces_on_a_dry_day_lose_their_lanes() {
-    let rest = "
-        network = { loss = 0.2 }
-        liars = [{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }]
-        expect = { view_age_ms = 10000 }";
-    for seed in 1..=4 {
-        let scenario = Scenario { seed, ..scenario(16, 40, &format!("{}{rest}", DRY.replace("16", "1"))) };
-        let report = simulate(&scenario, &Options::default()).report;
-        assert!(report.passed && report.faults["drop-nonces"] > 0, "{report}");
-    }
+    assert_fresh(DRY, "{ nodes = 'key:5', act = ['drop-nonces'], from = 10 }", 8);
 }
 
 #[test]

@@ -1,0 +1,28 @@
+# Two tests of time passed only because their seeds were lucky
+
+Status: open.
+
+## How it showed
+
+After the journal got its second sync, CI failed on seed 17 of `pause-then-death`, at 3.03 s, and on seed 14 of `full-false-clock`, at 6.4 s.
+
+## What we found
+
+These are the misses in seeds 1 to 400, with their p99 in seconds.
+
+| Scenario | At `d4b3f6de` | With the second sync |
+|---|---|---|
+| `pause-then-death` | 3.04, 3.15, 3.25, 3.26 | 3.03, 3.15, 3.23, 3.42, 6.56 |
+| `full-false-clock` | 3.02, 3.02 | 3.18, 3.52, 3.80, 6.36 |
+
+Both seeds pass with syncs of 0, 0.5, 0.9, 1.1 and 2 ms, and fail only at the default of 1. So the millisecond is not what they lack: any change of timing deals the seeds anew.
+The two misses of over 6 s have no match before, and 400 seeds cannot tell whether that is chance. In seed 14 the slowest readings spend 1.6 s in spreading and 1.4 s in a dismissal, on an uplink that overflows. We traced it no further, and tried no cure.
+
+## The tests
+
+Both tests keep their seeds and their limit, as expected failures. Beside each, a ceiling fails if more of its seeds miss, or one misses by more.
+
+An independent review had listed four tests that were declared mended on fewer seeds than they had failed on. They have their first counts again, and the dry day on 16 nodes has its first limit. `thin-backlog` now includes the seeds that failed for that review. All of these pass but `full-false-clock`.
+`far-ouster` missed by 4 ms in one seed just before the second sync, so it is lucky too.
+
+Of three limits on a gauge's requests that had been raised, one is met again. The other two are expected failures, at 24 nodes against 19 and 162 requests against 138.
