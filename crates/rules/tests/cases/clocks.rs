@@ -312,15 +312,25 @@ fn known_issue_a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert
     assert!(story.contains('!'), "no alert");
 }
 
-/// Its flood is dated long ago. Its clock is then a day behind, and gains a minute a day. It reads every 5 minutes.
 #[test]
 fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
+    expect_an_all_clear_after(|log, high| log.live(0, &[(1_999, 0.0)]) + &log.live(-2_000, &[(0, high)]));
+}
+
+/// The log is that of a backlog from before the flood, which must end no alert.
+#[test]
+#[should_panic(expected = "no all-clear")]
+fn known_issue_a_clock_that_is_set_back_a_day_in_a_flood_soon_has_its_all_clear() {
+    expect_an_all_clear_after(|log, high| log.live(0, &[(2_000, high)]));
+}
+
+/// After the flood, the clock is a day behind, and gains a minute a day. It reads every 5 minutes.
+fn expect_an_all_clear_after(flood: fn(&mut Log, f64) -> String) {
     let day = SUM.replace("1h", "24h");
     for (keys, minutes) in [(LEVEL, 20), (&format!("{LEVEL}; hold = '10m'"), 30), (SUM, 80), (&day, 1_460)] {
         for (uploads_seconds, delay_seconds) in [(300, 0), (420, 0), (900, 0), (300, 240), (660, 400)] {
             let (mut log, mut rng) = (Log::new(keys), StdRng::seed_from_u64(uploads_seconds));
-            log.live(0, &[(1_999, 0.0)]);
-            assert_eq!(log.live(-2_000, &[(0, if keys.contains("rain") { 31.0 } else { 4.0 })]), "!");
+            assert_eq!(flood(&mut log, if keys.contains("rain") { 31.0 } else { 4.0 }).replace('.', ""), "!");
             let mut upload = (0, 0);
             let ends =
                 (1..).map(|step| 300 * step).take_while(|it| *it < 180 * minutes + 3_600).any(|made: u64| {
@@ -332,7 +342,10 @@ fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
                     let log = log.at_second(120_010 + upload.0 + upload.1);
                     log.story(&[(0, 33_600 + made + made / 1_440, &values)]) == "o"
                 });
-            assert!(ends, "{keys}: uploads every {uploads_seconds} s, up to {delay_seconds} s late");
+            assert!(
+                ends,
+                "no all-clear for {keys}: uploads every {uploads_seconds} s, up to {delay_seconds} s late"
+            );
         }
     }
 }
