@@ -48,7 +48,8 @@ def eventually(condition):
 @contextmanager
 def running(*command, **options):
     """Runs a program in a group of its own, as a terminal would, and ends the group afterwards."""
-    with subprocess.Popen(command, start_new_session=True, **options) as process:
+    # A signal that is ignored here, as SIGHUP is under nohup, would be ignored there too.
+    with subprocess.Popen(["env", "--default-signal", *command], start_new_session=True, **options) as process:
         try:
             yield process
         finally:
