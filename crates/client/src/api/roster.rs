@@ -34,9 +34,12 @@ pub struct RosterStatus {
     /// How it would fare under the roster that the query names; null unless it has staged that.
     #[serde(default)]
     pub prospect: Option<Prospect>,
+    /// Whether it hears a quorum of voters now; null unless the query asks.
+    #[serde(default)]
+    pub quorum: Option<bool>,
 }
 
-/// Whether a node is to try a roster out.
+/// What a node is to try before it answers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
 #[serde(deny_unknown_fields)]
@@ -44,6 +47,8 @@ pub struct RosterQuery {
     /// The hash of a staged roster, whose nodes it then greets.
     #[cfg_attr(feature = "openapi", param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$"))]
     pub next: Option<RosterHash>,
+    /// Whether it is to count the voters that it hears.
+    pub quorum: Option<bool>,
 }
 
 /// A roster's hash, in hex.

@@ -218,12 +218,8 @@ impl<P: FnMut(&Progress)> Application<P> {
     }
 
     /// Waits until a node says that it has just seen a seal, or a quorum of voters. Strangers can hold up the first
-    /// answer, and dead nodes the second.
+    /// answer, and dead nodes the second. Both are clients' routes, since the roster's URLs may serve no others.
     fn find_quorum(&self) -> impl Future<Output = ()> + use<P> {
-        #[derive(serde::Deserialize)]
-        struct Counted {
-            margin: i64,
-        }
         let (parcel, mut nodes) = (self.parcel.clone(), self.old.clone());
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_cached_key(|node| {
@@ -233,9 +229,12 @@ impl<P: FnMut(&Progress)> Application<P> {
             let (parcel, node) = (parcel.clone(), nodes[turn / 2 % nodes.len()]);
             async move {
                 let has_quorum = match turn % 2 {
-                    0 => parcel.http.get_bytes(node, "/readyz").await.is_ok(),
+                    0 => {
+                        parcel.http.get_bytes(node, &format!("{}?from={}", path::LOG, u64::MAX)).await.is_ok()
+                    }
                     _ => {
-                        parcel.http.get(node, path::STATUS).await.is_ok_and(|Counted { margin }| margin >= 0)
+                        let status = parcel.http.get(node, &format!("{}?quorum=true", path::ROSTER)).await;
+                        matches!(status, Ok(RosterStatus { quorum: Some(true), .. }))
                     }
                 };
                 if !has_quorum {

@@ -74,8 +74,8 @@ impl Parcel {
     }
 
     async fn visit(&self, node: NodeId, key: [u8; 32]) -> Report {
-        let mut status: RosterStatus = match self.is_trial {
-            true => self.http.get(node, &format!("{}?next={}", path::ROSTER, hex::encode(self.next))).await?,
+        let mut status = match self.is_trial {
+            true => self.try_out(node).await?,
             false => self.http.roster_status(node).await?,
         };
         if status.key != key {
@@ -103,6 +103,16 @@ impl Parcel {
             return self.upload(node, path::STAGED, self.staging.clone()).await;
         }
         Ok(status)
+    }
+
+    /// Has a node try the next roster out. Earlier releases refuse the question, and so are never ready.
+    async fn try_out(&self, node: NodeId) -> Report {
+        match self.http.get(node, &format!("{}?next={}", path::ROSTER, hex::encode(self.next))).await {
+            Err(HttpError::Status { status: 400, message }) if message.contains("`next`") => {
+                Err(HttpError::OlderVersion)
+            }
+            report => report,
+        }
     }
 
     /// Waits until some node has proved the end of the epoch, by this change or another.

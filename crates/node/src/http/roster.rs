@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
+use super::recency::Recency;
 use super::submit::read_body;
 use crate::bridge::{Request, STUCK_AFTER};
 use crate::keys::Handed;
@@ -37,18 +38,22 @@ const STRAY_TIME_MAX: Duration = Duration::from_secs(60);
 #[utoipa::path(get, path = path::ROSTER, tag = "roster", params(RosterQuery), responses(
     (status = 200, description = "Its word on that", body = RosterStatus),
     (status = 400, description = "The request is malformed", body = Problem),
-    (status = 503, description = "The node is too busy to try a roster out", body = Problem),
+    (status = 503, description = "The node is too busy for what the query asks", body = Problem),
 ))]
 pub(super) async fn roster_status(
     State(api): State<Arc<Api>>,
     query: Result<Query<RosterQuery>, QueryRejection>,
 ) -> Answer<RosterStatus> {
-    let mut prospect = None;
-    if let Some(RosterHash(next)) = query?.next {
+    let (query, mut prospect, mut quorum) = (query?, None, None);
+    if query.quorum == Some(true) {
+        api.bridge.want_seal();
+        quorum = Some(api.counted_status(Recency::Current).await?.margin >= 0);
+    }
+    if let Some(RosterHash(next)) = query.next {
         let greeted = timeout(STUCK_AFTER, api.bridge.ask(|reply| Request::Greet(next, reply))).await;
         prospect = greeted.ok().flatten().ok_or_else(Failure::busy)?;
     }
-    Ok(Json(RosterStatus { prospect, ..api.roster_status() }))
+    Ok(Json(RosterStatus { prospect, quorum, ..api.roster_status() }))
 }
 
 /// What ended an epoch
@@ -166,6 +171,7 @@ impl Api {
             log_size: self.log.size(),
             damaged_pieces: self.log.health().damaged_pieces,
             prospect: None,
+            quorum: None,
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::changes::{check_everywhere, enact, follow_guide, pilot, prepare_newcomer};
-use crate::harness::Site;
+use crate::harness::{Site, eventually};
 
 const SIGN: &str = "roster sign --key holder-0.key --yes";
 
@@ -78,6 +78,51 @@ fn nodes_that_have_lost_their_disks_do_not_vouch_for_an_old_roster() {
     assert!(site.fail("roster update --roster nodes.toml", "").contains("may not be the newest"));
 }
 
+#[test]
+fn a_key_is_revoked_where_every_node_keeps_its_status_for_operators() {
+    let mut site = Site::laid_out();
+    follow_guide(&mut site, "A valley that has no authority", 0);
+    for node in 0..4 {
+        site.configure(node.into(), "operators.http = '127.0.0.1:0'");
+        site.start_node(node);
+    }
+    let end = format!("http://{}{}?from={}", site.address(0), path::LOG, u64::MAX);
+    let tells_the_end = || ureq::get(&end).call().is_ok();
+    let roll = format!("http://{}{}?quorum=true", site.address(0), path::ROSTER);
+    let hears_a_quorum = || {
+        let body = ureq::get(&roll).call().ok()?.into_body().into_reader();
+        serde_json::from_reader::<_, RosterStatus>(body).ok()?.quorum
+    };
+    let wait_for = |wanted: bool| {
+        let both_say_so = || (tells_the_end() == wanted && hears_a_quorum() == Some(wanted)).then_some(());
+        eventually(|| format!("both signs of a quorum to be {wanted}"), both_say_so);
+    };
+    wait_for(true);
+    enact(&site, "revoke gauge-3");
+    assert_eq!(Roster::load(&site.path("roster.toml")).unwrap().params().epoch, 2);
+
+    // Either answer lets the order go, so each must tell an outage.
+    wait_for(true);
+    site.nodes[2..].fill_with(|| None);
+    wait_for(false);
+}
+
+#[test]
+fn a_node_that_is_too_old_to_try_a_roster_out_is_named_as_that() {
+    let (mut site, runtime) = (pilot(), Runtime::new().unwrap());
+    let add = format!("roster add node-{}.toml", prepare_newcomer(&mut site));
+    for words in [&add, SIGN] {
+        site.run(words, "");
+    }
+    site.nodes[0] = None;
+    let problem = serde_json::json!({"error": "unknown parameter `next`", "retry": false});
+    let older = Router::new().route(path::ROSTER, get((StatusCode::BAD_REQUEST, Json(problem))));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(site.address(0))).unwrap();
+    runtime.spawn(axum::serve(listener, older).into_future());
+    let refusal = site.fail("roster apply --timeout 10s", "");
+    assert!(refusal.contains(&format!("{}: it runs an older version", site.address(0))), "{refusal}");
+}
+
 /// Stands in for nodes that have a signed change, and log nothing. Tells whether one has been handed the order.
 fn stalled_valley(claims_a_quorum: bool) -> (Site, Runtime, watch::Receiver<bool>) {
     let (mut site, runtime) = (Site::laid_out(), Runtime::new().expect("a runtime"));
@@ -99,12 +144,13 @@ fn stalled_valley(claims_a_quorum: bool) -> (Site, Runtime, watch::Receiver<bool
             log_size: 1,
             damaged_pieces: 0,
             prospect: None,
+            quorum: None,
         };
         let ordered = ordered.clone();
         let routes = Router::new()
             .route(path::ROSTER, get(Json(status)))
             .route(
-                "/readyz",
+                path::LOG,
                 get(if claims_a_quorum { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }),
             )
             .route(path::ORDER, post(async move || _ = ordered.send_replace(true)));
