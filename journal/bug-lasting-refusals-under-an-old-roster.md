@@ -27,6 +27,9 @@ A request with a false signature or an unknown sensor is answered after one roun
 An independent test objected that a true entry in the same request then waited too. Over HTTP, such a request now keeps to its wait, and its doubtful entries are `not_ready` if the round comes later.
 Over CoAP at most 128 such refusals wait, and further ones get 5.03, so that forgers take no gauge's place. They are charged as forgeries either way. The audit gives such requests, and no others, the time of a request to `/l`.
 
+Each such refusal draws a nonce, so a stream of forgeries keeps a valley from resting, as a stream of readers' nonces does. On a private log that needs no login. We saw this only when the audit's plan `quiet-power`,
+which forges all the time, waited in vain for a rest. Without a round, a node cannot tell a resting valley from a cut.
+
 ## The tests
 
-The three tests in `crates/node/tests/api/enrolment.rs` fail on the old code.
+The first three tests in `crates/node/tests/api/enrolment.rs` fail on the old code.

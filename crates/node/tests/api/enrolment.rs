@@ -97,3 +97,13 @@ fn known_issue_a_request_with_only_doubtful_entries_is_answered_within_its_wait(
         "it waits for a round"
     );
 }
+
+#[test]
+#[should_panic(expected = "it calls a round")]
+fn known_issue_a_forgery_lets_a_valley_rest() {
+    let rig = Rig::serving();
+    let before = rig.script().nonces_seen;
+    assert_eq!(rig.submit(&[rig.reading(8, 1, 0)], 0).0, 422);
+    let after = rig.script().nonces_seen;
+    assert_eq!(after, before, "it calls a round");
+}
