@@ -59,6 +59,10 @@ Once in about 60 such runs, three rows were lost in silence among rotations by c
 `a_copy_is_not_taken_for_done_if_the_file_is_emptied_in_the_middle_of_a_survey` shows that race. Since there may be others, no rotated file with rows is now marked as done unread without a notice and a gap, but at a first start.
 So an old file that is unpacked under a rotated name costs a needless gap.
 
+An independent test of the fix found two more faults that it had brought in. Rows that a backup under a rotated name gained were read as late rows, and doubled: now only a file that was followed has late rows.
+And steady rows behind a file that was moved to another folder were taken for a longer copy: now they are new if the old file has any name left but one with `~`, or was gone before the new one was made.
+So a file of steady rows without times that is replaced while a snapshot links to it is doubled, as it was before. The two tests for these were written with their fixes, and were not run without them.
+
 ## What it costs
 
 A followed file is read again at up to 100 kB/s while it grows. A rotation takes one more commit. A file of equal tips without times gets a gap each time that a download replaces it.

@@ -1,5 +1,6 @@
 //! How a follower finds its place, and gets from one file to the next.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -9,6 +10,7 @@ use tidewatch_proof::Kind;
 
 use super::listing::inode;
 use super::rotation::{Later, Survey};
+use super::trail::Gains;
 use super::{Follower, WATCH_LAPSE};
 use crate::decode::{BadInput, LINE_BYTES_MAX, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
@@ -117,7 +119,7 @@ impl Follower {
         } else if place.is_spent && !survey.is_rotated(&about) {
             // If all rows are equal, a file that was put aside is more likely to be yesterday's than a backup.
             if let Some(copy) = survey.copy(&place, Some(&about))?
-                && !(self.has_equal_rows(&copy)? && survey.is_put_aside(&about)?)
+                && !(self.has_equal_rows(&copy)? && survey.is_put_aside(&about, &copy.metadata()?)?)
             {
                 return self.go_on_in(copy, &place, &mut survey).map(|()| true);
             } else if let Some(own) = &own
@@ -147,11 +149,11 @@ impl Follower {
             rows = open.leave(&mut self.lines, is_whole);
         }
         rows.append(doubts);
-        survey.finish(&about, length);
+        survey.finish(&about, length, Gains::LateRows);
         for part in &later.parts {
             // One without rows may be a later file that its logger has yet to write to.
             if self.has_row(&part.open()?)? {
-                survey.finish(&part.about, part.about.len());
+                survey.finish(&part.about, part.about.len(), Gains::Copies);
             }
         }
         self.left = Some((old, length));
@@ -177,11 +179,12 @@ impl Follower {
         let Some(open) = self.open.as_ref().map(|open| open.file.metadata()).transpose()? else {
             return Ok(());
         };
-        let changed = survey.changed().filter(|(file, _)| !file.is(&open));
+        let changed =
+            survey.changed().filter(|(file, done)| done.gains == Gains::LateRows && !file.is(&open));
         for (file, length) in Vec::from_iter(changed.map(|(file, done)| (file.clone(), done.length))) {
             if !survey.is_backup(&file)? {
                 let (rows, length) = self.late_rows(file.open()?, length)?;
-                survey.finish(&file.about, length);
+                survey.finish(&file.about, length, Gains::LateRows);
                 self.keep_trail(survey, rows);
             }
         }
@@ -280,7 +283,9 @@ impl Follower {
     /// Whether its bytes say nothing of which rows they are, as with the tips of a bucket.
     fn has_equal_rows(&self, file: &File) -> io::Result<bool> {
         let rows = self.first_rows(file)?.rows;
-        Ok(rows.iter().all(|row| !row.is_dated && row.sample.measurements == rows[0].sample.measurements))
+        let (mut first, mut values) = (BTreeMap::new(), rows.iter().flat_map(|row| &row.sample.measurements));
+        Ok(rows.iter().all(|row| !row.is_dated)
+            && values.all(|it| *first.entry(it.kind.0).or_insert(it) == it))
     }
 
     fn was_copied_with_rain(&self, place: &FilePlace, survey: &Survey) -> io::Result<bool> {

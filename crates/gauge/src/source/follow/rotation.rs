@@ -2,11 +2,12 @@
 
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::listing::{Listed, Listing, inode};
 use super::names::Rank;
-use super::trail::{Done, Trail};
+use super::trail::{Done, Gains, Trail};
 use crate::source::cursor::{FilePlace, Identity, modified};
 use crate::source::file::{begins_with, extends};
 
@@ -58,10 +59,13 @@ impl Survey {
         self.listing.rotated.iter().any(|it| it.is(file) && !self.listing.names.contains(&it.path))
     }
 
-    /// Whether it is still in its folder, under any name but that which rsync and editors give a backup.
-    pub(super) fn is_put_aside(&self, file: &Metadata) -> io::Result<bool> {
+    /// Whether it still has a name, or was gone before the `next` was made. The name that rsync and editors give a backup does not count.
+    pub(super) fn is_put_aside(&self, file: &Metadata, next: &Metadata) -> io::Result<bool> {
         let names = self.listing.any_that(|other| inode(other) == inode(file))?;
-        Ok(names.iter().any(|it| !it.path.to_string_lossy().ends_with('~')))
+        let gone_at =
+            u64::try_from(i128::from(file.ctime()) * 1_000_000_000 + i128::from(file.ctime_nsec())).ok();
+        let is_backup = names.iter().any(|it| it.path.to_string_lossy().ends_with('~'));
+        Ok(!is_backup && (file.nlink() > 0 || Identity::of(next).born > gone_at))
     }
 
     /// The file that begins with all that was read. Of several it takes the very one, and then the earliest.
@@ -178,9 +182,9 @@ impl Survey {
     }
 
     /// Notes that so much of a file is read.
-    pub(super) fn finish(&mut self, file: &Metadata, length: u64) {
+    pub(super) fn finish(&mut self, file: &Metadata, length: u64, gains: Gains) {
         if let Some(at) = self.listing.rotated.iter().position(|it| it.is(file)) {
-            self.done[at] = Some(Done::of(&self.listing.rotated[at], length));
+            self.done[at] = Some(Done::of(&self.listing.rotated[at], length).gaining(gains));
         }
     }
 
@@ -191,7 +195,11 @@ impl Survey {
         for (file, done) in self.listing.rotated.iter().zip(&mut done).filter(|(_, done)| done.is_none()) {
             let has_rows = file.open().and_then(|file| has_row(&file)).unwrap_or(false);
             if !(has_rows && self.is_backup(file).unwrap_or(true)) {
-                *done = Some(Done::of(file, file.about.len()));
+                *done = Some(Done::of(file, file.about.len()).gaining(if has_rows {
+                    Gains::Copies
+                } else {
+                    Gains::Unknown
+                }));
                 unread = unread.or(has_rows.then(|| file.clone()));
             }
         }

@@ -31,6 +31,18 @@ pub(super) struct Done {
     pub(super) length: u64,
     /// A digest of its first and last bytes, unless it could not be read.
     ends: Option<u64>,
+    pub(super) gains: Gains,
+}
+
+/// What the rows are that such a file may gain.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Gains {
+    /// It was never followed, as with a backup that is kept up to date.
+    Copies,
+    /// It was followed, and its logger had not let go of it.
+    LateRows,
+    /// It had no rows, and is then a file like any new one.
+    Unknown,
 }
 
 impl Trail {
@@ -77,7 +89,12 @@ impl Done {
             modified: file.modified(),
             length,
             ends: ends(file, length),
+            gains: Gains::Copies,
         }
+    }
+
+    pub(super) fn gaining(self, gains: Gains) -> Self {
+        Self { gains, ..self }
     }
 
     pub(super) fn is_unchanged(&self, file: &Listed) -> bool {
@@ -85,7 +102,8 @@ impl Done {
     }
 
     fn begins(&self, file: &Listed) -> bool {
-        self.ends == ends(file, self.length)
+        (self.gains != Gains::Unknown || self.length == file.about.len())
+            && self.ends == ends(file, self.length)
     }
 }
 

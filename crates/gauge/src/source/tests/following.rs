@@ -250,3 +250,27 @@ fn known_issue_a_file_of_which_no_row_was_read_loses_none_if_it_is_rotated_by_co
     rig.read(true);
     assert_eq!(rig.rain(), "1 2 3 4");
 }
+
+#[test]
+fn a_second_file_that_gets_the_same_rows_under_a_rotated_name_doubles_none() {
+    let mut rig = Rig::new();
+    rig.write("rows", "rain=9\n");
+    for value in 1..=3 {
+        ["rows", "rows.old"].into_iter().for_each(|name| rig.append(name, &format!("rain={value}\n")));
+        rig.read(true);
+    }
+    assert_eq!(rig.rain(), "9 1 2 3");
+}
+
+#[test]
+fn steady_rows_that_follow_a_file_which_was_moved_to_another_folder_are_new() {
+    let mut rig = Rig::new();
+    fs::create_dir(rig.path("old")).unwrap();
+    rig.write("rows", "level=1\nrain=2\n");
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    fs::rename(rig.path("rows"), rig.path("old/rows")).unwrap();
+    rig.write("rows", "level=1\nrain=2\n");
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "level=1 2 level=1 2");
+}
