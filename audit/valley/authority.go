@@ -118,7 +118,12 @@ func (v *Valley) NewKeys(count int) (keys []ed25519.PrivateKey) {
 
 // Restore follows "Every disk is lost" in docs/archives.md, with the keys of these nodes.
 func (v *Valley) Restore(nodes []int) {
-	kit.Sh("cd %s; rm -f change.toml; '%s' restore propose --roster roster.toml %s", v.office(), v.Program, v.Archive())
+	// A restore is dated, so the days that a plan lets pass must pass in the office too.
+	clock := ""
+	if v.Skews {
+		clock = v.Preload("erratic") + " SLOW=" + v.Home(nodes[0]) + "/slow"
+	}
+	kit.Sh("cd %s; rm -f change.toml; %s '%s' restore propose --roster roster.toml %s", v.office(), clock, v.Program, v.Archive())
 	v.amend()
 	for _, node := range nodes {
 		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
