@@ -29,6 +29,9 @@ pub struct RosterStatus {
     pub prepared: bool,
     /// The entries in its sealed log.
     pub log_size: u64,
+    /// The same with the rounds that it holds without a seal, or 0 if there are none. Those may have receipts too.
+    #[serde(default)]
+    pub ordered_size: u64,
     /// The pieces of that log which are damaged.
     pub damaged_pieces: u64,
     /// How it would fare under the roster that the query names; null unless it has staged that.
@@ -37,6 +40,13 @@ pub struct RosterStatus {
     /// Whether it hears a quorum of voters now; null unless the query asks.
     #[serde(default)]
     pub quorum: Option<bool>,
+}
+
+impl RosterStatus {
+    /// The entries that a valley could get back from the node's disk.
+    pub fn held(&self) -> u64 {
+        self.log_size.max(self.ordered_size)
+    }
 }
 
 /// What a node is to try before it answers.

@@ -1,6 +1,7 @@
 //! The routes by which the roster is followed and changed. They are answered in every condition.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::Json;
@@ -169,6 +170,7 @@ impl Api {
             serving: self.bridge.is_serving(),
             prepared: *is_prepared,
             log_size: self.log.size(),
+            ordered_size: self.bridge.ordered_size.load(SeqCst),
             damaged_pieces: self.log.health().damaged_pieces,
             prospect: None,
             quorum: None,

@@ -361,6 +361,7 @@ impl Engine for Scripted {
     fn view(&self, _: Time) -> View {
         let script = self.script.lock().unwrap();
         View {
+            ordered_size: 0,
             phase: script.status.phase,
             lag: script.lag,
             share: script.share,

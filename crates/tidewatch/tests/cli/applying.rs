@@ -142,6 +142,7 @@ fn stalled_valley(claims_a_quorum: bool) -> (Site, Runtime, watch::Receiver<bool
             serving: true,
             prepared: true,
             log_size: 1,
+            ordered_size: 0,
             damaged_pieces: 0,
             prospect: None,
             quorum: None,

@@ -2,16 +2,19 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use serde_json::Value;
 use tidewatch_archive::{Archive, Copier, Place};
 use tidewatch_client::{Http, Reader, SealCache};
 use tidewatch_node::{Condition, free_addresses};
-use tidewatch_proof::{NodeId, Roster};
+use tidewatch_proof::{NodeId, Payload, Reading, Receipt, Roster, SensorId};
 
 use crate::archives::load;
 use crate::changes::{enact, pilot};
 use crate::harness::{Site, eventually};
+use crate::late_seals::start_hoarder;
 use crate::retention::Guided;
 
 /// Leaves the archive `north` as a copier does that is killed at this size.
@@ -164,4 +167,31 @@ fn known_issue_trusted_nodes_do_not_go_on_without_what_a_stopped_archive_holds()
         flood["entry"],
         "the valley went on without it"
     );
+}
+
+#[test]
+fn a_restore_counts_what_a_survivor_has_only_in_its_journal() {
+    let (mut site, keeps_seals) = (pilot(), Arc::<AtomicBool>::default());
+    site.node(0).stop();
+    let hoarder = start_hoarder(&site, keeps_seals.clone(), Duration::from_hours(24));
+    site.wait_until_serving();
+    site.nodes[3] = None;
+    site.submit(2, "level=1");
+    site.run("archive copy --once north", "");
+
+    // Node 1 votes for the flood, and never sees its seal.
+    keeps_seals.store(true, SeqCst);
+    let measurements = vec!["level=9.9".parse().unwrap()];
+    let reading = Payload::Reading(Reading { sensor: SensorId(1), number: 1, time_ms: 1, measurements });
+    let entry = site.valley.sensors[1].sign(&site.valley.roster.params().network, &reading).unwrap();
+    let receipt = site.run(&format!("submit --node 0 --entry {}", hex::encode(entry.bytes())), "");
+    let flood: Receipt = serde_json::from_str(&receipt).unwrap();
+    site.nodes.fill_with(|| None);
+    hoarder.stop();
+    site.start_node(1);
+    assert!(site.wait_for_status(1, |_| true).status.log_size <= flood.index);
+
+    let said = site.fail("restore propose north --ignore-node 0", "");
+    let held = said.split("that it has ").nth(1).and_then(|it| it.split(' ').next()?.parse().ok());
+    assert!(held > Some(flood.index), "{said}");
 }

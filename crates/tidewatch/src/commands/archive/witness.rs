@@ -18,7 +18,7 @@ pub(super) async fn speak_up(copier: &Copier) -> Option<u64> {
     let roster = copier.archive().roster();
     let answers =
         Vec::from_iter(ask_all(roster).await.into_iter().filter_map(|(node, it)| Some((node, it.ok()?))));
-    let longest = answers.iter().map(|(_, it)| it.log_size).max().filter(|&it| it < copier.stored())?;
+    let longest = answers.iter().map(|(_, it)| it.held()).max().filter(|&it| it < copier.stored())?;
     if answers.iter().any(|(_, it)| it.epoch > roster.params().epoch) {
         return None;
     }

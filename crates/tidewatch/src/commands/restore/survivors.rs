@@ -32,10 +32,12 @@ pub(super) async fn check(roster: &Roster, size: u64, ignored: &[u16]) -> anyhow
     let mut silent = 0;
     for (node, answer) in ask_all(roster).await.into_iter().filter(|(node, _)| !ignored.contains(&node.0)) {
         match answer {
-            Ok(RosterStatus { log_size, epoch, .. }) => ensure!(
-                log_size <= size + if epoch > roster.params().epoch { CLOSING_ENTRIES } else { 0 },
-                "node {node} runs, and says that it has {log_size} entries where the archive has {size}. A valley with a disk left is not \
-                 restored if that holds more: see \"Lost journals\" in docs/operating.md. If that node lies, give `--ignore-node {node}`"
+            Ok(status) => ensure!(
+                status.held()
+                    <= size + if status.epoch > roster.params().epoch { CLOSING_ENTRIES } else { 0 },
+                "node {node} runs, and says that it has {} entries where the archive has {size}. A valley with a disk left is not \
+                 restored if that holds more: see \"Lost journals\" in docs/operating.md. If that node lies, give `--ignore-node {node}`",
+                status.held()
             ),
             // A proxy gives these statuses for a node that is gone.
             Err(
