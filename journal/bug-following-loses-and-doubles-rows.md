@@ -63,6 +63,9 @@ An independent test of the fix found two more faults that it had brought in. Row
 And steady rows behind a file that was moved to another folder were taken for a longer copy: now they are new if the old file has any name left but one with `~`, or was gone before the new one was made.
 So a file of steady rows without times that is replaced while a snapshot links to it is doubled, as it was before. The two tests for these were written with their fixes, and were not run without them.
 
+A file of which no row was read, and which was rotated by copying and then by renaming, lost the copy's rows behind a gap. The fast logger and `audit/edges/follows.py` both showed it, since they mix the two ways and the model does not.
+An unknown file from between the place and the renamed one now comes first.
+
 ## What it costs
 
 A followed file is read again at up to 100 kB/s while it grows. A rotation takes one more commit. A file of equal tips without times gets a gap each time that a download replaces it.
@@ -70,9 +73,6 @@ A followed file is read again at up to 100 kB/s while it grows. A rotation takes
 ## What is left
 
 A file without times whose logged rows are edited while no gauge runs, or within 1,024 bytes of either end, counts as a new file. The gauge says that it reads it from its beginning.
-
-A file of which no row was read, and which is rotated by copying and then by renaming between two looks, loses the copy's rows behind a gap. That fits the 3 of 40 fast runs that mixed both ways and lost rows. None of 80 others did.
-Taking the earliest unknown file there too was not tried: it would leave a renamed file with only a header, to which its logger may still write.
 
 ## Tests
 

@@ -71,7 +71,17 @@ impl Survey {
     /// The file that begins with all that was read. Of several it takes the very one, and then the earliest.
     pub(super) fn holder(&self, place: &FilePlace, open: Option<&File>) -> io::Result<Option<File>> {
         let is_same = |file: &Metadata| place.identity.is_surely_of(file);
-        let may_be_emptied = |it: &&Listed| !place.is_spent && !self.is_rotated(&it.about);
+        let has_forerunner = |it: &Listed| {
+            self.unknown().any(|other| {
+                !other.is(&it.about)
+                    && place.modified <= other.modified()
+                    && (other.modified() < it.modified()
+                        || other.modified() == it.modified() && it.rank.is_after(&other.rank))
+            })
+        };
+        let may_be_emptied = |it: &&Listed| {
+            !place.is_spent && is_same(&it.about) && (!self.is_rotated(&it.about) || has_forerunner(it))
+        };
         if !self
             .listing
             .own

@@ -233,10 +233,8 @@ fn a_rotated_file_that_turns_up_and_is_not_read_leaves_one_gap() {
     assert_eq!(rig.rain(), "1 gap 2 3");
 }
 
-/// The renamed file is the very one, and with no row read nothing shows that it was emptied first. A gap is signed.
 #[test]
-#[should_panic(expected = "1 3 gap 4")]
-fn known_issue_a_file_of_which_no_row_was_read_loses_none_if_it_is_rotated_by_copying_and_then_by_renaming() {
+fn a_file_of_which_no_row_was_read_loses_none_if_it_is_rotated_by_copying_and_then_by_renaming() {
     let mut rig = Rig::new();
     rig.write("other", "rain=1\n");
     rig.catch_up(&mut rig.follower("other"));
