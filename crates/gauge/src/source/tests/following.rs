@@ -272,3 +272,19 @@ fn steady_rows_that_follow_a_file_which_was_moved_to_another_folder_are_new() {
     rig.catch_up(&mut follower);
     assert_eq!(rig.rain(), "level=1 2 level=1 2");
 }
+
+/// To the gauge, this is just what a file is that was moved to another folder.
+#[test]
+#[should_panic(expected = "rows are doubled")]
+fn known_issue_a_longer_copy_of_steady_rows_without_times_doubles_none_while_a_snapshot_links_to_the_old_file()
+ {
+    let mut rig = Rig::new();
+    rig.write("rows", "rain=1\n");
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    fs::hard_link(rig.path("rows"), rig.path("snapshot")).unwrap();
+    rig.write("draft", "rain=1\nrain=1\n");
+    fs::rename(rig.path("draft"), rig.path("rows")).unwrap();
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "1 1", "rows are doubled");
+}
