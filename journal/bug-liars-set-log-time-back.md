@@ -1,5 +1,7 @@
 # Liars and laggards could set log time back while every clock was right
 
+Status: open. A fix was built, and undone.
+
 ## How it showed
 
 An independent review of the design showed it with a test on one real machine. Of seven nodes, two lie and two are cut off for 70 s. The others sign a tick for round 12 at noon. The laggards are then shown the seal of round 8, and sign a tick for it 70 s later.
@@ -9,7 +11,7 @@ The liars complete both certificates, and log the second before the first. That 
 
 A tick for a later round with a far earlier time was taken for proof that the clocks had gone back. But a node signs a tick when it learns of a seal, however old, and two majorities need share no correct node.
 
-## The fix
+## The fix that we tried
 
 Such a tick now only puts the time in doubt. The mark notes that round in its hint, which only nodes read, and later marks repeat it until the time moves. An era takes a second such tick, for that round or a later one.
 A correct signer of that one had seen a seal which was made after the log's time began, so its clock has truly gone back.
@@ -22,9 +24,10 @@ A correct signer of that one had seen a seal which was made after the log's time
 
 ## The test
 
-`liars_and_laggards_cannot_begin_an_era_while_every_clock_is_right` is the reviewer's, and failed before. It now also withholds a second tick, and checks that a true step back still begins an era.
+`liars_and_laggards_cannot_begin_an_era_while_every_clock_is_right` is the reviewer's, and runs as an expected failure. It also withholds a second tick, and checks that a true step back still begins an era.
 
-## What it costs
+## Why it is undone
 
-After clocks are set back, the era begins one tick later. Liars can cause one needless mark for each step of the time.
-Older nodes derive another head for the round that carries such a tick, so do not set the nodes' clocks back during an upgrade, or in the minute before it.
+The fix, `b4a20462`, passed that test, but changed how a head is derived with no change of protocol. We had thought that a warning in the changelog would do.
+An independent test then set the clocks back around an upgrade. A valley with two old and two new nodes stopped. Nodes that lost power just after an era began, and came back upgraded, either stuck or **forked the log** with no liar.
+That is worse than the bug. The rule must begin at an epoch's edge, with a new protocol.
