@@ -43,3 +43,8 @@ A full queue is unseen if it is shorter than 100, or if the gauge is restarted n
 ## Tests
 
 `a_broker_that_crashes_back_to_an_old_state_…`, `rain_that_a_brokers_crash_has_taken_…` and `rain_that_a_brokers_full_queue_has_dropped_…` gave the table above.
+
+## Attempts to break it
+
+An independent test crashed a broker that had nothing queued, and published new tips 16 s later. They had the old identifiers and bytes, and were set aside. The gauge now forgets the old messages once a resumed session has fallen idle, and still signs the gap.
+`a_tip_that_comes_after_a_resumed_session_has_fallen_idle_is_not_of_its_old_queue` failed before. That test of the gauge also showed that a restart just after a full queue hides the overflow, which is open.

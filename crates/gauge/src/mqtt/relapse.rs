@@ -67,12 +67,31 @@ impl Relapse {
 
     /// What was queued has come. New messages get the old identifiers too, and may well look alike.
     pub(super) fn end_replay(&mut self) {
-        if self.stage == Stage::Replaying {
-            *self = Self::default();
+        match self.stage {
+            Stage::Replaying => *self = Self::default(),
+            // The first message may yet show a crash, but is not of the queue.
+            Stage::Resumed => self.remembered.clear(),
+            Stage::Live => {}
         }
     }
 
     fn has_had(&self, origin: Origin) -> bool {
         self.remembered.contains(&(origin.id, origin.digest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tip_that_comes_after_a_resumed_session_has_fallen_idle_is_not_of_its_old_queue() {
+        let (mut relapse, mut habits) = (Relapse::default(), Habits::default());
+        let tip = Origin { id: 2, digest: 7, is_repeat: false };
+        assert!(!relapse.hear(tip, &mut habits) && !relapse.remember(tip));
+        relapse.reconnect(true, &mut habits);
+        relapse.end_replay();
+        assert!(relapse.hear(tip, &mut habits), "the crash leaves no gap");
+        assert!(!relapse.remember(tip), "a new tip is set aside");
     }
 }
