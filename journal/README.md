@@ -325,6 +325,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
 - [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
 - [`apply` denied a change that was in force, and failed one that came into force later](bug-apply-misreports.md)
+- [`apply` never succeeded where all nodes had `[operators]`](bug-apply-under-an-operators-listener.md)
 - [An archive that reached past a restore could not be opened](bug-archive-reaches-past-a-restore.md)
 - [An archive's checks read the page cache](bug-archives-read-the-cache.md)
 - [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
@@ -351,6 +352,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A fork was reported as a disk that cannot be written](bug-fork-blamed-on-the-disk.md)
 - [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
 - [A gauge stalled after a restore, for a minute or for good](bug-gauge-stalls-after-a-restore.md)
+- [The demo's test of a hangup failed under `nohup`](bug-hangup-test-under-nohup.md)
 - [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
 - ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
 - [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
@@ -371,6 +373,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Three habits of the storage library broke archives](bug-object-store-defaults.md)
 - [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
+- [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
 - [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
 - [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
 - [Damage to a recent segment went unseen until the restore](bug-recent-segments-rot-unseen.md)
@@ -406,3 +409,4 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
 - [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
+- [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
