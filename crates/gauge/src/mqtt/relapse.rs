@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn a_tip_that_comes_after_a_resumed_session_has_fallen_idle_is_not_of_its_old_queue() {
-        let (mut relapse, mut habits) = (Relapse::default(), Habits::default());
+        let (mut relapse, mut habits) = (Relapse::default(), Habits::read(""));
         let tip = Origin { id: 2, digest: 7, is_repeat: false };
         assert!(!relapse.hear(tip, &mut habits) && !relapse.remember(tip));
         relapse.reconnect(true, &mut habits);
