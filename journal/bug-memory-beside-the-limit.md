@@ -26,3 +26,7 @@ A valley whose rules need more than is left must raise the limit before its page
 
 `rules_that_outgrow_the_memory_limit_say_so_and_keep_their_alerts` runs a real node with a limit of 16 MB. We first tried to pass 128 MB under the default limit, but 40 rules over eight gauges reached only 93 MB, and took 46 s.
 `a_body_that_waits_for_a_hung_disk_is_freed_when_its_client_leaves` has the second fault. Both fail on the old code.
+
+## Attempts to break it
+
+An independent test gave 4,000 gauges 20 minutes of readings under the example's rules. With the default limit the page showed `unknown` for a rise, where the earlier node showed `alert` and took 204 MB. That is open.
