@@ -27,9 +27,9 @@ The two put a round of 2^40 in different epochs, and both now refuse such a seal
 
 ## What it costs, and what is left
 
-After most nodes have been replaced, a true old file needs a node to exit with 0. Offline, it cannot be told from a forgery. Python's `Receipt.verify` still passes it, and `Roster.rests_on_retired_keys` says when to fetch it again.
+After most nodes have been replaced, a true old file needs a node to exit with 0. Offline, it cannot be told from a forgery. At first Python's `Receipt.verify` still passed it, and left the question to `Roster.rests_on_retired_keys`. Nobody who follows the README would ask that, so it now raises `Unverified`.
 A verifier that has only the old roster cannot know that any key has retired.
 
 ## The tests
 
-`crates/client/tests/false_histories.rs` has the three forgeries, and `cli/retired_keys.rs` replaces real nodes. `python/tests/test_agreement.py` has the drift.
+`crates/client/tests/false_histories.rs` has the three forgeries, and `cli/retired_keys.rs` replaces real nodes. `python/tests/test_agreement.py` has the drift, and `test_retired_keys.py` the kept receipt.

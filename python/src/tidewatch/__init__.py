@@ -5,7 +5,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 
 from .client import Client, NumberTaken
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
-from .errors import Forked, Invalid
+from .errors import Forked, Invalid, Unverified
 from .gauges import Gauge
 from .history import History
 from .light import View
@@ -32,5 +32,6 @@ __all__ = [
     "Seal",
     "Sensor",
     "TimeProof",
+    "Unverified",
     "View",
 ]

@@ -17,6 +17,15 @@ class Forked(Invalid):
         super().__init__(f"the log has forked: its first {size} entries are not those that were seen sealed")
 
 
+class Unverified(Invalid):
+    """A kept proof may be true, but whoever has the keys of retired nodes could have forged it."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the nodes that sealed it have been replaced: ask `submit` or `prove_time` for it again"
+        )
+
+
 def without_seeds(text: str) -> str:
     """A key, or its file, may have been given in the wrong place, and errors end up in logs."""
     return re.sub(r"[0-9a-fA-F]{64}", "***", text)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar, cast
 from .chains import State
 from .editions import epoch_of
 from .entry import Entry, LogTime
-from .errors import decoding, require
+from .errors import Unverified, decoding, require
 from .marks import Leaf, Mark, leaf_from_hex
 from .merkle import leaf_hash, range_root
 from .signatures import enough_signed, tag
@@ -240,6 +240,8 @@ class Page:
         for index, entry in enumerate(self.entries, self.start):
             if isinstance(entry, Entry):
                 roster.verify_entry(entry, index)
+        if roster.rests_on_retired_keys(self.seal):
+            raise Unverified
 
 
 def state_root(states: dict[int, bytes], siblings: Sequence[bytes]) -> bytes:
