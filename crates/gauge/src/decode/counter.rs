@@ -10,6 +10,8 @@ use super::declaration::ValueRule;
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
 /// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.
 const LEAP_MM: u8 = 50;
+/// After a fall by more than this, a first move right back to the old total is more likely a return than rain.
+const FALL_MM: u8 = 1;
 /// A counter that rises more often from a new base has truly begun anew.
 const RISES_MAX: u8 = 2;
 
@@ -72,9 +74,10 @@ impl Counter {
     ) -> Result<Step, String> {
         let last = std::mem::replace(&mut self.last, total);
         let bases = || [Some(last), self.before_doubt, doubt.between].into_iter().flatten();
-        let is_leap = |step: Decimal| {
-            kind == Kind::RAIN && rule.converted(kind, step).is_none_or(|mm| mm > LEAP_MM.into())
+        let exceeds = |step: Decimal, limit_mm: u8| {
+            kind == Kind::RAIN && rule.converted(kind, step).is_none_or(|mm| mm > limit_mm.into())
         };
+        let is_leap = |step| exceeds(step, LEAP_MM);
         let base = bases().filter(|base| *base <= total).max();
         let may_fall = rule.resets || rule.wraps_at.is_some();
         let is_in_doubt = doubt.between.is_some() || !may_fall && self.before_doubt.is_some();
@@ -105,7 +108,7 @@ impl Counter {
             } else if is_unsettled
                 && base != Some(good)
                 && rises <= RISES_MAX
-                && is_leap((good - total).abs())
+                && exceeds((good - total).abs(), if rises == 0 { FALL_MM } else { LEAP_MM })
             {
                 (Some(good), Doubt { rises, ..Doubt::default() })
             } else {

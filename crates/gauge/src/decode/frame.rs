@@ -8,7 +8,7 @@ pub const LINE_BYTES_MAX: usize = 64 << 10;
 /// The longest JSON document.
 pub const RECORD_BYTES_MAX: usize = 16 << 20;
 /// A JSON line that is cut short may take the next for its value, and then fails on the third.
-pub(super) const CUT_LINE_REACH: usize = 3;
+const CUT_LINE_REACH: usize = 3;
 
 /// What some bytes begin with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

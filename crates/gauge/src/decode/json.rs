@@ -10,13 +10,12 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
-use super::frame::CUT_LINE_REACH;
 use super::json_members::check_names;
 use super::json_rows::items;
 use super::row::{Cell, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Oversize, Pass, senml};
+use super::{BadInput, Pass, json_broken, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
@@ -27,10 +26,7 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
                 // The lines of a broken document follow one by one, and a number among them is no level.
                 pass.state.table.doubt_at_head();
             }
-            if pass.record.topic.is_none() && error.line() > CUT_LINE_REACH {
-                let mut document = Oversize::default();
-                pass.state.added.broken = document.end_in(pass.record.bytes).is_none().then_some(document);
-            }
+            json_broken::note(pass, text);
             return pass.refuse(
                 BadInput::Form(format!("it is not JSON, or begins a broken document: {error}")),
                 text,
@@ -85,20 +81,6 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     }
 }
 
-/// Whether the text is of a document that broke further up, and so lacks the unit and the series that stood there.
-pub(super) fn refuse_rest(pass: &mut Pass<'_>, text: &str) -> bool {
-    let Some(document) = &mut pass.state.added.broken else { return false };
-    let end = document.end_in(text.as_bytes());
-    if end.is_some() {
-        pass.state.added.broken = None;
-    }
-    let is_rest = !text.as_bytes()[..end.unwrap_or(text.len())].trim_ascii().is_empty();
-    if is_rest && text.contains(|letter: char| letter.is_ascii_digit()) {
-        pass.refuse(BadInput::Form("it is a part of a broken document".into()), text);
-    }
-    is_rest
-}
-
 /// The cells of one row, or of several if its time is an array.
 fn cells(
     declaration: &Declaration,
@@ -115,7 +97,7 @@ fn cells(
     }
 }
 
-/// Whether a member of this name is on the way to some field.
+/// Whether a member of this name is on the way to some field, or may be its unit.
 fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
     let leads_there = |field: &Field| match &field.from {
         Selector::Place(_) => false,
@@ -126,7 +108,9 @@ fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
                 || path.query_located(row).locations().any(is_on_way)
         }
     };
-    declaration.fields.iter().any(leads_there) || declaration.fields.is_empty() && Role::named(name).is_ok()
+    unit_field::says_unit(name)
+        || declaration.fields.iter().any(leads_there)
+        || declaration.fields.is_empty() && Role::named(name).is_ok()
 }
 
 /// An object whose names are `time` and the kinds'. Any other may be a unit, a series or the time, so it is passed

@@ -7,6 +7,7 @@ mod counter;
 mod declaration;
 mod frame;
 mod json;
+mod json_broken;
 mod json_members;
 mod json_rows;
 mod labelled;
@@ -198,7 +199,7 @@ impl Pass<'_> {
         {
             return;
         }
-        if json::refuse_rest(self, text) {
+        if json_broken::refuse_rest(self, text) {
             return;
         }
         let read_line = match self.declaration.format {

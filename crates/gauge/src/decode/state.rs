@@ -8,11 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
 use super::counter::{Counter, Doubt};
+use super::json_broken::Opening;
 use super::only::Matches;
 use super::oversize::Oversize;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
-use super::table::{Table, Titles};
+use super::table::{Shape, Table, Titles};
 use super::time::Trend;
 use super::{Record, digest};
 use crate::encode;
@@ -58,6 +59,8 @@ pub(super) struct Added {
     pub(super) commands: Commands,
     /// How far a JSON document has come that was refused at its fault.
     pub(super) broken: Option<Oversize>,
+    pub(super) opening: Opening,
+    pub(super) shape: Shape,
 }
 
 impl State {
@@ -84,6 +87,7 @@ impl State {
         self.added.section = Section::default();
         self.added.titles.begin_input();
         self.added.broken = None;
+        self.added.shape = Shape::default();
         self.added.matches.begin();
         self.added.commands = Commands::default();
         self.exchange = Exchange::default();

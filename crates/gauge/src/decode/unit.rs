@@ -65,8 +65,9 @@ const UNITS: &[Unit] = {
             1,
             1,
             &[
-                "%", "Pa", "hPa", "kPa", "bar", "mbar", "psi", "psia", "psig", "mA", "m3", "mm/min", "mm/h",
-                "mm/hr", "mmph", "in/h", "in/hr", "iph",
+                "%", "Pa", "hPa", "kPa", "bar", "mbar", "psi", "psia", "psig", "MPa", "dbar", "atm", "Torr",
+                "inHg", "mmHg", "cmHg", "mA", "m3", "mm/min", "mm/h", "mm/hr", "mmph", "in/h", "in/hr",
+                "iph",
             ],
         ),
     ]

@@ -108,7 +108,7 @@ fn gather(object: &Value, own: &str, depth: usize, is_of_units: bool, units: &mu
     }
 }
 
-fn says_unit(name: &str) -> bool {
+pub(super) fn says_unit(name: &str) -> bool {
     ["unit", "uom"].iter().any(|word| name.to_lowercase().contains(word))
 }
 

@@ -60,9 +60,10 @@ fn a_counter_that_has_truly_begun_anew_loses_no_storm() {
     }
 }
 
-/// The same totals come from a reset and a storm.
+/// The same totals come from a reset and a storm, hence the gap.
 #[test]
-#[should_panic(expected = "24.4")]
-fn known_issue_a_small_glitch_of_a_counter_that_resets_is_no_rain() {
-    assert_eq!(steps("scale = 0.2, resets = true", "120 121 0 122"), "0.2 0 0.2");
+fn a_small_glitch_of_a_counter_that_resets_is_no_rain() {
+    assert_eq!(steps("scale = 0.2, resets = true", "120 121 0 122"), "0.2 0 gap 0.2");
+    assert_eq!(steps("resets = true", "1.2 1.4 0 0 0 1.4 1.6"), "0.2 0 0 0 gap 0 0.2");
+    assert_eq!(steps("resets = true", "1.2 1.4 0 0.2 9"), "0.2 0 0.2 8.8");
 }

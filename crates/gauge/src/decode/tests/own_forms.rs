@@ -284,16 +284,60 @@ fn no_part_of_a_broken_document_passes_for_a_row() {
     assert_eq!(read("", format!("{head}{{\"level\": 2}}\n{{\"level\":1}}\n")).values(), "level=1");
 }
 
-/// The same bytes come from a logger that prints a word for a failed value.
 #[test]
-#[should_panic(expected = "level=12")]
-fn known_issue_rows_under_an_unknown_header_of_one_word_are_not_read_by_the_old_one() {
-    assert_eq!(read("", "1.25\nNiederschlag\n12\n").values(), "level=1.25");
+fn rows_of_another_shape_under_an_unknown_word_are_not_read_by_the_old_header() {
+    for (input, values) in [
+        ("1.25 Niederschlag 12 13", "level=1.25"),
+        ("1.25 1.26 1.27 Regen 0.2 0.4 Pegel 1.28", "level=1.25 level=1.26 level=1.27 level=1.28"),
+        ("1.25 Niederschlag 12 rain 13", "level=1.25 rain=13"),
+        // A logger that drops its zeros has no shape, and a flood changes none.
+        ("1.25 1.3 1.31 ERR 1.4", "level=1.25 level=1.3 level=1.31 level=1.4"),
+        ("1.25 1.26 1.27 ERR 14.20 15", "level=1.25 level=1.26 level=1.27 level=14.20 level=15"),
+    ] {
+        assert_eq!(read("", input.replace(' ', "\n") + "\n").values(), values, "{input}");
+    }
+    assert_eq!(read("columns = 'level'", "1.25\nERR\n12\n").values(), "level=1.25 level=12");
 }
 
-/// Its first lines look like a JSON line that was cut short, with whole ones behind it.
+/// The same bytes come from a logger that prints a word for a failed value.
 #[test]
-#[should_panic(expected = "level=2")]
-fn known_issue_no_part_of_a_document_that_breaks_in_its_first_lines_passes_for_a_row() {
-    assert_eq!(read("", "{\"unit\": \"ft\", \"rows\": [\nNaN,\n{\"level\": 2}\n]}\n").values(), "");
+#[should_panic(expected = "level=0.20")]
+fn known_issue_rows_of_the_same_shape_under_an_unknown_word_are_not_read_by_the_old_header() {
+    assert_eq!(read("", "1.25\nNiederschlag\n0.20\n").values(), "level=1.25");
+}
+
+#[test]
+fn no_part_of_a_document_that_breaks_in_its_first_lines_passes_for_a_row() {
+    for head in [
+        "{\"unit\": \"ft\", \"rows\": [\nNaN,\n",
+        "{\"unit\": \"ft\", \"datum\": NaN, \"rows\": [\n",
+        "{\n  \"datum\": NaN,\n  \"unit\": \"ft\",\n  \"rows\": [\n  ",
+        "{\r\n\"unit\": \"ft\",\r\n\"rows\": [NaN,\r\n",
+    ] {
+        let input = format!("{head}{{\"level\": 2}}\n]}}\n{{\"level\": 1}}\n");
+        assert_eq!(read("", input).values(), "level=1", "{head}");
+    }
+}
+
+#[test]
+fn a_json_line_that_is_cut_anywhere_costs_no_other() {
+    for line in [r#"{"level": 1, "battery": 12}"#, r#"[{"n":"level","v":1},{"n":"battery","v":12}]"#] {
+        for (cut, end) in (1..line.len()).flat_map(|at| [(&line[..at], "\n"), (&line[..at], "\r\n")]) {
+            let input = [cut, line, line, ""].join(end);
+            assert_eq!(read("", input).values().matches("level=1").count(), 2, "{cut}");
+        }
+    }
+    assert_eq!(read("", "level,\n1.1,\n[.2,\n1.3,\n1.4,\n").values(), "level=1.1 level=1.3 level=1.4");
+}
+
+#[test]
+fn a_row_with_two_units_of_one_name_is_set_aside() {
+    read("columns = 'level'", r#"{"level":4,"unit":"ft","unit":"m"}"#).is(&[], &["`unit` twice"]);
+}
+
+#[test]
+fn a_pressure_is_no_level() {
+    for unit in ["inHg", "mmHg", "dbar", "atm", "Torr", "MPa"] {
+        read("format = 'labelled'\nlevel.from = 'Level'", format!("Level 29.9 {unit}\n")).is(&[], &[unit]);
+    }
 }

@@ -194,11 +194,15 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
     }
 }
 
-/// The same rows come from a bucket that tips in both passes.
 #[test]
-#[should_panic(expected = "signed again")]
-fn known_issue_rows_that_are_repeated_in_the_hour_that_comes_twice_keep_their_times() {
-    let cells = ["00:45", "01:00", "01:15", "01:00"].map(|time| format!("2026-10-25 {time}"));
-    let read = times("zone = 'Europe/London'", &cells.each_ref().map(String::as_str));
-    assert!(!read.contains(&"2026-10-25T01:00:00Z".into()), "it is signed again an hour later");
+fn rows_that_may_be_repeats_in_the_hour_that_comes_twice_are_set_aside() {
+    let read = |local: &str| {
+        let cells = Vec::from_iter(local.split(' ').map(|time| format!("2026-10-25 {time}")));
+        let read = times("zone = 'Europe/London'", &Vec::from_iter(cells.iter().map(String::as_str)));
+        Vec::from_iter(read.iter().filter_map(|it| Some(&it.strip_prefix("2026-10-25T")?[..5]))).join(" ")
+    };
+    assert_eq!(read("00:45 01:00 01:15 01:00 01:15 01:30 02:00"), "00:00 00:15 02:00");
+    // Tips keep no pace, and a storm goes on through the change.
+    assert_eq!(read("00:50 01:20 01:27 01:10"), "00:20 00:27 01:10");
+    assert_eq!(read("00:59 01:58 01:59 01:01 01:02"), "00:58 00:59 01:01 01:02");
 }

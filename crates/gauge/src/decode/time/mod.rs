@@ -349,7 +349,7 @@ impl Trend {
         self.kinds |= kinds;
     }
 
-    fn choose(&self, [first, second]: [i64; 2], kinds: u64, now_ms: i64) -> Option<i64> {
+    fn choose(&mut self, [first, second]: [i64; 2], kinds: u64, now_ms: i64) -> Option<i64> {
         let fold_ms = second - first;
         if (first - fold_ms..first + fold_ms / 2).contains(&now_ms) {
             // The second has not come yet.
@@ -366,6 +366,12 @@ impl Trend {
         }
         // The same time again is a repeat, or the other pass in a file that has been sorted.
         if passes.contains(&last_ms) {
+            return None;
+        }
+        // A few whole steps back, a download may overlap the last. What follows may then be of either pass.
+        let back_ms = last_ms - first;
+        if self.step_ms > 0 && (1..fold_ms / 2).contains(&back_ms) && back_ms % self.step_ms == 0 {
+            *self = Self::default();
             return None;
         }
         // Tips of a bucket keep no pace, so only their order counts.
