@@ -43,6 +43,7 @@ impl Valley {
             epoch: 1,
             seated_in: 0,
             restored_at: 0,
+            protocol: Params::PROTOCOL,
             nodes,
             sensors: 1,
             lanes: 1,

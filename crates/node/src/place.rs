@@ -6,10 +6,10 @@ use tidewatch_proof::{NodeId, NodePublic, NodeSecret, Roster};
 use tidewatch_protocol::epoch::Host;
 use tidewatch_protocol::{Books, Engine, Keys, Setup, Standing, Status};
 
-use crate::Condition;
 use crate::books::Bookkeeper;
 use crate::bridge::Bridge;
 use crate::keys::SharedKeys;
+use crate::{Condition, Release};
 
 /// What a drill puts around each epoch's machine.
 pub type Wrap = Box<dyn FnMut(Box<dyn Engine>, &Setup, &Roster) -> Box<dyn Engine> + Send>;
@@ -32,7 +32,7 @@ enum Role {
 pub(crate) struct NodeHost {
     pub(crate) bridge: Arc<Bridge>,
     pub(crate) secret: NodeSecret,
-    pub(crate) protocol: u16,
+    pub(crate) release: Release,
     pub(crate) wrap: Wrap,
     pub(crate) bookkeeper: Bookkeeper,
 }
@@ -97,8 +97,8 @@ impl Host for NodeHost {
         keys
     }
 
-    fn protocol(&self) -> u16 {
-        self.protocol
+    fn speaks(&self, protocol: u16) -> bool {
+        self.release.protocols.contains(&protocol)
     }
 
     fn books(&self) -> Books {

@@ -1,8 +1,9 @@
 //! Handing a node over to the release that speaks its roster's protocol.
 //!
-//! A release speaks one protocol. The program for protocol N is `tidewatch-protocol-N`, in the folder of the one that
-//! runs. A node stages a change of protocol only if that program is there, and becomes it once the epoch's end is on its disk.
+//! The program for a protocol N that this release does not speak is `tidewatch-protocol-N`, in the folder of the one that
+//! runs. A node stages a change to it only if that program is there, and becomes it once the epoch's end is on its disk.
 
+use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -13,24 +14,24 @@ use tracing::info;
 
 use crate::{Error, Result};
 
-/// The hidden command that prints the number of a program's protocol. Every release must have it.
+/// The hidden command that prints the number of a program's newest protocol. Every release must have it.
 pub const PROTOCOL_COMMAND: &str = "protocol";
 
 /// The file of a data folder that names the protocol which its node was last handed to.
 const NOTE: &str = "protocol";
 
 /// What a node speaks. Only a test that plays a later release needs other than the default.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Release {
-    /// The protocol, as rosters name it.
-    pub protocol: u16,
+    /// The protocols, as rosters name them.
+    pub protocols: RangeInclusive<u16>,
     /// The version that its datagrams bear.
     pub wire: u8,
 }
 
 impl Default for Release {
     fn default() -> Self {
-        Self { protocol: epoch::PROTOCOL, wire: link::VERSION }
+        Self { protocols: epoch::PROTOCOLS, wire: link::VERSION }
     }
 }
 
@@ -59,9 +60,9 @@ impl Program {
 
     /// The other program that a data folder has been handed to, which may have converted it since.
     /// This is only a hint: a node that misses it finds the protocol in its roster.
-    pub fn of_folder(data: &Path, own: Release) -> Option<Self> {
+    pub fn of_folder(data: &Path, own: &Release) -> Option<Self> {
         let protocol = fs::read_to_string(data.join(NOTE)).ok()?.trim().parse().ok();
-        Self::find(protocol.filter(|&protocol| protocol != own.protocol)?).ok()
+        Self::find(protocol.filter(|protocol| !own.protocols.contains(protocol))?).ok()
     }
 
     /// Becomes that program, with the same arguments and process id. The data folder must be closed.

@@ -20,6 +20,9 @@ pub struct Params {
     /// When the valley was last restored, in seconds since 1970, or 0. Each later epoch begins at a round that goes by
     /// this, and that the log which was lost cannot have reached in any of its own epochs.
     pub restored_at: u32,
+    /// The protocol that the nodes speak in this epoch. Whatever changes how a head is derived, or which vertices get
+    /// votes, goes by this. So nodes of two releases agree, and so does a node with its own journal after an upgrade.
+    pub protocol: u16,
     /// How many nodes vote.
     pub nodes: usize,
     /// How many sensors may write.
@@ -33,6 +36,8 @@ pub struct Params {
 }
 
 impl Params {
+    /// The newest protocol, which new valleys begin with.
+    pub const PROTOCOL: u16 = 2;
     /// The most lanes that a round may have.
     pub const LANES_MAX: u8 = 16;
     /// The fewest nodes that can bear one liar.

@@ -51,7 +51,7 @@ pub struct RosterFile {
 pub struct Salt(#[serde(with = "hex")] pub [u8; 16]);
 
 impl RosterFile {
-    /// A first edition, with the default lanes and pace.
+    /// A first edition, with the newest protocol and the default lanes and pace.
     pub fn new(name: &str, nodes: Vec<NodeRecord>, sensors: Vec<SensorRecord>) -> Self {
         let pace_ms = Params::default_pace_ms(nodes.len());
         Self {
@@ -60,7 +60,7 @@ impl RosterFile {
             epoch: 1,
             lanes: Params::default_lanes(nodes.len()),
             pace_ms,
-            protocol: first_protocol(),
+            protocol: Params::PROTOCOL,
             retention: None,
             authority: None,
             nodes,
@@ -97,6 +97,7 @@ impl RosterFile {
             epoch,
             seated_in: epoch,
             restored_at: 0,
+            protocol: self.protocol,
             nodes,
             sensors,
             lanes,

@@ -23,6 +23,10 @@ impl Story {
     }
 
     fn with(edit: impl FnOnce(&mut RosterFile)) -> Self {
+        let edit = |file: &mut RosterFile| {
+            file.protocol = 1;
+            edit(file);
+        };
         let valley = Valley::with([0; 32], 4, 2, edit).unwrap().with_authority(&[0; 32], 3, None).unwrap();
         Self { first: valley.roster.clone(), valley, log: Vec::new() }
     }

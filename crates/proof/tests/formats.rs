@@ -22,9 +22,10 @@ struct Example {
 
 impl Example {
     fn new() -> Self {
-        let valley =
-            Valley::with([0; 32], NODES, 2, |file| (file.name, file.pace_ms) = ("example".into(), 55))
-                .unwrap();
+        let valley = Valley::with([0; 32], NODES, 2, |file| {
+            (file.name, file.pace_ms, file.protocol) = ("example".into(), 55, 1)
+        })
+        .unwrap();
         let mut example = Self { params: valley.roster.params(), valley, log: Vec::new() };
         let payloads = [
             reading(1, 1, &["level=1.250", "temperature=-0.5"]),

@@ -29,6 +29,7 @@ pub const PARAMS: Params = Params {
     epoch: 1,
     seated_in: 0,
     restored_at: 0,
+    protocol: Params::PROTOCOL,
     nodes: 7,
     sensors: 4,
     lanes: 2,

@@ -22,6 +22,7 @@ const PARAMS: Params = Params {
     epoch: 1,
     seated_in: 0,
     restored_at: 0,
+    protocol: Params::PROTOCOL,
     nodes: 1000,
     sensors: SENSORS as usize,
     lanes: 3,

@@ -51,6 +51,7 @@ fn liars_placed_by_next_hold_every_lane_for_its_first_term() {
         epoch: 1,
         seated_in: 0,
         restored_at: 0,
+        protocol: Params::PROTOCOL,
         nodes: 100,
         sensors: 1,
         lanes: 5,

@@ -120,7 +120,7 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
         return Ok(Json(api.roster_status()));
     };
     let (terms, protocol) = (staged.successor.terms, staged.successor.file.protocol);
-    if protocol != api.protocol {
+    if !api.release.protocols.contains(&protocol) {
         let refusal = |why| Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, why);
         api.on_disk(move |_| Program::find(protocol).map_err(refusal)).await?;
     }

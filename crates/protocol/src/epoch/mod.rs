@@ -19,11 +19,12 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Entry, NodeId, NodePublic, Roster, Round, SensorRecord, epoch_of};
+use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster, Round, SensorRecord, epoch_of};
 
 use self::chain::{Chain, Saved};
 use self::download::Downloads;
@@ -42,8 +43,8 @@ use crate::{
     Setup, Standing, Status, Storage, Time, View, Wire,
 };
 
-/// The protocol that this program speaks. A node does not vote under a roster that names another.
-pub const PROTOCOL: u16 = 1;
+/// The protocols that this program speaks. A node does not vote under a roster that names another.
+pub const PROTOCOLS: RangeInclusive<u16> = 1..=Params::PROTOCOL;
 
 /// A roster is in force that this program cannot work under. [`Engine::step`] fails with this inside its error.
 #[derive(Debug, thiserror::Error)]
@@ -61,9 +62,9 @@ pub trait Host: Send {
     /// The node's keys under a roster, in which it may have no seat.
     fn keys(&mut self, roster: &Arc<Roster>) -> Arc<dyn Keys>;
 
-    /// The protocol that its machines speak.
-    fn protocol(&self) -> u16 {
-        PROTOCOL
+    /// Whether its machines speak this protocol.
+    fn speaks(&self, protocol: u16) -> bool {
+        PROTOCOLS.contains(&protocol)
     }
 
     /// The last books that it was given to keep, in this start or an earlier one.
@@ -250,8 +251,8 @@ impl Member {
             && self.chain.opening_seal().is_none_or(|seal| learner.holds(seal))
             && (self.chain.closing().is_none() || learner.has_journal_of(params.epoch));
         let Some(me) = roster.find_node(&self.public).filter(|_| is_ready) else { return Ok(()) };
-        if roster.file().protocol != self.host.protocol() {
-            return Err(io::Error::other(Outdated::Protocol(roster.file().protocol)));
+        if !self.host.speaks(params.protocol) {
+            return Err(io::Error::other(Outdated::Protocol(params.protocol)));
         }
         let Some(Role::Learner(learner)) = self.role.take() else { return Ok(()) };
         let (keys, entropy, trust_lost_journal) = (self.keys.clone(), self.entropy, self.trust_lost_journal);

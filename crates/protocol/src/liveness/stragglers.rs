@@ -75,6 +75,7 @@ mod tests {
             epoch: 1,
             seated_in: 0,
             restored_at: 0,
+            protocol: Params::PROTOCOL,
             nodes: 13,
             sensors: 1,
             lanes: 4,

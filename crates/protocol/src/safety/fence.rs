@@ -138,6 +138,7 @@ mod tests {
         epoch: 1,
         seated_in: 1,
         restored_at: 0,
+        protocol: Params::PROTOCOL,
         nodes: 4,
         sensors: 1,
         lanes: 1,

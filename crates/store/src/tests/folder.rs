@@ -13,6 +13,7 @@ const PARAMS: Params = Params {
     epoch: 1,
     seated_in: 0,
     restored_at: 0,
+    protocol: Params::PROTOCOL,
     nodes: 4,
     sensors: SENSORS as usize,
     lanes: 3,

@@ -38,7 +38,7 @@ impl Args {
     fn run_logged(self, flush: &mut Option<impl Sized>) -> anyhow::Result<()> {
         let node = Node::load(&self.config)?;
         let data = node.config.data.clone();
-        let program = match Program::of_folder(&data, node.release) {
+        let program = match Program::of_folder(&data, &node.release) {
             Some(program) => program,
             None => match serve(node) {
                 Err(Error::Outdated(Outdated::Protocol(protocol))) => Program::find(protocol)?,

@@ -120,7 +120,7 @@ fn new_rosters_that_differ_in_what_nodes_act_on_are_never_one_network() {
     let (text, made) = (site.read("new/roster.toml"), network(&site, "new/roster.toml"));
     for (old, new, is_same) in [
         ("threshold = 2", "threshold = 1", false),
-        ("epoch = 1", "epoch = 1\nprotocol = 2", false),
+        ("protocol = 2", "protocol = 1", false),
         ("[[sensor]]", "[[sensor]]\nallowance = 60", false),
         ("[[sensor]]", "[[sensor]]\nstatus = 'revoked'", false),
         ("gauge-0", "weir", true),

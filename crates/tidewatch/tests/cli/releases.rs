@@ -23,20 +23,20 @@ fn nodes_restart_one_by_one_under_load_and_every_reading_is_logged_once() {
     stream.check(&site);
 }
 
-/// The later release is this very test, run by a script. It speaks protocol 2, in a wire version of its own.
+/// The later release is this very test, run by a script. It speaks protocol 3, in a wire version of its own.
 #[test]
 fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
     const SAID: &str = "the later release runs";
     if let Some(config) = env::var_os("LATER_RELEASE_CONFIG") {
         let mut node = Node::load(config.as_ref()).expect("a config");
-        node.release = Release { protocol: 2, wire: node.release.wire + 1 };
+        node.release = Release { protocols: 3..=3, wire: node.release.wire + 1 };
         let (engine, log) = node.start(node.disk().expect("its folder")).expect("it starts");
         let parts = Parts::new(Box::new(node.bind().expect("its port")), engine, log);
         println!("{SAID}");
         return node.run(parts).expect("it runs");
     }
     let (mut site, bin) = (pilot(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder"));
-    let (old, new) = (bin.path().join("tidewatch"), bin.path().join("tidewatch-protocol-2"));
+    let (old, new) = (bin.path().join("tidewatch"), bin.path().join("tidewatch-protocol-3"));
     fs::hard_link(env!("CARGO_BIN_EXE_tidewatch"), &old).expect("a link");
     let folder = site.path("");
     let start = |node: usize| {
@@ -47,7 +47,7 @@ fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
     site.nodes.extend((0..4).map(start));
     let (stream, mut receipts) = (Stream::start(&site, 0), vec![site.submit(1, "level=1.0")]);
 
-    site.run("roster set-protocol 2 --change early.toml", "");
+    site.run("roster set-protocol 3 --change early.toml", "");
     site.run("roster sign early.toml --key holder-0.key --yes", "");
     fs::hard_link(&old, &new).expect("a link");
     let refusal = site.fail("roster apply early.toml --timeout 2s", "");
@@ -58,12 +58,12 @@ fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
 
     let (test, name) = (env::current_exe().expect("a path"), std::thread::current().name().map(String::from));
     let script = format!(
-        "#!/bin/sh\n[ $1 = protocol ] && exec echo 2\nLATER_RELEASE_CONFIG=$3 exec {test:?} --nocapture --exact {}\n",
+        "#!/bin/sh\n[ $1 = protocol ] && exec echo 3\nLATER_RELEASE_CONFIG=$3 exec {test:?} --nocapture --exact {}\n",
         name.expect("a test's thread has its name")
     );
     fs::remove_file(&new).and_then(|()| fs::write(&new, script)).expect("room on the disk");
     fs::set_permissions(&new, fs::Permissions::from_mode(0o755)).expect("it is ours");
-    assert!(follow_guide(&mut site, "A new protocol", 0).contains("protocol from 1 to 2"));
+    assert!(follow_guide(&mut site, "A new protocol", 0).contains("protocol from 2 to 3"));
     receipts.push(site.submit(1, "level=1.1"));
     (0..4).for_each(|node| _ = site.node(node).wait_for(SAID));
 

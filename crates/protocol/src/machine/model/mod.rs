@@ -50,6 +50,7 @@ fn params(lanes: u8, rounds: Round) -> Params {
         epoch: 1,
         seated_in: 0,
         restored_at: 0,
+        protocol: Params::PROTOCOL,
         nodes: CORRECT + 1,
         sensors,
         lanes,
