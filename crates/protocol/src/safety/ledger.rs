@@ -336,8 +336,8 @@ fn mark_of(
     if previous.is_none() && order.is_none() && extras().next().is_none() {
         return None;
     }
-    let (round, before) = (vertices.first()?.header().slot.round, Dating::of(previous));
-    let dating @ Dating { time, dated } = before.after_round(params, keys, round, vertices);
+    let (round, before) = (vertices.first()?.header().slot.round, Dating::of(params, previous));
+    let dating @ Dating { time, dated, .. } = before.after_round(params, keys, round, vertices);
     let nonces = NonceTree::new(nonces_of(vertices));
     let is_news = !entries.is_empty() || nonces.is_some() || dating != before;
     is_news.then(|| Mark {
@@ -346,7 +346,7 @@ fn mark_of(
         dated,
         is_closing: order.is_some(),
         roster: order.map_or(previous.map_or(params.network, |mark| mark.roster), |order| order.terms.roster),
-        hint: order.map_or(Vec::new(), |_| authors_of(params, vertices)),
+        hint: order.map_or(dating.hint(), |_| authors_of(params, vertices)),
         nonces: nonces.map(|tree| tree.root()).unwrap_or_default(),
         ..Mark::default()
     })

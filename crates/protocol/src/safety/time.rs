@@ -3,6 +3,9 @@
 //! A tick's certificate has a majority's votes, so at least one is a correct node's. That node had seen the tick's round
 //! sealed, and its clock was then in the tick's period. So that round was sealed before the period ended, and whichever
 //! round carries the certificate was sealed after it began. Neither bound depends on any delay.
+//!
+//! A later round's tick can still be the earlier by any time, if laggards signed the other. So a tick that goes far back only
+//! puts the time in *doubt*. An era takes another, for a round since then: its signers had seen that time logged.
 
 use tidewatch_proof::{LogTime, Mark, Params, Round};
 
@@ -10,7 +13,7 @@ use crate::Keys;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Certificate, Statement, Tick};
 
-/// A tick that is further back than this begins a new era. After a smaller step back, log time waits for the clocks.
+/// A tick that is further back than this leads to a new era. After a smaller step back, log time waits for the clocks.
 const STEP_BACK_SECONDS: u64 = 60;
 
 /// A log's time, and the round of the tick that set it.
@@ -18,25 +21,45 @@ const STEP_BACK_SECONDS: u64 = 60;
 pub(crate) struct Dating {
     pub(crate) time: LogTime,
     pub(crate) dated: Round,
+    /// The round that first carried a tick from far before that time. A mark has it as its hint.
+    doubted: Option<Round>,
+    /// Under protocol 1 there is no doubt, and one such tick begins an era.
+    is_credulous: bool,
 }
 
 impl Dating {
     /// That of a log with this newest mark.
-    pub(crate) fn of(mark: Option<&Mark>) -> Self {
-        mark.map_or_else(Self::default, |mark| Self { time: mark.time, dated: mark.dated })
+    pub(crate) fn of(params: &Params, mark: Option<&Mark>) -> Self {
+        let first = Self { is_credulous: params.protocol == 1, ..Self::default() };
+        mark.map_or(first, |mark| {
+            let hint = mark.hint.as_slice().try_into().ok().filter(|_| !mark.is_closing);
+            Self { time: mark.time, dated: mark.dated, doubted: hint.map(Round::from_le_bytes), ..first }
+        })
     }
 
-    /// What a tick would change it to. Each must name a later round than the last, so none can be replayed.
-    fn after(self, tick: Tick) -> Option<Self> {
+    /// The hint of a mark that closes no epoch.
+    pub(crate) fn hint(self) -> Vec<u8> {
+        self.doubted.map_or(Vec::new(), |round| round.to_le_bytes().into())
+    }
+
+    /// What a tick in this round would change it to. Each must name a later round than the last, so none can be replayed.
+    fn after(self, tick: Tick, round: Round) -> Option<Self> {
+        (tick.round > self.dated).then_some(())?;
         let era = match self.time.seconds() {
-            Some(last) if tick.seconds.saturating_add(STEP_BACK_SECONDS) < last => {
-                self.time.era().checked_add(1)?
-            }
+            Some(last) if tick.seconds.saturating_add(STEP_BACK_SECONDS) < last => match self.doubted {
+                None if !self.is_credulous => return Some(Self { doubted: Some(round), ..self }),
+                Some(doubted) if tick.round < doubted => return None,
+                _ => self.time.era().checked_add(1)?,
+            },
             Some(last) if tick.seconds <= last => return None,
             _ => self.time.era(),
         };
-        (tick.round > self.dated)
-            .then_some(Self { time: LogTime::new(era, tick.seconds)?, dated: tick.round })
+        Some(Self { time: LogTime::new(era, tick.seconds)?, dated: tick.round, doubted: None, ..self })
+    }
+
+    /// The same in a round that is yet to come.
+    fn once_taken(self, tick: Tick) -> Option<Self> {
+        self.after(tick, Round::MAX)
     }
 
     /// What a round that keeps these vertices changes it to.
@@ -52,7 +75,7 @@ impl Dating {
     ) -> Self {
         let mut carried = kept.iter().filter_map(|vertex| vertex.body.extras.as_ref()?.time.as_ref());
         let claim = carried.find_map(|votes| match votes.statement {
-            Statement::Tick(tick) if tick.round < round => Some((self.after(tick)?, votes)),
+            Statement::Tick(tick) if tick.round < round => Some((self.after(tick, round)?, votes)),
             _ => None,
         });
         match claim {
@@ -72,8 +95,8 @@ pub(crate) struct Ticks {
 impl Ticks {
     /// Whether a tick would move the log's time, also after the one that waits.
     pub(crate) fn is_news(&self, tick: Tick) -> bool {
-        let next = self.waiting.as_ref().and_then(|&(waiting, _)| self.logged.after(waiting));
-        self.logged.after(tick).is_some() && next.is_none_or(|next| next.after(tick).is_some())
+        let next = self.waiting.as_ref().and_then(|&(waiting, _)| self.logged.once_taken(waiting));
+        self.logged.once_taken(tick).is_some() && next.is_none_or(|next| next.once_taken(tick).is_some())
     }
 
     /// Takes the certificate of a tick that is news.
@@ -83,7 +106,7 @@ impl Ticks {
 
     pub(crate) fn set_logged(&mut self, logged: Dating) {
         self.logged = logged;
-        self.waiting.take_if(|&mut (tick, _)| logged.after(tick).is_none());
+        self.waiting.take_if(|&mut (tick, _)| logged.once_taken(tick).is_none());
     }
 
     pub(crate) fn logged(&self) -> Dating {
@@ -107,16 +130,29 @@ mod tests {
     use crate::wire::vote::{Aggregate, Slot};
 
     fn dating(era: u16, seconds: u64, dated: Round) -> Dating {
-        Dating { time: LogTime::new(era, seconds).unwrap(), dated }
+        Dating { time: LogTime::new(era, seconds).unwrap(), dated, ..Dating::default() }
     }
 
     #[test]
     fn a_tick_moves_the_time_on_or_begins_an_era() {
-        let after = |round, seconds| dating(2, 1000, 7).after(Tick { round, seconds });
+        let after = |round, seconds| dating(2, 1000, 7).after(Tick { round, seconds }, 9);
         assert_eq!(after(8, 1005), Some(dating(2, 1005, 8)));
-        assert_eq!(after(8, 935), Some(dating(3, 935, 8)));
+        let doubted = Dating { doubted: Some(9), ..dating(2, 1000, 7) };
+        assert_eq!(after(8, 935), Some(doubted));
+        let next = |round, seconds| doubted.after(Tick { round, seconds }, 12);
+        assert_eq!([next(8, 935), next(9, 935)], [None, Some(dating(3, 935, 9))]);
+        assert_eq!(next(8, 1005), Some(dating(2, 1005, 8)), "a later time is not in doubt");
         assert_eq!([after(8, 1000), after(8, 940)], [None; 2], "a small step back is waited out");
         assert_eq!([after(7, 1005), after(7, 935)], [None; 2], "a tick cannot be replayed");
+    }
+
+    /// Earlier releases have sealed such rounds, and still take part in them.
+    #[test]
+    fn under_protocol_1_one_tick_begins_an_era_and_no_mark_has_a_doubt() {
+        let params = Params { protocol: 1, ..Valley::new([1; 32], 4, 1).unwrap().roster.params() };
+        let mark = Mark { time: LogTime::new(2, 1000).unwrap(), dated: 7, ..Mark::default() };
+        let after = Dating::of(&params, Some(&mark)).after(Tick { round: 8, seconds: 935 }, 9).unwrap();
+        assert_eq!((after.time, after.dated, after.hint()), (LogTime::new(3, 935).unwrap(), 8, vec![]));
     }
 
     /// The dating after round 9 among seven nodes, whose vertices carry ticks with so many signers claimed and true.

@@ -26,8 +26,7 @@ fn authors_that_leave_a_certified_tick_out_are_voted_out() {
 /// Of seven nodes, two lie, and two are cut off for 70 s. Every clock is right. A tick needs four votes, so the liars
 /// can finish one with the nodes that went on, and one with those that come back.
 #[test]
-#[should_panic(expected = "round 14 is not of era 0")]
-fn known_issue_liars_and_laggards_cannot_begin_an_era_while_every_clock_is_right() {
+fn liars_and_laggards_cannot_begin_an_era_while_every_clock_is_right() {
     const NOON: u64 = 1_800_000_000;
     let (early, late) = (Tick::at(12, NOON), Tick::at(8, NOON + 70));
     let signs = |tick: Tick| {
