@@ -32,7 +32,10 @@ pub struct RosterStatus {
     /// The same with the rounds that it holds without a seal, or 0 if there are none. Those may have receipts too.
     #[serde(default)]
     pub ordered_size: u64,
-    /// The pieces of that log which are damaged.
+    /// The index of the first entry on its own disk.
+    #[serde(default)]
+    pub floor: u64,
+    /// The pieces of its log which are damaged.
     pub damaged_pieces: u64,
     /// How it would fare under the roster that the query names; null unless it has staged that.
     #[serde(default)]

@@ -171,6 +171,7 @@ impl Api {
             prepared: *is_prepared,
             log_size: self.log.size(),
             ordered_size: self.bridge.ordered_size.load(SeqCst),
+            floor: self.log.floor(),
             damaged_pieces: self.log.health().damaged_pieces,
             prospect: None,
             quorum: None,

@@ -77,6 +77,11 @@ impl Reader {
     pub fn drop_below(&self, floor: Option<Floor>) {
         *self.shared.next_floor.lock() = floor;
     }
+
+    /// Has the log ask for no more entries, as it does while its disk is behind, or ends that.
+    pub fn hold_back(&self, is_held: bool) {
+        self.shared.is_held_back.store(is_held, std::sync::atomic::Ordering::Relaxed);
+    }
 }
 
 impl Shared {

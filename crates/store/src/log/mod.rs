@@ -48,5 +48,6 @@ struct Shared {
     states: states::UnwrittenStates,
     /// What the next checkpoint raises the floor to.
     next_floor: Mutex<Option<Floor>>,
+    is_held_back: std::sync::atomic::AtomicBool,
     loans: Mutex<loans::Loans>,
 }

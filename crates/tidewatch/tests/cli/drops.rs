@@ -169,8 +169,7 @@ fn an_audit_passes_a_node_that_drops_history_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "skipped unchecked")]
-fn known_issue_a_blank_node_skips_only_what_an_archive_has_served_it() {
+fn a_blank_node_skips_only_what_an_archive_has_served_it() {
     let (mut guided, _, ()) = Guided::with_history(|log| {
         log.grow_to(2100, 1..7);
         log.seconds += 8 * DAY_S;
@@ -186,4 +185,19 @@ fn known_issue_a_blank_node_skips_only_what_an_archive_has_served_it() {
     site.wait_for_status(3, |it| it.status.serving);
     let served = 512 * BTreeSet::from_iter(&*archives.lies.lock().unwrap()).len() as u64;
     assert!(served >= floor(site, 3), "entries were skipped unchecked");
+}
+
+#[test]
+fn a_blank_node_fetches_from_its_peers_what_an_archive_withholds() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.seconds += 9 * DAY_S;
+        log.grow_to(9000, 1..7);
+    });
+    let site = &mut guided.site;
+    let _archives = Archives::start(site, "/pieces/3/", Vec::clear);
+    site.nodes[3] = None;
+    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.status.serving);
+    assert_eq!(floor(site, 3), 0);
 }

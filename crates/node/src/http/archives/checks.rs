@@ -1,7 +1,8 @@
 //! Making sure that an archive serves what a node is about to do without.
 //!
-//! A node fetches every piece that it drops. In a large valley that would swamp the archives, so the nodes share the work
-//! by lot. Those that meet a flaw keep their copies. History that a node skips, and has never held, is only sampled.
+//! A node fetches every piece that it drops or skips. In a large valley that would swamp the archives, so the nodes share the work
+//! by lot. Those that meet a flaw keep their copies. It passes over only what it has never held, and
+//! a correct peer has checked and dropped.
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
@@ -9,9 +10,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::index::sample;
 use tidewatch_proof::Holding;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_protocol::PIECE_ENTRIES;
@@ -22,12 +20,10 @@ use super::remote::{Answer, Remote};
 
 /// Each stretch is fetched by about so many nodes, or by all. It is the largest segment, which an archive reads as one.
 const CHECKERS: u64 = 32;
-const STRETCH_PIECES: u64 = 512;
-/// A node waits for its samples, so beyond the first few it takes only as many as come in this time.
-const SAMPLES: Range<usize> = 3..64;
-const SAMPLING_TIME: Duration = Duration::from_secs(2);
-/// Few, since they share the node's link with its votes.
+pub(super) const STRETCH_PIECES: u64 = 512;
+/// Few, since they share the node's link with its votes. A node that is about to skip casts none.
 const PIECES_AHEAD: usize = 2;
+const SKIPPED_PIECES_AHEAD: usize = 6;
 /// After this the archive is asked for its word again, and the check goes on at the next look.
 const TURN: Duration = Duration::from_secs(10);
 /// A check that has rested this long begins again.
@@ -38,6 +34,8 @@ const REST_MAX: Duration = Duration::from_secs(600);
 pub(super) struct Checked {
     /// The piece up to which it has served all that was asked, and when it got there.
     served: Option<(u64, Instant)>,
+    /// Whether that was for a skip, which passes over pieces that a drop may not.
+    is_skip: bool,
     /// A piece that has failed. It is not sound until it serves that.
     debt: Option<(Frontier, u64)>,
 }
@@ -48,6 +46,8 @@ pub(super) struct Check<'a> {
     pub(super) tree: &'a Frontier,
     /// The entries of that which the node holds now.
     pub(super) held: Range<u64>,
+    /// Where the entries that it skips begin to be unchecked.
+    pub(super) peers_floor: u64,
     pub(super) nodes: u64,
     /// No archive can know them, and they stay the same when a drop is tried again.
     pub(super) lots: &'a RandomState,
@@ -55,27 +55,26 @@ pub(super) struct Check<'a> {
 
 impl Remote {
     /// Whether it has served all of a check by now.
-    pub(super) async fn passes(&self, Check { tree, held, nodes, lots }: &Check<'_>) -> Answer<bool> {
+    pub(super) async fn passes(&self, check: &Check<'_>) -> Answer<bool> {
+        let Check { tree, held, peers_floor, nodes, lots } = check;
         let (held_end, end) = (held.end.div_ceil(PIECE_ENTRIES), tree.size() / PIECE_ENTRIES);
-        let served = lock(&self.checked).served.filter(|(_, at)| at.elapsed() < REST_MAX);
+        let is_skip = held_end < end;
+        let served = {
+            let mut checked = lock(&self.checked);
+            let has_holes = std::mem::replace(&mut checked.is_skip, is_skip) && !is_skip;
+            checked.served.take_if(|(_, at)| has_holes || at.elapsed() >= REST_MAX);
+            checked.served
+        };
         let start = served.map_or(0, |(piece, _)| piece).max(held.start / PIECE_ENTRIES);
-        let drawn =
-            (start..held_end).filter(|piece| lots.hash_one(piece / STRETCH_PIECES) % nodes < CHECKERS);
-        let mut answers =
-            pin!(stream::iter(drawn).map(|piece| self.serve(tree, piece)).buffered(PIECES_AHEAD));
+        let pieces = (start..held_end).chain(start.max(held_end).max(peers_floor / PIECE_ENTRIES)..end);
+        let ahead = if is_skip { SKIPPED_PIECES_AHEAD } else { PIECES_AHEAD };
+        let drawn = pieces.filter(|piece| lots.hash_one(piece / STRETCH_PIECES) % nodes < CHECKERS);
+        let mut answers = pin!(stream::iter(drawn).map(|piece| self.serve(tree, piece)).buffered(ahead));
         let began = Instant::now();
         while let Some(piece) = answers.next().await.transpose()? {
             lock(&self.checked).served = Some((piece + 1, Instant::now()));
             if began.elapsed() >= TURN {
                 return Ok(false);
-            }
-        }
-        let (skipped, began) = ((end - held_end) as usize, Instant::now());
-        let samples =
-            sample(&mut StdRng::seed_from_u64(lots.hash_one(end)), skipped, skipped.min(SAMPLES.end));
-        for (count, place) in samples.into_iter().enumerate() {
-            if count < SAMPLES.start || began.elapsed() < SAMPLING_TIME {
-                self.serve(tree, held_end + place as u64).await?;
             }
         }
         self.serve(tree, end - 1).await?;

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::checks::Check;
+use super::floors::peers_floor;
 use super::mend::mend;
 use super::remote::{Answer, Remote};
 use super::{ArchiveStatus, lock};
@@ -46,6 +47,8 @@ struct Keeper {
     lots: RandomState,
     /// The log's size while it is behind, and since when.
     stall: Option<(u64, Instant)>,
+    /// While the check of a snapshot takes more than one look: where its peers' logs begin.
+    skipping_from: Option<u64>,
 }
 
 /// An archive at one look.
@@ -54,9 +57,15 @@ struct Look {
     holding: Answer<Holding>,
 }
 
+/// How many archives have passed a check, and how many are yet to end it.
+struct Outcome {
+    passed: usize,
+    under_way: usize,
+}
+
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(in crate::http) async fn keep(api: Arc<Api>) {
-    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None };
+    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None, skipping_from: None };
     loop {
         let roster = keeper.api.archives.roster();
         let mut pause = (PAUSE_PER_NODE * roster.params().nodes as u32).max(PAUSE_MIN);
@@ -66,6 +75,7 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
             keeper.api.log.drop_below(None);
             pause = pause.min(PAUSE_BEHIND_MAX);
         }
+        let skipping_from = keeper.skipping_from.take();
         if let Some(retention) = &roster.file().retention {
             let mut looks = keeper.look(&roster).await;
             let holders = Vec::from_iter(looks.iter().map(|look| (look.remote.clone(), look.size())));
@@ -74,13 +84,14 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
                 keeper.stall = None;
                 let floor = keeper.approve_drop(&mut looks, retention).await;
                 keeper.api.log.drop_below(floor);
-            } else if keeper.has_given_up(retention).await
-                && keeper.fetch_snapshot(&mut looks, &roster, retention).await.is_some()
+            } else if (skipping_from.is_some() || keeper.has_given_up(retention).await)
+                && keeper.fetch_snapshot(&mut looks, &roster, retention, skipping_from).await.is_some()
             {
                 return;
             }
             keeper.report(&looks);
         }
+        keeper.api.log.hold_back(keeper.skipping_from.is_some());
         sleep(pause).await;
     }
 }
@@ -103,7 +114,7 @@ impl Keeper {
         let (start, vouched) = (log.floor(), vouched(looks, retention, is_working)?);
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
-        let passed = self.check(looks, start..tree.size(), &tree, is_working).await;
+        let passed = self.check(looks, start..tree.size(), 0, &tree, is_working).await.passed;
         // The floor rises with the next checkpoint, which takes a round.
         (passed >= retention.copies_needed()).then(|| self.api.bridge.want_seal()).map(|()| floor)
     }
@@ -129,6 +140,7 @@ impl Keeper {
         looks: &mut [Look],
         roster: &Roster,
         retention: &Retention,
+        skipping_from: Option<u64>,
     ) -> Option<()> {
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
         let (vouched, own) =
@@ -136,7 +148,15 @@ impl Keeper {
         let (prefix, snapshot) =
             agreed_snapshot(looks, roster, retention, Some(vouched).filter(|&it| it > own)?).await?;
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
-        let passed = self.check(looks, self.api.log.floor()..own, &prefix.tree, |_| true).await;
+        // Otherwise its peers could fill its disk again, long before the check ends.
+        self.api.log.hold_back(true);
+        let from = match skipping_from {
+            Some(from @ 1..) => from,
+            _ => peers_floor(roster, size).await,
+        };
+        let Outcome { passed, under_way } =
+            self.check(looks, self.api.log.floor()..own, from, &prefix.tree, |_| true).await;
+        self.skipping_from = (passed + under_way >= retention.copies_needed()).then_some(from);
         // A fetch that has got there meanwhile has made the snapshot needless.
         if passed < retention.copies_needed() || self.api.status().await.ok()?.protocol.log_size >= size {
             return None;
@@ -150,22 +170,30 @@ impl Keeper {
         Some(())
     }
 
-    /// Checks each archive that vouches for `tree`, of which the node holds these entries. Returns how many have passed.
+    /// Checks each archive that vouches for `tree`, of which the node holds these entries.
     async fn check(
         &self,
         looks: &mut [Look],
         held: Range<u64>,
+        peers_floor: u64,
         tree: &Frontier,
         counts: impl Fn(&Holding) -> bool,
-    ) -> usize {
-        let check =
-            Check { tree, held, nodes: self.api.archives.roster().params().nodes as u64, lots: &self.lots };
+    ) -> Outcome {
+        let check = Check {
+            tree,
+            held,
+            peers_floor,
+            nodes: self.api.archives.roster().params().nodes as u64,
+            lots: &self.lots,
+        };
         let vouches =
             |look: &&mut Look| look.holding.as_ref().is_ok_and(|it| it.size >= tree.size() && counts(it));
         let passes = async |look: &mut Look| {
-            look.remote.passes(&check).await.map_err(|why| look.holding = Err(why)) == Ok(true)
+            look.remote.passes(&check).await.map_err(|why| look.holding = Err(why)).ok()
         };
-        join_all(looks.iter_mut().filter(vouches).map(passes)).await.into_iter().filter(|&it| it).count()
+        let answers = join_all(looks.iter_mut().filter(vouches).map(passes)).await;
+        let count = |answer| answers.iter().filter(|&&it| it == Some(answer)).count();
+        Outcome { passed: count(true), under_way: count(false) }
     }
 
     fn report(&self, looks: &[Look]) {

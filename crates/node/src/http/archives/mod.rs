@@ -5,6 +5,7 @@
 
 mod borrow;
 mod checks;
+mod floors;
 mod history;
 mod keeper;
 mod mend;
