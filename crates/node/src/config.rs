@@ -36,6 +36,9 @@ pub struct Config {
     /// The operator's order to treat a lost journal as sound, at the risk of a fork.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_lost_journal: bool,
+    /// The roster's archives that are gone for good, so that this trust does not wait for them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_archives: Vec<String>,
     /// A file of the tokens that let a client read the API. With neither this nor [`Tls::client_ca`], anyone may.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<PathBuf>,
@@ -159,6 +162,7 @@ impl Default for Config {
             coap: None,
             udp: None,
             trust_lost_journal: false,
+            lost_archives: Vec::new(),
             tokens: None,
             tls: None,
             operators: None,

@@ -155,6 +155,65 @@ fn a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk() {
     assert!(said.contains("forked") && !said.contains("disk"), "{said}");
 }
 
+/// Has the roster name the archives `north` and `south`, and returns the command that serves the first.
+fn name_archives(site: &Site) -> String {
+    let addresses = free_addresses(2).expect("free ports");
+    for (name, address) in ["north", "south"].iter().zip(&addresses) {
+        let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
+        site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
+    }
+    enact(site, "set-retention --keep-days 7 north.toml south.toml");
+    format!("archive copy north --key north.key --http {}", addresses[0])
+}
+
+fn wait_for_objection(site: &Site, words: &str) {
+    site.wait_for_status(0, |status| {
+        assert!(!status.status.serving, "the valley went on");
+        status.uptime_ms > 8000 && status.summary.contains(words)
+    });
+}
+
+fn give_up_south(site: &mut Site) {
+    site.shell("sed -i 's/^trust_lost_journal.*/lost_archives = [\"south\"]/' node-?/node.toml");
+    trust_two(site);
+}
+
+#[test]
+fn trusted_nodes_do_not_go_on_without_what_a_stopped_archive_of_the_roster_holds() {
+    let mut site = pilot();
+    let serve = name_archives(&site);
+    keep_only_a_stale_disk(&mut site);
+    trust_two(&mut site);
+    wait_for_objection(&site, "not trusted yet, since archive \"north\" cannot be read");
+    give_up_south(&mut site);
+
+    let _north = site.spawn(&serve);
+    let has_stopped = || {
+        assert_eq!(site.get(3, "/v1/roster")["serving"], false);
+        (0..2).any(|node| site.node(node).has_said("no peer serves")).then_some(())
+    };
+    eventually(|| "a trusted node to stop".into(), has_stopped);
+}
+
+#[test]
+fn trusted_nodes_go_on_once_each_archive_holds_no_more_or_is_given_up() {
+    let mut site = pilot();
+    let serve = name_archives(&site);
+    let flood = site.submit(1, "level=9.9");
+    site.run("archive copy --once north", "");
+    let receipts = [flood, site.submit(1, "level=1")];
+    site.wait_for_logs(&receipts);
+    (0..4).for_each(|node| site.node(node).stop());
+    site.shell("rm -r node-[012]/data");
+    (0..4).for_each(|node| site.start_node(node));
+    let _north = site.spawn(&serve);
+    trust_two(&mut site);
+    wait_for_objection(&site, "not trusted yet, since archive \"south\" cannot be read");
+    give_up_south(&mut site);
+    site.wait_for_logs(&receipts);
+}
+
+/// The roster does not name this one, so the nodes see just what they would with no archive.
 #[test]
 #[should_panic(expected = "went on without")]
 fn known_issue_trusted_nodes_do_not_go_on_without_what_a_stopped_archive_holds() {

@@ -10,6 +10,7 @@ mod history;
 mod keeper;
 mod mend;
 mod remote;
+mod trust;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -21,6 +22,7 @@ use utoipa::ToSchema;
 
 pub(super) use self::keeper::keep;
 use self::remote::Remote;
+pub(super) use self::trust::hear_before_trust;
 use crate::bridge::Bridge;
 
 /// The reads that may borrow at once. More would push each other's pieces out of the store's memory.
@@ -38,6 +40,7 @@ pub(super) struct Archives {
     borrowers: Semaphore,
     searchers: Semaphore,
     statuses: Mutex<Vec<ArchiveStatus>>,
+    objection: Mutex<Option<String>>,
 }
 
 /// How a node stands with the retention that the authority has set.
@@ -64,15 +67,20 @@ pub struct ArchiveStatus {
 
 impl Archives {
     pub(super) fn new(log: Reader, bridge: Arc<Bridge>, given: Arc<Roster>) -> Self {
-        let (remotes, statuses) = Default::default();
+        let (remotes, statuses, objection) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, remotes, borrowers, searchers, statuses }
+        Self { log, bridge, given, remotes, borrowers, searchers, statuses, objection }
     }
 
     /// `None` while the roster has no retention.
     pub(super) fn status(&self) -> Option<RetentionStatus> {
         let needed = self.roster().file().retention.as_ref()?.copies_needed();
         Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
+    }
+
+    /// Why the node does not [trust] its lost journal yet, if an archive is the reason.
+    pub(super) fn objection(&self) -> Option<String> {
+        lock(&self.objection).clone()
     }
 
     fn roster(&self) -> Arc<Roster> {

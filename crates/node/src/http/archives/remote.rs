@@ -42,6 +42,11 @@ impl Remote {
         holding.ok_or_else(|| "does not answer with the key that the roster has for it".into())
     }
 
+    /// Where it says that all its entries end, those of its recent segments included.
+    pub(super) async fn end(&self) -> Answer<Option<Prefix>> {
+        decode(&self.get(path::END, PIECE_BYTES_MAX).await?).ok_or_else(|| "gives a malformed answer".into())
+    }
+
     /// A piece of `tree`, and its path to the peak above it, both verified.
     pub(super) async fn piece(&self, tree: &Frontier, piece: u64) -> Answer<(Vec<Entry>, Vec<Hash>)> {
         let start = piece.saturating_mul(PIECE_ENTRIES);

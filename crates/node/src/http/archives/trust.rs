@@ -1,0 +1,68 @@
+//! Hearing the archives before a lost journal is trusted.
+//!
+//! A trusted node goes on from the newest seal that it is shown. An archive may hold more than any disk that is left, and
+//! the valley would fork from it. So the trust waits until each archive that the roster names has said where it ends.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewatch_protocol::{Input, Phase, Status};
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::lock;
+use super::remote::{Answer, Remote};
+use crate::bridge::Request;
+use crate::http::Api;
+
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Asks all archives but the `lost` ones, for as long as the node might trust its journal.
+pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, lost: Vec<String>) {
+    let mut told = None;
+    while api.bridge.trust_spent.get().is_none() {
+        let (epoch, mut objection) = (api.epoch(), None);
+        if let Ok(Status { phase: Phase::Asking, journal_lost: true, sealed_size, .. }) =
+            api.status().await.map(|status| status.protocol)
+        {
+            let mut remotes = api.archives.remotes();
+            remotes.retain(|remote| !lost.contains(&remote.record.name));
+            remotes.sort_by(|a, b| a.record.name.cmp(&b.record.name));
+            let answers = join_all(remotes.iter().map(|remote| hear(&api, remote, sealed_size))).await;
+            objection = remotes.iter().zip(answers).find_map(|(remote, answer)| {
+                Some(format!(
+                    "Its journal is not trusted yet, since archive {:?} {}.",
+                    remote.record.name,
+                    answer.err()?
+                ))
+            });
+            api.bridge.archives_heard_in.store(if objection.is_none() { epoch } else { 0 }, SeqCst);
+        }
+        // At the first look the node's peers may have yet to answer.
+        let persists = std::mem::replace(&mut *lock(&api.archives.objection), objection.clone()) == objection;
+        if let Some(objection) = objection.filter(|it| persists && told.as_ref() != Some(it)) {
+            warn!("{}", told.insert(objection));
+        }
+        sleep(PAUSE).await;
+    }
+    *lock(&api.archives.objection) = None;
+}
+
+async fn hear(api: &Api, remote: &Remote, sealed_size: u64) -> Answer<()> {
+    let roster = api.archives.roster();
+    let end = async {
+        remote.holding(&roster.params().network).await?;
+        let end = remote.end().await?.filter(|end| end.tree.size() > sealed_size);
+        match end.as_ref().map(|end| end.verify(&roster)) {
+            Some(Err(_)) => Err("names an end that this node's roster does not prove".to_owned()),
+            _ => Ok(end),
+        }
+    };
+    let advice = "Start its `archive copy`, or name it in `lost_archives` if it is gone for good";
+    let Some(end) = end.await.map_err(|why| format!("{why}. {advice}"))? else { return Ok(()) };
+    // A peer may have those entries in its journal. If none has, a node that knows of this seal stops.
+    api.bridge.ask(|reply| Request::Handle(Input::Seal(Box::new(end.seal)), reply)).await;
+    Err(format!("has {} entries, which no peer shows. Restore the valley from an archive", end.tree.size()))
+}
