@@ -11,6 +11,6 @@ It takes the later of the file's two times, since a download may carry over a lo
 
 **What it costs.** If a file server's clock is behind, rows that waited are dated too early by as much. A plain `--file` is dated as before, since whoever gives it says that it is current.
 
-**What is left.** A pipe has no such time, and keeps its expected failure.
+**What is left.** Pipes, brokers and rotated files [were mended later](bug-rows-that-waited-unwatched.md).
 
 **Test.** `a_row_without_a_time_that_has_waited_in_a_file_is_no_newer_than_that_file`, which failed before.

@@ -48,6 +48,8 @@ pub(crate) struct Rows {
     pub(crate) skipped: Vec<Notice>,
     /// What was skipped, as lines for the spool's file of them.
     pub(crate) kept: String,
+    /// Whether those without a time have the earliest at which they can have come.
+    pub(crate) may_be_newer: bool,
 }
 
 /// How a broker's message is known if it comes again.
@@ -122,6 +124,7 @@ impl Rows {
         self.rows.extend(more.rows);
         self.skipped.extend(more.skipped);
         self.kept += &more.kept;
+        self.may_be_newer |= more.may_be_newer;
     }
 
     /// Each row, and each loss in its place among them.

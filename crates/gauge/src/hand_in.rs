@@ -9,8 +9,8 @@ use tidewatch_proof::{Entry, Gap, Hash, Payload, Reading, Receipt, SensorSecret}
 use tokio::time::Instant;
 
 use crate::decode::Sample;
-use crate::spool::{Held, Loss, is_full, is_unreadable};
-use crate::{Error, Gauge, Notice};
+use crate::spool::{Held, Loss, Spool, is_full, is_unreadable};
+use crate::{Error, Gauge, Notice, now_ms};
 
 /// The most entries in memory, on their way to the valley: enough for the client's widest window.
 const IN_FLIGHT_MAX: usize = 2048;
@@ -26,7 +26,11 @@ impl Gauge {
         loop {
             let limit = IN_FLIGHT_MAX.saturating_sub(self.in_flight.len() + self.outcomes.len()) as u64;
             let gives_up = self.unreadable_since.is_some_and(|since| since.elapsed() >= READ_PATIENCE);
-            let all = match self.with_spool(move |spool| spool.hand_out(limit, gives_up)).await {
+            let hand_out = move |spool: &mut Spool| {
+                spool.mind_clock(now_ms())?;
+                spool.hand_out(limit, gives_up)
+            };
+            let all = match self.with_spool(hand_out).await {
                 Err(error) if is_unreadable(&error) && !gives_up => {
                     self.unreadable_since.get_or_insert_with(Instant::now);
                     return Ok(());

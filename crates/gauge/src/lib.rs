@@ -19,6 +19,7 @@ mod run;
 mod settings;
 mod source;
 mod spool;
+mod watch;
 
 use std::collections::VecDeque;
 use std::fs::File;

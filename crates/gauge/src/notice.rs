@@ -25,6 +25,8 @@ pub enum Notice {
     Missed(&'static str),
     /// Rain was not measured, or was in something that is lost or set aside, so a gap is signed.
     RainLost,
+    /// Rows would mislead a rule, for this reason, so a gap is signed behind them.
+    Misleading(&'static str),
     /// The broker's session still holds these earlier topics.
     Leaving(String),
     /// A line, message or value was skipped.
@@ -107,6 +109,7 @@ impl fmt::Display for Notice {
             Self::Broker(what) => write!(f, "the broker {what}"),
             Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
             Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
+            Self::Misleading(why) => write!(f, "{why}: signing a gap"),
             Self::Leaving(topics) => {
                 write!(f, "leaving {topics}, which the broker's session still holds")
             }

@@ -177,6 +177,9 @@ impl<'a> Connection<'a> {
             Stored::Message(id) => {
                 self.link.send(Request::Acknowledge(id))?;
                 self.identifiers.acknowledge(id);
+                if self.session.inbox.queue.acknowledge() {
+                    self.link.send(Request::Ping)?;
+                }
             }
             Stored::Topics | Stored::Other => {}
         }
@@ -184,6 +187,10 @@ impl<'a> Connection<'a> {
     }
 
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
+        // What comes after a stop stays at the broker.
+        if matches!(event, Event::Pong) && !self.is_stopping && self.session.inbox.queue.hear_pong() {
+            self.link.send(Request::Ping)?;
+        }
         match event {
             Event::Message(mut message) => {
                 // Only a subscription brings old messages.
@@ -204,6 +211,7 @@ impl<'a> Connection<'a> {
                 self.session.inbox.miss("may have begun a new session at a connection that broke off").await;
                 self.take_up_session().await;
             }
+            Event::Pong if self.session.inbox.queue.is_draining() => {}
             Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
                 self.on_drained().await?;
             }
@@ -274,6 +282,9 @@ impl<'a> Connection<'a> {
             }
         }
         self.topic = Topic::Taken;
+        if !self.is_stopping {
+            self.session.inbox.queue.hear_grant();
+        }
         self.on_change(|change| change.give_up_at(Instant::now() + LEAVE_PATIENCE));
         self.tell_if_listening().await;
         Ok(())

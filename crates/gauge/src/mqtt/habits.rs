@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 const AT_MOST_ONCE: &str = "#0 ";
 const REUSES_IDS: &str = "#ids";
 const LAST_ID: &str = "#id ";
+const WATCHED: &str = "#seen ";
 const KEEPS_TOPICS: &str = "#keeps";
 const VERSIONS: [&str; 2] = ["#3.1.1", "#5"];
 const TOPICS_MAX: usize = 16;
@@ -22,6 +23,8 @@ pub(super) struct Habits {
     pub(super) last_id: Option<u16>,
     /// Whether the session has failed to leave a topic.
     pub(super) keeps_topics: bool,
+    /// No message that has yet to come was published before this time.
+    pub(super) watched_ms: Option<u64>,
 }
 
 impl Habits {
@@ -31,6 +34,7 @@ impl Habits {
             at_most_once: session.split('\0').filter_map(topic).collect(),
             reuses_ids: session.split('\0').any(|part| part == REUSES_IDS),
             last_id: session.split('\0').find_map(|part| part.strip_prefix(LAST_ID)?.parse().ok()),
+            watched_ms: session.split('\0').find_map(|part| part.strip_prefix(WATCHED)?.parse().ok()),
             keeps_topics: session.split('\0').any(|part| part == KEEPS_TOPICS),
             is_version_5: session
                 .split('\0')
@@ -45,6 +49,7 @@ impl Habits {
         let own = own.chain(self.is_version_5.map(|is_5| VERSIONS[usize::from(is_5)].into()));
         let own = own.chain(self.last_id.map(|id| format!("{LAST_ID}{id}")));
         let own = own.chain(self.keeps_topics.then(|| KEEPS_TOPICS.into()));
+        let own = own.chain(self.watched_ms.map(|time_ms| format!("{WATCHED}{time_ms}")));
         Vec::from_iter(topics.iter().cloned().chain(own)).join("\0")
     }
 

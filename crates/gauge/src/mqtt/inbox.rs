@@ -8,11 +8,13 @@ use tokio::sync::{mpsc, oneshot};
 use super::habits::Habits;
 use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::overflow::Overflow;
+use super::queue::Queue;
 use super::relapse::Relapse;
 use super::retention::Retention;
 use crate::decode::{Decoder, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
-use crate::{BadInput, Declaration, Notice, now_ms};
+use crate::watch::{Arrival, Watch};
+use crate::{BadInput, Declaration, Notice};
 
 /// So many bytes of what is set aside weigh as much as a row.
 const ROW_BYTES: usize = 256;
@@ -32,6 +34,9 @@ pub(super) struct Inbox {
     retention: Retention,
     pub(super) relapse: Relapse,
     overflow: Overflow,
+    pub(super) queue: Queue,
+    /// That of the message in hand.
+    arrival: Arrival,
     /// As they were last noted.
     topics: Vec<String>,
     pub(super) habits: Habits,
@@ -69,11 +74,14 @@ impl Inbox {
         saved: Saved,
         gauge: mpsc::Sender<Delivery>,
     ) -> Self {
+        let habits = Habits::read(&String::from_utf8_lossy(&saved.session));
         Self {
             filter,
             counts_rain: declaration.counts_rain(),
             topics: Vec::new(),
-            habits: Habits::read(&String::from_utf8_lossy(&saved.session)),
+            queue: Queue::new(Watch::resume(habits.watched_ms)),
+            arrival: Arrival::now(),
+            habits,
             decoder: Decoder::new(declaration, &saved.decoder),
             retention: Retention::default(),
             relapse: Relapse::default(),
@@ -95,6 +103,7 @@ impl Inbox {
         is_version_5: bool,
     ) -> Option<u16> {
         let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
+        self.arrival = self.queue.hear_message(message.id.is_some());
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
@@ -107,13 +116,14 @@ impl Inbox {
             self.miss("has skipped some identifiers, as it does while its queue is full").await;
         }
         let may_be_old = new.is_some_and(|origin| self.relapse.remember(origin));
-        let rows = match is_known {
+        let mut rows = match is_known {
             _ if self.is_unwanted(message) => Rows::default(),
             true => self.doubt_repeat(message),
             false if is_copy() => Rows::default(),
             false if may_be_old => self.doubt(message, MAY_BE_OLD, |_| true),
             false => self.decode(message, topic, digest),
         };
+        rows.may_be_newer = self.arrival.is_earliest;
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
         self.note_habits(message, topic, &rows);
@@ -159,10 +169,18 @@ impl Inbox {
     }
 
     fn note_habits(&mut self, message: &link::Message, topic: u64, rows: &Rows) {
+        if rows.rows.iter().any(|row| !row.is_dated) {
+            self.note_watch();
+        }
         if rows.has_rain() && !self.counts_rain {
             self.habits.hear_rain(topic, message.id.is_none());
         }
         self.habits.reuses_ids |= !message.is_repeat && self.recent.iter().any(|it| Some(it.0) == message.id);
+    }
+
+    fn note_watch(&mut self) {
+        let given = self.arrival.is_earliest.then_some(self.arrival.time_ms);
+        self.habits.watched_ms = self.queue.watch.time_ms().max(given);
     }
 
     /// Sets aside what looks like a repeat, if it may as well be more rain under the same identifier.
@@ -187,7 +205,7 @@ impl Inbox {
 
     fn record<'a>(&self, message: &'a link::Message, name: &'a str) -> Record<'a> {
         let is_topic_open = self.filter.ends_with(['+', '#']);
-        Record { topic: Some(name), is_topic_open, ..Record::line(&message.payload, now_ms()) }
+        Record { topic: Some(name), is_topic_open, ..Record::line(&message.payload, self.arrival.time_ms) }
     }
 
     /// Whether a message just like this one has lately come under its identifier. A twin's first sending has no DUP flag.
@@ -208,6 +226,7 @@ impl Inbox {
 
     pub(super) async fn note_topics(&mut self, topics: &[String]) {
         self.topics = topics.into();
+        self.note_watch();
         let progress = Progress { session: Some(self.habits.behind(topics).into()), ..Progress::default() };
         self.store(Message::new(Rows::default(), progress), Stored::Topics).await;
     }
@@ -236,6 +255,7 @@ impl Inbox {
 
     /// On a new connection, the identifiers of earlier messages may come to mean others.
     pub(super) async fn reconnect(&mut self, has_session: bool) {
+        self.queue.reconnect(has_session);
         self.relapse.reconnect(has_session, &mut self.habits);
         if !has_session {
             self.overflow = Overflow::default();

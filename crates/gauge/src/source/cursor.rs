@@ -1,6 +1,7 @@
 //! Where a gauge is in an input. It is stored as a version and then in Borsh, so any change here needs a new version.
 
 use std::fs::{self, Metadata};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
@@ -12,8 +13,8 @@ use super::tips::Tips;
 use crate::delivery::{Progress, Saved};
 use crate::{digest, encode};
 
-/// Version 1 had no tips.
-const VERSION: u8 = 2;
+/// A cursor of an earlier version lacks the last fields, and reads as if they were empty.
+const VERSION: u8 = 3;
 const FNV_PRIME: u64 = 0x100_0000_01b3;
 const FNV_PRIME_INVERSE: u64 = 0xce96_5057_aff6_957b;
 
@@ -26,6 +27,8 @@ pub(crate) struct Cursor {
     /// As it was here. Another input may have changed the gauge's since.
     pub(crate) decoder: Vec<u8>,
     pub(crate) tips: Tips,
+    /// What comes behind the place was not there before this time.
+    pub(crate) watched_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -68,8 +71,7 @@ pub(crate) struct Identity {
 impl Cursor {
     pub(super) fn of(input: u64, saved: &Saved) -> Option<Self> {
         match saved.cursors.get(&input)?.split_first()? {
-            (1, cursor) => borsh::from_slice(&[cursor, &encode(&Tips::default())].concat()).ok(),
-            (&VERSION, cursor) => borsh::from_slice(cursor).ok(),
+            (1..=VERSION, cursor) => Self::deserialize_reader(&mut cursor.chain(&[0; 64][..])).ok(),
             _ => None,
         }
     }
@@ -100,6 +102,11 @@ impl Identity {
     pub(super) fn of(file: &Metadata) -> Self {
         let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         Self { boot: input_id(boot()), inode: file.ino(), born: born.map(|born| born.as_nanos() as u64) }
+    }
+
+    /// In seconds and nanoseconds.
+    pub(super) fn birth(self) -> Option<(i64, i64)> {
+        self.born.map(|born| ((born / 1_000_000_000) as i64, (born % 1_000_000_000) as i64))
     }
 
     pub(super) fn is_surely_of(self, file: &Metadata) -> bool {

@@ -1,6 +1,6 @@
 //! Regular files. A file keeps its bytes, so its cursor is only a position, with a hash that shows whether it still holds.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -12,6 +12,7 @@ use super::zeros::Zeros;
 use super::{Outlet, name_of};
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::watch::{Arrival, Watch};
 use crate::{Notice, blocking, now_ms};
 
 /// What one message is made of, unless a record is longer. A disk that is nearly full may have room for no more.
@@ -33,8 +34,8 @@ pub(super) struct OpenFile {
     pub(super) rest: Vec<u8>,
     /// If it is still being written.
     zeros: Option<Zeros>,
-    /// So many bytes were there by this time, long before they are read.
-    waited: Option<(u64, u64)>,
+    /// So many bytes were there long before they are read.
+    waited: Option<(u64, Arrival)>,
 }
 
 pub(super) enum Next {
@@ -70,16 +71,25 @@ impl OpenFile {
         Self { zeros: Some(Zeros::new(patience)), ..self }
     }
 
-    /// Gives the time of its last change to the rows that it has now, if they have none and that is longer ago than `margin`.
-    pub(super) fn date_waiting_rows(&mut self, margin: Duration) -> io::Result<()> {
+    /// Dates the rows that it has now and that have no time, which came after the `watch` ended. `own` is the followed file.
+    pub(super) fn date_waiting_rows(&mut self, watch: Watch, own: Option<&Metadata>) -> io::Result<()> {
         let found = self.file.metadata()?;
-        // A download may keep the time of a logger whose clock is wrong, which the inode's own does not.
-        let (seconds, nanoseconds) = modified(&found).max((found.ctime(), found.ctime_nsec()));
-        let time_ms =
-            u64::try_from(seconds.saturating_mul(1_000).saturating_add(nanoseconds / 1_000_000)).ok();
-        let is_old = |time_ms: &u64| Duration::from_millis(now_ms().saturating_sub(*time_ms)) > margin;
-        self.waited = time_ms.filter(is_old).map(|time_ms| (found.len(), time_ms));
+        let born = |file: &Metadata| Identity::of(file).birth();
+        // A download may keep the time of a logger whose clock is wrong, and a rotation's copy has that of the rotation.
+        let written = match own {
+            Some(own) if own.ino() == found.ino() => Some(modified(&found)).max(born(own)),
+            Some(own) if born(own) < born(&found) && born(&found) <= Some(modified(&found)) => None,
+            _ => Some(modified(&found)),
+        };
+        let lapse = watch.lapse_of(written.map(Watch::of_file).unwrap_or_default(), true);
+        self.waited = lapse.map(|mut arrival| (found.len(), arrival.next()));
         Ok(())
+    }
+
+    /// That of the next so many bytes.
+    fn arrival(&self, length: usize) -> Arrival {
+        let waited = self.waited.filter(|(end, _)| self.place.position + length as u64 <= *end);
+        waited.map_or_else(Arrival::now, |(_, arrival)| arrival)
     }
 
     /// Goes on at a cursor of an earlier start, which may have had another declaration.
@@ -114,19 +124,21 @@ impl OpenFile {
                 return Ok(Next::Changed);
             }
             bytes.truncate(self.written_part(&bytes)?);
-            let waited = self.waited.filter(|(end, _)| self.place.position + bytes.len() as u64 <= *end);
+            let arrival = self.arrival(bytes.len());
             let length = match bytes.iter().take_while(|&&byte| byte == 0).count() {
                 hole @ HOLE_BYTES_MIN.. => hole,
                 hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
-                _ => lines.read(&bytes, false, waited.map_or_else(now_ms, |(_, time_ms)| time_ms), &mut rows),
+                _ => lines.read(&bytes, false, arrival.time_ms, &mut rows),
             };
             if length > 0 {
+                (lines.watched_ms, rows.may_be_newer) = (Some(arrival.time_ms), arrival.is_earliest);
                 self.rest = bytes.split_off(length);
                 self.advance(&bytes, &rows);
                 self.place.lacks_newline = false;
                 return Ok(Next::Rows(rows));
             } else if bytes.len() < wanted {
-                (self.rest, self.waited) = (bytes, None);
+                self.waited.take_if(|(end, _)| *end != self.place.position + bytes.len() as u64);
+                self.rest = bytes;
                 return Ok(Next::End);
             }
             wanted *= 2;
@@ -170,7 +182,7 @@ impl OpenFile {
     pub(super) fn leave(&mut self, lines: &mut Lines, is_whole: bool) -> Rows {
         let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
         if is_whole {
-            lines.record(&last, now_ms(), &mut rows);
+            lines.record(&last, self.arrival(last.len()).time_ms, &mut rows);
             self.advance(&last, &rows);
         } else {
             lines.cut_short(&last, now_ms(), &mut rows);

@@ -17,6 +17,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use super::cursor::{boot, input_id};
 use crate::annex::Annex;
+use crate::watch::Arrival;
 use crate::{digest, encode, insist};
 
 const FILE: &str = "intake";
@@ -26,6 +27,8 @@ const PAGE_BYTES: usize = 4096;
 /// The longest read that shares one page with its label and the blanks behind it.
 pub(super) const PAGE_READ_BYTES: usize = PAGE_BYTES - 2 * LABEL_BYTES;
 const MAGIC: [u8; 4] = *b"twi1";
+/// A flag in the byte of a label's joint.
+const EARLIEST: u8 = 0x80;
 /// What stands where a read is about to go. No text in UTF-8 has it, so after a kill it shows where the read ended.
 const BLANK: u8 = 0xff;
 /// What is taken in advance. Half of it is kept for what a pipe holds at a stop.
@@ -43,14 +46,29 @@ pub(super) struct Intake {
 }
 
 /// All that is needed to decode a read again.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy)]
 pub(super) struct About {
     /// How many reads came before it.
     pub(super) serial: u64,
     pub(super) input: u64,
     pub(super) declaration: u64,
-    pub(super) time_ms: u64,
+    pub(super) arrival: Arrival,
     pub(super) joint: Joint,
+}
+
+impl BorshSerialize for About {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = self.joint as u8 | if self.arrival.is_earliest { EARLIEST } else { 0 };
+        (self.serial, self.input, self.declaration, self.arrival.time_ms, flags).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for About {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (serial, input, declaration, time_ms, flags) = <(_, _, _, _, u8)>::deserialize_reader(reader)?;
+        let arrival = Arrival { time_ms, is_earliest: flags & EARLIEST != 0 };
+        Ok(Self { serial, input, declaration, arrival, joint: borsh::from_slice(&[flags & !EARLIEST])? })
+    }
 }
 
 /// What lies between a read and the one before it.

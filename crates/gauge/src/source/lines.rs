@@ -20,6 +20,8 @@ pub(crate) struct Lines {
     /// The time of the last row that was set aside.
     refused_ms: u64,
     tips: Tips,
+    /// As in the [`Cursor`].
+    pub(super) watched_ms: Option<u64>,
 }
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
@@ -68,15 +70,26 @@ impl Lines {
             is_only_copy: false,
             refused_ms: 0,
             tips: Tips::default(),
+            watched_ms: None,
         }
     }
 
     pub(super) fn at(declaration: Declaration, cursor: &Cursor) -> Self {
-        Self { tips: cursor.tips.clone(), ..Self::new(declaration, &cursor.decoder, cursor.line.clone()) }
+        Self {
+            tips: cursor.tips.clone(),
+            watched_ms: cursor.watched_ms,
+            ..Self::new(declaration, &cursor.decoder, cursor.line.clone())
+        }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
-        Cursor { place, line: self.line.clone(), decoder: self.decoder.state(), tips: self.tips.clone() }
+        Cursor {
+            place,
+            line: self.line.clone(),
+            decoder: self.decoder.state(),
+            tips: self.tips.clone(),
+            watched_ms: self.watched_ms,
+        }
     }
 
     /// The next byte is the first of a file or pipe.

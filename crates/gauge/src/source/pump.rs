@@ -9,7 +9,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use jiff::Timestamp;
 use rustix::io::Errno;
@@ -24,6 +23,7 @@ use super::unread::Unread;
 use super::{Outlet, about};
 use crate::decode::BadInput;
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
+use crate::watch::{LOOK_PERIOD, Watch};
 use crate::{Notice, blocking, now_ms};
 
 /// The least and the most that one read asks for. It asks for more while a long record is coming.
@@ -151,7 +151,8 @@ impl Pump {
             {
                 named.look(&mut streams).await?;
             }
-            let look_at = named.as_ref().map(|named| named.look_at);
+            streams.iter_mut().for_each(Stream::keep_watch);
+            let look_at = named.as_ref().map_or_else(|| Instant::now() + LOOK_PERIOD, |named| named.look_at);
             let Some(ready) = outlet.unless_stopped(self.wait_for(&mut streams, look_at)).await else {
                 break;
             };
@@ -176,7 +177,12 @@ impl Pump {
                 let Some(length @ 1..) = self.read(stream, true).await? else { break };
                 left = left.saturating_sub(length);
             }
-            self.has_left_bytes |= stream.queued_bytes() > 0;
+            let now = Watch::now();
+            if stream.queued_bytes() > 0 {
+                self.has_left_bytes = true;
+            } else if let Some(message) = self.reads.end_watch(stream.id, now) {
+                self.outlet.send(Delivery::Message(message)).await;
+            }
         }
         Ok(())
     }
@@ -195,14 +201,14 @@ impl Pump {
     }
 
     /// Which stream can be read, or `None` if something else is due first.
-    async fn wait_for(&self, streams: &mut [Stream], look_at: Option<Instant>) -> io::Result<Option<usize>> {
+    async fn wait_for(&self, streams: &mut [Stream], look_at: Instant) -> io::Result<Option<usize>> {
         let mut any = FuturesUnordered::from_iter(streams.iter_mut().map(Stream::readable));
         tokio::select! {
             biased;
             () = self.outlet.ahead_at_most(0), if self.intake.is_used() => return Ok(None),
             Some(ready) = any.next() => ready?,
             () = sleep(STORE_PATIENCE), if !self.is_synced => return Ok(None),
-            Some(()) = OptionFuture::from(look_at.map(sleep_until)) => return Ok(None),
+            () = sleep_until(look_at) => return Ok(None),
         }
         drop(any);
         Ok(streams.iter().position(Stream::is_ready))
@@ -221,25 +227,29 @@ impl Pump {
     /// `None` if the intake has no room for so many bytes.
     async fn fill(
         &mut self,
-        stream: &Stream,
+        stream: &mut Stream,
         length: usize,
         cannot_wait: bool,
-        about: About,
+        serial: u64,
     ) -> Option<io::Result<Read>> {
-        let input = stream.input.clone();
-        self.with_intake(move |intake| {
-            let slot = intake.slot(length, cannot_wait)?;
+        stream.watch.get_or_insert_with(|| self.reads.watch_of(stream.id));
+        let (input, asked, (arrival, length_max)) =
+            (stream.input.clone(), Watch::now(), stream.next_arrival());
+        let about = About { serial, ..self.reads.next(stream.id, stream.joint, arrival) };
+        let fill = move |intake: &mut Intake| {
+            let slot = intake.slot(length.min(length_max), cannot_wait)?;
             Some(intake.fill(slot, &input, about))
-        })
-        .await
+        };
+        Some(self.with_intake(fill).await?.inspect(|read| stream.note_read(read.bytes.len(), asked)))
     }
 
     /// Gives the read's length, or `None` if the intake has no room for one.
     async fn read(&mut self, stream: &mut Stream, cannot_wait: bool) -> io::Result<Option<usize>> {
         let wanted =
             self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_multiple_of(READ_BYTES.0);
-        let about = self.reads.next(stream.id, stream.joint);
-        let Some(mut read) = self.fill(stream, wanted, cannot_wait, about).await.transpose()? else {
+        let Some(mut read) =
+            self.fill(stream, wanted, cannot_wait, self.reads.saved.reads).await.transpose()?
+        else {
             return Ok(None);
         };
         stream.joint = Joint::Nothing;
@@ -266,9 +276,7 @@ impl Pump {
             return None;
         }
         timeout_at(deadline, stream.readable()).await.ok()?.ok()?;
-        self.fill(stream, READ_BYTES.1, false, About { serial: last.about.serial + 1, ..last.about })
-            .await?
-            .ok()
+        self.fill(stream, READ_BYTES.1, false, last.about.serial + 1).await?.ok()
     }
 
     /// If the kernel dropped them, nothing would show where, and the halves of two rows would pass for one.

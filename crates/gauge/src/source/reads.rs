@@ -5,7 +5,8 @@ use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
 use super::lines::{Doubt, Line, Lines};
 use crate::decode::{BadInput, Declaration, Decoder, Lost};
-use crate::delivery::{Message, Rows, Saved};
+use crate::delivery::{Message, Progress, Rows, Saved};
+use crate::watch::{Arrival, Watch};
 use crate::{digest, now_ms};
 
 pub(super) struct Reads {
@@ -32,8 +33,19 @@ impl Reads {
     }
 
     /// The label of the next read.
-    pub(super) fn next(&self, input: u64, joint: Joint) -> About {
-        About { serial: self.saved.reads, input, declaration: self.fingerprint, time_ms: now_ms(), joint }
+    pub(super) fn next(&self, input: u64, joint: Joint, arrival: Arrival) -> About {
+        About { serial: self.saved.reads, input, declaration: self.fingerprint, arrival, joint }
+    }
+
+    /// When the last gauge saw this input hold nothing more.
+    pub(super) fn watch_of(&self, input: u64) -> Watch {
+        Watch::resume(Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms))
+    }
+
+    /// Notes that for the next gauge.
+    pub(super) fn end_watch(&self, input: u64, watch: Watch) -> Option<Message> {
+        let cursor = Cursor { watched_ms: watch.time_ms(), ..Cursor::of(input, &self.saved)? };
+        Some(Message::new(Rows::default(), Progress { decoder: None, ..cursor.progress(input) }))
     }
 
     /// How much of an unfinished record has come.
@@ -56,6 +68,7 @@ impl Reads {
     pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
         lines.is_only_copy = true;
+        (lines.watched_ms, rows.may_be_newer) = (Some(about.arrival.time_ms), about.arrival.is_earliest);
         if about.serial > self.saved.reads {
             self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);
         }
@@ -73,10 +86,10 @@ impl Reads {
         begun.extend(bytes);
         if is_damaged || (self.is_overtaken || about.declaration != self.fingerprint) && !has_ended {
             let why = if is_damaged { BadInput::Damaged } else { BadInput::Orphaned };
-            rows.skip("a read", why, &std::mem::take(&mut begun), about.time_ms);
+            rows.skip("a read", why, &std::mem::take(&mut begun), about.arrival.time_ms);
             lines.line.doubt = Doubt::Headless;
         } else {
-            let length = lines.read(&begun, has_ended, about.time_ms, &mut rows);
+            let length = lines.read(&begun, has_ended, about.arrival.time_ms, &mut rows);
             begun.drain(..length);
         }
         let mut progress = lines.cursor(Place::Stream(begun.clone())).progress(about.input);
@@ -85,7 +98,7 @@ impl Reads {
         progress.reads = Some(self.saved.reads);
         if has_ended {
             // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
-            lines.cut_short(&begun, about.time_ms, &mut rows);
+            lines.cut_short(&begun, about.arrival.time_ms, &mut rows);
             lines.end(&mut rows);
             progress.cursor = Some((about.input, None));
             self.saved.cursors.remove(&about.input);

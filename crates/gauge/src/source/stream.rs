@@ -16,9 +16,10 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
-use super::cursor::{boot, input_id};
+use super::cursor::{boot, input_id, modified};
 use super::intake::Joint;
 use super::name_of;
+use crate::watch::{Arrival, Watch};
 
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
@@ -36,6 +37,10 @@ pub(super) struct Stream {
     /// What lies before its next byte.
     pub(super) joint: Joint,
     opened_at: Instant,
+    /// `None` until the spool has been asked.
+    pub(super) watch: Option<Watch>,
+    /// So many of its next bytes came while nobody looked.
+    waiting: Option<(usize, Arrival)>,
 }
 
 impl Stream {
@@ -57,7 +62,17 @@ impl Stream {
         let readiness =
             unsafe { AsyncFd::register_with_interest(input.as_raw_fd(), Interest::READABLE) }.ok();
         let is_port = isatty(&input) && !is_pseudo;
-        Ok(Self { readiness, input: input.into(), id, is_device, is_port, joint, opened_at: Instant::now() })
+        Ok(Self {
+            readiness,
+            input: input.into(),
+            id,
+            is_device,
+            is_port,
+            joint,
+            opened_at: Instant::now(),
+            watch: None,
+            waiting: None,
+        })
     }
 
     /// Opens a port so that it passes on every byte and echoes none. Its parity and stop bits stay as they are.
@@ -72,7 +87,39 @@ impl Stream {
             settings.set_speed(baud)?;
         }
         tcsetattr(&port, OptionalActions::Now, &settings)?;
-        Self::new(port.into())
+        // A port keeps nothing while it is closed.
+        Self::new(port.into()).map(|port| Self { watch: port.is_port.then(Watch::now), ..port })
+    }
+
+    pub(super) fn keep_watch(&mut self) {
+        let now = Watch::now();
+        if !self.is_ready() {
+            (self.watch, self.waiting) = (Some(now), None);
+        }
+    }
+
+    /// The arrival of the next read, and how many bytes may share it.
+    pub(super) fn next_arrival(&mut self) -> (Arrival, usize) {
+        let watch = self.watch.unwrap_or_default();
+        if !watch.is_kept() {
+            // A named pipe has the time of its last write. Any other may keep that of its making.
+            let (bytes, pipe) = (self.queued_bytes(), self.input.metadata().ok());
+            let written = pipe.filter(|it| it.file_type().is_fifo()).map(|it| Watch::of_file(modified(&it)));
+            let is_named = name_of(&self.input).is_some_and(|name| name.is_absolute());
+            let lapse = self.waiting.map(|it| it.1).or(watch.lapse_of(written.unwrap_or_default(), is_named));
+            self.waiting = lapse.map(|arrival| (bytes, arrival));
+        }
+        match &mut self.waiting {
+            Some((bytes @ 1.., arrival)) => (arrival.next(), *bytes),
+            _ => (Arrival::now(), usize::MAX),
+        }
+    }
+
+    /// Notes a read of so many bytes, for which [`Self::next_arrival`] was `asked` at that time.
+    pub(super) fn note_read(&mut self, length: usize, asked: Watch) {
+        self.watch = Some(asked);
+        self.waiting =
+            self.waiting.filter(|it| it.0 > length).map(|(bytes, arrival)| (bytes - length, arrival));
     }
 
     /// Returns once a read would not wait. The input may be shared, so it is not made non-blocking.

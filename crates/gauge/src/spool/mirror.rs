@@ -19,8 +19,8 @@ pub(super) const FILES: [&str; 2] = ["pages-a", "pages-b"];
 pub(super) const PAGE_BYTES: usize = 4096;
 /// What a head holds behind its checksum, version and generation.
 pub(super) const ROOT_BYTES: usize = PAGE_BYTES - 17;
-/// A head of version 1 lacks the state's last fields, and reads as if they were empty.
-const VERSION: u8 = 2;
+/// A head of an earlier version lacks the state's last fields, and reads as if they were empty.
+const VERSION: u8 = 3;
 const HEADS: u32 = 2;
 /// The files grow by at least this much, since each growth costs the file system a write of its own.
 const STEP_PAGES: u32 = 8;

@@ -19,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::blob::{Blob, PADDING, Walk};
 use super::given::Given;
 use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
+use super::misdated::Misdated;
 use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
@@ -77,6 +78,7 @@ pub(super) struct Hot {
     pub(super) doubted: Option<Span>,
     /// The pipe, socket or port that is being read, until all that it gave is stored.
     pub(super) stream: u64,
+    pub(super) misdated: Misdated,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

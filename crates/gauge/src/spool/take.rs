@@ -7,9 +7,10 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
+use super::misdated::EARLY_RAIN;
 use super::rows::Stored;
 use super::state::State;
-use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
+use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
 use crate::decode::{BadInput, Sample};
 use crate::delivery::{Delivery, Message, Progress};
 use crate::{Notice, now_ms};
@@ -50,7 +51,9 @@ impl Spool {
         slack: u32,
     ) -> io::Result<()> {
         let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
-        let mut known = Known::about(rows, &next, &self.mirror, now_ms());
+        let (now_ms, mut newest) = (now_ms(), self.newest);
+        next.note_ahead(newest, now_ms);
+        let mut known = Known::about(rows, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
         for delivery in deliveries {
             match delivery {
@@ -69,10 +72,12 @@ impl Spool {
             next.advance(&message.progress);
             refused += &message.rows.kept;
             if message.has_gap {
-                next.hot.rain = Rain::default();
-                next.push(Stored::GAP);
+                next.push_gap();
             }
             for item in message.rows.with_losses() {
+                if item.is_ok_and(|row| next.close_early_rain(row, message.rows.may_be_newer)) {
+                    notices.push(EARLY_RAIN);
+                }
                 let verdict = item.map(|row| (row, known.admit(row.clone())));
                 let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
                 if next.hot.rain.needs_gap(item, new, self.counts_rain) {
@@ -81,7 +86,11 @@ impl Spool {
                 }
                 let Ok((row, verdict)) = verdict else { continue };
                 match verdict {
-                    Verdict::New(row) => next.push(Stored(row)),
+                    Verdict::New(row) => {
+                        newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
+                        next.push(Stored(row));
+                        next.note_ahead(newest, now_ms);
+                    }
                     Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
                     Verdict::Unsure(row) => notices.push(refuse_as_unsure(&row.sample, &mut refused)),
                 }
@@ -95,6 +104,7 @@ impl Spool {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;
         }
+        self.newest = newest;
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));

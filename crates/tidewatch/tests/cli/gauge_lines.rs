@@ -328,18 +328,6 @@ fn a_kill_loses_no_row_that_was_just_read_from_a_serial_port() {
 }
 
 #[test]
-#[should_panic(expected = "it has the time at which it was read")]
-fn known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late() {
-    let site = Site::start();
-    let (pipe, mut logger) = io::pipe().unwrap();
-    logger.write_all(b"1\n").unwrap();
-    let written_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    thread::sleep(Duration::from_millis(10));
-    let _gauge = gauge_on(&site, &pipe);
-    assert!(last_reading(&site, 1).time_ms <= written_by, "it has the time at which it was read");
-}
-
-#[test]
 fn lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times() {
     let mut site = Site::laid_out();
     let (pipe, mut logger) = io::pipe().unwrap();

@@ -27,6 +27,7 @@ use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
 use super::lines::{Line, Lines};
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::watch::Watch;
 use crate::{Notice, blocking};
 
 /// Polling also works on a network's file system, and for more files than a user may have watches.
@@ -37,8 +38,6 @@ const WRITER_PATIENCE: Duration = Duration::from_secs(1);
 const RECHECK_BYTES_PER_S: u32 = 100_000;
 /// A file's time may stay the same through changes that are this far apart, as on FAT.
 const TIME_STEP: Duration = Duration::from_secs(2);
-/// A follower that has not been at its file's end for so long may have missed rows, and does not know when the next came.
-const WATCH_LAPSE: Duration = Duration::from_secs(10);
 
 pub(super) struct Follower {
     path: PathBuf,
@@ -67,7 +66,7 @@ pub(super) struct Follower {
 #[derive(Default)]
 struct Seen {
     /// When it was last at the end of the followed file.
-    end_at: Option<Instant>,
+    watch: Option<Watch>,
     /// The open file at the last look, and when the follower was last at its end.
     file: Option<Stamp>,
     end: Option<(Stamp, u64)>,
@@ -180,7 +179,7 @@ impl Follower {
 
     /// False if there is nothing to do for now.
     pub(super) fn step(&mut self) -> io::Result<bool> {
-        self.read_on().inspect_err(|_| self.seen = Seen { end_at: self.seen.end_at, ..Seen::default() })
+        self.read_on().inspect_err(|_| self.seen = Seen { watch: self.seen.watch, ..Seen::default() })
     }
 
     fn read_on(&mut self) -> io::Result<bool> {
@@ -192,8 +191,9 @@ impl Follower {
         }
         let Some(open) = &mut self.open else { return Ok(false) };
         let now = stamp(&open.file.metadata()?);
-        if self.seen.end_at.is_none_or(|at| at.elapsed() > WATCH_LAPSE) {
-            open.date_waiting_rows(TIME_STEP)?;
+        let (looked, watch) = (Watch::now(), self.seen.watch.unwrap_or(Watch::resume(self.lines.watched_ms)));
+        if !watch.is_kept() {
+            open.date_waiting_rows(watch, self.path.metadata().ok().as_ref())?;
         }
         match open.next(&mut self.lines)? {
             Next::Rows(rows) => {
@@ -208,7 +208,7 @@ impl Follower {
                     // It has been written to, and not at its end.
                     return self.find();
                 } else if around[0].is_some_and(|own| own.0 == now.0) {
-                    (self.seen.end_at, self.seen.shorter) = (Some(Instant::now()), None);
+                    (self.seen.watch, self.seen.shorter) = (Some(looked), None);
                     return Ok(false);
                 }
                 return Ok(self.seen.stayed.replace(around) != Some(around) && self.leave()?);

@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 
 use tidewatch_proof::Kind;
 
+use super::Follower;
 use super::listing::inode;
 use super::rotation::{Later, Survey};
 use super::trail::Gains;
-use super::{Follower, WATCH_LAPSE};
 use crate::decode::{BadInput, LINE_BYTES_MAX, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
 use crate::source::file::{Next, OpenFile, begins_with, read_at};
 use crate::source::lines::{Doubt, Line, Lines};
+use crate::watch::Watch;
 use crate::{Notice, now_ms};
 
 const MAY_BE_NEW: &str = "has only equal rows without times, so nothing shows whether they were written anew";
@@ -99,7 +100,7 @@ impl Follower {
             self.was_cut = true;
             self.lines.cut_short(&open.rest, now_ms(), &mut rows);
         }
-        if self.seen.end_at.is_none_or(|at| at.elapsed() > WATCH_LAPSE) {
+        if !self.seen.watch.is_some_and(Watch::is_kept) {
             // The old file may have had more rows. A new one that begins with a repeat has them too.
             rows.losses.push(Lost { after: 0, time_ms: Some(0), is_step: false });
         }
@@ -199,6 +200,7 @@ impl Follower {
         let mut rows = Rows::default();
         let mut lines = Lines::new(self.declaration.clone(), &self.lines.decoder.state(), Line::default());
         let mut late = OpenFile::replay(file, 0..length, &mut lines)?;
+        late.date_waiting_rows(Watch::default(), None)?;
         if late.place.position < length {
             lines.line.doubt = Doubt::Rest;
         }

@@ -1,4 +1,5 @@
 mod faults;
+mod misdated;
 mod repeats;
 mod restores;
 mod room;
@@ -211,7 +212,7 @@ fn faults_in_the_pages_of_waiting_rows_do_not_add_up() {
 
 /// A change to this hash is a change of format, which needs a new version and a way to read this one.
 #[test]
-fn the_bytes_of_format_2_stay_as_they_are() {
+fn the_bytes_of_format_3_stay_as_they_are() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
     spool.state.hot.id = 7;
@@ -223,5 +224,5 @@ fn the_bytes_of_format_2_stay_as_they_are() {
             Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]) };
         give(&mut spool, message).unwrap();
     }
-    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [1_110_818_483_129_808_178; 2]);
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [10_953_040_957_945_540_844; 2]);
 }

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Each reading's number and value, and each gap's numbers, once all that waits is settled.
-fn settled(spool: &mut Spool) -> Vec<String> {
+pub(super) fn settled(spool: &mut Spool) -> Vec<String> {
     let mut all = Vec::new();
     while spool.counts().waiting > 0 {
         for held in spool.hand_out(2048, false).unwrap() {

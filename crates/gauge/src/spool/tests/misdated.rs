@@ -1,0 +1,38 @@
+//! Rows whose dates would mislead a rule.
+
+use super::restores::settled;
+use super::*;
+
+#[test]
+fn waiting_rows_have_one_gap_behind_them_once_a_clock_that_was_set_back_has_reached_them_again() {
+    let clock = |second| row(second, 1, false).sample.time_ms;
+    for (seconds, expected) in
+        [([3_600, 9_000], &["1=3600"][..]), ([0, 3_000], &["1=3600"]), ([0, 3_600], &["1=3600", "2..=2"])]
+    {
+        let disk = MemoryDisk::new();
+        take(&mut open(&disk), 3_600..3_601, false).unwrap();
+        for second in [seconds[0], seconds[1], seconds[1]] {
+            open(&disk).mind_clock(clock(second)).unwrap();
+            disk.power_cut(0);
+        }
+        let mut spool = open(&disk);
+        assert_eq!(settled(&mut spool), expected);
+        spool.mind_clock(clock(9_000)).unwrap();
+        assert_eq!(spool.counts().waiting, 0, "a row that is logged needs no gap");
+    }
+}
+
+#[test]
+fn rain_that_may_have_fallen_long_after_its_date_has_a_gap_behind_it() {
+    for (rain, next_second, has_gap) in [(2, 600, true), (2, 30, false), (0, 600, false)] {
+        let (disk, mut waited) = (MemoryDisk::new(), row(0, 1, false));
+        waited.sample.measurements = vec![Measurement { kind: Kind::RAIN, exponent: 0, value: rain }];
+        let mut early = message([waited.clone(), waited]);
+        early.rows.may_be_newer = true;
+        give(&mut open(&disk), early).unwrap();
+        let mut spool = open(&disk);
+        take(&mut spool, next_second..next_second + 100, false).unwrap();
+        let gaps = Vec::from_iter(settled(&mut spool).into_iter().filter(|it| it.contains("..")));
+        assert_eq!(gaps, Vec::from_iter(has_gap.then_some("3..=3")));
+    }
+}

@@ -1,0 +1,42 @@
+# An old row passed for a new one if it had waited in a pipe, at a broker or in a rotated file
+
+The pipe was a known issue, and [had been argued to be past mending](bug-g18-bad-sector.md). An independent test of [the fix for files](bug-waiting-rows-dated-late.md) found the rotation. The search for the same mistake found the rest.
+
+## How it showed
+
+A logger writes a low level without a time, and drowns. The gauge comes to the row later and dates it then, so a gate says `clear`. That happened:
+
+- in a pipe, a socket or a broker's queue, while no gauge ran;
+- in any of those while the gauge was paused, or its machine slept;
+- in a file that was then renamed, copied and emptied, or only given new permissions;
+- to rows that a rotated file had gained after the gauge left it.
+
+## The cause
+
+The gauge asked when a row was written, which nothing records. For files it took the inode's time of change, which a rename sets.
+
+## The fix
+
+The gauge does know when it last saw the input hold nothing. It stores that time with the input's place, and looks at a silent input every 5 s. What is there after a lapse gets the earliest time at which the newest row can have come.
+A file's or a named pipe's last write narrows that, and so does an ordinary pipe's making. A rotated file that is younger than the followed one is a copy, whose time says nothing.
+
+An early date is safe for a level. It is not for rain, which would leave its windows too soon. So such rain has a gap behind it, if the next row comes over a minute after its date.
+
+MQTT does not mark the end of a queue. A broker with a queue keeps its window full, so the gauge follows acknowledgements with a ping, and the queue has ended once fewer messages are outstanding than before.
+
+| Option, reasoned about | Against it |
+|---|---|
+| Keep the late date, and sign a gap behind the rows | Every restart with a waiting level would put its rules in doubt, and the row is `clear` until the gap is logged |
+| Set such rows aside | It loses a flood that is rising |
+| End a queue only when nothing is outstanding | A steady stream on a long link would be dated early for ever |
+| Store the time of each look | It wears flash while nothing happens |
+
+## What it costs
+
+After a kill, the last look that the spool knows of is its last row. So a row that comes during the restart can be dated one period early. A row can still be dated 2 s late at a start, and 10 s late in a pause.
+An idle gauge on a pipe or port wakes every 5 s, and a stop takes one more commit. The spool's format is now 3. At the first start on an earlier spool, a socket's or a broker's rows are dated as before.
+
+## Tests
+
+Four tests in `cli/gauge_dates.rs` failed before. `rain_that_may_have_fallen_long_after_its_date_has_a_gap_behind_it` covers the gap.
+The expected failure for the pipe let its row wait for 10 ms. Its successor waits for 2.2 s, since `echo 1 | tidewatch gauge` should not be dated before the command was given, as the pipe's coarse time would have it.
