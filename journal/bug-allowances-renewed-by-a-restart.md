@@ -36,4 +36,4 @@ A node that has lost its disk grants a day anew. And **a lying node still brings
 ## Tests
 
 `allowances::neither_a_restart_nor_a_change_of_the_roster_renews_a_spent_allowance` fails if the books are not recalled. `the_books_carry_what_was_left_and_what_is_earned_across_a_restart` has the honest backlog.
-The liar is `known_issue_stolen_keys_keep_to_their_allowances_beside_a_lying_author`.
+The liar was [stopped later](bug-liars-bring-thieves-past-the-doors.md).

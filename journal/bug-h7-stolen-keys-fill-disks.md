@@ -1,6 +1,6 @@
 # H7: stolen sensor keys fill the disks faster than the documents said
 
-Status: partly fixed. A restart [no longer renews a thief's allowance](bug-allowances-renewed-by-a-restart.md), but a lying node still lets a thief past it.
+Status: partly fixed. A restart [no longer renews a thief's allowance](bug-allowances-renewed-by-a-restart.md), and [nor does a lying node](bug-liars-bring-thieves-past-the-doors.md).
 
 ## How it showed
 

@@ -4,6 +4,7 @@ use tidewatch_proof::{Entry, NodeId, Pack, Round};
 
 use super::Machine;
 use crate::mempool::Outlook;
+use crate::safety::ledger::Logged;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
 use crate::{Books, Phase, Refusal, Rejected};
@@ -46,6 +47,18 @@ impl Machine {
         if is_allowed || self.mempool.holds(entry) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
+    /// Charges the gauges for a logged round, and drops the entries of those that it has barred.
+    pub(super) fn charge(&mut self, logged: &Logged) {
+        let clock = self.clock.read(self.cx.now);
+        let barred = self.allowances.charge(logged.round, &logged.entries, self.cx.now, clock);
+        barred.into_iter().for_each(|sensor| self.mempool.evict(sensor));
+        self.cx.excess = self.allowances.excess();
+    }
+
+    fn is_barred(&self, entry: &Entry) -> bool {
+        self.allowances.arrears.bars(entry.sensor(), self.cx.now)
+    }
+
     /// Takes up the books of an earlier start or epoch, once it has been given the roster.
     pub(crate) fn recall(&mut self, books: &Books) {
         self.allowances.recall(books);
@@ -66,8 +79,10 @@ impl Machine {
         })
     }
 
-    pub(super) fn on_offer(&mut self, from: NodeId, entries: Vec<Entry>) -> Result<(), Rejected> {
-        if let Some(next) = self.next_own_round() {
+    pub(super) fn on_offer(&mut self, from: NodeId, mut entries: Vec<Entry>) -> Result<(), Rejected> {
+        let are_all_barred =
+            entries.extract_if(.., |entry| self.is_barred(entry)).count() > 0 && entries.is_empty();
+        if let Some(next) = self.next_own_round().filter(|_| !are_all_barred) {
             let taken = self.author.on_offer(&mut self.cx, &mut self.mempool, &self.ledger, from, entries)?;
             // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
             self.cx.outbox.send(from, &Message::Taken(next, taken));
@@ -97,6 +112,7 @@ impl Machine {
             let last = self.ledger.last(entry.sensor());
             if !entry.follows(last)
                 && !entry.follows(Outlook::new(&self.dag, &self.ledger).last(entry.sensor()))
+                || self.is_barred(entry)
             {
                 return Ok(());
             }

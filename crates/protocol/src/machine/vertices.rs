@@ -37,6 +37,10 @@ impl Machine {
         }
         vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
         self.take_as_call(&vertex);
+        let (round, arrears) = (vertex.header().slot.round, &self.allowances.arrears);
+        if vertex.body.entries.iter().any(|entry| arrears.shuns(round, entry, self.cx.now)) {
+            self.dag.shun(vertex.header());
+        }
         self.keep(vertex);
     }
 

@@ -5,7 +5,8 @@
 //! the gauge is silent or cut off: a backlog passes, and the thief of a live gauge's key finds next to none.
 //!
 //! Every node counts from its own log, so a gauge gains nothing by going to many. They need not agree, since a node only
-//! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all.
+//! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all, until
+//! [`Arrears`] end it.
 //!
 //! A node keeps its [`Books`] across restarts and epochs. They hold the number that each gauge could go up to, which spending
 //! does not change. So books that are minutes old give a thief only what it has earned and not used.
@@ -13,13 +14,17 @@
 use std::num::NonZeroU32;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Entry, Params, Roster, SensorId, SensorRecord};
+use tidewatch_proof::{Entry, Params, Roster, Round, SensorId, SensorRecord};
 
 use crate::Time;
+use crate::mempool::arrears::{Arrears, Owed};
 use crate::tuning::*;
 
 pub(crate) struct Allowances {
     accounts: Vec<Account>,
+    pub(crate) arrears: Arrears,
+    /// The time of day of the books that were recalled, until the node knows its own.
+    recalled_from: Option<Time>,
     /// What gauges with no stated allowance may borrow. It has the part of [`EXCESS_BYTES_PER_S`] that is not theirs already.
     pool: Credit,
     nodes: usize,
@@ -27,17 +32,18 @@ pub(crate) struct Allowances {
     /// The bytes of the last rounds' entries, and of those among them that were beyond their allowances.
     bytes: f64,
     excess_bytes: f64,
-    /// When the books were last drawn up, and whether a gap has moved a gauge's numbers on since.
+    /// When the books were last drawn up, and whether a gap or a barred gauge has outdated them since.
     booked_at: Option<Time>,
-    has_new_gap: bool,
+    is_outdated: bool,
 }
 
 /// What each gauge had left at one moment.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     unix_ms: u64,
-    /// By id, each one's terms and the highest number that it had credit or trust for.
-    reaches: Vec<(Terms, u64)>,
+    /// By id, each one's terms, the highest number that it had credit or trust for, and its arrears.
+    reaches: Vec<(Terms, u64, Owed)>,
+    owed_by_all: Owed,
 }
 
 /// The start of a gauge's key, and its allowance. A new one of either opens a new account.
@@ -68,26 +74,38 @@ impl Allowances {
             EXCESS_BYTES_PER_S / ENTRY_BYTES_USUAL as f64 - ALLOWANCE_PER_S * params.sensors as f64;
         Self {
             accounts: Vec::new(),
+            arrears: Arrears::default(),
+            recalled_from: None,
             pool: Credit { per_s: unallotted.max(POOL_PER_S_MIN), entries: f64::INFINITY, at: now },
             nodes: params.nodes,
             started_at: now,
             bytes: 1.0,
             excess_bytes: 1.0,
             booked_at: None,
-            has_new_gap: false,
+            is_outdated: false,
         }
     }
 
     /// Takes the gauges' allowances. Until then nothing is refused, and all that is logged counts as beyond them.
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
         self.accounts = roster.sensors().iter().map(|it| Account::new(it, self.started_at)).collect();
+        // The authors of earlier releases carry whatever they are offered.
+        if roster.params().protocol >= 2 {
+            let gauges = self.accounts.iter().map(|it| (it.credit.per_s, it.may_borrow));
+            self.arrears = Arrears::new(gauges, self.pool.per_s);
+        }
     }
 
     /// Trusts no gauge further than earlier books allow.
     pub(crate) fn recall(&mut self, books: &Books) {
-        for (account, &(terms, reach)) in self.accounts.iter_mut().zip(&books.reaches) {
-            account.booked = (terms == account.terms).then_some((reach, Time::from_millis(books.unix_ms)));
+        let drawn_at = *self.recalled_from.insert(Time::from_millis(books.unix_ms));
+        for ((account, &(terms, reach, owed)), id) in self.accounts.iter_mut().zip(&books.reaches).zip(0..) {
+            if terms == account.terms {
+                account.booked = Some((reach, drawn_at));
+                self.arrears.recall(Some(SensorId(id)), owed, self.started_at);
+            }
         }
+        self.arrears.recall(None, books.owed_by_all, self.started_at);
     }
 
     /// The books, if they are due. `last` gives a gauge's last number.
@@ -97,20 +115,22 @@ impl Allowances {
         now: Time,
         clock: Time,
     ) -> Option<Books> {
-        let pause = if self.has_new_gap { BOOKS_PAUSE_MIN } else { BOOKS_PAUSE_MAX };
+        let pause = if self.is_outdated { BOOKS_PAUSE_MIN } else { BOOKS_PAUSE_MAX };
         if self.booked_at.is_some_and(|at| now < at + pause) {
             return None;
         }
-        (self.booked_at, self.has_new_gap) = (Some(now), false);
+        (self.booked_at, self.is_outdated) = (Some(now), false);
         let reach = |(account, id): (&Account, u32)| {
             let (last, credit) = (last(SensorId(id)), account.credit.at(now, SILENCE_MAX));
             let most = (credit + account.trust).min(account.credit.most(SILENCE_MAX));
             let trusted = last.saturating_add(most as u64).min(account.trusted_up_to(Some(clock)));
-            (account.terms, trusted.max(last.saturating_add(credit as u64)))
+            let owed = self.arrears.owed(Some(SensorId(id)), now);
+            (account.terms, trusted.max(last.saturating_add(credit as u64)), owed)
         };
         Some(Books {
             unix_ms: clock.as_millis() as u64,
             reaches: self.accounts.iter().zip(0..).map(reach).collect(),
+            owed_by_all: self.arrears.owed(None, now),
         })
     }
 
@@ -123,39 +143,57 @@ impl Allowances {
         // Other nodes lend from the same pool, and their loans have yet to reach the log.
         let loan =
             if account.may_borrow { self.pool.at(now, Time::ZERO).max(0.0) / self.nodes as f64 } else { 0.0 };
-        (waiting as f64) < (account.credit.at(now, SILENCE_MAX) + trust + loan).floor()
+        !self.arrears.bars(entry.sensor(), now)
+            && (waiting as f64) < (account.credit.at(now, SILENCE_MAX) + trust + loan).floor()
     }
 
-    /// Charges for the entries of a round that has reached the log.
-    pub(crate) fn charge(&mut self, entries: &[Entry], now: Time, clock: Option<Time>) {
-        let (mut bytes, mut excess_bytes) = (0, 0);
+    /// Charges for the entries of a round that has reached the log. Returns those of their gauges that are now barred.
+    pub(crate) fn charge(
+        &mut self,
+        round: Round,
+        entries: &[Entry],
+        now: Time,
+        clock: Option<Time>,
+    ) -> Vec<SensorId> {
+        if let Some(clock) = clock
+            && let Some(drawn_at) = self.recalled_from.take()
+        {
+            self.arrears.forgive(clock.saturating_sub(drawn_at + (now - self.started_at)));
+        }
+        let (mut bytes, mut excess_bytes, mut barred) = (0, 0, Vec::new());
         for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
             let age = age(entry, clock);
             let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
             account.trust = account.trust(age, entry.first_number() - 1, now - self.started_at, clock);
             let Account { credit, trust, may_borrow, booked, .. } = account;
             if !entry.has_readings() {
-                self.has_new_gap = true;
+                self.is_outdated = true;
                 *booked = booked
                     .map(|(reach, at)| (reach.saturating_add(entry.number() - entry.first_number()), at));
             }
             let cost = entry.reading_count().max(1) as f64;
             bytes += entry.bytes().len();
-            if credit.at(now, age) >= 1.0 {
+            let is_earned = credit.at(now, age) >= 1.0;
+            excess_bytes += if is_earned { 0 } else { entry.bytes().len() };
+            if is_earned {
                 credit.spend(cost, now, age);
-                continue;
-            }
-            excess_bytes += entry.bytes().len();
-            if *trust >= 1.0 {
+            } else if *trust >= 1.0 {
                 *trust = (*trust - cost).max(0.0);
             } else if *may_borrow && self.pool.at(now, Time::ZERO) > -self.pool.per_s {
                 self.pool.spend(cost, now, Time::ZERO);
+                continue;
+            }
+            self.arrears.charge(round, entry, now);
+            if self.arrears.bars(entry.sensor(), now) {
+                self.is_outdated = true;
+                barred.push(entry.sensor());
             }
         }
         if bytes > 0 {
             self.bytes = self.bytes / 2.0 + bytes as f64;
             self.excess_bytes = self.excess_bytes / 2.0 + excess_bytes as f64;
         }
+        barred
     }
 
     /// The part of the last rounds' bytes that was beyond the allowances. The next are taken to be like them.
@@ -250,7 +288,7 @@ mod tests {
             let reading = Reading { sensor: SensorId(sensor), number: 1, time_ms, measurements };
             let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
             allowances.admits(&entry, 0, now, clock) && {
-                allowances.charge(&[entry], now, clock);
+                allowances.charge(1, &[entry], now, clock);
                 true
             }
         };
@@ -284,7 +322,7 @@ mod tests {
         };
         assert_eq!([86_500, 86_510].map(|number| passes(&after, number)), [true, false]);
         let gap = Payload::Gap(tidewatch_proof::Gap { sensor: SensorId(0), from: 50_001, to: 1_050_001 });
-        after.charge(&[Entry::new(&gap, [0; 64]).unwrap()], Time::ZERO, Some(START));
+        after.charge(1, &[Entry::new(&gap, [0; 64]).unwrap()], Time::ZERO, Some(START));
         assert_eq!([1_086_500, 1_086_510].map(|number| passes(&after, number)), [true, false]);
     }
 
@@ -311,7 +349,7 @@ mod tests {
         let (pack, mut logged) = (Entry::new(&pack, [0; 64]).unwrap(), 0);
         for now in (0..=10_000).map(|tenths| Time::from_millis(100 * tenths)) {
             if allowances.admits(&pack, 0, now, Some(START + now)) {
-                allowances.charge(std::slice::from_ref(&pack), now, Some(START + now));
+                allowances.charge(1, std::slice::from_ref(&pack), now, Some(START + now));
                 logged += pack.reading_count();
             }
         }

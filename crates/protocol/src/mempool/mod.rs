@@ -1,6 +1,7 @@
 //! Entries that wait for the log: those that clients handed to this node, and those offered to it as an author.
 
 pub(crate) mod allowance;
+mod arrears;
 pub(crate) mod author;
 pub(crate) mod forwarder;
 mod queue;
@@ -143,6 +144,11 @@ impl Mempool {
         }
         run.insert(entry, last, is_mine, now);
         self.queue.note_length(self.len, now);
+    }
+
+    /// Drops all of a sensor's entries, just before a sweep.
+    pub(crate) fn evict(&mut self, sensor: SensorId) {
+        self.runs.get_mut(sensor).into_iter().for_each(|run| *run = Run::default());
     }
 
     /// Drops what has been logged, and now and then what has waited in vain.

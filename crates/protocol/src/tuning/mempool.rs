@@ -53,12 +53,23 @@ pub(crate) const POOL_PER_S_MIN: f64 = 500.0;
 pub(crate) const BURST_TIME: Duration = Duration::from_secs(30);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
-/// How often a node draws up what the gauges have left: after a gap, which moves a gauge's numbers on, and otherwise.
+/// How often a node draws up what the gauges have left: after a gap or a barred gauge's entry, and otherwise.
 pub(crate) const BOOKS_PAUSE_MIN: Duration = Duration::from_secs(5);
 pub(crate) const BOOKS_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 /// The bytes a second that rounds may carry beyond the allowances, which lying nodes can bring in past every door.
 pub(crate) const EXCESS_BYTES_PER_S: f64 = 1.5e6;
+
+// ---- Gauges that liars bring past the doors: `mempool/arrears` ----
+
+/// How many days of its allowance a gauge is ahead when it begins to draw on a common tab, if it may borrow, when nodes stop
+/// carrying its entries, and when they stop echoing them. Doors grant two at most: one that was saved up, and one on trust.
+pub(crate) const SPILLED_MARGINS: f64 = 2.5;
+pub(crate) const BARRED_MARGINS: f64 = 3.0;
+pub(crate) const SHUNNED_MARGINS: f64 = 4.0;
+
+/// Arrears are paid off this much faster than the allowance, so that a gauge which uses all of it gathers none.
+pub(crate) const ARREARS_LEEWAY: f64 = 1.125;
 
 // ---- Offering entries to authors: `mempool/forwarder` ----
 

@@ -5,6 +5,7 @@
 mod fuzzer;
 mod lost_journals;
 mod plots;
+mod thieves;
 mod valley;
 
 /// `SEEDS=0..1000 cargo test --release -p tidewatch-puppet --test hostile fuzz -- --nocapture` searches further.
