@@ -173,7 +173,8 @@ impl Allowances {
             }
             let cost = entry.reading_count().max(1) as f64;
             bytes += entry.bytes().len();
-            let is_earned = credit.at(now, age) >= 1.0;
+            // What came before the node's start must leave credit for the next reading.
+            let is_earned = credit.at(now, age) >= if *trust >= 1.0 { cost + SPARE_ENTRIES } else { 1.0 };
             excess_bytes += if is_earned { 0 } else { entry.bytes().len() };
             if is_earned {
                 credit.spend(cost, now, age);
@@ -218,10 +219,12 @@ impl Account {
 
     /// What is left of its trust for an entry of this age, after its `last` number. The burst fades as true credit takes its place.
     fn trust(&self, age: Time, last: u64, uptime: Time, clock: Option<Time>) -> f64 {
-        let burst = self.credit.per_s * BURST_TIME.saturating_sub(uptime).as_secs_f64();
-        let backlog =
-            if age > uptime + BURST_TIME { self.trusted_up_to(clock).saturating_sub(last) } else { 0 };
-        self.trust.min(burst.max(backlog as f64))
+        let burst = self.credit.per_s * (BURST_TIME.as_secs_f64() - uptime.as_secs_f64());
+        let unspent = self.trusted_up_to(clock).saturating_sub(last) as f64;
+        // A backlog that spans the start has spent the credit for its later part on its earlier one.
+        let since_start = (burst + SPARE_ENTRIES).max(self.credit.per_s * age.as_secs_f64());
+        let saved = if age > uptime + BURST_TIME { unspent } else { unspent.min(since_start) };
+        self.trust.min(burst.max(saved).max(0.0))
     }
 
     /// The highest number that it can have earned by this time of day, as far as the books tell.
@@ -243,9 +246,8 @@ impl Credit {
         (self.entries, self.at) = (self.at(now, age) - cost, now);
     }
 
-    /// However small the allowance, an entry that comes a little early passes.
     fn most(&self, age: Time) -> f64 {
-        2.0 + self.per_s * (age.min(SILENCE_MAX) + BURST_TIME).as_secs_f64()
+        SPARE_ENTRIES + self.per_s * (age.min(SILENCE_MAX) + BURST_TIME).as_secs_f64()
     }
 }
 
@@ -306,6 +308,21 @@ mod tests {
     #[test]
     fn a_backlog_from_before_the_nodes_start_passes_on_trust() {
         assert_eq!(log(&mut allowances(), 0, 0, (-40_000..0).step_by(2)), 20_000);
+    }
+
+    /// One reading is from before the node's start: it has waited, or the journal logs it again.
+    #[test]
+    fn a_slow_gauge_within_its_allowance_is_not_refused_after_a_start() {
+        let valley =
+            Valley::with([1; 32], 4, 1, |file| file.sensors[0].allowance = NonZeroU32::new(100)).unwrap();
+        for (first_s, is_back_s) in [(-40, 0), (-29, 0), (-1, 0), (-40, 369), (-4000, 1000)] {
+            let mut allowances = Allowances::new(&valley.roster.params(), Time::ZERO);
+            allowances.set_roster(&valley.roster);
+            for taken_s in (first_s..2000).step_by(37) {
+                let logged = log(&mut allowances, 0, taken_s.max(is_back_s) as u64, [taken_s]);
+                assert_eq!(logged, 1, "{first_s}, {is_back_s}, {taken_s}");
+            }
+        }
     }
 
     #[test]

@@ -53,6 +53,9 @@ pub(crate) const POOL_PER_S_MIN: f64 = 500.0;
 pub(crate) const BURST_TIME: Duration = Duration::from_secs(30);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
+/// It can save so many entries more, so that one which comes a little early passes, however small the allowance.
+pub(crate) const SPARE_ENTRIES: f64 = 2.0;
+
 /// How often a node draws up what the gauges have left: after a gap or a barred gauge's entry, and otherwise.
 pub(crate) const BOOKS_PAUSE_MIN: Duration = Duration::from_secs(5);
 pub(crate) const BOOKS_PAUSE_MAX: Duration = Duration::from_secs(600);
