@@ -65,6 +65,13 @@ impl Counter {
         (code - (code / Decimal::ONE_HUNDRED).min(Decimal::ONE_HUNDRED)..=code).contains(&self.last)
     }
 
+    /// Whether the logger has changed its unit along with the declaration, which has made a step worth `ratio` times less.
+    /// Otherwise only the declaration was corrected, and the last total still holds.
+    pub(super) fn is_converted(&self, total: Decimal, ratio: f32) -> bool {
+        let converted = Decimal::try_from(ratio).ok().and_then(|ratio| self.last.checked_mul(ratio.abs()));
+        converted.is_some_and(|converted| (total - converted).abs() < (total - self.last).abs())
+    }
+
     /// The step is counted from the nearest total at which the counter may truly have stood, so it is never too large.
     pub(super) fn step(
         &mut self,

@@ -163,7 +163,7 @@ impl Decoder {
             Some(Format::Sdi12) => line.contains(['+', '-']),
             Some(Format::Labelled) => labelled::begins_with_label(&self.declaration, &line),
             None | Some(Format::Csv | Format::Toa5) => {
-                self.state.table.begins_with_value(&self.declaration, &line)
+                self.state.table.may_be_tail(&self.declaration, &line, self.state.last_width)
             }
         }
     }
@@ -222,10 +222,8 @@ impl Pass<'_> {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
             let content = after_zeros(line.trim_end_matches(['\n', '\r']));
-            // A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
-            if self.state.lines_skipped < self.declaration.skip_lines && self.is_dated_row(read_line, content)
-            {
-                self.state.lines_skipped = self.declaration.skip_lines;
+            if self.state.lines_skipped < self.declaration.skip_lines {
+                self.check_skipped(read_line, content);
             }
             let section = self.declaration.section.as_ref().and_then(|heading| heading.section_of(content));
             self.state.added.section = section.unwrap_or(self.state.added.section);
@@ -258,11 +256,21 @@ impl Pass<'_> {
         }
     }
 
-    fn is_dated_row(&self, read_line: fn(&mut Pass<'_>, &str), line: &str) -> bool {
+    /// A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
+    fn check_skipped(&mut self, read_line: fn(&mut Pass<'_>, &str), line: &str) {
         let mut trial =
             Pass { state: &mut self.state.clone(), decoded: Decoded::default(), has_dated: false, ..*self };
         read_line(&mut trial, line);
-        trial.has_dated && (trial.decoded.set_aside.is_empty() || !trial.decoded.rows.is_empty())
+        let is_read = trial.decoded.set_aside.is_empty() || !trial.decoded.rows.is_empty();
+        let place = 1u64.checked_shl(self.state.lines_skipped).unwrap_or(0);
+        if trial.has_dated && is_read {
+            self.state.lines_skipped = self.declaration.skip_lines;
+        } else if trial.decoded.rows.is_empty() {
+            self.state.added.skipped_text |= if line.contains(char::is_alphabetic) { place } else { 0 };
+        } else if self.state.added.skipped_text & place != 0 {
+            let why = "it looks like a row, but stands where `skip_lines` has passed over text before";
+            self.refuse(BadInput::Form(why.into()), line);
+        }
     }
 
     /// Whether the line is blank, a comment, or one that the declaration leaves out.

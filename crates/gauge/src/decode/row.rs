@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use rust_decimal::Decimal;
+use rust_decimal::prelude::ToPrimitive;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
@@ -115,9 +116,17 @@ impl Pass<'_> {
     /// Makes a row of the values that are good, and sets each of the others aside.
     pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
-        for cell in &row.values {
+        for (at, cell) in row.values.iter().enumerate() {
             let Some(kind) = cell.role.kind() else { continue };
+            // Readers know the values of one kind only by their order.
+            let would_move = row.values[..at].iter().filter(|it| it.role == cell.role).count()
+                > measurements.iter().filter(|it: &&Measurement| it.kind == kind).count();
             match self.measurement(kind, cell, row.time_ms) {
+                Ok(Some(_)) if would_move => {
+                    self.decoded.lose(kind, row.time_ms, false);
+                    let why = format!("it would pass for the {kind} before it, which is missing");
+                    faults.push(BadInput::Value(kind, why));
+                }
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
                 Err(why) => {
@@ -194,6 +203,13 @@ impl Pass<'_> {
     ) -> Result<Option<Measurement>, String> {
         let (kind, now_ms) = (raw.kind, self.record.now_ms);
         let code = || Err(format!("{total} is a usual code for no value: declare it as `missing`"));
+        let rule = self.declaration.rule(kind);
+        let worth = rule.converted(kind, Decimal::ONE).and_then(|it| it.to_f32()).unwrap_or(1.0);
+        let ratio = self.state.added.counted_in.insert(kind, worth).unwrap_or(worth) / worth;
+        if self.state.counters.get(&kind).is_some_and(|counter| counter.is_converted(total, ratio)) {
+            self.state.counters.remove(&kind);
+            self.state.added.doubts.remove(&kind);
+        }
         let Some(counter) = self.state.counters.get_mut(&kind) else {
             if raw.is_failure_code() {
                 return code();
@@ -212,7 +228,7 @@ impl Pass<'_> {
             return code();
         }
         let doubts = &mut self.state.added.doubts;
-        let step = counter.step(doubts.entry(kind).or_default(), (kind, self.declaration.rule(kind)), total);
+        let step = counter.step(doubts.entry(kind).or_default(), (kind, rule), total);
         doubts.retain(|_, doubt| *doubt != Doubt::default());
         if step.as_ref().map_or(true, |step| step.may_be_short) {
             self.decoded.lose(kind, time_ms, true);

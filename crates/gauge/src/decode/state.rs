@@ -61,6 +61,10 @@ pub(super) struct Added {
     pub(super) broken: Option<Oversize>,
     pub(super) opening: Opening,
     pub(super) shape: Shape,
+    /// What one step of each counter was worth.
+    pub(super) counted_in: BTreeMap<Kind, f32>,
+    /// The skipped lines at whose places an earlier input had words, one bit for each.
+    pub(super) skipped_text: u64,
 }
 
 impl State {

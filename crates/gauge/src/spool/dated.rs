@@ -77,9 +77,10 @@ impl Known {
             return Verdict::New(row);
         };
         let all = std::mem::take(&mut row.sample.measurements);
-        row.sample
-            .measurements
-            .extend(keys(&all).zip(&all).filter(|(key, _)| !stored.contains(key)).map(|it| it.1));
+        // Readers know the values of one kind only by their order, so a new one keeps those before it.
+        let new = Vec::from_iter(keys(&all).filter(|key| !stored.contains(key)));
+        let is_kept = |key: &Key| new.iter().any(|new| new.0 == key.0 && new.1 >= key.1);
+        row.sample.measurements.extend(keys(&all).zip(&all).filter(|(key, _)| is_kept(key)).map(|it| it.1));
         let is_present = time.abs_diff(self.now_ms) <= PRESENT_MS;
         if row.sample.measurements.is_empty() {
             Verdict::Stored

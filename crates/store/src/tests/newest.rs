@@ -401,3 +401,19 @@ fn a_late_reading_is_in_doubt_while_the_archives_may_hold_a_newer_one() {
         assert_eq!(newest.gauges()[0].may_be_backfill(), is_in_doubt);
     }
 }
+
+#[test]
+fn a_second_level_is_not_shown_for_a_first_that_has_failed() {
+    let mut node = Node::new();
+    for (round, values) in [(1, "level=4.5 level=1"), (2, "level=-9999 level=1")] {
+        let time = LogTime::from_bits(NOW_S + round);
+        let measurements = values.split(' ').map(|it| it.parse().unwrap()).collect();
+        let reading =
+            Reading { sensor: SensorId(0), number: round, time_ms: time.unix_ms().unwrap(), measurements };
+        node.log(
+            &(vec![Payload::Reading(reading)], Mark { round, dated: round - 1, time, ..Mark::default() }),
+            false,
+        );
+    }
+    assert_eq!(node.first_look().1[0].0, ["level=4.5"]);
+}

@@ -260,10 +260,14 @@ impl Table {
         self.stage = Stage::Rows;
     }
 
-    /// Whether the line's first cell is a value that would still be read if it had lost its beginning.
-    pub(super) fn begins_with_value(&self, declaration: &Declaration, line: &str) -> bool {
+    /// Whether the line would give a wrong value if it had lost its beginning.
+    pub(super) fn may_be_tail(&self, declaration: &Declaration, line: &str, last_width: u32) -> bool {
         let cells = split(line.trim_end_matches(['\n', '\r']), self.separator(declaration));
         let Some(columns) = self.columns(declaration).filter(|_| width(&cells) > 0) else { return false };
+        let is_anchored = columns.width.is_some() || columns.read.iter().any(|it| it.role.kind().is_none());
+        if !is_anchored && cells.len() != last_width as usize {
+            return true;
+        }
         columns.read.iter().filter(|column| column.place == 0).any(|column| match column.role {
             Role::Value(_) => cells[0].is_empty() || number(&cells[0].replace(',', ".")).is_some(),
             // Seconds since 1970 have had ten digits since 2001, and `3/11/2026` may have been the 13th.

@@ -59,14 +59,16 @@ fn a_state_of_version_1_is_read_also_after_a_new_scale() {
     let stored = "012eabe8ba21b586f0000000000001010200000002000000010002020102000000696e0000000003013b0101\
                   0000000000000000000000000180612518a30100000000000000000000040000000000000001000000020000\
                   0100000000000f000000000000000080612518a301000080612518a3010000000000000000000002000000";
-    assert_eq!(hex::encode(decoder.state()), stored);
+    assert!(hex::encode(decoder.state()).starts_with(stored));
 
-    let declaration = declaration.replace("unit", "scale = 2, unit").parse().unwrap();
-    let mut outcome = Outcome::default();
-    outcome.add(
-        Decoder::new(declaration, &decoder.state()).decode(Record::line(b"2027-01-15 08:00;2\n", NOW_MS)),
-    );
-    outcome.is(&["rain=25.4"], &[]);
+    let declaration: Declaration = declaration.replace("unit", "scale = 2, unit").parse().unwrap();
+    for state in [hex::decode(stored).unwrap(), decoder.state()] {
+        let mut outcome = Outcome::default();
+        outcome.add(
+            Decoder::new(declaration.clone(), &state).decode(Record::line(b"2027-01-15 08:00;2\n", NOW_MS)),
+        );
+        outcome.is(&["rain=25.4"], &[]);
+    }
 }
 
 #[test]

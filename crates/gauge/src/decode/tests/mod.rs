@@ -3,6 +3,7 @@ mod counters;
 mod declarations;
 mod formats;
 mod own_forms;
+mod places;
 mod stated_units;
 mod times;
 mod unit_fields;

@@ -205,5 +205,5 @@ impl Gauge {
 }
 
 fn value_of((_, reading): &Row, kind: Kind) -> Option<Measurement> {
-    reading.measurements.iter().find(|it| it.kind == kind && it.is_plausible()).copied()
+    reading.measurements.iter().find(|it| it.kind == kind).filter(|it| it.is_plausible()).copied()
 }
