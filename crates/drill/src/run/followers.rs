@@ -29,6 +29,7 @@ pub(super) struct Followers {
 impl Followers {
     pub(super) async fn run(self, mut follower: Follower, home: NodeId) {
         let (seals, witness) = (&self.places.seals, &self.witness);
+        // They ask as real followers do, which prove a view fresh themselves. The judge holds each against all that was saved.
         let http = Http::at([]).following(seals).taking_old_answers();
         witness.tell(|checker, _| checker.followers_due += 1);
         let exchange = async |ask: Ask| {

@@ -214,7 +214,7 @@ impl Stage {
 
     /// Starts the nodes, and waits until the correct ones serve.
     fn boot(&mut self, valley: &Valley) -> Result<()> {
-        let http = Http::new(Arc::new(valley.roster.clone())).taking_old_answers();
+        let http = Http::new(Arc::new(valley.roster.clone()));
         self.fleet.align(&Faults::default())?;
         let (began, mut waiting) = (Instant::now(), self.correct.clone());
         waiting.retain(|&node| valley.roster.node(node).is_some());

@@ -62,10 +62,11 @@ impl Readers {
     pub(super) async fn follow(self, node: NodeId) {
         let mut next = 0;
         loop {
-            let (mut rosters, http) = (self.places.seals.rosters(), self.reach(node));
+            let (mut rosters, http) = (self.places.seals.rosters(), self.places.reach(node));
             let url = |http: &Option<Http>| http.as_ref().and_then(|http| http.url(THERE));
-            let replaced =
-                async { while url(&self.reach(node)) == url(&http) && rosters.changed().await.is_ok() {} };
+            let replaced = async {
+                while url(&self.places.reach(node)) == url(&http) && rosters.changed().await.is_ok() {}
+            };
             let read = async {
                 if let Some(http) = &http
                     && let Ok((headers, mut pages)) = http.follow_with_headers(THERE, Some(next)).await
@@ -83,15 +84,15 @@ impl Readers {
 
     /// Reads a node's log from index `next` up to the seal that it shows, and returns how far it got.
     pub(super) async fn read_from(self, node: NodeId, mut next: u64) -> u64 {
-        let (mut size, mut progressed) = (u64::MAX, Instant::now());
-        while next < size {
-            let why = match self.page(node, next, PAGE_ENTRIES_MAX).await {
-                Ok((_, page)) if page.entries.is_empty() && page.seal.head.size > next => {
-                    "an empty page".into()
-                }
+        let (mut size, mut progressed) = (None, Instant::now());
+        while size.is_none_or(|size| next < size) {
+            // Asked past its log's end, a node proves that end with a new mark, and the logs would never rest at one size.
+            let (from, limit) = if size.is_some() { (next, PAGE_ENTRIES_MAX) } else { (0, 0) };
+            let why = match self.page(node, from, limit).await {
+                Ok((_, page)) if page.entries.is_empty() && limit > 0 => "an empty page".into(),
                 Ok((headers, page)) => {
                     (next, progressed) = (next + page.entries.len() as u64, Instant::now());
-                    size = self.take(node, &headers, page).await;
+                    size = Some(self.take(node, &headers, page).await);
                     self.witness.caught_up().await;
                     continue;
                 }
@@ -112,20 +113,17 @@ impl Readers {
     }
 
     pub(super) async fn public_state(&self, node: NodeId) -> Option<PublicState> {
-        let status = timeout(STATUS_PATIENCE, self.reach(node)?.get::<NodeStatus>(THERE, path::STATUS))
-            .await
-            .ok()?
-            .ok()?;
+        let status =
+            timeout(STATUS_PATIENCE, self.places.reach(node)?.get::<NodeStatus>(THERE, path::STATUS))
+                .await
+                .ok()?
+                .ok()?;
         Some(status.protocol.into())
     }
 
-    /// The logs could never rest at one size if each look added a mark, so old answers will do.
-    fn reach(&self, node: NodeId) -> Option<Http> {
-        self.places.reach(node).map(Http::taking_old_answers)
-    }
-
     async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<(HeaderMap, Page), HttpError> {
-        let http = self.reach(node).ok_or_else(|| HttpError::Connection("its site is vacant".into()))?;
+        let http =
+            self.places.reach(node).ok_or_else(|| HttpError::Connection("its site is vacant".into()))?;
         http.page_with_headers(THERE, from, limit).await
     }
 
