@@ -45,3 +45,13 @@ fn the_largest_backlogs_of_the_swarm_drain_in_time() {
         assert!(report.passed, "{report}");
     });
 }
+
+#[test]
+fn a_backlog_on_slow_disks_drains_in_time_with_packs_and_without() {
+    ["backlog", "backlog-unpacked"].into_par_iter().for_each(|name| {
+        let mut backlog = Scenario { nodes: 7, ..super::known_issues::shipped(name) };
+        backlog.load.sensors = 1000;
+        let (report, _) = with_packs(&backlog);
+        assert!(report.passed, "{report}");
+    });
+}
