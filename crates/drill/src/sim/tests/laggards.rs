@@ -1,6 +1,7 @@
 //! Nodes that must fetch the log under load, with too little processor time or over long and lossy links.
 
-use super::known_issues::{OFTEN, assert_timely_with, shipped};
+use super::ceiling::Ceiling;
+use super::known_issues::{OFTEN, shipped};
 use super::*;
 
 /// Six machines, of which the first has so many cores.
@@ -19,21 +20,23 @@ fn nodes_that_are_short_of_processor_time_catch_up_in_a_surge_and_stay_close() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_nodes_with_a_twentieth_of_a_core_serve_a_surge_in_time() {
+    let ceiling = Ceiling { seeds: 2, late: 2, ms: 4000 };
     let mut busy = shipped("busy-machine");
     busy.expect.catch_up_s = None;
-    assert_timely_with(&busy, &first_machine_with(0.15), OFTEN);
+    ceiling.assert_timely(&busy, &first_machine_with(0.15), OFTEN);
 }
 
 /// Four nodes have a tenth of a core each, which only just carries the load, and the deaths leave no quorum without them.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_quorum_that_comes_to_need_its_slowest_nodes_saves_in_time() {
+    let ceiling = Ceiling { seeds: 3, late: 3, ms: 6000 };
     let rest = "
         load = { sensors = 4000 }
         network = { loss = 0.2, uplink_mbit = 50 }
         event = [{ at = 3, do = 'kill', nodes = 'reach:0.68-1' }]
         expect = { p99_ms = 3000 }";
-    assert_timely_with(&scenario(19, 10, rest), &first_machine_with(0.4), OFTEN);
+    ceiling.assert_timely(&scenario(19, 10, rest), &first_machine_with(0.4), OFTEN);
 }
 
 /// The link needs 3.4 s for the bytes, and the hello and the first request take a round trip each.

@@ -1,4 +1,5 @@
 mod breakdown;
+mod ceiling;
 mod epochs;
 mod followers;
 mod gates;

@@ -55,6 +55,7 @@ fn with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes() {
 #[should_panic(expected = "bytes a reading on its link")]
 fn known_issue_with_receipts_now_and_then_and_no_copies_a_reading_takes_fewer_bytes_in_the_first_seed() {
     let report = passed(&by_radio("receipt_interval_ms = 9000, copies = 0", ""), &Options::default());
+    assert!(report.link_bytes_per_reading < Some(420.0), "a known miss has grown");
     assert!(report.link_bytes_per_reading < Some(400.0), "{report}");
 }
 
@@ -78,6 +79,7 @@ fn readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
 fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link() {
     let load = "sensors = 10, period_ms = 200, link = { delay_ms = [250, 350], loss = 0.2 }";
     let report = passed(&scenario(4, 10, &format!("load = {{ {load} }}")), &Options::default());
+    assert!(report.saved_ms.p99 <= 7000, "a known miss has grown: {report}");
     assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
 }
 
