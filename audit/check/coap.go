@@ -92,10 +92,9 @@ func (j *judge) checkCoapTimes(e *event, request coap.Message) {
 	case "l":
 		limitMs = j.lastLimitMs(e)
 	}
-	refusalMs := j.refusalLimitMs(e)
-	j.expectInTime(CoapInTime, e, e.At, max(limitMs, refusalMs), "answered")
+	j.expectInTime(CoapInTime, e, e.At, limitMs, "answered")
 	if request.Type == coap.Confirmable && (path == "w" || path == "l") {
-		j.expectInTime(CoapInTime, e, e.Coap.FirstReplyAt, kit.If(path == "l" || refusalMs > 0, coapWaitMs, 0.0), "acknowledged")
+		j.expectInTime(CoapInTime, e, e.Coap.FirstReplyAt, kit.If(path == "l", coapWaitMs, 0.0), "acknowledged")
 	}
 }
 

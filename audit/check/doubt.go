@@ -57,16 +57,6 @@ func (j *judge) lastLimitMs(e *event) float64 {
 	return roundMs + trips
 }
 
-// refusalLimitMs is how long a request with a forgery may wait for the round that shows the roster to be in force, and 0 for any other.
-// Over HTTP, a true entry must not wait for that.
-func (j *judge) refusalLimitMs(e *event) float64 {
-	isTrue := func(entry proof.Entry) bool { return !j.mayBeForged(e, entry) }
-	if !j.mayBeForged(e, e.Sent...) || e.Coap == nil && slices.ContainsFunc(e.Sent, isTrue) {
-		return 0
-	}
-	return j.lastLimitMs(e)
-}
-
 // mayDoubtRoster says whether a node may fail to show that the roster by which it has judged is in force.
 func (j *judge) mayDoubtRoster(e *event) bool {
 	rosters := 0

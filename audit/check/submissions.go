@@ -72,7 +72,7 @@ func (j *judge) checkOutcomes(e *event, isCrowded func(int) bool) {
 		j.expect(NotEarly, took >= kit.If(anyIsLogged, e.WaitMs/2, e.WaitMs)-5, e, "202 after %.0f ms of %.0f", took, e.WaitMs)
 	}
 	if anyIsOld && e.WaitMs >= 1000 {
-		j.expectInTime(InTime, e, e.At, max(e.WaitMs/2, 1000, j.refusalLimitMs(e)), "it sat on an old receipt, and answered")
+		j.expectInTime(InTime, e, e.At, max(e.WaitMs/2, 1000), "it sat on an old receipt, and answered")
 	}
 }
 
@@ -90,7 +90,7 @@ func (j *judge) checkRefusal(e *event, entry proof.Entry, outcome record.Outcome
 	case "too_far_ahead":
 		isTrue, isForNow = !follows, true
 	case "not_ready":
-		isTrue, isForNow = j.mayBeUnready(e) || j.mayBeForged(e, entry) && (j.mayDoubtRoster(e) || len(e.Sent) > 1 && took >= 999), true
+		isTrue, isForNow = j.mayBeUnready(e) || j.mayBeForged(e, entry) && j.mayDoubtRoster(e), true
 	case "overloaded":
 		// A line waits only a second for an old receipt, and any wait may have been halved.
 		isOutOfTime := e.Line > 0 && entry.Key() <= last && took >= 999 || took >= e.WaitMs/2-1

@@ -1,15 +1,21 @@
 //! Refusals that rest on the roster: no such sensor, and no such key.
 //!
-//! A node that is behind may have missed the change that enrolled the sensor or gave it that key. So such a refusal tells
-//! where the log ends, and is lasting only once the log [is shown to be current](super::recency).
+//! A node that is behind may have missed the change that enrolled the sensor or gave it that key. So such a refusal is
+//! lasting only once a quorum has said that the epoch is still open. That takes no round, or forgeries would end every rest.
+
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{SensorId, epoch_of};
+use tidewatch_proof::SensorId;
+use tokio::time::sleep;
 
 use super::Api;
 use super::failure::Failure;
 use super::recency::Recency;
+
+/// Time for a few round trips by satellite, and for a node that is short of processor time.
+const POLL_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub(super) fn rests_on_roster(reason: Reason) -> bool {
     matches!(reason, Reason::UnknownSensor | Reason::BadSignature)
@@ -21,15 +27,15 @@ impl Api {
         self.bridge.place.borrow().standing.roster.params().epoch
     }
 
-    /// Whether a new round shows that this epoch's roster was still in force at the call.
+    /// Whether a quorum shows in time that this epoch's roster was still in force at the call.
     pub(super) async fn is_in_force(&self, epoch: u32) -> bool {
-        if self.end(Recency::Current).await.is_err() {
-            return false;
+        let mut places = self.bridge.place.subscribe();
+        tokio::select! {
+            biased;
+            _ = places.wait_for(|it| it.standing.roster.params().epoch != epoch || !self.bridge.is_serving()) => false,
+            () = self.bridge.poll_roster(epoch, self.clock.now()) => true,
+            () = sleep(POLL_TIME_MAX) => false,
         }
-        // The node takes up a roster only once its closing mark is durable.
-        let logged =
-            self.log.newest_mark().map(|(_, mark)| epoch_of(mark.round) + u32::from(mark.is_closing));
-        self.epoch() == epoch && logged <= Some(epoch)
     }
 
     /// The sensor, if the roster has it.

@@ -89,8 +89,7 @@ fn a_true_entry_does_not_wait_for_a_doubtful_one() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for a round")]
-fn known_issue_a_request_with_only_doubtful_entries_is_answered_within_its_wait() {
+fn a_request_with_only_doubtful_entries_is_answered_within_its_wait() {
     let rig = Rig::serving();
     assert!(
         time_with_no_nonce(&rig, &[rig.reading(8, 1, 0)]) < Duration::from_secs(25),
@@ -99,8 +98,7 @@ fn known_issue_a_request_with_only_doubtful_entries_is_answered_within_its_wait(
 }
 
 #[test]
-#[should_panic(expected = "it calls a round")]
-fn known_issue_a_forgery_lets_a_valley_rest() {
+fn a_forgery_lets_a_valley_rest() {
     let rig = Rig::serving();
     let before = rig.script().nonces_seen;
     assert_eq!(rig.submit(&[rig.reading(8, 1, 0)], 0).0, 422);

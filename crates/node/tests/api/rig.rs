@@ -49,6 +49,7 @@ pub(crate) struct Script {
     nonces: Vec<(Hash, Time)>,
     pub(crate) nonces_seen: usize,
     proved: Option<Arc<Proved>>,
+    in_force_at: Option<(u32, Time)>,
     /// If the log has marks. Without them it holds just what a test puts there, and the proofs of nonces are made up.
     marks: Option<LogState>,
     pub(crate) log_time: LogTime,
@@ -120,6 +121,7 @@ impl Rig {
             nonces: vec![],
             nonces_seen: 0,
             proved: None,
+            in_force_at: None,
             marks: None,
             log_time: LogTime::NONE,
             reminders: 0,
@@ -342,6 +344,9 @@ impl Engine for Scripted {
         let mut script = self.script.lock().unwrap();
         match input {
             Input::CallRoll(Some(_)) if script.proof_takes.is_none() => script.status.voters.truncate(1),
+            Input::PollRoster(moment) if script.proof_takes.is_some() => {
+                script.in_force_at = script.in_force_at.max(Some((1, moment)))
+            }
             Input::WantSeal => script.is_called = true,
             Input::Nonce(nonce) => {
                 script.reminders += 1;
@@ -369,6 +374,7 @@ impl Engine for Scripted {
             nonce_time: script.nonce_time,
             decided: Vec::new(),
             is_roll_open: false,
+            in_force_at: script.in_force_at,
             counted_at: Time::MAX,
             kept_size: script.kept_size.unwrap_or(script.status.log_size),
             is_stopped: true,

@@ -5,6 +5,7 @@ use std::io;
 use tidewatch_proof::{NodeId, Peer, Seal, epoch_of};
 
 use super::learner::piece_end;
+use super::poll::is_poll;
 use super::upload::Request;
 use super::{Member, Post, Role};
 use crate::tuning::*;
@@ -50,8 +51,14 @@ impl Member {
             Letter::Ping(nonce) => self.survey.on_ping(from, nonce),
             Letter::Pong { nonce, epoch, height } => {
                 self.survey.on_claim(now, from, epoch);
-                if let Some((seat, height)) = seat.zip(height).filter(|_| self.running().is_none()) {
-                    self.survey.on_height(&self.chain.roster().params(), seat, nonce, height);
+                let (params, Some((seat, height))) = (self.chain.roster().params(), seat.zip(height)) else {
+                    return Ok(());
+                };
+                let logged = self.with_log(|log| Some(log.seal()?.head.round)).unwrap_or(0);
+                if self.running().is_none() {
+                    self.survey.on_height(&params, seat, nonce, height);
+                } else if epoch == params.epoch && height <= logged.max(params.base()) {
+                    self.poll.on_open(now, seat, nonce);
                 }
             }
             // A retired key gets the changes that show it to be retired, and no history.
@@ -107,6 +114,7 @@ impl Member {
     pub(super) fn correspond(&mut self, post: &mut Post) -> io::Result<()> {
         let seat = self.running();
         let height = seat.and_then(|seat| seat.machine().height());
+        let is_open = seat.is_some_and(|seat| seat.machine().is_sure_of_open_epoch());
         let mut wanted = Vec::from_iter(self.chain.missing_text());
         if seat.is_none() {
             let (directory, me) = (self.chain.directory(), self.me);
@@ -130,7 +138,12 @@ impl Member {
             Subject::Closing(epoch) | Subject::Text { epoch, .. } => self.survey.reached(now, epoch + 1),
             Subject::Seal | Subject::Piece { .. } => self.survey.reached(now, log_epoch),
         });
+        let params = self.chain.roster().params();
+        let height = |nonce: &_| if is_poll(nonce) { is_open.then_some(params.base()) } else { height };
         self.survey.answer(post, self.chain.open_epoch(), height);
+        if is_open {
+            self.poll.step(post, &params, self.chain.directory().seated());
+        }
         self.upload(post)
     }
 

@@ -13,6 +13,7 @@ mod learner;
 mod letters;
 #[cfg(test)]
 mod model;
+mod poll;
 mod seat;
 mod survey;
 mod upload;
@@ -29,6 +30,7 @@ use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster, Round, SensorRe
 use self::chain::{Chain, Saved};
 use self::download::Downloads;
 use self::learner::Learner;
+use self::poll::Poll;
 use self::seat::{EpochWire, Seat};
 use self::survey::Survey;
 use self::upload::Uploads;
@@ -124,6 +126,7 @@ pub struct Member {
     /// Whether a quorum has shown that an epoch which has since ended was still open after this node's start.
     is_witness: bool,
     survey: Survey,
+    poll: Poll,
     downloads: Downloads,
     uploads: Uploads,
     /// Paces the uploads of a node that knows nothing of its link. With no probes, it keeps to its first rate.
@@ -183,6 +186,7 @@ impl Member {
             disk: disk.epochs,
             is_witness: false,
             survey: Survey::new(rng.random(), rng.random::<u16>().into()),
+            poll: Poll::new(rng.random(), chain.roster().params().nodes),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
             idle_link: Congestion::new(),
@@ -359,6 +363,7 @@ impl Member {
         self.role = Some(Role::Learner(learner));
         self.keys = self.host.keys(&roster);
         self.survey.begin_epoch();
+        self.poll.begin_epoch(roster.params().nodes);
         Ok(())
     }
 
@@ -408,6 +413,10 @@ impl Engine for Member {
                 self.chain.supply(transition);
                 self.wake = now;
             }
+            (Input::PollRoster(moment), _) => {
+                self.poll.want(now, moment);
+                self.wake = now;
+            }
             (input, Some(Role::Seated(seat))) => seat.engine.handle(now, input),
             _ => {}
         }
@@ -449,7 +458,13 @@ impl Engine for Member {
             }
             None => View::default(),
         };
-        View { phase: self.phase(now, view.phase), is_stopped: view.is_stopped && self.is_stopping, ..view }
+        let in_force_at = self.poll.shown_at().map(|moment| (self.chain.epoch(), moment));
+        View {
+            phase: self.phase(now, view.phase),
+            in_force_at,
+            is_stopped: view.is_stopped && self.is_stopping,
+            ..view
+        }
     }
 
     fn status(&self, now: Time) -> Status {

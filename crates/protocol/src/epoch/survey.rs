@@ -82,9 +82,14 @@ impl Survey {
         claims.into_iter().map(|(&peer, _)| peer).collect()
     }
 
-    pub(super) fn answer(&mut self, post: &mut Post, epoch: u32, height: Option<Round>) {
+    pub(super) fn answer(
+        &mut self,
+        post: &mut Post,
+        epoch: u32,
+        height: impl Fn(&[u8; 16]) -> Option<Round>,
+    ) {
         for (peer, nonce) in std::mem::take(&mut self.owed) {
-            post.send(peer, Letter::Pong { nonce, epoch, height });
+            post.send(peer, Letter::Pong { nonce, epoch, height: height(&nonce) });
         }
     }
 

@@ -203,6 +203,15 @@ impl Machine {
         counts.then(|| self.pace.entered().max(self.dag.top()))
     }
 
+    /// Whether it can vouch that it has voted for no head with its epoch's closing mark.
+    pub(crate) fn is_sure_of_open_epoch(&self) -> bool {
+        let (ledger, safety) = (&self.ledger, &self.safety);
+        self.height().is_some()
+            && !ledger.needs_sync()
+            && ledger.last_speculated(tidewatch_proof::SensorId::AUTHORITY) < self.cx.params.epoch.into()
+            && !(ledger.decided() + 1..=safety.voted()).any(|round| safety.has_head(round))
+    }
+
     /// Its congestion controller, for all else that the node sends in bulk.
     pub(crate) fn link(&mut self) -> &mut Congestion {
         &mut self.cx.congestion

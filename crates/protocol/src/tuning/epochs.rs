@@ -13,6 +13,13 @@ pub(crate) const PEER_EARLY_DATAGRAMS_MIN: usize = 4;
 pub(crate) const PINGS_MAX: usize = 32;
 pub(crate) const PING_PAUSE: Duration = Duration::from_millis(100);
 
+/// A poll goes on for this long after its host last asked, and repeats each ping this often. CoAP waits only 0.3 s for it.
+pub(crate) const POLL_FOR: Duration = Duration::from_millis(500);
+pub(crate) const POLL_REPEAT: Duration = Duration::from_millis(40);
+pub(crate) const POLL_BURSTS_APART: Duration = Duration::from_millis(5);
+/// Any stranger can cause polls. So beyond one ping for each peer, a node sends one in this time.
+pub(crate) const POLL_PING_COST: Duration = Duration::from_millis(4);
+
 /// A peer that speaks of an epoch that has ended is told so at most this often.
 pub(crate) const TELLING_PAUSE: Duration = Duration::from_millis(20);
 

@@ -56,6 +56,7 @@ pub enum Letter {
         /// The first epoch whose closing the sender lacks.
         epoch: u32,
         /// The highest round that it has entered, voted in or seen certified, if it votes and remembers all its votes.
+        /// For a poll's nonce, it is a round above which it has voted for no closing.
         height: Option<Round>,
     },
     /// A request for the parts of a subject whose bits are set.

@@ -15,7 +15,7 @@ use tidewatch_client::api::{
     UnsealedQuery, path,
 };
 use tidewatch_proof::{Entry, SensorId, Unsealed};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::board::Board;
 use super::Api;
@@ -25,6 +25,8 @@ use crate::heap;
 
 const WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long the other sensors wait for the sake of one that the roster lacks.
+const DOUBT_TIME_MAX: Duration = Duration::from_secs(1);
 /// While the log is quicker than this, an entry that is handed in reaches followers through it.
 const SLOW_LOG: Duration = Duration::from_secs(2);
 const BODY_BYTES_MAX: usize = 512 * UNSEALED_EACH_MAX;
@@ -52,7 +54,7 @@ pub(super) async fn unsealed(
     // A node that is cut off may have missed an enrolment, and must still pass on the other sensors' readings.
     let (epoch, roster) = (api.epoch(), api.roster());
     let unknown = sensors.extract_if(.., |sensor| roster.sensor(*sensor).is_none()).count();
-    if unknown > 0 && api.is_in_force(epoch).await {
+    if unknown > 0 && timeout(DOUBT_TIME_MAX, api.is_in_force(epoch)).await == Ok(true) {
         return Err(Failure::lasting(StatusCode::NOT_FOUND, "the roster has no such sensor"));
     }
     loop {
