@@ -31,7 +31,7 @@ Each gauge of a rule takes about 150 bytes more. Caches of the rules are read ag
 
 ## What is left
 
-A gauge that has given only one or two readings has no pace, and stands for 20 minutes. Otherwise every slow gauge would be `unknown` for half an hour after each late start of a follower.
+A gauge with only one or two readings still stood for 20 minutes. [That is mended too](bug-drowned-before-its-pace.md).
 
 ## The tests
 

@@ -22,3 +22,11 @@ That is `known_issue_a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_
 ## The test
 
 `a_flood_that_looks_like_a_part_of_the_usual_upload_is_unknown` in `crates/rules/tests/cases/repeats.rs`.
+
+## A second attempt
+
+We built the review's proposal, and ran it on the 5,400 worlds of `tests/disorder`. It found no flood that had been `clear`, and took up to 1.5% of the calm answers.
+But a logger that sends its whole history, more often than its rule's window, was never `clear` again after its first cloudburst. Three tests of the promise on overlapping uploads failed, so we took it out again.
+
+The two histories have the same signed bytes at the same log times. In one, the logger sends its history, and the river is calm. In the other, it drops an old flood, gives a new one the same dates and values, sorts it into the old place, and reports zeros for the time at which it fell.
+Those zeros make the second a gauge that does not report the truth, which the gate's promise assumes away. `agree` is the defence against it.

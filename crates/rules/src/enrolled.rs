@@ -11,6 +11,8 @@ use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
 const GRACE_MS: i64 = 30_000;
+/// How long a gauge is believed that has shown no pace yet. It may be one that reports every few seconds.
+const UNPACED_MS: i64 = 60_000;
 /// An index at which the newest roster is in force.
 pub(crate) const NEWEST: u64 = u64::MAX - 1;
 
@@ -41,7 +43,7 @@ pub(crate) struct Excuse {
 
 impl Excuse {
     pub(crate) fn times(&self, rule: &Rule) -> Option<&Range<i64>> {
-        self.times.as_ref().filter(|_| !rule.is_third)
+        self.times.as_ref().filter(|_| rule.version >= 4)
     }
 }
 
@@ -92,10 +94,17 @@ impl Rule {
         self.paced_ms(sensor, index, pace, 2).map_or(i64::MAX, |ms| ms + lag_ms).min(self.silent_after_ms)
     }
 
+    /// The longest that this can be, whatever pace the gauge shows.
+    pub(crate) fn life_ms_max(&self, sensor: SensorId) -> i64 {
+        let by_period = |_| self.life_ms(sensor, NEWEST, &Pace::default());
+        self.period_ms(sensor, NEWEST).map_or(self.silent_after_ms, by_period)
+    }
+
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.
     pub(crate) fn paced_ms(&self, sensor: SensorId, index: u64, pace: &Pace, missed: i64) -> Option<i64> {
         let period = self.period_ms(sensor, index).or_else(|| pace.pause_ms());
-        period.filter(|_| self.is_paced_by_gauges).map(|ms| missed * ms + GRACE_MS)
+        let unpaced = (self.version >= 5).then_some(UNPACED_MS);
+        period.map(|ms| missed * ms + GRACE_MS).or(unpaced).filter(|_| self.is_paced_by_gauges)
     }
 
     /// For how long a gauge may be silent after its reading at this index.

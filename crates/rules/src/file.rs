@@ -66,9 +66,9 @@ pub struct Rule {
     /// Whether the file leaves that out, so that each gauge's period may shorten it.
     #[serde(skip)]
     pub(crate) is_paced_by_gauges: bool,
-    /// Whether it gives the documents of version 3.
-    #[serde(skip)]
-    pub(crate) is_third: bool,
+    /// The version whose documents it gives.
+    #[serde(skip, default = "newest_version")]
+    pub(crate) version: u32,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.
@@ -180,12 +180,17 @@ impl Rule {
     /// The rule as a version from [`VERSION_MIN`](crate::VERSION_MIN) on ran it, to check the documents of that time.
     #[must_use]
     pub fn as_of(&self, version: u32) -> Self {
-        Self { is_third: version == 3, ..self.clone() }
+        Self { version, ..self.clone() }
     }
 
     /// How far back in log time its answer depends on readings, given which gauges were high or low.
     pub fn reach_ms(&self) -> i64 {
         self.window_ms + self.hold_ms + 2 * self.silent_after_ms + self.enrolled.silence_ms_max
+    }
+
+    /// How far back to read the log to learn its answer. A gauge's pace takes one reading more than the rest.
+    pub fn look_back_ms(&self) -> i64 {
+        self.reach_ms() + if self.is_paced_by_gauges { self.silent_after_ms } else { 0 }
     }
 
     /// All that decides when it holds, as text to compare. Its name and wording are left out.
@@ -266,6 +271,10 @@ impl Rule {
 /// Whether XML has no way to write this character, not even as an escape.
 pub fn is_not_xml(c: char) -> bool {
     matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}')
+}
+
+fn newest_version() -> u32 {
+    crate::VERSION
 }
 
 fn default_radius() -> f64 {

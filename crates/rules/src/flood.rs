@@ -141,7 +141,7 @@ impl Detector {
         let count = |class| [before, it].iter().filter(|it| it.class == class).count();
         let (ahead, is_live) = (count(Class::Misdated), before.is_timely() || it.is_timely());
         let is_wrong = match (is_wary, elapsed > 0) {
-            (false, is_later) => is_later && ahead > 0 && (is_live || is_long && !rule.is_third),
+            (false, is_later) => is_later && ahead > 0 && (is_live || is_long && rule.version >= 4),
             (true, true) => ahead > 0 || count(Class::Stray) > 0 && (is_live || is_long),
             (true, false) => ahead == 1 && is_long,
         };

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Kind, LogTime, Payload, Reading, SensorId};
 
+use crate::absence::Absence;
 use crate::calm::Calm;
 use crate::ebb::Ebb;
 use crate::enrolled::NEWEST;
@@ -36,6 +37,7 @@ pub(crate) struct Gauge {
     logged: LogTime,
     life: Life,
     pace: Pace,
+    absence: Absence,
     company: Company,
     resent: Resent,
     /// The log time of its last high reading.
@@ -113,10 +115,11 @@ impl Gauge {
         }
         if matches!(judged.class, Class::Sound | Class::Misdated) {
             self.life = Life::Unproved { index, date: sample.at };
+            self.absence.take(rule, sample.at, judged.logged);
             self.pace.take(sample.at, judged.logged);
         }
         if judged.class == Class::Sound {
-            self.logged_by(u64::MAX, logged);
+            self.logged_by(rule, u64::MAX, logged);
         }
         self.ebb.note_clock(rule, sample.at, judged.logged);
         let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
@@ -145,12 +148,13 @@ impl Gauge {
         high.map(Shown::High).or(low).or(has_ebbed.then_some(Shown::Ebbed))
     }
 
-    pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
+    pub(crate) fn logged_by(&mut self, rule: &Rule, end: u64, time: LogTime) {
         if let (Life::Unproved { index, date }, Some(latest)) = (self.life, millis(time))
             && index < end
         {
             let heard = Life::Heard { index, date, era: time.era(), at: date.min(latest) };
             self.life = if date <= latest + SLACK_MS { heard } else { Life::Misdated };
+            self.absence.logged_by(rule, latest);
         }
     }
 
@@ -186,7 +190,7 @@ impl Gauge {
     /// Whether the log has had nothing from it for too long, which no gauge's clock can hide.
     pub(crate) fn is_lost_at(&self, rule: &Rule, sensor: SensorId, index: u64, now: LogTime) -> bool {
         let Some((then, now)) = millis(self.logged).zip(millis(now)) else { return false };
-        let paced = rule.paced_ms(sensor, index, &self.pace, 2).filter(|_| !rule.is_third);
+        let paced = rule.paced_ms(sensor, index, &self.pace, 2).filter(|_| rule.version >= 4);
         now - then > rule.silent_after_ms + SLACK_MS
             || paced.is_some_and(|ms| now - self.pace.heard_at() > ms)
     }
@@ -203,11 +207,17 @@ impl Gauge {
             {
                 (!self.calm.is_low_at(rule, at) || ms < self.resent.until())
                     .then_some("has too few readings in order to show that it is low")
+                    .or(self
+                        .absence
+                        .casts_doubt()
+                        .then_some("is back from a silence, and must report again within `silent_after`"))
             }
             (Life::Heard { era, at, .. }, Some(ms))
                 if era == now.era() && ms - at <= rule.silent_after_ms =>
             {
-                Some("has no recent reading for its pace, and the rule has no `silent_after`")
+                Some(
+                    "has no recent reading for the pace that it has shown, and the rule has no `silent_after`",
+                )
             }
             _ => Some("has no recent reading"),
         }

@@ -14,6 +14,7 @@
 //! Between the two, `ebb` tells one flood from the next. A rule on `silence` needs none of these.
 //! A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
+mod absence;
 mod calm;
 pub mod dating;
 pub mod duration;
@@ -26,6 +27,7 @@ mod history;
 mod moment;
 mod pace;
 mod quantity;
+mod reported;
 mod silence;
 mod unsealed;
 mod watch;
@@ -37,7 +39,7 @@ pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// The earliest whose documents can be [derived again](Rule::as_of).
 pub const VERSION_MIN: u32 = 3;
 

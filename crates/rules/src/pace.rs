@@ -67,6 +67,7 @@ impl Pace {
 
     /// The least that its readings have lately lagged.
     pub(crate) fn lag_ms(&self) -> i64 {
-        self.arrivals[..self.count.into()].iter().map(|it| it.lag_ms).min().unwrap_or(0).into()
+        let least = self.arrivals[..self.count.into()].iter().map(|it| it.lag_ms).min();
+        least.map_or((self.last.1 - self.last.0).max(0), i64::from)
     }
 }

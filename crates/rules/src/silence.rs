@@ -44,7 +44,7 @@ impl Heard {
         if !Steps::Coarse.spans(from, to) {
             self.since = to;
         } else if !Steps::Fine.spans(from, to)
-            && !rule.is_third
+            && rule.version >= 4
             && let [Some(since), Some(from), Some(to)] = [self.since, from, to].map(millis)
         {
             let (limit, skipped) =

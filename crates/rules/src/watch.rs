@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 8);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 9);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -261,7 +261,7 @@ impl Watch {
     /// has none, so this can show that a reading was not misdated. It bears on no document.
     pub fn logged_by(&mut self, index: u64, time: LogTime) {
         for gauge in self.gauges.values_mut() {
-            gauge.logged_by(index, time);
+            gauge.logged_by(&self.rule, index, time);
         }
     }
 
@@ -384,6 +384,13 @@ impl Watch {
     fn show(&mut self, sensor: SensorId, record: Record<'_>) -> Option<Shown> {
         let (subject, known) = (self.subject(sensor), &mut self.known);
         let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(known.start > 0));
+        // A gauge that was lost has kept an agreement from its all-clear, so only what can give that may open the gate.
+        if self.rule.version >= 5
+            && known.raised.contains_key(&None)
+            && gauge.is_lost_at(&self.rule, sensor, record.index, record.logged)
+        {
+            gauge.calm.is_low = false;
+        }
         let present = gauge.present();
         let shown = gauge.take(&self.rule, record, known.alarms.entry(subject).or_default());
         let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);

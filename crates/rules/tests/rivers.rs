@@ -40,6 +40,25 @@ fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut 
     }
 }
 
+/// Whether a gauge with these readings is in doubt at this log time, however low they are.
+fn is_silent(rows: &[Row], is_paced: bool, now: u64) -> bool {
+    let is_back = rows.windows(2).last().is_some_and(|pair| logged(&pair[1]) - logged(&pair[0]) > 1_260_000);
+    is_back || is_overdue(rows, is_paced, now)
+}
+
+fn logged(row: &Row) -> u64 {
+    row.0 as u64 / 1_000 * 1_000
+}
+
+fn is_overdue(rows: &[Row], is_paced: bool, now: u64) -> bool {
+    let Some(last) = rows.last() else { return true };
+    let mut pauses =
+        Vec::from_iter(rows.windows(2).rev().take(16).map(|pair| (pair[1].0 - pair[0].0) as u64));
+    pauses.sort_unstable();
+    let paced = pauses.iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000);
+    now > logged(last) + if is_paced { paced.min(1_200_000) } else { 1_200_000 }
+}
+
 /// Tidal, flashy, slow or flapping; every 2 s to every 15 minutes; on time, late or with gaps.
 fn river(rng: &mut StdRng, seed: u64) -> Vec<Row> {
     let (every, is_gappy) = ([2e3, 6e4, 9e5, 9e5, 9.05e5, 9.16e5][seed as usize / 4 % 6], seed / 24 % 2 == 1);
@@ -66,14 +85,24 @@ fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool
     }
 }
 
-/// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
 #[test]
 fn the_rules_agree_with_a_simple_implementation() {
+    compare(true);
+}
+
+#[test]
+fn the_rules_agree_with_a_simple_implementation_under_a_silent_after() {
+    compare(false);
+}
+
+/// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
+#[cfg(test)]
+fn compare(is_paced: bool) {
     let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
     let (mut seen, mut inexact) = ([[0; 3]; 4], 0);
+    let limit = if is_paced { "" } else { "\nsilent_after = '20m'" };
     for seed in 0..96 {
-        let hold =
-            &format!("[[rule]]\nsilent_after = '20m'{}", if seed < 48 { "" } else { "\nhold = '40m'" });
+        let hold = &format!("[[rule]]{limit}{}", if seed < 48 { "" } else { "\nhold = '40m'" });
         let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", hold);
         let (rules, rng) = (Rules::from_toml(&rules, &roster).unwrap(), &mut StdRng::seed_from_u64(seed));
         let rivers = [(); 4].map(|()| river(rng, seed));
@@ -89,27 +118,34 @@ fn the_rules_agree_with_a_simple_implementation() {
             let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().unwrap());
             let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
             let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
-            heard[gauge] = reading.time_ms;
+            heard[gauge] = count;
+            let is_agreed =
+                raised.iter().any(|((_, gauge), at): (&(_, Option<_>), _)| gauge.is_none() && !at.is_empty());
+            let was_lost =
+                is_overdue(&rivers[gauge][..count - 1], is_paced, logged(&rivers[gauge][count - 1]));
             let (mut begins, now) = ([false; 4], log_time(reading.time_ms));
             let payloads = Vec::from_iter(gap.into_iter().chain([Payload::Reading(reading)]));
             for (place, watch) in watches.iter_mut().enumerate() {
                 let records = payloads.iter().map(|payload| Record { index, logged: now, payload });
                 let alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
-                for it in alerts.into_iter().chain(watch.pass(log_time(heard[gauge] + 5_000))) {
+                for it in alerts.into_iter().chain(watch.pass(log_time(time as u64 + 5_000))) {
                     let stood = raised.entry((place, it.gauge)).or_default();
                     note(&it, stood, doubted[place].take_if(|_| !it.is_all_clear()) == Some(true), seed);
                     begins[place] |= !it.is_all_clear();
                 }
             }
+            let silent =
+                [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], is_paced, now.unix_ms().unwrap()));
             for (place, rule) in rules.rules.iter().enumerate() {
                 let [least, most] = [0, 1].map(|longer| {
                     let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;
                     let (state, down_since) = &mut simple[place][longer][gauge];
+                    if rule.agree.is_some() && is_agreed && was_lost {
+                        *state = (*state).max(Unknown);
+                    }
                     *state = simply(rule, window, &rivers[gauge][..count], *state, down_since);
-                    let is_silent =
-                        |id: usize| now.unix_ms().unwrap() > heard[id] + rule.silent_after_ms as u64;
                     let vote = |id: usize| {
-                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(is_silent(id))])
+                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(silent[id])])
                     };
                     let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
                     votes.sort();
@@ -121,7 +157,11 @@ fn the_rules_agree_with_a_simple_implementation() {
                 let answer = watches[place].state(now).answer;
                 assert!(least <= answer && answer <= most, "{seed}, {} at {index}: {answer:?}", rule.name);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());
-                assert!(answer == Unknown || stands == (answer == Alert), "{seed}: the documents at {index}");
+                assert!(
+                    answer == Unknown || stands == (answer == Alert),
+                    "{seed}: {} says {answer:?} at {index}, after {level} m at gauge {gauge}",
+                    rule.name
+                );
                 let was = std::mem::replace(&mut answers[place], answer);
                 let has_begun = answer == Alert && was != Alert;
                 assert!(

@@ -49,7 +49,8 @@ impl Rebuild {
 
     /// Begins as far back as these rules reach, but not before `start`.
     pub(super) async fn reaching_back(mut source: Source, start: u64, rules: Vec<Rule>) -> Box<Self> {
-        let (end, reach_ms) = (*source.head.borrow(), rules.iter().map(Rule::reach_ms).max().unwrap_or(0));
+        let (end, reach_ms) =
+            (*source.head.borrow(), rules.iter().map(Rule::look_back_ms).max().unwrap_or(0));
         let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
         if from > start {
             let since_ms = source.time_before(end).await.saturating_sub(reach_ms as u64);

@@ -9,7 +9,7 @@ use crate::log::*;
 #[test]
 fn a_gauge_between_two_readings_is_believed_for_silent_after() {
     let mut log = Log::new(LEVEL);
-    log.live(0, &[(100, 1.0)]);
+    log.live(0, &[(70, 1.0), (85, 1.0), (100, 1.0)]);
     assert_eq!([120, 121].map(|minute| log.at_minute(minute).answer()), [Answer::Clear, Answer::Unknown]);
 }
 

@@ -89,22 +89,50 @@ fn an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown() 
     assert_eq!((&*log.story(&[(2, 200, "level=1")]), log.answer()), ("o", Clear));
 }
 
-/// It may report every 15 minutes.
+/// Two readings that are far apart may be a fitter's trial, and the first of a quick gauge.
 #[test]
-#[should_panic(expected = "still clear")]
-fn known_issue_a_gauge_that_drowns_before_it_has_shown_its_pace_is_soon_in_doubt() {
-    let log = &mut Log::new(LEVEL);
-    [0, 2].into_iter().for_each(|second| arrive(log, second, second));
-    assert_eq!(log.answer_at(90_000), Unknown, "still clear");
+fn a_gauge_that_drowns_before_it_has_shown_its_pace_is_in_doubt_after_a_minute() {
+    for keys in [LEVEL, SILENCE] {
+        for seconds in [&[0][..], &[0, 5], &[0, 900]] {
+            let log = &mut Log::new(keys);
+            seconds.iter().for_each(|second| arrive(log, *second, *second));
+            assert_eq!(seconds_clear(log, seconds[seconds.len() - 1]), 61, "{keys}: {seconds:?}");
+        }
+    }
 }
 
-/// The second was made at minute 40, by a clock that was an hour ahead. The log is that of a calm day.
+/// Those from minute 98 on were made at minute 38, by a clock that was an hour ahead.
 #[test]
-#[should_panic(expected = "an hour old")]
-fn known_issue_a_low_reading_that_is_held_back_until_its_wrong_date_is_not_clear() {
-    let mut log = Log::new(LEVEL);
-    log.live(0, &[(30, 1.0), (100, 1.0)]);
-    assert_eq!(log.answer(), Unknown, "clear on a reading that is an hour old");
+fn low_readings_that_are_held_back_until_their_wrong_dates_are_not_clear() {
+    for (held, logged) in [
+        (&[6_000][..], &[6_000][..]),
+        (&[5_880, 5_940, 6_000, 6_030], &[6_000; 4]),
+        (&[5_880, 5_940, 6_000], &[6_000, 6_005, 6_010]),
+    ] {
+        let log = &mut Log::new(LEVEL);
+        (0..=1_800).step_by(60).for_each(|second| arrive(log, second, second));
+        for (dated, logged) in held.iter().zip(logged) {
+            arrive(log, *dated, *logged);
+            assert_eq!(
+                log.state_at(1_000 * logged).answer,
+                Unknown,
+                "clear on a reading that is an hour old"
+            );
+        }
+        arrive(log, 6_060, 6_060);
+        assert_eq!(log.state_at(6_060_000).answer, Clear, "a gauge that is alive is believed");
+    }
+}
+
+#[test]
+fn an_outage_of_the_valley_costs_one_further_reading_though_log_time_lags_at_its_end() {
+    let log = &mut Log::new(LEVEL);
+    (0..=1_800).step_by(900).for_each(|second| arrive(log, second, second));
+    arrive(log, 6_000, 1_800);
+    log.watch.logged_by(u64::MAX, log.time(6_005));
+    assert_eq!(log.state_at(6_005_000).answer, Unknown);
+    arrive(log, 6_900, 6_900);
+    assert_eq!(log.state_at(7_800_000).answer, Clear);
 }
 
 #[test]

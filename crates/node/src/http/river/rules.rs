@@ -154,7 +154,7 @@ impl Lookout {
     }
 
     fn begin(&mut self, log: &Reader, newest: &Newest, rules: &Rules) -> Result<(), ReadError> {
-        let reach_ms = rules.rules.iter().map(|rule| rule.reach_ms().unsigned_abs()).max().unwrap_or(0);
+        let reach_ms = rules.rules.iter().map(|rule| rule.look_back_ms().unsigned_abs()).max().unwrap_or(0);
         let near = newest.size().saturating_sub(NEAR_ENTRIES).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
         self.deeper = (far < near && self.outgrown_at.is_none()).then(|| Run::new(newest, rules, far));
