@@ -61,5 +61,5 @@ On four real nodes, eight followers and four Python readers went through 14 chan
 
 ## What is left
 
-- Where rounds repeat, a liar that has kept the lost log can keep a follower fresh for as long as it has lost entries left to feed it. That takes backups on more nodes than may fail, or an archive that lacks a whole change of the roster.
+- Where rounds repeat, a liar that has kept the lost log can keep a follower fresh for as long as it has lost entries left to feed it. That takes backups on more nodes than may fail, or an archive that lacks a whole change of the roster. [This has since been mended](bug-liar-feeds-a-lost-log.md).
 - A reader that resumes from a bare index, as `tail --from` and Python's `start` do, holds no head. Only a bookmark has one.

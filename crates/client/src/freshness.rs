@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewatch_proof::{FreshProof, NodeId, Round};
+use tidewatch_proof::{FreshProof, Mark, NodeId, Round};
 
 /// A view is stale after this many *periods*.
 pub(crate) const PERIODS: u32 = 5;
@@ -48,9 +48,9 @@ pub(crate) struct Proofs(VecDeque<Proof>);
 
 pub(crate) struct Proof {
     pub(crate) drawn_at: Duration,
-    /// The index of its mark, and that mark's round.
+    /// The mark that holds its nonce, and that mark's index.
+    pub(crate) mark: Mark,
     pub(crate) index: u64,
-    pub(crate) round: Round,
 }
 
 impl Freshness {
@@ -108,7 +108,7 @@ impl Freshness {
 
     /// Takes a proof that has been verified for this draw's nonce.
     pub fn proved(&mut self, now: Duration, draw: Draw, proof: &FreshProof) {
-        if self.proofs.add(draw.at, proof.mark.index, proof.mark.entry.number()) {
+        if proof.mark.entry.mark().is_some_and(|mark| self.proofs.add(draw.at, proof.mark.index, mark)) {
             self.bringer = Some(draw);
             let earliest = self.drawn_at.unwrap_or_default() + self.period / 2;
             self.draw_at = in_step(now, draw.at, self.period).max(earliest);
@@ -124,12 +124,12 @@ impl Freshness {
 }
 
 impl Proofs {
-    /// Takes the index and the round of the mark that holds a nonce. Returns whether that nonce is the newest so far.
-    pub(crate) fn add(&mut self, drawn_at: Duration, index: u64, round: Round) -> bool {
+    /// Takes the mark that holds a nonce. Returns whether that nonce is the newest so far.
+    pub(crate) fn add(&mut self, drawn_at: Duration, index: u64, mark: Mark) -> bool {
         let is_newest = Some(drawn_at) > self.proved_at();
         if is_newest {
             self.0.drain(..(self.0.len() + 1).saturating_sub(PROOFS_MAX));
-            self.0.push_back(Proof { drawn_at, index, round });
+            self.0.push_back(Proof { drawn_at, mark, index });
         }
         is_newest
     }
@@ -149,7 +149,7 @@ impl Proofs {
 
     /// The latest moment at which this round is proved not to have been sealed.
     pub(crate) fn drawn_before(&self, round: Round) -> Option<Duration> {
-        self.0.iter().rfind(|proof| proof.round <= round).map(|proof| proof.drawn_at)
+        self.0.iter().rfind(|proof| proof.mark.round <= round).map(|proof| proof.drawn_at)
     }
 }
 
@@ -173,7 +173,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
-    use tidewatch_proof::{Head, Mark, Receipt, Valley};
+    use tidewatch_proof::{Head, Receipt, Valley};
 
     use super::*;
 

@@ -345,8 +345,7 @@ fn a_proof_that_a_liar_holds_back_until_the_follower_has_passed_it_shows_no_fork
 
 /// Rounds repeat, as after backups. The liar has each nonce sealed by the restored valley, and shows more of the lost log first.
 #[test]
-#[should_panic(expected = "fresh on a lost log")]
-fn known_issue_a_liar_that_kept_a_lost_log_keeps_no_follower_fresh_where_rounds_repeat() {
+fn a_liar_that_kept_a_lost_log_keeps_no_follower_fresh_where_rounds_repeat() {
     let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
     let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
     let mut follower = Light::new(&[SensorId(0)].into(), vec![NodeId(0)], FollowOptions::default());

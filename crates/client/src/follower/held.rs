@@ -3,12 +3,16 @@
 //! A valley that is restored from an archive or from backups proves nonces as well as ever, but for a log that may lack what the
 //! follower has read. Each sign here takes two verified seals that no one log can have, so no f liars can feign it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewatch_proof::{Head, Roster};
+use tidewatch_proof::{Entry, Head, Mark, Roster};
 
 use crate::api::Page;
 use crate::freshness::{Proof, Proofs};
+
+/// The marks that are remembered. They reach back further than a proof that can still make a view fresh.
+const MARKS_MAX: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -17,6 +21,24 @@ pub(super) struct Held {
     /// A moment by which it was sealed, or `None` if that was before the follower's start.
     since: Option<Duration>,
     has_other_root: bool,
+    /// The newest marks that have been read, oldest first.
+    marks: VecDeque<Passed>,
+}
+
+struct Passed {
+    index: u64,
+    mark: Mark,
+    /// A moment by which it was sealed.
+    at: Duration,
+}
+
+impl Passed {
+    /// Whether its log can have this proof's mark, which is no further on.
+    fn admits(&self, proof: &Proof) -> bool {
+        let can_precede = Some(proof.index) <= self.mark.previous && proof.mark.time <= self.mark.time;
+        proof.drawn_at <= self.at
+            && if proof.index == self.index { proof.mark == self.mark } else { can_precede }
+    }
 }
 
 impl Held {
@@ -44,6 +66,14 @@ impl Held {
         }
     }
 
+    /// Takes entries that have been verified by `now`, with their indices.
+    pub(super) fn pass<'a>(&mut self, now: Duration, entries: impl Iterator<Item = (u64, &'a Entry)>) {
+        for (index, mark) in entries.filter_map(|(index, entry)| Some((index, entry.mark()?))) {
+            self.marks.drain(..(self.marks.len() + 1).saturating_sub(MARKS_MAX));
+            self.marks.push_back(Passed { index, mark, at: now });
+        }
+    }
+
     /// Returns whether a verified page agrees with the head, as far as it shows.
     pub(super) fn compare(&mut self, page: &Page) -> bool {
         let differs = |held: Head| page.root_at(held.size).is_some_and(|root| root != held.root);
@@ -52,11 +82,17 @@ impl Held {
     }
 
     /// Whether a page or a nonce has shown another log. No mark under the head is of a later round, or holds a later nonce.
-    /// A mark beyond the head counts only once the follower has read that far, which takes it past the head's root.
+    /// A mark beyond the head counts only once the follower has read that far. A liar may have led it there through another
+    /// log, so it must also fit the next mark that was read.
     pub(super) fn is_contradicted(&self, proofs: &Proofs) -> bool {
         let Some(head) = self.head else { return false };
-        let is_later = |proof: &Proof| proof.round > head.round || Some(proof.drawn_at) > self.since;
-        self.has_other_root || proofs.iter().any(|proof| proof.index < head.size && is_later(proof))
+        let is_later = |proof: &Proof| proof.mark.round > head.round || Some(proof.drawn_at) > self.since;
+        let next_read =
+            |proof: &Proof| self.marks.get(self.marks.partition_point(|it| it.index < proof.index));
+        let is_foreign = |proof: &Proof| {
+            proof.index < head.size && is_later(proof) || next_read(proof).is_some_and(|it| !it.admits(proof))
+        };
+        self.has_other_root || proofs.iter().any(is_foreign)
     }
 
     /// Whether its epoch has ended short of it.
@@ -70,7 +106,7 @@ impl Held {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::{Change, Valley};
+    use tidewatch_proof::{Change, LogTime, Valley};
 
     use super::*;
 
@@ -80,11 +116,34 @@ mod tests {
         held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
         let contradicts = |(drawn_s, index, round)| {
             let mut proofs = Proofs::default();
-            proofs.add(Duration::from_secs(drawn_s), index, round);
+            proofs.add(Duration::from_secs(drawn_s), index, Mark { round, ..Mark::default() });
             held.is_contradicted(&proofs)
         };
         assert_eq!([(4, 50, 10), (5, 99, 20), (6, 100, 21), (4, 100, 21)].map(contradicts), [false; 4]);
         assert_eq!([(6, 50, 10), (6, 99, 20), (4, 99, 21)].map(contradicts), [true; 3]);
+    }
+
+    #[test]
+    fn a_proof_must_fit_the_next_mark_that_was_read() {
+        let mark = |previous, seconds| Mark {
+            round: 9,
+            previous: Some(previous),
+            time: LogTime::from_bits(seconds),
+            ..Mark::default()
+        };
+        let mut held = Held::default();
+        held.advance(Duration::from_secs(9), Head { round: 20, size: 100, root: [0; 32] });
+        held.pass(Duration::from_secs(5), [(50, &mark(40, 500).to_entry())].into_iter());
+        let contradicts = |(drawn_s, index, previous, seconds)| {
+            let mut proofs = Proofs::default();
+            proofs.add(Duration::from_secs(drawn_s), index, mark(previous, seconds));
+            held.is_contradicted(&proofs)
+        };
+        assert_eq!([(4, 50, 40, 500), (4, 40, 30, 500), (6, 60, 50, 505)].map(contradicts), [false; 3]);
+        assert_eq!(
+            [(4, 50, 41, 500), (4, 45, 30, 500), (4, 30, 20, 505), (6, 30, 20, 500)].map(contradicts),
+            [true; 4]
+        );
     }
 
     #[test]

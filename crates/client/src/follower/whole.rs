@@ -148,6 +148,7 @@ impl Whole {
         if self.source.idle_pages > IDLE_PAGES_MAX * (1 + self.source.since.elapsed().as_secs()) {
             return Some(self.leave("it fills the link with empty pages".into()));
         }
+        self.held.pass(self.started.elapsed(), (page.from..).zip(&page.entries));
         self.next = Some(page.from + page.entries.len() as u64);
         self.source.round = self.source.round.max(seal.head.round);
         self.sealed_size = self.sealed_size.max(seal.head.size);

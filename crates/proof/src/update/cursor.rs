@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{States, Steps, Update};
 use crate::merkle::{self, Frontier};
-use crate::{Dated, Error, Hash, LogTime, Mark, NonceStep, Result, Round, SensorId, SensorState, StateTree};
+use crate::{Dated, Error, Hash, LogTime, Mark, NonceStep, Result, SensorId, SensorState, StateTree};
 
 /// The log up to a mark, as far as some sensors are concerned. Its checks leave the seal itself to the caller.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,11 +122,11 @@ impl Extract {
 }
 
 impl Update {
-    /// The index and the round of its mark that holds this nonce. That counts only once a cursor has taken the update.
-    pub fn holder_of(&self, nonce: &Hash) -> Option<(u64, Round)> {
+    /// Its mark that holds this nonce, with that mark's index. That counts only once a cursor has taken the update.
+    pub fn holder_of(&self, nonce: &Hash) -> Option<(u64, Mark)> {
         let (index, steps) = self.nonce.as_ref()?;
         let mark = self.marks.iter().find(|(at, _)| at == index)?.1.mark()?;
-        NonceStep::lead_to(nonce, steps, &mark).then_some((*index, mark.round))
+        NonceStep::lead_to(nonce, steps, &mark).then_some((*index, mark))
     }
 }
 

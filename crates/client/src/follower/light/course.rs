@@ -147,6 +147,7 @@ impl Course {
             return Ok(None);
         }
         self.held.advance(now, head_at(&cursor, update));
+        self.held.pass(now, extract.entries.iter().map(|it| (it.index, &it.entry)));
         self.next = Some(next.max(cursor.next()));
         self.cursor = Some(cursor);
         self.unproved = None;

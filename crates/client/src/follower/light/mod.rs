@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_proof::{Cursor, NodeId, Round, SensorId, Steps};
+use tidewatch_proof::{Cursor, Mark, NodeId, SensorId, Steps};
 
 pub use self::course::Want;
 use self::course::{Course, Unproven};
@@ -281,7 +281,7 @@ impl Light {
             (Updated::Nothing, ..) if query.wait => return Ok(None),
             (Updated::Proof(proof), Some(Nonce(nonce)), _) if verifier.is_fresh(proof, &nonce) => {
                 self.course.held.begin(now, proof.mark.seal.head);
-                ((proof.mark.index, proof.mark.entry.number()), None)
+                ((proof.mark.index, proof.mark.entry.mark().ok_or(Unproven)?), None)
             }
             (Updated::Update(update), ..) if verifier.seal(&update.seal).is_none() => return Err(Unproven),
             (Updated::Update(update), None, None) => {
@@ -297,9 +297,9 @@ impl Light {
         Ok(event)
     }
 
-    fn take_proof(&mut self, now: Duration, ask: &Ask, (index, round): (u64, Round)) {
+    fn take_proof(&mut self, now: Duration, ask: &Ask, (index, mark): (u64, Mark)) {
         self.owed = self.owed.max(index + 1);
-        let is_news = self.proofs.add(ask.at, index, round);
+        let is_news = self.proofs.add(ask.at, index, mark);
         if is_news {
             self.thrift.proved(now, ask.at);
         }
