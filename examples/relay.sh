@@ -2,7 +2,7 @@
 # Drives a gate or a siren from one rule. docs/alerts.md says how to wire it.
 #
 #   relay.sh OUTPUT RULE --state FILE
-#   relay.sh OUTPUT RULE --mqtt BROKER --secret FILE
+#   relay.sh OUTPUT RULE --mqtt BROKER --follower-key KEY
 #
 # OUTPUT is a file that sets a pin when 1 or 0 is written to it, such as /sys/class/gpio/gpio17/value. It gets one
 # short pulse for each answer of "clear", and nothing otherwise. Wire it to a watchdog relay, which drops out when no

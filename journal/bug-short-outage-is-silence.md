@@ -38,4 +38,4 @@ The same log now gives other documents, so the rules' version is 4. `verify` run
 
 With `--stale-after 60s` and no other gauge, every step was a skip, and each gave the time again. An alert that used to take 43 s took 219 s.
 A gauge now has its time again once, and each further skip counts as one step of 5 s. The test is `each_step_of_a_valley_that_is_asked_seldom_…`.
-That alert then took 84 s. The rest is `known_issue_a_silence_is_told_on_time_in_a_valley_that_rests`.
+That alert then took 84 s. [The rest is mended in the follower](bug-silence-is-late-at-rest.md).

@@ -27,9 +27,9 @@ The last two nearly made us give it up, since a machine that is never paused gai
 
 ## What is left
 
-A pause can still fall between the gate's last look and the relay's pulse, so no single pulse may open a gate. A gate that asks over MQTT shows a pause by its own clock, and so not if it was paused with its follower.
+A pause can still fall between the gate's last look and the relay's pulse, so no single pulse may open a gate. A gate that asks over MQTT [was mended later](bug-gate-paused-with-its-follower.md).
 
 ## The test
 
 `a_state_file_from_before_a_pause_of_the_whole_machine_is_not_clear` in `cli/gates.rs`.
-Two older fault tests and the audit now ask with `--trust-clock`, so that they sample as often as before, and the wait hides nothing from them.
+Two older fault tests and the audit ask both with and without `--trust-clock`, so that they sample as often as before, and the wait hides nothing from them.

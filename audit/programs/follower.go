@@ -134,16 +134,17 @@ func (p *Programs) stateIndex(prefix string) int64 {
 	return state.Index
 }
 
+// askGate asks as a relay does. That waits for a newer view, so a second gate goes by the clock, and misses no state.
 func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...string) {
-	for dice := p.Dice(id); !p.isStopping.Load(); kit.Sleep(100) {
-		rule := kit.Pick(dice, rules...)
-		arguments := append([]string{"gate", rule}, source...)
-		// A gate that waits for a newer view says clear in fewer cases, and would be asked a tenth as often.
-		if source[0] == "--state" && !p.ToolsAreEarlier.Load() {
-			arguments = append(arguments, "--trust-clock")
+	ask := func(id int, options ...string) {
+		for dice := p.Dice(id); !p.isStopping.Load(); kit.Sleep(100) {
+			if rule := kit.Pick(dice, rules...); options == nil || !p.ToolsAreEarlier.Load() {
+				p.Run(kind, rule, slices.Concat([]string{"gate", rule}, source, options)...)
+			}
 		}
-		p.Run(kind, rule, arguments...)
 	}
+	go ask(id+100_000, "--trust-clock")
+	ask(id)
 }
 
 var (

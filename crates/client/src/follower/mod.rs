@@ -162,6 +162,15 @@ impl Follower {
         self.feed.look(|it| it.proofs.drawn_before(round)).map(|at| self.view.started + at)
     }
 
+    /// Draws the next nonce about as soon as it would by default, however old its view may become.
+    pub fn hurry(&mut self) {
+        match &mut self.feed {
+            _ if self.view.stale_after <= FollowOptions::default().stale_after => {}
+            Feed::Whole(whole) => whole.draw_soon(),
+            Feed::Light(light) => light.draw_soon(),
+        }
+    }
+
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
     pub async fn next(&mut self) -> Event {
         loop {

@@ -63,7 +63,7 @@ pub(super) struct Standing<'a> {
 pub(super) struct Failures(BTreeMap<NodeId, Stale>);
 
 pub(super) struct View {
-    stale_after: Duration,
+    pub(super) stale_after: Duration,
     pub(super) started: Instant,
     /// A moment by the wall clock and the monotonic one, and when they were last seen to have parted.
     clocks: (SystemTime, Instant),

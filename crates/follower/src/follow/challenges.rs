@@ -2,6 +2,7 @@
 //!
 //! A follower whose machine was paused, clocks and all, takes its old view for a fresh one. Only the gate's clock shows
 //! the pause: it is further ahead than it was. So a challenge with a new lead waits for a view that is newer than that lead.
+//! That is for gates of earlier releases, which do not wait for a newer view by themselves.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,7 +17,8 @@ use tokio::task::JoinSet;
 use super::Mqtt;
 use super::publisher::{Link, RECONNECT_AFTER};
 use super::trouble::Trouble;
-use crate::state::{Challenge, Secret, wall_ms};
+use crate::credential::Secret;
+use crate::state::{Challenge, wall_ms};
 
 /// A challenge is named in the states of this long.
 const ANSWER_FOR: Duration = Duration::from_secs(3);
@@ -179,13 +181,4 @@ fn a_gate_whose_clock_has_gained_on_ours_waits_for_a_newer_view_once() {
     notes.add("second".into(), 3_601);
     notes.add("after a pause".into(), 3_650);
     assert_eq!(notes.answerable(view), ["first", "second"]);
-}
-
-/// Their clocks still agree.
-#[test]
-#[should_panic(expected = "from before the pause")]
-fn known_issue_a_gate_that_was_paused_with_its_follower_waits_for_a_newer_view() {
-    let (mut notes, before) = (Notes::default(), Instant::now() - Duration::from_secs(1));
-    notes.add("after the pause".into(), 0);
-    assert!(notes.answerable(before).is_empty(), "it has a view from before the pause");
 }

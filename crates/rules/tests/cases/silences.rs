@@ -179,12 +179,3 @@ fn each_step_of_a_valley_that_is_asked_seldom_counts_toward_a_silence() {
     report(log, 0, &[0], "level=1");
     assert_eq!((0..300).step_by(10).find(|second| !wait(log, *second..second + 1).is_empty()), Some(50));
 }
-
-/// The log is that of a string of short outages.
-#[test]
-#[should_panic(expected = "it is late")]
-fn known_issue_a_silence_is_told_on_time_in_a_valley_that_rests() {
-    let log = &mut paced(&format!("gauges = {{ gauge-0 = 0 }}; {SILENCE}"));
-    report(log, 0, &[0], "level=1");
-    assert!([15, 30, 45].into_iter().any(|second| !wait(log, second..second + 1).is_empty()), "it is late");
-}
