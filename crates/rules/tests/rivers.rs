@@ -85,6 +85,13 @@ fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool
     }
 }
 
+fn example(is_paced: bool, has_hold: bool) -> Rules {
+    let limit = if is_paced { "" } else { "silent_after = '20m'" };
+    let start = format!("[[rule]]\n{limit}\n{}", if has_hold { "hold = '40m'" } else { "" });
+    let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", &start);
+    Rules::from_toml(&rules, &Valley::new([1; 32], 4, 4).expect("a valley").roster).expect("sound rules")
+}
+
 #[test]
 fn the_rules_agree_with_a_simple_implementation() {
     compare(true);
@@ -98,13 +105,9 @@ fn the_rules_agree_with_a_simple_implementation_under_a_silent_after() {
 /// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
 #[cfg(test)]
 fn compare(is_paced: bool) {
-    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
     let (mut seen, mut inexact) = ([[0; 3]; 4], 0);
-    let limit = if is_paced { "" } else { "\nsilent_after = '20m'" };
     for seed in 0..96 {
-        let hold = &format!("[[rule]]{limit}{}", if seed < 48 { "" } else { "\nhold = '40m'" });
-        let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", hold);
-        let (rules, rng) = (Rules::from_toml(&rules, &roster).unwrap(), &mut StdRng::seed_from_u64(seed));
+        let (rules, rng) = (example(is_paced, seed >= 48), &mut StdRng::seed_from_u64(seed));
         let rivers = [(); 4].map(|()| river(rng, seed));
         let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
         log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
@@ -164,10 +167,8 @@ fn compare(is_paced: bool) {
                 );
                 let was = std::mem::replace(&mut answers[place], answer);
                 let has_begun = answer == Alert && was != Alert;
-                assert!(
-                    begins[place] == has_begun || begins[place] && rule.agree.is_none(),
-                    "{seed} at {index}"
-                );
+                let is_another_gauges = begins[place] && rule.agree.is_none();
+                assert!(begins[place] == has_begun || is_another_gauges, "{seed} at {index}");
                 seen[place][answer as usize] += 1;
                 inexact += u32::from(answer != least);
             }
