@@ -29,6 +29,9 @@ use self::stamper::Stamper;
 use crate::Node;
 use crate::syncer::Stopping;
 
+/// That of a folder which has been stamped only once.
+const FIRST_SERIAL: u64 = 2;
+
 /// A node's stamps as they were found. Its folder must be locked.
 pub(crate) struct Stamps {
     owner: Hash,
@@ -60,7 +63,8 @@ impl Stamps {
     /// Has a new folder outrank all that came before it. It may be copied within this machine until its first start.
     pub(crate) fn declare_first_boot(mut self, store: &mut Store) -> io::Result<()> {
         let progress = self.next_life(store)?;
-        self.renew(Stamp { progress, lineage: self.newest().lineage, ..Stamp::default() }, false)
+        let lineage = self.newest().lineage.or_else(|| Some(rand::random()));
+        self.renew(Stamp { progress, lineage, ..Stamp::default() }, false)
     }
 
     /// Takes the operator's word that this is the folder which the node last ran on, unless a stamp shows otherwise.
@@ -105,9 +109,21 @@ impl Stamps {
         let stamped = self.pair.newer().progress;
         let found = Progress { life: store.life(), batch: store.last_batch() };
         match &self.witness {
-            Some((witness, path)) if witness.progress > found => Some(Doubt::Older(path.clone())),
+            Some((witness, path)) if witness.progress > found && !self.is_misdated(witness) => {
+                Some(Doubt::Older(path.clone()))
+            }
             _ => (stamped > found).then_some(Doubt::Mixed),
         }
+    }
+
+    /// Whether a witness is from before this new folder, and outranks it only because its clock was ahead. It is then of another
+    /// lineage, since whoever made the folder could not see it, and is dated after the present, which the folder is not.
+    fn is_misdated(&self, witness: &Stamp) -> bool {
+        let own = self.pair.newer();
+        own.birth.is_none()
+            && own.serial == FIRST_SERIAL
+            && own.lineage.is_some_and(|lineage| witness.lineage != Some(lineage))
+            && (own.progress.life..witness.progress.life).contains(&now_ms())
     }
 
     fn displaced(&self) -> Option<Doubt> {
@@ -123,8 +139,7 @@ impl Stamps {
     /// Notes a new life in the journal, before any stamp names it. The clock only serves to pass witnesses that are out
     /// of this process's reach.
     fn next_life(&self, store: &mut Store) -> io::Result<Progress> {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let life = now.max(self.newest().progress.life.max(store.life()) + 1);
+        let life = now_ms().max(self.newest().progress.life.max(store.life()) + 1);
         store.set_life(life).map(|()| Progress { life, batch: store.last_batch() })
     }
 
@@ -135,4 +150,8 @@ impl Stamps {
             io::Error::new(error.kind(), format!("cannot write the folder's stamps: {error}. {advice}"))
         })
     }
+}
+
+fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -25,7 +25,7 @@ pub(super) struct Progress {
 pub(super) struct Stamp {
     /// Stands for the network and the node's key.
     pub(super) owner: Hash,
-    /// Drawn at the node's first start, and kept through all its moves and losses.
+    /// Drawn when the node is first stamped, and kept through all its moves and losses.
     pub(super) lineage: Option<Hash>,
     pub(super) progress: Progress,
     /// Tells the newer of a folder's two.

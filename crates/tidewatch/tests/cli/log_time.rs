@@ -199,10 +199,9 @@ fn an_alert_from_a_clock_that_is_years_behind_expires_by_a_log_time_that_it_prov
     assert!(!site.fail(verify, &forged.replace(&hex(entry), &hex(later.to_entry()))).contains("<expires>"));
 }
 
-/// A shell does not see the service's cache, so only the clock lets the new folder outrank the stamp there. A restore is alike.
+/// A shell does not see the service's cache, whose stamp is dated later than the new folder. A restore is alike.
 #[test]
-#[should_panic(expected = "a new folder counts as old")]
-fn known_issue_a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
+fn a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
     let mut site = valley([86_400; 4], "20m");
     site.nodes[3] = None;
     site.submit(0, "level=1");
