@@ -67,7 +67,7 @@ All that is left is the same in both. In the first, the way out must go on, whic
 
 **No safe way leads past the first three cases.** Take two runs in which a quorum's disks are lost just after a round was certified. In one, they had sealed it, and a gauge has its receipt. In the other they had not. What is left is the same, so to go on
 without the round would break the first promise in the first run. Nor can a node know that no further disk will come back. So it stops, and keeps everything.
-`known_issue_a_trusted_node_serves_again_though_a_sealed_reading_is_gone` shows the stop.
+The authority can then [restore the valley from its best disk](bug-no-way-on-without-an-archive.md).
 
 **A false report cannot be told from a true one.** A liar can empty its own disk and run the correct program, and a lost node has nothing to prove its loss with. Within the fault bound this does no harm: liars and lost nodes together are at most f,
 which the valley can spare, so no node calls the losses too many, and none waits for the liars. Beyond it, a liar's report can lead an operator to trust a node, so the operator must ask first.

@@ -82,7 +82,7 @@ pub enum Error {
     #[error(
         "the node has stopped, because {0}.\nGauges may hold receipts for that round, so the log cannot go on without it. \
          Nothing has been thrown away. Bring up and connect every node that still has a disk, and start this one again. \
-         If there is no other disk, restore the valley from an archive: see \"Lost journals\" in docs/operating.md."
+         If there is no other disk, restore the valley from its best disk or an archive: see \"Lost journals\" in docs/operating.md."
     )]
     Impasse(Impasse),
     /// The valley has moved on to a roster that this program cannot follow.

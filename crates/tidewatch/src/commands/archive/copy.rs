@@ -1,13 +1,15 @@
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server};
+use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server, Source};
 use tidewatch_client::Reader;
 use tidewatch_proof::Roster;
 use tokio::time::sleep;
 
 use super::listen::Listen;
+use super::stopped_node::StoppedNode;
 use crate::commands::connect::{Connect, interrupted};
 use crate::output::{progress, warn};
 
@@ -27,6 +29,9 @@ pub(super) struct Args {
     /// Stop at the log's present end
     #[arg(long)]
     once: bool,
+    /// With --once: read the data folder of the stopped node that has this config file, if no node can serve any more
+    #[arg(long, value_name = "FILE", requires = "once")]
+    from_node: Option<PathBuf>,
     /// How often to copy what is new. A valley that loses every disk loses about so much
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = tidewatch_rules::duration::parse, conflicts_with = "once")]
     every: Duration,
@@ -42,8 +47,13 @@ impl Args {
         let mut copier =
             self.resume(self.connect.roster()?).await.with_context(|| self.archive.to_string())?;
         let reader = self.connect.reader(copier.archive().roster().clone(), None)?;
+        if let Some(config) = &self.from_node {
+            let node =
+                StoppedNode::open(config, reader.roster()).with_context(|| config.display().to_string())?;
+            return self.copy_once(&mut copier, &node, node.seal.head.size).await;
+        }
         if self.once {
-            return self.copy_once(&mut copier, &reader).await;
+            return self.copy_once(&mut copier, &reader, present_size(&reader).await?).await;
         }
         let server = Server::new(&copier, rand::random()).await.with_context(|| self.archive.to_string())?;
         let stopped = interrupted()?;
@@ -78,21 +88,13 @@ impl Args {
         }
     }
 
-    async fn copy_once(&self, copier: &mut Copier, reader: &Reader) -> anyhow::Result<()> {
-        let size = match reader.newest().await {
-            Ok(head) => head.size,
-            Err(_) => {
-                let size = reader.longest().await.context("cannot learn where the log ends")?;
-                warn("the valley seals nothing, so a node that was not asked may have a longer log");
-                size
-            }
-        };
+    async fn copy_once(&self, copier: &mut Copier, source: &impl Source, size: u64) -> anyhow::Result<()> {
         let (before, bar) = (copier.stored(), progress("copying", size.saturating_sub(copier.stored())));
-        while !copier.copy_towards(reader, size).await.with_context(|| self.archive.to_string())? {
+        while !copier.copy_towards(source, size).await.with_context(|| self.archive.to_string())? {
             bar.set_position(copier.stored() - before);
         }
         bar.finish_and_clear();
-        confirm(copier, reader).await?;
+        confirm(copier, source).await?;
         warn(format!(
             "{}: {} entries, of which {} were copied and verified now",
             self.archive,
@@ -159,6 +161,15 @@ impl Args {
     }
 }
 
+async fn present_size(reader: &Reader) -> anyhow::Result<u64> {
+    if let Ok(head) = reader.newest().await {
+        return Ok(head.size);
+    }
+    let size = reader.longest().await.context("cannot learn where the log ends")?;
+    warn("the valley seals nothing, so a node that was not asked may have a longer log");
+    Ok(size)
+}
+
 async fn log_size(copier: &Copier, reader: &Reader) -> anyhow::Result<u64> {
     let size = reader.longest().await.context("cannot learn where the log ends");
     if size.is_err()
@@ -172,8 +183,8 @@ async fn log_size(copier: &Copier, reader: &Reader) -> anyhow::Result<u64> {
 }
 
 /// An archive that is longer than the log has nothing to copy, and would otherwise pass for level.
-async fn confirm(copier: &Copier, reader: &Reader) -> anyhow::Result<()> {
-    reader
+async fn confirm(copier: &Copier, source: &impl Source) -> anyhow::Result<()> {
+    source
         .prefix(copier.tree())
         .await
         .map(drop)

@@ -2,6 +2,7 @@ mod copy;
 mod export;
 mod listen;
 mod show;
+mod stopped_node;
 mod witness;
 
 use std::path::PathBuf;

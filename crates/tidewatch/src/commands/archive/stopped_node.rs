@@ -1,0 +1,57 @@
+//! A stopped node's log as the source of an archive, for a valley in which no node can serve any more.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tidewatch_archive::{Error, Result, Source};
+use tidewatch_node::Node;
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Prefix, Roster, Seal};
+use tidewatch_store::{Owner, Store};
+
+pub(super) struct StoppedNode {
+    store: Store,
+    roster: Arc<Roster>,
+    pub(super) seal: Seal,
+}
+
+impl StoppedNode {
+    pub(super) fn open(config: &Path, roster: Arc<Roster>) -> anyhow::Result<Self> {
+        let node = Node::load(config)?;
+        let (store, _) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
+        let seal = store.reader().seal().context("its log is empty")?;
+        seal.verify(&roster).context("its newest seal does not verify under this roster")?;
+        Ok(Self { store, roster, seal })
+    }
+}
+
+impl Source for StoppedNode {
+    fn roster(&self) -> Arc<Roster> {
+        self.roster.clone()
+    }
+
+    async fn entries(&self, indices: Range<u64>) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        while let next = indices.start + entries.len() as u64
+            && next < indices.end
+        {
+            entries.extend(self.store.reader().range(next..indices.end).map_err(unreadable)?.entries);
+        }
+        Ok(entries)
+    }
+
+    async fn prefix(&self, tree: &Frontier) -> Result<Prefix> {
+        let proof = self.store.reader().consistency(tree.size(), self.seal.head.size).map_err(unreadable)?;
+        let prefix = Prefix { tree: tree.clone(), proof, seal: self.seal.clone() };
+        prefix
+            .verify_path()
+            .map_err(|_| Error::Source("the node's log does not begin with the archive's".into()))?;
+        Ok(prefix)
+    }
+}
+
+fn unreadable(why: tidewatch_store::ReadError) -> Error {
+    Error::Source(format!("cannot read the node's log: {why}"))
+}
