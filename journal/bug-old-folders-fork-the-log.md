@@ -97,5 +97,4 @@ The three hold the same bytes and hear the same messages. In the first they must
 
 These also pass for the true folder if no witness is left: a copy from before the node first ran with stamps, a copy on a file system with no birth times, and a copy from the last 2 s before a crash that is written back in place.
 
-One honest folder counts as old. If a node last ran with its clock ahead, a folder that `init` or `restore` makes from a shell does not outrank the witness in the service's cache. The way out of lost journals then applies.
-Counting starts without the clock would end that, but could rank a folder that was started and set aside above the one that voted later. `known_issue_a_new_folder_is_sound_after_a_start_with_a_fast_clock` shows it.
+[Running gauges and followers](bug-clients-seals-were-not-heard.md) have since become witnesses too. And [one honest folder](bug-new-folder-old-after-a-fast-clock.md) counted as old.

@@ -100,6 +100,13 @@ impl SealCache {
         AnyAge(self)
     }
 
+    /// The valid seal of the latest round, among those that it remembers.
+    pub(crate) fn newest(&self) -> Option<Seal> {
+        let checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);
+        let valid = checks.iter().filter(|check| check.valid.get() == Some(&true));
+        valid.map(|check| &check.seal).max_by_key(|seal| seal.head.round).cloned()
+    }
+
     /// The remembered check that `fits`, or else a new one of `seal`.
     fn check_for(&self, seal: &Seal, fits: impl Fn(&Check) -> bool) -> Arc<Check> {
         let mut checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);

@@ -103,6 +103,9 @@ pub const NETWORK_HEADER: &str = "tidewatch-network";
 /// The header in which a node names the epoch of its newest roster, from the second on.
 pub const EPOCH_HEADER: &str = "tidewatch-epoch";
 
+/// The header in which a node that has just started names the round of its newest seal, and so asks for any later one.
+pub const SEALED_HEADER: &str = "tidewatch-sealed";
+
 /// What went wrong with a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -4,6 +4,7 @@ mod batch;
 mod pieces;
 mod pool;
 mod spacing;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -454,6 +455,7 @@ impl Http {
         let (head, body) = response.into_parts();
         self.check_network(&head.headers)?;
         let epoch = head.headers.get(api::EPOCH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        self.bear_witness(place, &head.headers);
         self.catch_up(place, epoch).await;
         match head.status {
             StatusCode::OK => Ok((head.headers, body)),
@@ -488,14 +490,13 @@ impl Http {
         if let Some((tracker, epoch)) = self.tracker.as_ref().zip(epoch)
             && epoch > tracker.seals.roster().params().epoch
         {
-            let source = Self {
-                places: [place.clone()].into(),
-                tracker: None,
-                troubles: Arc::default(),
-                ..self.clone()
-            };
-            tracker.catch_up(place.url.clone(), source, epoch).await;
+            tracker.catch_up(place.url.clone(), self.only(place), epoch).await;
         }
+    }
+
+    /// Reaches that node alone, as node 0.
+    fn only(&self, place: &Place) -> Self {
+        Self { places: [place.clone()].into(), tracker: None, troubles: Arc::default(), ..self.clone() }
     }
 
     /// The header only explains a failure, so an answer may do without it.

@@ -30,6 +30,8 @@ pub(crate) struct Tracker {
     turn: tokio::sync::Mutex<()>,
     /// By each node's URL.
     attempts: Mutex<HashMap<String, Attempt>>,
+    /// When nodes were last shown a seal, by their URLs.
+    pub(crate) shown_at: Mutex<HashMap<String, Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,7 +42,12 @@ enum Attempt {
 
 impl Tracker {
     pub(crate) fn new(seals: Arc<SealCache>) -> Self {
-        Self { seals, turn: tokio::sync::Mutex::default(), attempts: Mutex::default() }
+        Self {
+            seals,
+            turn: tokio::sync::Mutex::default(),
+            attempts: Mutex::default(),
+            shown_at: Mutex::default(),
+        }
     }
 
     /// Takes the word of the node at `url` that this epoch has begun. `source` reaches that node alone.

@@ -158,7 +158,7 @@ pub(super) async fn order(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
 }
 
 impl Api {
-    fn roster_status(&self) -> RosterStatus {
+    pub(super) fn roster_status(&self) -> RosterStatus {
         let place = self.bridge.place();
         let Standing { roster, staged, is_prepared, .. } = &place.standing;
         RosterStatus {

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::StatusCode;
 use tidewatch_client::api::{BODY_BYTES_MAX, Problem, RosterStatus, path};
 use tidewatch_proof::{Roster, Seal};
 use tidewatch_protocol::Input;
 
 use super::Api;
-use super::failure::{Answer, NoQuery};
+use super::failure::{Answer, Failure, NoQuery};
+use super::submit::read_body;
 
 /// Show the node a seal
 ///
-/// An archive does so if it holds more than any node. A valley that has lost journals then cannot go on without those
-/// entries. Any other has no need of the seal, and ignores it.
+/// A node that has just started names the round of its newest seal in the header `Tidewatch-Sealed`. Show it any later one.
+/// Nodes that have lost their journals, or were put back, then cannot go on without those entries. Any other seal is ignored.
 #[utoipa::path(post, path = path::SEALS, tag = "roster", request_body = Seal, responses(
     (status = 200, description = "Where it stands now", body = RosterStatus),
     (status = 400, description = "The request is malformed", body = Problem),
@@ -24,7 +27,14 @@ use super::failure::{Answer, NoQuery};
     (status = 503, description = "The node is too busy", body = Problem),
 ))]
 pub(super) async fn show_seal(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
+    let bytes = read_body(body, BODY_BYTES_MAX, api.limits.idle() * 3 / 4).await?;
+    // Anyone may send this, and thousands of gauges may send the same, so only news costs a pairing.
+    let is_news = |seal: Seal| api.bridge.wants_seal_after().is_some_and(|round| seal.head.round > round);
+    if !is_news(serde_json::from_slice(&bytes).map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?)
+    {
+        return Ok(Json(api.roster_status()));
+    }
     let check = |roster: &Roster, seal: Seal| seal.verify(roster).map(|()| Box::new(seal));
-    let seal = api.checked(body, BODY_BYTES_MAX, check).await?;
+    let seal = api.checked(bytes.into(), BODY_BYTES_MAX, check).await?;
     api.hand_over(Input::Seal(seal), |_| true).await
 }

@@ -366,6 +366,7 @@ impl Engine for Scripted {
     fn view(&self, _: Time) -> View {
         let script = self.script.lock().unwrap();
         View {
+            wants_seal_after: None,
             ordered_size: 0,
             phase: script.status.phase,
             lag: script.lag,

@@ -10,7 +10,7 @@ use crate::safety::wal::Record;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
 use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic, all_lanes};
-use crate::{Phase, Rejected, Time};
+use crate::{Rejected, Time};
 
 impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
@@ -166,10 +166,9 @@ impl Machine {
         Ok(())
     }
 
-    /// Takes a seal from outside the valley as if a peer had kept it. Where no journal is lost, some peer has.
+    /// Takes a seal from outside the valley as if a peer had kept it.
     pub(super) fn on_shown_seal(&mut self, seal: Seal) {
-        let (.., lost) = self.rejoin.progress(&self.cx, &self.dag);
-        if self.rejoin.phase() == Phase::Asking && (lost > 0 || !self.rejoin.is_sound()) {
+        if self.rejoin.is_unconfirmed() {
             // One of another epoch is of no use here.
             _ = self.on_certificate(self.cx.me, seal.into());
         }

@@ -3,20 +3,21 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidewatch_proof::Seal;
 
 use crate::archives::load;
-use crate::harness::Site;
+use crate::harness::{Program, Site};
 use crate::light_followers::{FOLLOW, name_gauges};
 
-fn back_up(site: &Site, node: u16) {
+pub(crate) fn back_up(site: &Site, node: u16) {
     let [data, copy] = [format!("node-{node}/data"), format!("old-{node}")].map(|name| site.path(&name));
     assert!(Command::new("cp").arg("-a").args([data, copy]).status().is_ok_and(|it| it.success()));
 }
 
 /// No stamp shows a whole machine that was put back.
-fn restore(site: &Site, node: u16) {
+pub(crate) fn restore(site: &Site, node: u16) {
     let data = site.path(&format!("node-{node}/data"));
     fs::remove_dir_all(&data).expect("it has a folder");
     fs::rename(site.path(&format!("old-{node}")), data).expect("it has a backup");
@@ -24,6 +25,17 @@ fn restore(site: &Site, node: u16) {
         fs::remove_file(site.path(&format!("node-{node}/{stamp}"))).ok();
     }
     fs::remove_dir_all(site.path("machine")).ok();
+}
+
+/// Puts all machines back while these readers are paused, since they would show the nodes a seal and prevent the fork.
+fn fork_unseen_by(site: &mut Site, readers: &[&Program]) {
+    readers.iter().for_each(|reader| reader.signal(Signal::STOP));
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| restore(site, node));
+    site.start_all();
+    let saved = [site.submit(1, "level=2")];
+    site.wait_for_logs(&saved);
+    readers.iter().for_each(|reader| reader.signal(Signal::CONT));
 }
 
 /// No node remembers the first log, so only those who have read it can tell.
@@ -39,9 +51,7 @@ fn readers_that_meet_another_log_say_so_and_pass_none_of_it_on() {
     [&running, &restarted, &tail].into_iter().for_each(|reader| _ = reader.indices_up_to(lost));
     restarted.stop();
 
-    site.nodes.fill_with(|| None);
-    (0..4).for_each(|node| restore(&site, node));
-    site.start_all();
+    fork_unseen_by(&mut site, &[&running, &tail]);
     let mut restarted = site.spawn(commands[1]);
     while ![&running, &restarted, &tail].iter().all(|reader| reader.has_said("the log has forked")) {
         assert!(site.submit(1, "level=2")["index"].as_u64() < Some(lost + 200), "a reader has not noticed");
@@ -68,9 +78,7 @@ fn light_followers_that_meet_another_log_say_so() {
     restarted.wait_for("ALERT");
     restarted.stop();
 
-    site.nodes.fill_with(|| None);
-    (0..4).for_each(|node| restore(&site, node));
-    site.start_all();
+    fork_unseen_by(&mut site, &[&running]);
     // With other gauges it cannot use its cursor.
     name_gauges(&site, [3, 4]);
     let restarted = site.spawn(FOLLOW);

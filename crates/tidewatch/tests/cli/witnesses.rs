@@ -1,0 +1,86 @@
+//! Gauges and followers know of seals that a quorum of the nodes has forgotten.
+
+use std::fs;
+
+use tidewatch_node::Condition;
+
+use crate::changes::pilot;
+use crate::forks::{back_up, restore};
+use crate::harness::{Program, Site};
+use crate::retention::Guided;
+
+const GAUGE: &str = "gauge --key sensors/0.key --spool spool --json";
+
+/// The whole machines of nodes 0 and 1 are put back to before a reading that they saved with node 2, which stays away.
+/// `witness` has that saved, and leaves a client running that goes on asking.
+fn put_back_beside(witness: impl FnOnce(&mut Site) -> Program) {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| back_up(&site, node));
+    (0..3).for_each(|node| site.start_node(node));
+    let _witness = witness(&mut site);
+    (0..2).for_each(|node| restore(&site, node));
+    // With a quorum they would wait only 2 s, which a busy machine can take from any client.
+    (0..2).for_each(|node| site.start_node(node));
+    (0..2).for_each(|node| _ = site.wait_for_status(node, |it| it.protocol.journal_lost));
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.condition == Condition::JournalsLost);
+}
+
+#[test]
+fn a_gauge_shows_up_whole_machines_that_were_put_back() {
+    put_back_beside(|site| {
+        let mut gauge = site.spawn(GAUGE);
+        gauge.type_line(r#"{"level":1}"#);
+        gauge.wait_for("\"seal\"");
+        site.nodes.fill_with(|| None);
+        gauge.type_line(r#"{"level":2}"#);
+        gauge
+    });
+}
+
+#[test]
+fn a_follower_shows_up_whole_machines_that_were_put_back() {
+    put_back_beside(|site| {
+        let follower = site.spawn("follow --from 0");
+        follower.indices_up_to(site.submit(0, "level=1")["index"].as_u64().unwrap());
+        site.nodes.fill_with(|| None);
+        follower
+    });
+}
+
+/// Three disks are lost, the fourth lacks the last reading, and there is no archive.
+#[test]
+fn a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    let (mut gauge, kept) = (site.spawn(GAUGE), site.submit(1, "level=1"));
+    site.wait_for_logs(std::slice::from_ref(&kept));
+    site.node(0).stop();
+    gauge.type_line(r#"{"level":4}"#);
+    gauge.wait_for("\"seal\"");
+    site.nodes.fill_with(|| None);
+    gauge.type_line(r#"{"level":5}"#);
+    (1..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap());
+    (0..4).for_each(|node| site.start_node(node));
+    site.wait_for_status(0, |it| it.protocol.sealed_size > it.protocol.log_size);
+    let config = site.read("node-1/node.toml");
+    site.nodes[1..3].fill_with(|| None);
+    for node in 1..3 {
+        let name = format!("node-{node}/node.toml");
+        site.write(&name, &format!("trust_lost_journal = true\n{}", site.read(&name)));
+        site.start_node(node);
+    }
+    site.node(1).wait_for("no peer serves what it takes");
+    site.write("node-1/node.toml", &config);
+    site.write("node-2/node.toml", &site.read("node-2/node.toml").replace("trust_lost_journal = true\n", ""));
+
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    site.run("archive copy --once --from-node node-0/node.toml north", "");
+    guided.restore();
+    let logged = guided.site.readings(3);
+    assert_eq!(serde_json::json!(logged[0].1), kept["entry"]);
+    let numbers = logged[1..].iter().flat_map(|(_, entry)| entry.readings()).map(|reading| reading.number);
+    assert_eq!(Vec::from_iter(numbers), [1, 2], "the gauge logs its lost reading again");
+}
