@@ -140,7 +140,9 @@ def audits() -> None:
         shutil.rmtree(copy)
     for node in 0, 1, 3:  # The same keys begin another log.
         shutil.rmtree(valley.dir / f"node-{node}/data")
-        valley.run("init", "--config", f"node-{node}/node.toml", check=True)
+        (valley.dir / f"node-{node}/node.key.stamp").unlink()
+        elsewhere = dict.fromkeys(["CACHE_DIRECTORY", "RUNTIME_DIRECTORY"], str(valley.dir / "elsewhere"))
+        valley.run("init", "--config", f"node-{node}/node.toml", check=True, env={**valley.env, **elsewhere})
     valley.start(0, 1, 3)
     valley.save([reading(0, 1, 0, (1, 0, 9))], [0, 1, 3])
     stop(0, 1, 3)

@@ -98,6 +98,12 @@ pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
 /// Declares that this node has never voted. Without this, an empty folder counts as a lost journal.
 pub fn first_boot(node: &Node) -> Result<()> {
     let store = Store::begin(node.disk()?, node.owner()).map_err(Error::file(&node.config.data))?;
+    if let Some(witness) = Stamps::read(node).map_err(Error::file(&node.config.data))?.witness_of_vote() {
+        return Err(Error::file(witness)(
+            "it shows that this node has voted under this roster before. If its disk was lost, just start the node. To \
+             begin a new log, run `tidewatch roster assemble` again, or the old log's receipts would pass for the new one's",
+        ));
+    }
     declare_first_boot(node, store)
 }
 

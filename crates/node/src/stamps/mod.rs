@@ -60,6 +60,11 @@ impl Stamps {
         Ok(Self { owner, pair, witness: witnesses::newest(places, &owner) })
     }
 
+    /// A witness that has seen this node vote in this network, if there is one.
+    pub(crate) fn witness_of_vote(&self) -> Option<&PathBuf> {
+        self.witness.as_ref().filter(|(stamp, _)| stamp.progress > Progress::default()).map(|(_, path)| path)
+    }
+
     /// Has a new folder outrank all that came before it. It may be copied within this machine until its first start.
     pub(crate) fn declare_first_boot(mut self, store: &mut Store) -> io::Result<()> {
         let progress = self.next_life(store)?;

@@ -145,13 +145,26 @@ fn known_issue_rosters_with_no_salt_differ_in_their_network_if_their_allowances_
     assert_ne!(network(&site, "roster.toml"), network(&site, "edited.toml"), "they are one network");
 }
 
-/// A verifier has only the roster, and that is the same.
+#[test]
+fn a_node_that_has_voted_begins_no_second_log_under_the_same_roster() {
+    let mut site = Site::laid_out();
+    (0..3).for_each(|node| site.start_node(node));
+    let receipt = site.submit(0, "level=9.9");
+    site.node(0).stop();
+    fs::remove_dir_all(site.path("node-0/data")).unwrap();
+    assert!(site.fail("init --config node-0/node.toml", "").contains("roster assemble"));
+    [0, 3].into_iter().for_each(|node| site.start_node(node));
+    site.wait_for_logs(&[receipt]);
+}
+
+/// Here the machines are wiped too. A verifier has only the roster, and that is the same.
 #[test]
 #[should_panic(expected = "the trial's receipt verifies")]
 fn known_issue_a_valley_that_begins_anew_on_the_same_roster_refuses_its_old_receipts() {
     let mut site = Site::start();
     let receipt = site.submit(0, "level=9.9").to_string();
     site.nodes.fill_with(|| None);
+    site.shell("rm -r machine node-?/node.key.stamp");
     for node in 0..4 {
         fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
         site.run(&format!("init --config node-{node}/node.toml"), "");
