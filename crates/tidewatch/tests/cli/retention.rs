@@ -53,6 +53,14 @@ impl Guided {
 
     /// A valley whose history begins ten days ago.
     pub(crate) fn with_history<T>(write: impl FnOnce(&mut MadeUpLog) -> T) -> (Self, MadeUpLog, T) {
+        let (site, log, told) = Self::archived(write);
+        let mut guided = Self::new(site);
+        guided.restore();
+        (guided, log, told)
+    }
+
+    /// The same while that history is only in its archives.
+    pub(crate) fn archived<T>(write: impl FnOnce(&mut MadeUpLog) -> T) -> (Site, MadeUpLog, T) {
         let mut site = Site::laid_out();
         site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
         secret_file::create(&site.path("holder-0.key"), &site.valley.holders[0].seed())
@@ -70,9 +78,7 @@ impl Guided {
                 while !copier.copy_towards(&log, log.size()).await.expect("room on the disk") {}
             }
         });
-        let mut guided = Self::new(site);
-        guided.restore();
-        (guided, log, told)
+        (site, log, told)
     }
 
     pub(crate) fn restore(&mut self) -> String {

@@ -2,9 +2,8 @@
 //!
 //! It may end in the middle of a round. That round's first entries are saved like any others, so the closing's mark dates them.
 
-use std::time::UNIX_EPOCH;
-
 use anyhow::{Context, ensure};
+use jiff::Timestamp;
 use tidewatch_archive::{Archive, Copier};
 use tidewatch_follower::export::timestamp;
 use tidewatch_proof::merkle::{self, Frontier};
@@ -49,13 +48,25 @@ impl End {
         self.mark.time.seconds()
     }
 
-    /// The date of a restore from here. It tells two restores apart, so it must come from a clock that has been set.
-    pub(super) fn now(&self) -> anyhow::Result<u32> {
-        let (now, logged) = (UNIX_EPOCH.elapsed()?.as_secs(), self.seconds().unwrap_or(0));
-        u32::try_from(now).ok().filter(|_| logged <= now + LOG_TIME_AHEAD_S_MAX).with_context(|| {
-            let [now, logged] = [now, logged].map(|seconds| timestamp(1000 * seconds));
-            format!("this machine's clock says {now}, and the archive reaches to {logged}: set the clock")
-        })
+    /// The date of a restore from here, which tells two restores apart. A clock that is behind the archive may be wrong, or
+    /// the nodes' clocks may have been, and only the operator knows which.
+    pub(super) fn date(&self, roster: &Roster, given: Option<Timestamp>) -> anyhow::Result<u32> {
+        let date = u32::try_from(given.unwrap_or_else(Timestamp::now).as_second());
+        let date = date.ok().context("a restore's date must lie between 1970 and 2106")?;
+        let (logged, last) = (self.seconds().unwrap_or(0), roster.params().restored_at);
+        let [own, reached, earlier] =
+            [date.into(), logged, last.into()].map(|seconds| timestamp(1000 * seconds));
+        ensure!(
+            date > last,
+            "this restore would be dated {own}, and the valley's last one is dated {earlier}. Set the clock. If that one lay \
+             ahead, add the time that has passed since it was made, and give the result as `--date`"
+        );
+        ensure!(
+            given.is_some() || logged <= u64::from(date) + LOG_TIME_AHEAD_S_MAX,
+            "this machine's clock says {own}, and the archive reaches to {reached}: set the clock. If it is right, and the \
+             nodes' clocks were ahead, give `--date {own}`"
+        );
+        Ok(date)
     }
 
     /// What is restored and what may be missing, in plain words.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use futures_util::TryStreamExt;
+use jiff::Timestamp;
 use tidewatch_archive::{Archive, Place};
 use tidewatch_node::Node;
 use tidewatch_proof::{
@@ -57,6 +58,9 @@ enum Step {
         /// The valley's roster, which is brought up to the archive's
         #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
         roster: PathBuf,
+        /// The restore's date, such as 2027-01-07T18:00:00Z, if this machine's clock or the nodes' were wrong
+        #[arg(long, value_name = "TIME")]
+        date: Option<Timestamp>,
     },
     /// Fill a node's empty data folder from the archive, and print its vote for the end of the epoch
     Node {
@@ -86,8 +90,8 @@ enum Step {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self.step {
-            Step::Propose { archive, change, roster } => {
-                block_on(propose(&archive, &change, &roster, &self.ignore_node))
+            Step::Propose { archive, change, roster, date } => {
+                block_on(propose(&archive, &change, &roster, date, &self.ignore_node))
             }
             Step::Node { config, archive, also, copies } => {
                 block_on(restore_node(&config, &archive, also.as_ref(), &copies, &self.ignore_node))
@@ -97,7 +101,13 @@ impl Args {
     }
 }
 
-async fn propose(place: &Place, change: &Path, path: &Path, ignored: &[u16]) -> anyhow::Result<()> {
+async fn propose(
+    place: &Place,
+    change: &Path,
+    path: &Path,
+    date: Option<Timestamp>,
+    ignored: &[u16],
+) -> anyhow::Result<()> {
     let (archive, end) = open(place, Arc::new(Roster::load(path)?), ignored).await?;
     let roster = archive.roster();
     roster.authority().context("the roster has no authority: give it one with `tidewatch roster adopt`")?;
@@ -107,7 +117,9 @@ async fn propose(place: &Place, change: &Path, path: &Path, ignored: &[u16]) -> 
         "{} exists: delete it, or give another --change",
         change.display()
     );
-    let file = ChangeFile::new(Change { restored_at: Some(end.now()?), ..Change::to(roster) }.to_text()?);
+    let file = ChangeFile::new(
+        Change { restored_at: Some(end.date(roster, date)?), ..Change::to(roster) }.to_text()?,
+    );
     file.successor(roster)?;
     copy::extend(path, roster)?;
     file.save(change)?;
