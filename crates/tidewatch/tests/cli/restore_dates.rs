@@ -1,5 +1,8 @@
 //! Restores whose dates are in doubt, or missing.
 
+use tidewatch_archive::MadeUpLog;
+use tidewatch_proof::{Change, SensorId};
+
 use crate::retention::Guided;
 
 #[test]
@@ -20,4 +23,30 @@ fn a_valley_whose_clocks_were_ahead_is_restored_at_the_true_date() {
     site.run("restore seal 0.json 1.json 2.json", "");
     site.start_all();
     site.run("verify", &site.submit(1, "level=1").to_string());
+}
+
+#[test]
+fn a_receipt_that_a_restore_with_no_date_has_lost_is_refused_where_nodes_answer() {
+    // A made-up change has the form of such a restore.
+    let change_and_log = |log: &mut MadeUpLog, level| {
+        log.grow_to(10, 1..7);
+        log.enact(&Change::to(&log.valley.roster));
+        log.log(&[(SensorId(1), 1, level)]);
+        serde_json::to_string(&log.receipt(log.size() - 2)).expect("it is JSON")
+    };
+    let (guided, _, [lost, kept]) = Guided::with_history(|log| {
+        let lost = change_and_log(&mut MadeUpLog::new(log.valley.clone(), log.seconds), 999);
+        let kept = change_and_log(log, 11);
+        log.grow_to(1000, 1..7);
+        [lost, kept]
+    });
+    let refusal = || {
+        let output = guided.site.output("verify", &lost);
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        (!said.contains("only its nodes can tell")).then_some((output.status.code(), said))
+    };
+    let (code, said) = crate::harness::eventually(|| "the nodes to answer".into(), refusal);
+    assert!(code == Some(1) && said.contains("lost in a restore"), "{said}");
+    guided.site.run("verify", &kept);
+    guided.site.run("verify --offline", &kept);
 }
