@@ -18,12 +18,13 @@ type List = (CertificateRevocationListDer<'static>, TbsCertList);
 
 /// The CAs whose certificates let a client in.
 pub struct ClientCa {
-    /// `None` if they are all revoked.
-    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// A verifier heeds only the first list under each name, and two CAs may have one name. So one has all the first
+    /// lists, the next all the second ones, and so on. There are none if all CAs are revoked.
+    verifiers: Vec<Arc<dyn ClientCertVerifier>>,
     revoked: Revoked,
 }
 
-/// The issuers and serial numbers on all lists. A verifier heeds only the first list of each issuer.
+/// The issuers and serial numbers on all lists.
 struct Revoked(BTreeSet<(String, Vec<u8>)>);
 
 impl ClientCa {
@@ -31,26 +32,32 @@ impl ClientCa {
     pub fn load(ca: &Path, crl: Option<&Path>) -> Result<Self, FileError> {
         let lists = crl.map(read_lists).transpose()?.unwrap_or_default();
         let revoked = Revoked::on(&lists);
-        let roots = unrevoked_roots(ca, &revoked)?;
+        let roots = Arc::new(unrevoked_roots(ca, &revoked)?);
+        let mut ranks = vec![Vec::new()];
+        for (at, (bytes, list)) in lists.iter().enumerate() {
+            let rank = lists[..at].iter().filter(|(_, earlier)| earlier.issuer == list.issuer).count();
+            ranks.resize(ranks.len().max(rank + 1), Vec::new());
+            ranks[rank].push(bytes.clone());
+        }
         // The CA of a client's own certificate must have a list. That of an intermediate need not.
-        let verifier = (!roots.is_empty()).then(|| {
-            WebPkiClientVerifier::builder_with_provider(roots.into(), provider())
-                .with_crls(lists.into_iter().map(|(bytes, _)| bytes))
+        let verifiers = ranks.into_iter().filter(|_| !roots.is_empty()).map(|lists| {
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+                .with_crls(lists)
                 .only_check_end_entity_revocation()
                 .build()
+                .map_err(|error| FileError::at(crl.unwrap_or(ca), error))
         });
-        Ok(Self {
-            verifier: verifier.transpose().map_err(|error| FileError::at(crl.unwrap_or(ca), error))?,
-            revoked,
-        })
+        Ok(Self { verifiers: verifiers.collect::<Result<_, _>>()?, revoked })
     }
 
     /// Says why the certificate is no good at present, if it is not.
     pub fn check(&self, chain: &Chain) -> Result<(), String> {
-        let verifier = self.verifier.as_ref().ok_or("every CA for clients is revoked")?;
-        verifier
-            .verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now())
-            .map_err(|error| error.to_string())?;
+        let verdicts = self
+            .verifiers
+            .iter()
+            .map(|it| it.verify_client_cert(&chain.own, &chain.intermediates, UnixTime::now()));
+        let best = verdicts.min_by_key(Result::is_err).ok_or("every CA for clients is revoked")?;
+        best.map_err(|error| error.to_string())?;
         for bytes in chain.intermediates.iter().chain([&chain.own]).filter(|_| !self.revoked.0.is_empty()) {
             if self
                 .revoked
