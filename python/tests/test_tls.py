@@ -72,10 +72,17 @@ def test_a_silent_name_server_stops_nothing(roster, monkeypatch):
     ended.set()
 
 
+def test_each_node_is_shown_another_form_of_the_token():
+    dialer, url = Dialer(None, "x" * 32), urlsplit("https://weir.example")
+    shown = {dialer.authorization(url, bytes([node]) * 32)["Authorization"] for node in range(2)}
+    assert len(shown) == 2
+    assert "xx" not in str(shown)
+
+
 def test_a_token_is_not_sent_in_the_clear_or_repeated():
     dialer = Dialer(None, "x" * 32)
     for url, is_sent in ("https://weir.example", True), ("http://[::1]", True), ("http://192.0.2.7", False):
-        assert bool(dialer.authorization(urlsplit(url))) == is_sent
+        assert bool(dialer.authorization(urlsplit(url), bytes(32))) == is_sent
     for bad in "a1" * 32, "hunter2", "x" * 20 + "\nHost: y":
         with pytest.raises(Invalid) as refusal:
             Dialer(None, bad)

@@ -1,8 +1,12 @@
 //! Bearer tokens. A file has one on each line, and `#` begins a comment.
+//!
+//! A client shows each node only that node's *form* of its token, which opens no other. `docs/tls.md` defines it.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
+
+use sha2::{Digest, Sha256};
 
 use crate::{FileError, files};
 
@@ -26,6 +30,12 @@ impl Token {
         Ok(token)
     }
 
+    /// Its form for the node that has this key.
+    pub fn for_node(&self, key: &[u8; 32]) -> Self {
+        let hash = Sha256::digest(format!("tidewatch/2/token {} {}", hex::encode(key), self.0));
+        Self(hex::encode(&hash[..16]))
+    }
+
     /// The value of an `Authorization` header.
     pub fn to_header(&self) -> String {
         format!("Bearer {}", self.0)
@@ -33,10 +43,11 @@ impl Token {
 }
 
 impl Tokens {
-    /// Reads a file of them. An empty one lets nobody in.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
+    /// Reads a file of them. An empty one lets nobody in. A node takes its own form of each too.
+    pub fn load(path: &Path, node: Option<&[u8; 32]>) -> Result<Self, FileError> {
         let tokens = read(path).map_err(|why| FileError::of("the file of tokens", why))?;
-        Ok(Self(tokens.iter().map(|token| TokenDigest::of(token.0.as_bytes())).collect()))
+        let forms = Vec::from_iter(tokens.iter().filter_map(|token| Some(token.for_node(node?))));
+        Ok(Self(tokens.iter().chain(&forms).map(|token| TokenDigest::of(token.0.as_bytes())).collect()))
     }
 
     /// Whether it is among them.

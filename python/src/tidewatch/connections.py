@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future, wait
 from contextlib import closing, contextmanager, suppress
 from functools import cache
+from hashlib import sha256
 from http.client import HTTPConnection, HTTPException
 from ipaddress import ip_address
 from threading import Lock, Thread, Timer
@@ -31,12 +32,13 @@ class Dialer:
         self._lookups: dict[str, tuple[float, Future[None]]] = {}
         self._found: dict[str, list[str]] = {}
 
-    def authorization(self, url: SplitResult) -> dict[str, str]:
-        """The token's header, unless it would cross a network in the clear."""
+    def authorization(self, url: SplitResult, key: bytes) -> dict[str, str]:
+        """The token's form for the node with this key, unless it would cross a network in the clear."""
         host = url.hostname or ""
         is_local = ip_address(host).is_loopback if _is_address(host) else host == "localhost"
         is_private = url.scheme == "https" or is_local
-        return {"Authorization": f"Bearer {self._token}"} if self._token and is_private else {}
+        form = sha256(f"tidewatch/2/token {key.hex()} {self._token}".encode()).hexdigest()[:32]
+        return {"Authorization": f"Bearer {form}"} if self._token and is_private else {}
 
     @contextmanager
     def connected(self, url: SplitResult, likely_ip: str | None, seconds: float) -> Iterator[HTTPConnection]:

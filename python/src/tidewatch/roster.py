@@ -72,6 +72,7 @@ class Roster:
         self.network = edition.network
         self.hash = edition.hash
         self.urls, self.likely_ips = edition.urls, edition.likely_ips
+        self.places = list(zip(edition.urls, edition.link_keys, strict=True))
         self.quorum, self.pace_ms = edition.quorum, edition.pace_ms
         self.sensor_keys, self.sensor_names = edition.sensor_keys, edition.sensor_names
         self.revoked = edition.revoked

@@ -73,6 +73,8 @@ struct Place {
     url: String,
     /// Where its peers reach it, which is tried when its name cannot be looked up.
     likely_ip: Option<IpAddr>,
+    /// Its key in the roster. Without that, it is shown the whole token.
+    key: Option<[u8; 32]>,
 }
 
 /// Why a node's answer could not be read.
@@ -128,7 +130,7 @@ impl Http {
 
     /// The same for nodes known only by their URLs.
     pub fn at(urls: impl IntoIterator<Item = String>) -> Self {
-        Self::with_places(urls.into_iter().map(|url| Place { url, likely_ip: None }).collect())
+        Self::with_places(urls.into_iter().map(|url| Place { url, likely_ip: None, key: None }).collect())
     }
 
     fn with_places(places: Arc<[Place]>) -> Self {
@@ -415,7 +417,7 @@ impl Http {
             .body(Full::new(body))
             .map_err(|error| broken(&error))?;
         let pool = self.pool(&place, request.uri());
-        let response = pool.send(request).await;
+        let response = pool.send(request, place.key.as_ref()).await;
         // A node names its network in every answer but a refusal of the client's credentials.
         let is_in_doubt = match &response {
             Ok(it) => it.status() != StatusCode::OK && !it.headers().contains_key(api::NETWORK_HEADER),
@@ -511,7 +513,7 @@ impl Http {
 
 impl Place {
     fn of(node: &NodeRecord) -> Self {
-        Self { url: node.http.clone(), likely_ip: Some(node.udp.ip()) }
+        Self { url: node.http.clone(), likely_ip: Some(node.udp.ip()), key: Some(node.keys.key) }
     }
 }
 

@@ -91,9 +91,11 @@ impl Pool {
     pub(super) async fn send(
         &self,
         mut request: Request<Full<Bytes>>,
+        node: Option<&[u8; 32]>,
     ) -> Result<Response<Incoming>, HttpError> {
         if let Some(token) = Dialer::installed().token_for(&self.server.target) {
-            let mut value = HeaderValue::try_from(token.to_header()).map_err(|error| broken(&error))?;
+            let header = node.map_or_else(|| token.to_header(), |key| token.for_node(key).to_header());
+            let mut value = HeaderValue::try_from(header).map_err(|error| broken(&error))?;
             value.set_sensitive(true);
             request.headers_mut().insert(AUTHORIZATION, value);
         }

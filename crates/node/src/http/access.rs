@@ -40,7 +40,11 @@ pub(super) struct Visitor {
 
 impl Access {
     /// Reads the files, and follows their changes.
-    pub(crate) fn load(tls: Option<&Tls>, tokens: Option<&PathBuf>) -> Result<Self, FileError> {
+    pub(crate) fn load(
+        tls: Option<&Tls>,
+        tokens: Option<&PathBuf>,
+        node: Option<[u8; 32]>,
+    ) -> Result<Self, FileError> {
         let identity = tls.cloned().map(|Tls { cert, key, client_ca, .. }| {
             let paths = vec![cert.clone(), key.clone()];
             follow("certificate", paths, move || ServerTls::load(&cert, &key, client_ca.is_some()))
@@ -50,9 +54,9 @@ impl Access {
             let paths = crl.iter().chain([&ca]).cloned().collect();
             follow("clients' CA or revocation list", paths, move || ClientCa::load(&ca, crl.as_deref()))
         });
-        let tokens = tokens
-            .cloned()
-            .map(|path| follow("list of tokens", vec![path.clone()], move || Tokens::load(&path)));
+        let tokens = tokens.cloned().map(|path| {
+            follow("list of tokens", vec![path.clone()], move || Tokens::load(&path, node.as_ref()))
+        });
         Ok(Self {
             tls: identity.transpose()?,
             refuses_plain: tls.is_some_and(|tls| !tls.allow_plain),

@@ -25,7 +25,7 @@ pub struct Guard(Arc<Access>);
 impl Guard {
     /// Reads the files, and follows their changes.
     pub fn load(tls: Option<&Tls>, tokens: Option<&PathBuf>) -> Result<Self, FileError> {
-        Ok(Self(Arc::new(Access::load(tls, tokens)?)))
+        Ok(Self(Arc::new(Access::load(tls, tokens, None)?)))
     }
 
     /// Serves HTTP/1.1 and HTTP/2 for ever.

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidewatch_client::api::path;
 use tidewatch_client::{Http, HttpError};
 use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
-use tidewatch_proof::{Hash, NodeId, Roster, address};
+use tidewatch_proof::{NodeId, Roster, address};
 
 use crate::output::say;
 
@@ -37,7 +37,7 @@ impl Args {
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
             None => self.urls.clone(),
         };
-        let asking = ask(urls, roster.as_ref().map(|roster| roster.params().network));
+        let asking = ask(urls, roster.as_ref());
         let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking);
 
         let lines = match &asked[..] {
@@ -62,13 +62,16 @@ fn parse_url(text: &str) -> Result<String, &'static str> {
     address::check_http(&url).map(|()| url)
 }
 
-async fn ask(urls: Vec<String>, network: Option<Hash>) -> Vec<Asked> {
+async fn ask(urls: Vec<String>, roster: Option<&Roster>) -> Vec<Asked> {
     let ask_one = |(url, id): (String, usize)| async move {
-        let http = network.into_iter().fold(Http::at([url.clone()]), Http::in_network);
+        let http = match roster {
+            Some(roster) => Http::of([&roster.nodes()[id]]).in_network(roster.params().network),
+            None => Http::at([url.clone()]),
+        };
         let status = http.get(NodeId(0), path::STATUS).await.and_then(|status: NodeStatus| {
             let node = status.status.node;
-            // With a network, the URLs are those of its roster, in order.
-            if let Some(node) = node.filter(|node| network.is_some() && node.index() != id) {
+            // With a roster, the URLs are its own, in order.
+            if let Some(node) = node.filter(|node| roster.is_some() && node.index() != id) {
                 return Err(HttpError::Connection(format!(
                     "it is node {node}, where the roster has node {id}. If nodes have left, run `tidewatch roster update`"
                 )));

@@ -322,3 +322,38 @@ fn one_change_moves_a_running_valley_to_tls_and_a_missing_token_is_named_while_i
     site.run(&format!("roster apply {READER}"), "");
     comes_to_say(&site, &format!("status {READER}"), &format!("https://{}     3  healthy", site.address(3)));
 }
+
+#[test]
+fn what_a_client_shows_to_one_node_opens_no_other() {
+    let mut site = Site::laid_out();
+    site.shell("umask 077; openssl rand -hex 16 | tee tokens > gate.token");
+    let recipe =
+        include_str!("../../../../docs/tls.md").lines().find(|line| line.contains("sha256sum")).unwrap();
+    for (node, record) in site.valley.roster.nodes().iter().enumerate() {
+        site.shell(&format!(
+            "umask 077; key={}; {recipe}; mv own-tokens node-{node}",
+            hex::encode(record.keys.key)
+        ));
+        site.configure(node, if node == 3 { TOKENS } else { "tokens = 'own-tokens'" });
+    }
+    let (runtime, (tell, heard)) = (tokio::runtime::Runtime::new().unwrap(), std::sync::mpsc::channel());
+    let liar = axum::Router::new().fallback(async move |headers: axum::http::HeaderMap| {
+        _ = tell.send(headers["authorization"].to_str().unwrap().replace("Bearer ", ""));
+    });
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(site.address(0))).unwrap();
+    runtime.spawn(axum::serve(listener, liar).into_future());
+    (1..4).for_each(|node| site.start_node(node));
+    let opens = |node, token: &str| {
+        site.curl(&format!("http://{}/v1/status --oauth2-bearer {token}", site.address(node)))
+            .ends_with("200")
+    };
+    for node in 1..4 {
+        comes_to_say(&site, "status --json --token-file gate.token", &format!("\"node\":{node}"));
+        assert!(opens(node, &site.read(&format!("node-{node}/own-tokens"))));
+    }
+    site.submit(0, "--node 0 --token-file gate.token level=1");
+    assert!(opens(3, &site.read("gate.token")));
+    let stolen = std::collections::BTreeSet::from_iter(heard.try_iter());
+    assert!(stolen.iter().all(|token| !opens(1, token) && !opens(3, token)), "a stolen token reads");
+    assert_eq!(Vec::from_iter(stolen), [site.read("node-0/own-tokens").trim()]);
+}
