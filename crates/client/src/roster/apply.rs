@@ -101,14 +101,34 @@ pub async fn apply(
     let is_risky = run.old != run.new || protocol.is_some();
     let needed = new.quorum() + options.spare.unwrap_or(if is_risky { new.faults().div_ceil(2) } else { 0 });
     let needed = needed.min(new.nodes);
+    let (mut estranged, old, liars) =
+        (parcel.estranged.subscribe(), run.old.clone(), run.params(&run.old).faults());
+    let (present, liars) = if is_in_force { (run.new.clone(), new.faults()) } else { (old, liars) };
+    let are_many = |nodes: &BTreeSet<NodeId>| present.iter().filter(|it| nodes.contains(it)).count() > liars;
+    tokio::select! {
+        () = estranged.wait_for(are_many).map(drop) => Err(ApplyError::Undone),
+        outcome = see_through(run, change.order, needed, is_trial) => outcome,
+    }
+}
+
+async fn see_through(
+    mut run: Application<impl FnMut(&Progress)>,
+    order: Order,
+    needed: usize,
+    is_trial: bool,
+) -> Result<Arc<Roster>, ApplyError> {
+    let (parcel, new, terms) = (run.parcel.clone(), run.params(&run.new), order.terms);
     tokio::select! {
         biased;
         () = parcel.ended() => {}
-        prepared = run.prepare(needed, is_trial) => prepared.map(|()| run.hand_in(change.order))?,
+        prepared = run.prepare(needed, is_trial) => prepared.map(|()| run.hand_in(order))?,
     }
     let newest = parcel.roster.subscribe();
-    let has_crossed =
-        |it: &RosterStatus| it.epoch.min(newest.borrow().params().epoch) > terms.epoch && it.serving;
+    let has_crossed = |it: &RosterStatus| {
+        it.epoch > terms.epoch
+            && it.serving
+            && newest.borrow().edition(it.epoch).is_some_and(|own| own.hash == it.roster)
+    };
     let is_rival = |it: &Arc<Roster>| it.transition(terms.epoch).is_some_and(|it| it.text.id() != terms.text);
     let mut rosters = newest.clone();
     let crossed = tokio::select! {

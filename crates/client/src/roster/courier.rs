@@ -1,5 +1,6 @@
 //! One node's part in a change: it is shown the transitions that it lacks, is given the change, and is watched.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub(super) struct Parcel {
     staging: Bytes,
     /// Whether the nodes are to try the next roster out.
     is_trial: bool,
+    /// The nodes whose rosters neither lead to that one nor follow from it.
+    pub(super) estranged: watch::Sender<BTreeSet<NodeId>>,
     uploads: Semaphore,
     turns: Semaphore,
 }
@@ -54,6 +57,7 @@ impl Parcel {
             next,
             staging,
             is_trial,
+            estranged: watch::Sender::default(),
             uploads: Semaphore::new(UPLOADS_MAX),
             turns: Semaphore::new(ASKED_AT_ONCE),
         }
@@ -81,12 +85,18 @@ impl Parcel {
         if status.key != key {
             return Err(HttpError::Connection("a node with another key answers there".into()));
         }
-        if status.epoch > self.epoch {
-            tokio::select! {
+        let (known, mut rosters) = (self.roster.borrow().clone(), self.roster.subscribe());
+        let is_related = match known.edition(status.epoch) {
+            Some(edition) => edition.hash == status.roster,
+            None => tokio::select! {
                 biased;
-                () = self.ended() => {}
-                _ = self.download(node) => {}
-            }
+                _ = rosters.wait_for(|roster| roster.params().epoch > known.params().epoch) => true,
+                follows = self.download(node, &known) => follows?,
+            },
+        };
+        if !is_related {
+            self.estranged.send_if_modified(|nodes| nodes.insert(node));
+            return Err(HttpError::Connection("its roster has other changes than this one".into()));
         }
         let roster = self.roster.borrow().clone();
         // One that serves is about to cross by itself.
@@ -120,17 +130,22 @@ impl Parcel {
         _ = self.roster.subscribe().wait_for(|roster| roster.params().epoch > self.epoch).await;
     }
 
-    /// Has a node prove that. It may be a newcomer, since those who left may be gone.
-    async fn download(&self, node: NodeId) -> Option<()> {
+    /// Has a node prove the end of a roster, and returns whether its proof holds. It may be a newcomer, since those who left may be gone.
+    async fn download(&self, node: NodeId, roster: &Roster) -> Result<bool, HttpError> {
         let turn = self.turns.acquire().await;
-        let mut fetch = pin!(timeout(TRANSITION_TIME_MAX, self.http.transition(node, self.epoch)));
+        let mut fetch = pin!(timeout(TRANSITION_TIME_MAX, self.http.transition(node, roster.params().epoch)));
         let in_turn = timeout(DOWNLOAD_TURN, &mut fetch).await;
         let _turn = in_turn.is_ok().then_some(turn);
-        let transition = if let Ok(fetched) = in_turn { fetched } else { fetch.await }.ok()?.ok()?;
-        let roster = self.roster.borrow().clone();
-        let next = roster.follow(&transition).ok().filter(|_| roster.params().epoch == self.epoch)?;
-        self.roster.send_replace(next.into());
-        Some(())
+        let fetched = if let Ok(fetched) = in_turn { fetched } else { fetch.await };
+        let Ok(next) = roster.follow(&fetched.map_err(|_| HttpError::TimedOut)??) else { return Ok(false) };
+        self.roster.send_if_modified(|newest| {
+            let is_news = next.params().epoch > newest.params().epoch;
+            if is_news {
+                *newest = next.into();
+            }
+            is_news
+        });
+        Ok(true)
     }
 
     async fn upload(&self, node: NodeId, path: &str, body: Bytes) -> Report {

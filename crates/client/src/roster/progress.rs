@@ -42,6 +42,12 @@ pub enum ApplyError {
     /// A rival change ended the epoch.
     #[error("another change came into force first, so this one never will: propose and sign it again")]
     Overtaken,
+    /// The roster has a change that the valley has not.
+    #[error(
+        "the nodes hold another roster, so a restore has undone a change in this file. Run `tidewatch roster update` on a \
+         copy from before that change, and propose and sign again whatever is missing"
+    )]
+    Undone,
     /// The order was kept back, since it would have waited in the nodes for the outage to end.
     #[error("no node finds a quorum of its peers voting, so the valley could not log the change now")]
     Stalled,

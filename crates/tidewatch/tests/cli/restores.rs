@@ -108,7 +108,7 @@ fn a_node_that_has_kept_the_lost_log_cannot_pass_its_history_off_as_current() {
 }
 
 /// Loses every disk, and restores the valley under the roster that the archive holds.
-fn restore_by_the_archives_roster(guided: &mut Guided) {
+pub(crate) fn restore_by_the_archives_roster(guided: &mut Guided) {
     let site = &mut guided.site;
     site.nodes.fill_with(|| None);
     site.write("roster.toml", &site.run("archive roster north", ""));

@@ -190,7 +190,9 @@ impl Apply {
             Err(ref why @ ApplyError::Stuck { in_force: Some(ref roster), .. }) => {
                 (roster.clone(), Some(anyhow!("{why}")))
             }
-            Err(why @ (ApplyError::Refused(_) | ApplyError::Overtaken)) => return Err(why.into()),
+            Err(why @ (ApplyError::Refused(_) | ApplyError::Overtaken | ApplyError::Undone)) => {
+                return Err(why.into());
+            }
             Err(why) if file.handed_in => unfinished(format!(
                 "{why}\nUNDECIDED: the order has been handed in, and the change may come into force at any time. Apply it \
                  again to see it through."
