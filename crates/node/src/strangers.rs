@@ -73,7 +73,14 @@ impl Strangers {
         let suspects = self
             .suspects(now)
             .filter_map(|it| if standing.directory.is_founder(it) { seat(it) } else { Some(it) });
-        let of_roster = name(suspects.filter(is_unheard)).map(|who| {
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            suspects.filter(is_unheard).partition(|it| it.index() < params.nodes);
+        let of_newcomers = (!unknown.is_empty()).then(|| {
+            "Datagrams come from nodes that this roster lacks, so they hold another roster or a later one: try \
+             `tidewatch roster update` on this node's file, and restart it."
+                .to_owned()
+        });
+        let of_roster = name(known.into_iter()).map(|who| {
             format!(
                 "Datagrams from {who} do not authenticate, so their sender probably holds another roster: \
                  `tidewatch roster check` must print the network {} there too.",
@@ -82,7 +89,10 @@ impl Strangers {
         });
         let older = of_version(|version| version < link::VERSION, "an older");
         let newer = of_version(|version| version > link::VERSION, "a newer");
-        [older, newer, of_roster].into_iter().flatten().reduce(|first, next| format!("{first} {next}"))
+        [older, newer, of_roster, of_newcomers]
+            .into_iter()
+            .flatten()
+            .reduce(|first, next| format!("{first} {next}"))
     }
 }
 

@@ -64,6 +64,21 @@ fn a_newcomer_that_knows_none_of_the_present_nodes_is_fetched_by_them() {
 }
 
 #[test]
+fn a_sleeper_that_the_quorum_needs_is_shown_the_changes_after_a_blackout() {
+    let mut site = pilot();
+    site.nodes[0] = None;
+    let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    for words in
+        [&add, "roster remove 1 2 3", "roster sign --key holder-0.key --yes", "roster apply --spare 0"]
+    {
+        site.run(words, "");
+    }
+    site.nodes.fill_with(|| None);
+    [0, 4, 5, 6].into_iter().for_each(|node| site.start_node(node));
+    site.submit(0, "level=1");
+}
+
+#[test]
 #[should_panic(expected = "the gauge finds no node")]
 fn known_issue_a_gauge_that_was_silent_while_every_node_left_finds_the_new_ones() {
     let mut site = pilot();
