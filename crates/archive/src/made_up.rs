@@ -23,6 +23,8 @@ pub struct MadeUpLog {
     pub seconds: u64,
     /// Its era.
     pub era: u16,
+    /// Whether the next round ends with a mark, as none did in release 0.1.0.
+    pub has_marks: bool,
     round: Round,
     state: LogState,
     tree: Frontier,
@@ -34,7 +36,17 @@ impl MadeUpLog {
     /// An empty log that begins at this time.
     pub fn new(valley: Valley, seconds: u64) -> Self {
         let (entries, era, round, state, tree) = Default::default();
-        Self { valley, entries, seconds, era, round, state, tree, nodes: vec![Vec::new(); 64] }
+        Self {
+            valley,
+            entries,
+            seconds,
+            era,
+            has_marks: true,
+            round,
+            state,
+            tree,
+            nodes: vec![Vec::new(); 64],
+        }
     }
 
     /// The number of its entries.
@@ -118,7 +130,11 @@ impl MadeUpLog {
         let unmoved = self.state.mark.as_ref().filter(|(_, last)| last.time == time);
         let dated = unmoved.map_or(self.round - 1, |(_, last)| last.dated);
         let mark = Mark { round: self.round, time, dated, ..mark };
-        self.state.end_round(self.tree.size(), &mut entries, mark, &params.network);
+        if self.has_marks {
+            self.state.end_round(self.tree.size(), &mut entries, mark, &params.network);
+        } else {
+            self.state.extend(self.tree.size(), &entries);
+        }
         for leaf in entries.iter().map(Entry::leaf) {
             self.nodes[0].push(leaf);
             self.tree.push_with(leaf, |height, node| self.nodes[height as usize].push(*node));

@@ -201,3 +201,26 @@ fn a_blank_node_fetches_from_its_peers_what_an_archive_withholds() {
     site.wait_for_status(3, |it| it.status.serving);
     assert_eq!(floor(site, 3), 0);
 }
+
+#[test]
+fn nothing_is_dropped_until_an_empty_node_would_find_a_snapshot_with_a_mark() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.has_marks = false;
+        log.grow_to(4200, 1..7);
+        log.has_marks = true;
+        log.grow_to(4300, 1..7);
+    });
+    let site = &mut guided.site;
+    let archives = Archives::start(site, "/", |_| {});
+    let asked = |part| archives.lies.lock().unwrap().iter().filter(|path| path.contains(part)).count();
+    eventually(|| "the nodes to look often".into(), || (asked("/holding/") >= 40).then_some(()));
+    assert_eq!(asked("/pieces/"), 0, "a drop has been checked");
+
+    crate::archives::load(site, 4000);
+    guided.wait_for_floors(0..3, 4000);
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.status.serving);
+}

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::checks::Check;
+use super::checks::{Check, STRETCH_PIECES};
 use super::floors::peers_floor;
 use super::mend::mend;
 use super::remote::{Answer, Remote};
@@ -112,6 +112,12 @@ impl Keeper {
     async fn approve_drop(&mut self, looks: &mut [Look], retention: &Retention) -> Option<Floor> {
         let (log, own, is_working) = (self.api.log.clone(), retention.clone(), |it: &Holding| !it.is_stuck);
         let (start, vouched) = (log.floor(), vouched(looks, retention, is_working)?);
+        // An empty node can begin only at a snapshot that has a mark, where the archives' segments end together.
+        let segments = looks.iter().flat_map(|look| &look.holding).map(|holding| holding.segment_entries);
+        let longest = segments.max()?.clamp(1, STRETCH_PIECES * PIECE_ENTRIES);
+        if vouched - vouched % longest <= log.first_mark() {
+            return None;
+        }
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
         let passed = self.check(looks, start..tree.size(), 0, &tree, is_working).await.passed;
