@@ -1,7 +1,7 @@
 //! What the entries so far come to.
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, LogState, Roster, Snapshot, epoch_of};
+use tidewatch_proof::{Entry, LogState, Roster, Snapshot};
 
 use crate::{Error, Result};
 
@@ -40,7 +40,7 @@ impl Tip {
     /// Fails if the newest mark names another roster for its epoch, as it does if `roster` has a change that a restore undid.
     pub(crate) fn check_roster(&self, roster: &Roster) -> Result<()> {
         let Some((_, mark)) = &self.state.mark else { return Ok(()) };
-        let epoch = epoch_of(mark.round) + u32::from(mark.is_closing);
+        let epoch = mark.next_epoch();
         let is_known = roster.edition(epoch).is_none_or(|edition| edition.hash == mark.roster);
         is_known.then_some(()).ok_or(Error::OtherChange(epoch - 1))
     }

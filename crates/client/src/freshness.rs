@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewatch_proof::{FreshProof, Mark, NodeId, Round};
+use tidewatch_proof::{FreshProof, Mark, NodeId, Roster, Round, epoch_of};
 
 /// A view is stale after this many *periods*.
 pub(crate) const PERIODS: u32 = 5;
@@ -154,6 +154,19 @@ impl Proofs {
     /// The latest moment at which all saved entries are proved to have had an index below `next`.
     pub(crate) fn complete_at(&self, next: u64) -> Option<Duration> {
         self.0.iter().rfind(|proof| proof.index < next).map(|proof| proof.drawn_at)
+    }
+
+    /// The latest moment at which all saved entries are proved to have been logged under this roster, or under its forerunners.
+    pub(crate) fn roster_known_at(&self, roster: &Roster) -> Option<Duration> {
+        let epoch = self.0.iter().rfind(|proof| roster.is_named_by(&proof.mark))?.mark.next_epoch();
+        // That takes in the epoch's closing mark, which names the next roster.
+        self.0
+            .iter()
+            .rfind(|proof| {
+                roster.is_named_by(&proof.mark)
+                    || proof.mark.is_closing && epoch_of(proof.mark.round) == epoch
+            })
+            .map(|proof| proof.drawn_at)
     }
 
     /// The latest moment at which this round is proved not to have been sealed.

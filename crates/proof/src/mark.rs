@@ -48,6 +48,11 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// The epoch of whatever follows it, whose roster it names.
+    pub fn next_epoch(&self) -> u32 {
+        crate::epoch_of(self.round) + u32::from(self.is_closing)
+    }
+
     /// The length of the longest hint.
     pub const HINT_BYTES_MAX: usize = *Entry::BODY_BYTES.end() - FIXED_BYTES;
 

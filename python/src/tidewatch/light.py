@@ -137,4 +137,6 @@ class LightFollower:
         client._learn_changes(node, seal)
         self._held.check_roster()
         seal.verify(client._roster)
+        for mark in [it for _, it in answer.marks] if isinstance(answer, Update) else [answer.mark.entry]:
+            client._roster.require_named(mark)
         return answer

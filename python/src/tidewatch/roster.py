@@ -114,6 +114,14 @@ class Roster:
             require(fits, "the seal contradicts the end of its epoch")
         return self._editions[epoch - 1]
 
+    def require_named(self, mark: Mark) -> None:
+        """Raises `Invalid` if a mark of the present log names another roster for one of this one's epochs."""
+        epoch = epoch_of(mark.round) + mark.is_closing
+        require(
+            epoch > self.epoch or self._editions[epoch - 1].hash == mark.roster,
+            "a restore has undone one of this roster's changes: get the valley's present roster",
+        )
+
     def cuts_off(self, seal: Seal) -> bool:
         """Whether the seal's epoch has ended with a shorter log, or was lost in a restore."""
         epoch = epoch_of(seal.round)

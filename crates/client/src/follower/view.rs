@@ -20,6 +20,12 @@ pub enum Stale {
     /// Most of them say that they are in another network.
     #[error("the nodes hold another roster: compare what `tidewatch roster check` prints there and here")]
     OtherRoster,
+    /// The log's marks name a roster that it does not have.
+    #[error(
+        "the log has a change of the roster that this follower lacks: if a restore has undone one that it knows, give it \
+         the valley's present roster"
+    )]
+    LacksChange,
     /// TLS fails with most of them, in this way.
     #[error("TLS fails with node after node: {0}")]
     Tls(crate::TlsFault),
@@ -105,7 +111,12 @@ impl View {
         if next > it.sealed_size {
             return Err(Stale::PastEnd(next));
         }
-        let complete = it.proofs.complete_at(next).map(|at| self.started + at);
+        // Under any other roster than the log's, rules may overlook a gauge, or take one for another.
+        let roster_at = it.proofs.roster_known_at(roster);
+        if roster_at.is_none_or(|at| (self.started + at).elapsed() >= self.stale_after) {
+            return Err(Stale::LacksChange);
+        }
+        let complete = it.proofs.complete_at(next).min(roster_at).map(|at| self.started + at);
         let complete = complete.filter(|at| Some(*at) > self.woke);
         complete.and_then(|at| self.stale_after.checked_sub(at.elapsed())).ok_or(or_link(Stale::Behind))
     }

@@ -7,13 +7,13 @@ mod plan;
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan, epoch_of};
+use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
 
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
 pub use self::plan::{plan_history, plan_stretches};
 use crate::api::{PastState, Side, path};
-use crate::reader::{NONCE_PATIENCE, Needs, PATIENCE, unproven};
+use crate::reader::{Needs, PATIENCE, unproven};
 use crate::{ReadError, Reader, Verifier};
 
 /// A liar can name states that lie far apart. So several nodes are asked before more numbers than this are read.
@@ -103,17 +103,6 @@ impl Reader {
         }
         let changes = self.roster().transitions().cloned().collect();
         Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
-    }
-
-    /// The receipt of a mark that follows all that was saved before this call. The roster has then reached its epoch.
-    async fn newest_mark(&self) -> Result<Receipt, ReadError> {
-        let nonce = rand::random();
-        let ask = |node| async move {
-            let mark = self.prove(node, nonce).await?.mark;
-            let is_reached = epoch_of(mark.entry.number()) <= self.roster().params().epoch;
-            is_reached.then_some(mark).ok_or_else(unproven)
-        };
-        Ok(self.survey(Needs::Any(NONCE_PATIENCE), ask).await?.swap_remove(0))
     }
 
     /// A sensor's history as far as one node's log goes, and the mark at which that ends.

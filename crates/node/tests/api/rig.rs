@@ -327,8 +327,13 @@ impl Engine for Scripted {
         let due = script.nonces.extract_if(.., |(_, came)| takes.is_some_and(|takes| *came + takes <= now));
         let tree = NonceTree::new(due.map(|(nonce, _)| nonce).collect());
         let nonces = tree.as_ref().map(NonceTree::root).unwrap_or_default();
-        let mark =
-            Mark { round: script.status.sealed_round + 1, time: script.log_time, nonces, ..Mark::default() };
+        let mark = Mark {
+            round: script.status.sealed_round + 1,
+            time: script.log_time,
+            nonces,
+            roster: self.valley.roster.hash(),
+            ..Mark::default()
+        };
         if script.sealing {
             self.seal(&mut script, mark.clone())?;
         }

@@ -2,7 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
-use crate::{Authority, Hash, Order, Roster};
+use crate::{Authority, Hash, Mark, Order, Roster};
 
 /// Who could seal the log in one epoch, and who could end that epoch.
 pub struct Edition<'a> {
@@ -29,6 +29,11 @@ pub(super) fn digests(vote_keys: &[[u8; 96]], authority: Option<&Authority>) -> 
 }
 
 impl Roster {
+    /// Whether a mark names this roster, or one that has led to it. A seal may verify under other rosters too.
+    pub fn is_named_by(&self, mark: &Mark) -> bool {
+        self.edition(mark.next_epoch()).is_some_and(|edition| edition.hash == mark.roster)
+    }
+
     /// The edition of this roster's epoch, or of an earlier one.
     pub fn edition(&self, epoch: u32) -> Option<Edition<'_>> {
         let (params, vote_keys, authority) = match self.past.epoch(epoch) {

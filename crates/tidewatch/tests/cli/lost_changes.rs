@@ -1,6 +1,9 @@
 //! Programs whose roster has a change that the valley has lost, or lacks one that a liar keeps back.
 
 use crate::changes::{enact, pilot};
+use crate::gates::{ALERT, UNKNOWN, wait_for_answer};
+use crate::harness::Site;
+use crate::liar::{Liars, Lie};
 use crate::restores::restore_by_the_archives_roster;
 use crate::retention::Guided;
 
@@ -22,4 +25,45 @@ fn apply_does_not_confirm_a_change_that_a_restore_has_undone() {
     assert!(apply().contains("a restore has undone"));
     enact(site, "revoke gauge-4");
     assert!(apply().contains("a restore has undone"));
+}
+
+fn write_rule(site: &Site, gauges: &str) {
+    let rule = "name = 'high'\nkind = 'level'\nabove = 2.5";
+    site.write("rules.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}\n{gauges}"));
+}
+
+#[test]
+fn no_reader_is_fresh_under_a_change_that_a_restore_has_undone() {
+    let site = &undo("set-gauge 5 --name culvert").site;
+    write_rule(site, "gauges = { culvert = 5 }");
+    for is_changed in [false, true] {
+        if is_changed {
+            enact(site, "set-gauge 6 --name culvert");
+        }
+        site.submit(5, "level=0.1");
+        for mode in ["light", "whole-log"] {
+            let follow = format!("follow --roster lost.toml --rules rules.toml --state {mode} --{mode}");
+            let mut follower = site.spawn(&follow);
+            follower.wait_for("that this follower lacks");
+            wait_for_answer(site, &format!("high --state {mode}"), UNKNOWN, "");
+        }
+        assert!(site.fail("tail --once --roster lost.toml", "").contains("restore"));
+    }
+}
+
+#[test]
+fn liars_that_keep_an_enrolment_back_hide_no_flood() {
+    let site = pilot();
+    site.write("culvert.toml", &site.run("keygen sensor --key sensors/8.key --name culvert", ""));
+    enact(&site, "add culvert.toml");
+    site.submit(8, "level=9.9");
+    write_rule(&site, "");
+    // These serve no changes.
+    for (liars, code, text) in [(4, UNKNOWN, "that this follower lacks"), (1, ALERT, "culvert")] {
+        let _liars = Liars::start(&site, liars, Lie::DawdlesOverReceipts);
+        let _follower = site.spawn(&format!(
+            "follow --roster lying.toml --node 0 --from 0 --rules rules.toml --state s{liars}"
+        ));
+        wait_for_answer(&site, &format!("high --state s{liars}"), code, text);
+    }
 }
