@@ -6,6 +6,7 @@ use tidewatch_proof::Kind;
 
 use crate::Notice;
 use crate::decode::{BadInput, Decoded, Lost, Row, SetAside};
+use crate::source::Lead;
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -71,6 +72,7 @@ pub(crate) struct Progress {
     pub(crate) reads: Option<u64>,
     pub(crate) decoder: Option<Vec<u8>>,
     pub(crate) session: Option<Vec<u8>>,
+    pub(crate) lead: Option<Lead>,
 }
 
 /// What the spool keeps for its sources, without looking into it.
@@ -87,6 +89,7 @@ pub(crate) struct Saved {
     pub(crate) session: Vec<u8>,
     /// The digest of each stored message that the broker may send again, by its packet identifier.
     pub(crate) marks: BTreeMap<u16, u64>,
+    pub(crate) lead: Lead,
 }
 
 impl Delivery {

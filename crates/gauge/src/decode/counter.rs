@@ -60,6 +60,11 @@ impl Counter {
         Ok(false)
     }
 
+    /// The time of the last dated row that it has counted.
+    pub(super) fn last_ms(&self) -> u64 {
+        self.counted_ms.1
+    }
+
     /// Whether a total that is a usual code for no value may be true. If it is, the next total holds its rain anyway.
     pub(super) fn is_just_below(&self, code: Decimal) -> bool {
         (code - (code / Decimal::ONE_HUNDRED).min(Decimal::ONE_HUNDRED)..=code).contains(&self.last)

@@ -6,6 +6,7 @@
 mod counter;
 mod declaration;
 mod frame;
+mod handover;
 mod json;
 mod json_broken;
 mod json_members;

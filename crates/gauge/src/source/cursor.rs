@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::lines::Line;
+use super::sketch::Sketch;
 use super::tips::Tips;
 use crate::delivery::{Progress, Saved};
 use crate::{digest, encode};
@@ -29,6 +30,7 @@ pub(crate) struct Cursor {
     pub(crate) tips: Tips,
     /// What comes behind the place was not there before this time.
     pub(crate) watched_ms: Option<u64>,
+    pub(crate) sketch: Sketch,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

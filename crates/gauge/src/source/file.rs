@@ -1,19 +1,18 @@
 //! Regular files. A file keeps its bytes, so its cursor is only a position, with a hash that shows whether it still holds.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
-use super::cursor::{Cursor, FilePlace, Identity, Place, input_id, modified};
-use super::lines::{Line, Lines};
+use super::cursor::{Cursor, FilePlace, Identity, Place, modified};
+use super::lines::Lines;
+use super::sketch::Sketch;
 use super::zeros::Zeros;
-use super::{Outlet, name_of};
-use crate::decode::Declaration;
-use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::delivery::{Progress, Rows};
+use crate::now_ms;
 use crate::watch::{Arrival, Watch};
-use crate::{Notice, blocking, now_ms};
 
 /// What one message is made of, unless a record is longer. A disk that is nearly full may have room for no more.
 const READ_BYTES: usize = 4096;
@@ -169,7 +168,7 @@ impl OpenFile {
     }
 
     /// Deals with a last row that has no newline.
-    fn finish(&mut self, lines: &mut Lines) -> io::Result<Rows> {
+    pub(super) fn finish(&mut self, lines: &mut Lines) -> io::Result<Rows> {
         let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
         if read_last(lines, &last, &mut rows) {
             self.advance(&last, &rows);
@@ -212,7 +211,11 @@ impl OpenFile {
     }
 
     pub(super) fn progress(&self, input: u64, lines: &Lines) -> Progress {
-        lines.cursor(Place::File(self.place.clone())).progress(input)
+        Cursor { sketch: self.sketch(), ..lines.cursor(Place::File(self.place.clone())) }.progress(input)
+    }
+
+    pub(super) fn sketch(&self) -> Sketch {
+        if self.place.has_undated { Sketch::of(&self.windows) } else { Sketch::default() }
     }
 
     fn advance(&mut self, bytes: &[u8], rows: &Rows) {
@@ -232,84 +235,8 @@ impl OpenFile {
     }
 }
 
-/// Reads a file that may have been added to or written anew. It goes on from its cursor only if that can lose no row.
-pub(super) async fn read_once(
-    mut file: File,
-    declaration: Declaration,
-    saved: Saved,
-    outlet: Outlet,
-) -> io::Result<()> {
-    let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
-    let mut lines = Lines::new(declaration.clone(), &saved.decoder, Line::default());
-    lines.begin();
-    // A driver's file is a new measurement each time that it is read, and shows that by a false length.
-    let length = file.metadata()?.len();
-    if length == 0 || read_at(&file, length - 1, 1)?.is_empty() {
-        let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
-        read_last(&mut lines, &bytes, &mut rows);
-        let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
-        outlet.send(Delivery::Message(Message::new(rows, progress))).await;
-        return Ok(());
-    }
-    let (cursor, mut open);
-    (cursor, file) = blocking(move || (cursor_that_holds(&file, Cursor::of(input, &saved)), file)).await;
-    if let Some(cursor) = cursor?
-        && let Place::File(place) = cursor.place.clone()
-    {
-        let resumed;
-        lines = Lines::at(declaration, &cursor);
-        (resumed, lines) = blocking(move || (OpenFile::resume(file, place, &mut lines), lines)).await;
-        open = resumed?;
-    } else {
-        let offset = file.stream_position()?;
-        open = OpenFile::from(file, offset)?;
-    }
-    if lines.line.count > 0 {
-        outlet.tell(Notice::Resumed(lines.line.count)).await;
-    }
-    while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
-        let step;
-        (step, open, lines) = blocking(move || {
-            let step = open.next(&mut lines).and_then(|next| match next {
-                Next::Rows(rows) => Ok((rows, false)),
-                Next::End => Ok((open.finish(&mut lines)?, true)),
-                Next::Changed => Err(io::Error::other("the file was written anew while it was being read")),
-            });
-            (step, open, lines)
-        })
-        .await;
-        let (rows, has_ended) = step?;
-        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
-        if has_ended {
-            // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
-            (&open.file).seek(SeekFrom::Start(open.place.position))?;
-            open.place.is_saved = true;
-            outlet.send(Delivery::OnceSaved(open.progress(input, &lines))).await;
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// The cursor, if the rows before it are surely those that were read.
-fn cursor_that_holds(mut file: &File, cursor: Option<Cursor>) -> io::Result<Option<Cursor>> {
-    let (offset, found) = (file.stream_position()?, file.metadata()?);
-    if let Some(Cursor { place: Place::File(place), .. }) = &cursor {
-        let is_unfinished =
-            !place.is_saved && place.identity.is_of(&found) && place.modified == modified(&found);
-        let is_shared = offset > place.start && offset <= place.position;
-        let has_longer_row =
-            place.lacks_newline && !matches!(read_at(file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
-        let is_known = is_unfinished || is_shared || !(place.has_undated || place.has_refused);
-        if is_known && offset <= place.position && !has_longer_row && begins_with(file, place)? {
-            return Ok(cursor);
-        }
-    }
-    Ok(None)
-}
-
 /// Reads the end of a file, and tells whether all of it could be taken.
-fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
+pub(super) fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
     let last = &bytes[lines.read(bytes, true, now_ms(), rows)..];
     let is_whole = last.is_empty() || lines.looks_whole(last);
     if !is_whole {
@@ -326,7 +253,7 @@ pub(super) fn begins_with(file: &File, place: &FilePlace) -> io::Result<bool> {
     hashed(file, place).map(|found| (found.position, found.hash) == (place.position, place.hash))
 }
 
-fn hashed(file: &File, place: &FilePlace) -> io::Result<FilePlace> {
+pub(super) fn hashed(file: &File, place: &FilePlace) -> io::Result<FilePlace> {
     let mut found = FilePlace { position: place.start, ..FilePlace::default() };
     while let bytes @ [_, ..] =
         &read_at(file, found.position, (place.position - found.position).min(1 << 16) as usize)?[..]

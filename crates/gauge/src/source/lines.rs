@@ -3,11 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
+use super::sketch::Sketch;
 use super::tips::Tips;
 use crate::decode::{
-    BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Oversize, Record, SetAside,
+    BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Oversize, Record, SetAside,
 };
-use crate::delivery::Rows;
+use crate::delivery::{Rows, Saved};
 
 #[derive(Clone)]
 pub(crate) struct Lines {
@@ -20,6 +21,8 @@ pub(crate) struct Lines {
     /// The time of the last row that was set aside.
     refused_ms: u64,
     tips: Tips,
+    /// Whether a counter's next step is missing.
+    has_lost_count: bool,
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
 }
@@ -71,15 +74,17 @@ impl Lines {
             refused_ms: 0,
             tips: Tips::default(),
             watched_ms: None,
+            has_lost_count: false,
         }
     }
 
-    pub(super) fn at(declaration: Declaration, cursor: &Cursor) -> Self {
-        Self {
-            tips: cursor.tips.clone(),
-            watched_ms: cursor.watched_ms,
-            ..Self::new(declaration, &cursor.decoder, cursor.line.clone())
-        }
+    /// Goes on at a cursor, with the counters as any other input has left them.
+    pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
+        let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
+        let others = Vec::from_iter(saved.cursors.keys().filter_map(|&input| Cursor::of(input, saved)));
+        let states = others.iter().chain([cursor]).map(|it| &it.decoder[..]).chain([&saved.decoder[..]]);
+        lines.has_lost_count = !lines.decoder.take_over_counters(states);
+        Self { tips: cursor.tips.clone(), watched_ms: cursor.watched_ms, ..lines }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -89,6 +94,7 @@ impl Lines {
             decoder: self.decoder.state(),
             tips: self.tips.clone(),
             watched_ms: self.watched_ms,
+            sketch: Sketch::default(),
         }
     }
 
@@ -162,6 +168,9 @@ impl Lines {
     }
 
     pub(super) fn record(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) {
+        if std::mem::take(&mut self.has_lost_count) {
+            rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, is_step: true });
+        }
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}
             Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),

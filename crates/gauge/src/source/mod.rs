@@ -3,12 +3,16 @@
 mod cursor;
 mod file;
 mod follow;
+mod glance;
 pub(crate) mod intake;
+mod lead;
 mod lines;
 mod named_pipe;
+mod once;
 mod outlet;
 mod pump;
 mod reads;
+mod sketch;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -24,6 +28,7 @@ use std::path::{Path, PathBuf};
 
 pub(crate) use self::cursor::{FilePlace, Identity, Place, boot, input_id};
 use self::follow::Follower;
+pub(crate) use self::lead::Lead;
 pub(crate) use self::lines::{Doubt, Line, Lines};
 use self::named_pipe::NamedPipe;
 pub(crate) use self::outlet::Outlet;
@@ -114,6 +119,7 @@ impl Source {
         let (kind, opened, source) =
             blocking(move || (self.metadata().map(|it| it.file_type()), self.opening(), self)).await;
         outlet.send(opened).await;
+        let path = if let Self::File { path, .. } = &source { Some(path.clone()) } else { None };
         let source = match source {
             Self::Follow(path) if kind.is_some_and(|kind| kind.is_fifo()) => {
                 return pump.read_to_end(Vec::new(), Some(NamedPipe::new(path))).await;
@@ -134,7 +140,7 @@ impl Source {
             source => {
                 let Some(saved) = pump.finish().await else { return Ok(()) };
                 match source {
-                    Self::Open(input) => file::read_once(input, declaration, saved, outlet).await,
+                    Self::Open(input) => once::read_once(input, path, declaration, saved, outlet).await,
                     Self::File { path, .. } => {
                         Follower::new(&path, declaration, &saved)?.run(outlet, false).await
                     }

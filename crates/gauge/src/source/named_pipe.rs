@@ -4,6 +4,7 @@
 
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use super::about;
 use super::stream::Stream;
 use crate::blocking;
+use crate::watch::Watch;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 const PIPES_MAX: usize = 4;
@@ -39,8 +41,7 @@ impl NamedPipe {
             } else if known.iter().any(|pipe| pipe.metadata().is_ok_and(is_found)) {
                 return Ok(None);
             }
-            // As a writer too, so that the pipe does not end each time that its logger closes it.
-            match File::options().read(true).write(true).open(&path) {
+            match open_now(&path) {
                 // A new one may not have its owner yet.
                 Err(_) if !known.is_empty() => Ok(None),
                 opened => Stream::new(opened?).map(Some),
@@ -53,6 +54,20 @@ impl NamedPipe {
         self.look_at = Instant::now() + LOOK_PERIOD;
         Ok(())
     }
+}
+
+/// Opens a pipe anew if it is empty and its last writer has gone, who may have died in the middle of a row.
+pub(super) fn outlast_writers(pipe: &mut Stream) -> io::Result<()> {
+    if pipe.is_ready() && pipe.queued_bytes() == 0 {
+        let same = Stream::new(open_now(Path::new(&format!("/proc/self/fd/{}", pipe.input.as_raw_fd())))?)?;
+        let id = std::mem::replace(pipe, same).id;
+        (pipe.id, pipe.watch) = (id, Some(Watch::now()));
+    }
+    Ok(())
+}
+
+fn open_now(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 /// A pipe drops what it holds once nobody has it open.

@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::intake::{About, Intake, Joint, PAGE_READ_BYTES, Read};
-use super::named_pipe::NamedPipe;
+use super::named_pipe::{NamedPipe, outlast_writers};
 use super::reads::Reads;
 use super::stream::Stream;
 use super::unread::Unread;
@@ -157,11 +157,16 @@ impl Pump {
                 break;
             };
             let Some(stream) = ready?.map(|nth| &mut streams[nth]) else { continue };
+            if named.is_some() && stream.queued_bytes() == 0 {
+                outlast_writers(stream)?;
+                continue;
+            }
             let cannot_wait = stream.is_device;
             let length =
                 if outlet.ahead() < AHEAD_MAX { self.read(stream, cannot_wait).await } else { Ok(None) };
             match length {
                 Ok(Some(0)) => return Ok(()),
+                Ok(Some(_)) if named.is_some() => outlast_writers(stream)?,
                 Ok(Some(_)) => {}
                 Ok(None) if stream.is_port => self.drop_bytes(stream)?,
                 Ok(None) => _ = outlet.unless_stopped(timeout(REOPEN_PAUSE, outlet.ahead_at_most(0))).await,

@@ -3,6 +3,7 @@
 
 use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
+use super::lead::Lead;
 use super::lines::{Doubt, Line, Lines};
 use crate::decode::{BadInput, Declaration, Decoder, Lost};
 use crate::delivery::{Message, Progress, Rows, Saved};
@@ -19,12 +20,22 @@ pub(super) struct Reads {
     /// Whether reads may be missing before the next.
     has_hole: bool,
     is_overtaken: bool,
+    /// The count of lines before the first of a new pipe or writer.
+    first_line: Option<u64>,
 }
 
 impl Reads {
     pub(super) fn new(declaration: Declaration, saved: Saved) -> Self {
         let fingerprint = digest(&[&Decoder::new(declaration.clone(), &[]).state()]);
-        Self { declaration, fingerprint, saved, current: None, has_hole: false, is_overtaken: false }
+        Self {
+            declaration,
+            fingerprint,
+            saved,
+            current: None,
+            has_hole: false,
+            is_overtaken: false,
+            first_line: None,
+        }
     }
 
     /// For reads that later ones have overtaken. A counter's later values hold their rain, so they are then set aside.
@@ -82,6 +93,9 @@ impl Reads {
             // A port keeps nothing while it is closed.
             rows.losses.push(Lost { after: 0, time_ms: None, is_step: false });
         }
+        if lines.line.count == 0 || about.joint == Joint::PipeOpened {
+            self.first_line = Some(lines.line.count);
+        }
         let has_ended = bytes.is_empty() && !is_damaged;
         begun.extend(bytes);
         if is_damaged || (self.is_overtaken || about.declaration != self.fingerprint) && !has_ended {
@@ -89,13 +103,22 @@ impl Reads {
             rows.skip("a read", why, &std::mem::take(&mut begun), about.arrival.time_ms);
             lines.line.doubt = Doubt::Headless;
         } else {
+            let is_first = self.first_line == Some(lines.line.count);
+            if is_first && self.saved.lead.may_be_tail(&begun) {
+                lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
+            }
             let length = lines.read(&begun, has_ended, about.arrival.time_ms, &mut rows);
-            begun.drain(..length);
+            // A logger that ends its pipe after each row never begins in the middle of one.
+            if is_first && length > 0 {
+                self.saved.lead = Lead::default();
+            }
+            self.saved.lead.note(begun.drain(..length).as_slice());
         }
         let mut progress = lines.cursor(Place::Stream(begun.clone())).progress(about.input);
         self.saved.reads = about.serial + 1;
         self.saved.decoder = lines.decoder.state();
         progress.reads = Some(self.saved.reads);
+        progress.lead = Some(self.saved.lead.clone());
         if has_ended {
             // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
             lines.cut_short(&begun, about.arrival.time_ms, &mut rows);
@@ -118,7 +141,7 @@ impl Reads {
         if let Some(cursor) = Cursor::of(about.input, &self.saved)
             && let Place::Stream(begun) = &cursor.place
         {
-            return (Lines::at(self.declaration.clone(), &cursor), begun.clone());
+            return (Lines::at(self.declaration.clone(), &cursor, &self.saved), begun.clone());
         }
         let mut lines = Lines::new(self.declaration.clone(), &self.saved.decoder, Line::default());
         // The logger on a port does not begin anew with the gauge.

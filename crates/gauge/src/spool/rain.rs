@@ -16,6 +16,9 @@ pub(crate) struct Rain {
     is_behind: bool,
     /// Whether something was lost there. It is an old loss if another repeat follows it.
     has_doubt: bool,
+    /// Its time, if it came straight after the newest rain. It is then new if the rows run backwards.
+    #[borsh(skip)]
+    doubt_ms: Option<u64>,
 }
 
 impl Rain {
@@ -41,6 +44,7 @@ impl Rain {
     fn lose(&mut self, time_ms: Option<u64>) -> bool {
         let Some(last_ms) = self.last_ms else { return false };
         self.has_doubt = time_ms.map_or(self.is_behind, |time_ms| time_ms < last_ms);
+        self.doubt_ms = time_ms.filter(|_| self.has_doubt && !self.is_behind);
         self.last_ms.take_if(|_| !self.has_doubt).is_some()
     }
 
@@ -50,10 +54,11 @@ impl Rain {
             return false;
         }
         let (time_ms, is_new) = (Some(row.sample.time_ms), new.is_some_and(has_rain));
-        if is_new {
-            self.last_ms = time_ms;
+        let is_backwards = self.doubt_ms.take() > time_ms;
+        if is_new || is_backwards {
+            self.last_ms = time_ms.filter(|_| is_new);
         }
         self.is_behind = time_ms < self.last_ms;
-        std::mem::take(&mut self.has_doubt) && is_new
+        std::mem::take(&mut self.has_doubt) && (is_new || is_backwards)
     }
 }

@@ -25,6 +25,7 @@ use super::queue::Queue;
 use super::rain::Rain;
 use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
 use crate::encode;
+use crate::source::Lead;
 
 /// The index is split behind one leaf in so many. Its checksum decides, so a change moves no other split.
 const LEAVES_PER_PART: u64 = 64;
@@ -79,6 +80,7 @@ pub(super) struct Hot {
     /// The pipe, socket or port that is being read, until all that it gave is stored.
     pub(super) stream: u64,
     pub(super) misdated: Misdated,
+    pub(super) lead: Lead,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -163,6 +163,9 @@ impl State {
                 kept.clone_from(new);
             }
         }
+        if let Some(lead) = &progress.lead {
+            hot.lead.clone_from(lead);
+        }
         hot.reads = progress.reads.unwrap_or(hot.reads);
         let Some((input, cursor)) = &progress.cursor else { return };
         let other = hot.cursor.take().filter(|(other, _)| other != input);

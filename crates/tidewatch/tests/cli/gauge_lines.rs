@@ -264,10 +264,9 @@ fn known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside() 
     assert_eq!(logged(&site, 1)[0], "250", "a whole row was set aside");
 }
 
-/// So it is if another program opens a serial port in the middle of a row. Nothing shows that `250` had a beginning.
+/// So it is if another program opens a serial port in the middle of a row.
 #[test]
-#[should_panic(expected = "half a row was signed")]
-fn known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed() {
+fn a_row_whose_beginning_never_reached_the_gauge_is_not_signed() {
     let site = Site::start();
     site.output(GAUGE, &"1.250\n1.251\n"[2..]);
     assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");

@@ -7,6 +7,7 @@
 //! Inodes, names and times only choose among files that the bytes cannot tell apart, and put files in order. Where they
 //! cannot, the follower says so, and counts it as lost rain.
 
+mod kin;
 mod listing;
 mod moves;
 mod names;
@@ -25,6 +26,7 @@ use super::Outlet;
 use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
 use super::lines::{Line, Lines};
+use super::sketch::Sketch;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
 use crate::watch::Watch;
@@ -48,6 +50,10 @@ pub(super) struct Follower {
     /// Where it was, while it has no file open.
     lost: Option<FilePlace>,
     trail: Option<Trail>,
+    sketch: Sketch,
+    /// The time of the newest dated row, and whether the first of this file was older than the newest before it.
+    newest_ms: Option<u64>,
+    began_with_repeat: Option<bool>,
     /// What the spool had at the start, until a place is found.
     saved: Saved,
     /// Zero if it reads only to the file's present end.
@@ -92,6 +98,9 @@ impl Follower {
             open: None,
             lost: None,
             trail: None,
+            sketch: Sketch::default(),
+            newest_ms: None,
+            began_with_repeat: None,
             saved: saved.clone(),
             patience: Duration::ZERO,
             left: None,
@@ -109,7 +118,8 @@ impl Follower {
     fn take_cursor(&mut self, input: u64) -> Option<Cursor> {
         let cursor = Cursor::of(input, &self.saved)?;
         let Place::File(place) = &cursor.place else { return None };
-        self.lines = Lines::at(self.declaration.clone(), &cursor);
+        self.lines = Lines::at(self.declaration.clone(), &cursor, &self.saved);
+        self.sketch = cursor.sketch.clone();
         (self.lost, self.trail) = (Some(place.clone()), Trail::of(input, &self.saved));
         Some(cursor)
     }
@@ -179,7 +189,13 @@ impl Follower {
 
     /// False if there is nothing to do for now.
     pub(super) fn step(&mut self) -> io::Result<bool> {
-        self.read_on().inspect_err(|_| self.seen = Seen { watch: self.seen.watch, ..Seen::default() })
+        let has_more =
+            self.read_on().inspect_err(|_| self.seen = Seen { watch: self.seen.watch, ..Seen::default() })?;
+        // It also keeps watch while it waits for the next file.
+        if !has_more && !self.has_told_absence && self.seen.watch.is_some_and(Watch::is_kept) {
+            self.seen.watch = Some(Watch::now());
+        }
+        Ok(has_more)
     }
 
     fn read_on(&mut self) -> io::Result<bool> {
@@ -242,7 +258,14 @@ impl Follower {
 
     fn deliver(&mut self, rows: Rows) {
         self.has_told_absence = false;
+        let mut times = rows.rows.iter().filter(|row| row.is_dated).map(|row| row.sample.time_ms);
+        let newest_ms = self.newest_ms.max(times.clone().max());
+        // A download with its newest row first begins with a new one, whether or not it overlaps.
+        let is_repeat = |first| Some(first) <= self.newest_ms && Some(first) < newest_ms;
+        self.began_with_repeat = self.began_with_repeat.or(times.next().map(is_repeat));
+        self.newest_ms = newest_ms;
         if let Some(open) = &self.open {
+            self.sketch = open.sketch();
             self.store(rows, open.progress(self.input, &self.lines));
         }
     }

@@ -1,21 +1,20 @@
 //! How a follower finds its place, and gets from one file to the next.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::time::{Duration, Instant};
-
-use tidewatch_proof::Kind;
+use std::time::Duration;
 
 use super::Follower;
+use super::kin::Kin;
 use super::listing::inode;
 use super::rotation::{Later, Survey};
 use super::trail::Gains;
-use crate::decode::{BadInput, LINE_BYTES_MAX, Lost};
+use crate::decode::{BadInput, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
-use crate::source::file::{Next, OpenFile, begins_with, read_at};
+use crate::source::file::{Next, OpenFile, read_at};
+use crate::source::glance::Glance;
 use crate::source::lines::{Doubt, Line, Lines};
 use crate::watch::Watch;
 use crate::{Notice, now_ms};
@@ -48,9 +47,9 @@ impl Follower {
 
     fn go_on_in(&mut self, file: File, place: &FilePlace, survey: &mut Survey) -> io::Result<()> {
         let (found, mut rows) = (file.metadata()?, Rows::default());
-        let is_rewritten = found.len() == place.position && modified(&found).0 > place.modified.0 + 1;
+        let old = self.open.as_ref().map(|open| open.file.metadata()).transpose()?;
         if survey.is_own(&found)
-            && (place.has_undated && (is_rewritten || !place.identity.is_of(&found))
+            && (place.has_undated && Kin::of(&found, place, old.as_ref(), survey)? != Kin::Same
                 || self.was_copied_with_rain(place, survey)?)
             && self.repeats_rain(&file)?
         {
@@ -81,14 +80,13 @@ impl Follower {
         if let Some(open) = self.open.as_mut().filter(|_| place.has_undated)
             && open.accept_edit()?
         {
-            let rows = self.doubt(&self.path.clone(), WAS_EDITED);
-            self.deliver(rows);
-            return Ok(true);
+            return Ok(self.tell_edit());
         }
         let later = survey.later(place, None)?;
         let next = match (later.files.first(), &survey.own) {
             (Some(next), _) => next.open()?,
             (None, Some(own)) if self.awaits_rewrite(own, place)? => return Ok(false),
+            (None, Some(own)) if self.accept_edit(own, place)? => return Ok(self.tell_edit()),
             (None, Some(own)) => own.try_clone()?,
             (None, None) => return Ok(self.wait("it is not there")),
         };
@@ -100,10 +98,7 @@ impl Follower {
             self.was_cut = true;
             self.lines.cut_short(&open.rest, now_ms(), &mut rows);
         }
-        if !self.seen.watch.is_some_and(Watch::is_kept) {
-            // The old file may have had more rows. A new one that begins with a repeat has them too.
-            rows.losses.push(Lost { after: 0, time_ms: Some(0), is_step: false });
-        }
+        self.doubt_seam(&mut rows);
         self.begin(next, survey, rows).map(|()| true)
     }
 
@@ -118,15 +113,19 @@ impl Follower {
         if survey.is_own(&about) {
             return Ok(true);
         } else if place.is_spent && !survey.is_rotated(&about) {
-            // If all rows are equal, a file that was put aside is more likely to be yesterday's than a backup.
             if let Some(copy) = survey.copy(&place, Some(&about))?
-                && !(self.has_equal_rows(&copy)? && survey.is_put_aside(&about, &copy.metadata()?)?)
+                && !(Glance::at(&copy, &self.lines)?.are_equal()
+                    && Kin::of(&copy.metadata()?, &place, Some(&about), &survey)? == Kin::New)
             {
                 return self.go_on_in(copy, &place, &mut survey).map(|()| true);
             } else if let Some(own) = &own
                 && self.awaits_rewrite(own, &place)?
             {
                 return Ok(false);
+            } else if let Some(own) = &own
+                && self.accept_edit(own, &place)?
+            {
+                return Ok(self.tell_edit());
             }
         }
         let later = survey.later(&place, Some(&old))?;
@@ -150,6 +149,9 @@ impl Follower {
             rows = open.leave(&mut self.lines, is_whole);
         }
         rows.append(doubts);
+        if !survey.is_rotated(&about) && self.seen.watch.is_some() {
+            self.doubt_seam(&mut rows);
+        }
         survey.finish(&about, length, Gains::LateRows);
         for part in &later.parts {
             // One without rows may be a later file that its logger has yet to write to.
@@ -166,6 +168,7 @@ impl Follower {
         let mut open = OpenFile::from(file, 0)?.growing(self.patience);
         self.keep_trail(survey, Rows::default());
         self.lines.begin();
+        self.began_with_repeat = None;
         if std::mem::take(&mut self.was_cut) {
             self.lines.line.doubt = Doubt::Headless;
             open.place.is_spent = true;
@@ -224,27 +227,6 @@ impl Follower {
         }
     }
 
-    /// Whether the followed file may be in the middle of being written anew.
-    fn awaits_rewrite(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
-        let length = own.metadata()?.len();
-        if length >= place.position {
-            // It may have come back since it was looked at.
-            let is_back = place.is_spent
-                && begins_with(own, place)?
-                && (place.identity.is_surely_of(&own.metadata()?) || !self.has_equal_rows(own)?);
-            self.seen.stayed.take_if(|_| is_back);
-            return Ok(is_back);
-        } else if !self.open.as_ref().map_or(Ok(true), |open| open.began_as(own))? {
-            return Ok(false);
-        }
-        // A slow download gets more time while it grows. Equal rows would seem to be coming back for ever.
-        let is_coming_back = self.open.is_some() && !self.has_equal_rows(own)?;
-        self.seen.shorter.take_if(|(_, before)| is_coming_back && *before < length);
-        self.seen.stayed = None;
-        let now = Instant::now();
-        Ok(now - self.seen.shorter.get_or_insert((now, length)).0 < self.patience)
-    }
-
     /// What may be lost on the way to the later files.
     fn doubts(&mut self, later: &Later, place: &FilePlace, survey: &Survey) -> io::Result<Rows> {
         Ok(match (&later.doubted, &survey.own) {
@@ -256,18 +238,23 @@ impl Follower {
         })
     }
 
+    /// There may have been rows between the old file and the next, unless that begins with a repeat. A follower that has kept
+    /// watch has seen them all, unless its files are downloads, which overlap.
+    fn doubt_seam(&self, rows: &mut Rows) {
+        if !self.seen.watch.is_some_and(Watch::is_kept) || self.began_with_repeat == Some(true) {
+            rows.losses.push(Lost { after: rows.rows.len(), time_ms: Some(0), is_step: false });
+        }
+    }
+
+    fn tell_edit(&mut self) -> bool {
+        let rows = self.doubt(&self.path.clone(), WAS_EDITED);
+        self.deliver(rows);
+        true
+    }
+
     fn doubt(&mut self, path: &Path, why: &'static str) -> Rows {
         self.out.push(Delivery::Notice(Notice::Unsure(path.into(), why)));
         Rows { losses: vec![Lost { after: 0, time_ms: None, is_step: false }], ..Rows::default() }
-    }
-
-    fn first_rows(&self, file: &File) -> io::Result<Rows> {
-        let (mut lines, mut rows) = (self.lines.clone(), Rows::default());
-        let mut bytes = read_at(file, 0, LINE_BYTES_MAX)?;
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 2));
-        lines.begin();
-        lines.read(&bytes, false, now_ms(), &mut rows);
-        Ok(rows)
     }
 
     fn has_row(&self, file: &File) -> io::Result<bool> {
@@ -282,20 +269,33 @@ impl Follower {
         Ok(false)
     }
 
-    /// Whether its bytes say nothing of which rows they are, as with the tips of a bucket.
-    fn has_equal_rows(&self, file: &File) -> io::Result<bool> {
-        let rows = self.first_rows(file)?.rows;
-        let (mut first, mut values) = (BTreeMap::new(), rows.iter().flat_map(|row| &row.sample.measurements));
-        Ok(rows.iter().all(|row| !row.is_dated)
-            && values.all(|it| *first.entry(it.kind.0).or_insert(it) == it))
-    }
-
     fn was_copied_with_rain(&self, place: &FilePlace, survey: &Survey) -> io::Result<bool> {
         survey.backup_since(place)?.map_or(Ok(false), |copy| self.repeats_rain(&copy))
     }
 
     fn repeats_rain(&self, file: &File) -> io::Result<bool> {
-        let mut values = self.first_rows(file)?.rows.into_iter().flat_map(|row| row.sample.measurements);
-        Ok(values.any(|it| it.kind == Kind::RAIN && it.value != 0) && self.has_equal_rows(file)?)
+        Ok(Glance::at(file, &self.lines)?.are_equal_rain())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So it is if a rewrite ends just after a look has found the file short.
+    #[test]
+    fn a_file_that_has_come_back_between_two_looks_is_taken_for_neither_edited_nor_new() {
+        for rows in ["rain=1\nrain=1\n", "rain=1\nrain=2\n"] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("rows");
+            std::fs::write(&path, rows).unwrap();
+            let mut follower =
+                Follower::new(&path, crate::Declaration::default(), &Saved::default()).unwrap();
+            while follower.step().unwrap() {}
+            follower.out.clear();
+            let place = follower.open.as_ref().unwrap().place.clone();
+            follower.start_over(&place, &mut Survey::take(&path, None, Some(&place)).unwrap()).unwrap();
+            assert!(follower.out.is_empty());
+        }
     }
 }

@@ -59,13 +59,10 @@ impl Survey {
         self.listing.rotated.iter().any(|it| it.is(file) && !self.listing.names.contains(&it.path))
     }
 
-    /// Whether it still has a name, or was gone before the `next` was made. The name that rsync and editors give a backup does not count.
-    pub(super) fn is_put_aside(&self, file: &Metadata, next: &Metadata) -> io::Result<bool> {
+    /// Whether it still has a name. The one that rsync and editors give a backup does not count.
+    pub(super) fn is_kept(&self, file: &Metadata) -> io::Result<bool> {
         let names = self.listing.any_that(|other| inode(other) == inode(file))?;
-        let gone_at =
-            u64::try_from(i128::from(file.ctime()) * 1_000_000_000 + i128::from(file.ctime_nsec())).ok();
-        let is_backup = names.iter().any(|it| it.path.to_string_lossy().ends_with('~'));
-        Ok(!is_backup && (file.nlink() > 0 || Identity::of(next).born > gone_at))
+        Ok(file.nlink() > 0 && !names.iter().any(|it| it.path.to_string_lossy().ends_with('~')))
     }
 
     /// The file that begins with all that was read. Of several it takes the very one, and then the earliest.
@@ -176,7 +173,10 @@ impl Survey {
     /// The longest copy that was made of the followed file since `place`, and before its last write. It may have been emptied in between.
     pub(super) fn backup_since(&self, place: &FilePlace) -> io::Result<Option<File>> {
         let times = place.modified..self.listing.own.as_ref().map_or(place.modified, Listed::modified);
-        let mut recent = Vec::from_iter(self.unknown().filter(|file| times.contains(&file.modified())));
+        let mut recent =
+            Vec::from_iter(self.unknown().filter(|file| {
+                times.contains(&file.modified()) && !place.identity.is_surely_of(&file.about)
+            }));
         recent.sort_by_key(|file| file.about.len());
         for file in recent.into_iter().rev() {
             if self.is_backup(file).unwrap_or(false) {

@@ -5,16 +5,16 @@ use std::os::unix::fs::{FileExt, symlink};
 use super::*;
 
 impl Rig {
-    fn follower(&self, name: &str) -> Follower {
+    pub(super) fn follower(&self, name: &str) -> Follower {
         Follower::new(&self.path(name), self.declaration.clone(), &self.spool.saved()).unwrap()
     }
 
-    fn catch_up(&mut self, follower: &mut Follower) {
+    pub(super) fn catch_up(&mut self, follower: &mut Follower) {
         while follower.step().unwrap() {}
         self.spool.take(&std::mem::take(&mut follower.out)).unwrap();
     }
 
-    fn rain(&mut self) -> String {
+    pub(super) fn rain(&mut self) -> String {
         self.stored().join(" ").replace("rain=", "")
     }
 
@@ -179,19 +179,7 @@ fn a_row_without_a_time_that_has_waited_in_a_file_is_no_newer_than_that_file() {
     );
 }
 
-/// Nothing shows whether `--file` has been given the same rows again, or new ones that look alike.
-#[test]
-#[should_panic(expected = "rows are doubled")]
-fn known_issue_a_file_without_times_that_has_grown_doubles_no_row_though_it_is_not_said_to_grow() {
-    let mut rig = Rig::new();
-    for rows in ["rain=1\nrain=2\n", "rain=3\n"] {
-        rig.append("rows", rows);
-        rig.read(false);
-    }
-    assert_eq!(rig.rain(), "1 2 3", "rows are doubled");
-}
-
-/// A cursor has only one hash of all that was read, so this looks like a new file.
+/// So few rows look just like a new file.
 #[test]
 #[should_panic(expected = "rows are doubled")]
 fn known_issue_an_edit_among_rows_without_times_doubles_none_while_no_gauge_runs() {
@@ -271,20 +259,4 @@ fn steady_rows_that_follow_a_file_which_was_moved_to_another_folder_are_new() {
     rig.write("rows", "level=1\nrain=2\n");
     rig.catch_up(&mut follower);
     assert_eq!(rig.rain(), "level=1 2 level=1 2");
-}
-
-/// To the gauge, this is just what a file is that was moved to another folder.
-#[test]
-#[should_panic(expected = "rows are doubled")]
-fn known_issue_a_longer_copy_of_steady_rows_without_times_doubles_none_while_a_snapshot_links_to_the_old_file()
- {
-    let mut rig = Rig::new();
-    rig.write("rows", "rain=1\n");
-    let mut follower = rig.follower("rows");
-    rig.catch_up(&mut follower);
-    fs::hard_link(rig.path("rows"), rig.path("snapshot")).unwrap();
-    rig.write("draft", "rain=1\nrain=1\n");
-    fs::rename(rig.path("draft"), rig.path("rows")).unwrap();
-    rig.catch_up(&mut follower);
-    assert_eq!(rig.rain(), "1 1", "rows are doubled");
 }

@@ -60,3 +60,9 @@ fn a_followed_file_that_was_replaced_while_no_gauge_ran_leaves_a_gap_unless_the_
     }
     assert_eq!(rig.stored().join(" ").replace("rain=", ""), "1 2 3 gap 5 6");
 }
+
+#[test]
+fn a_loss_in_downloads_that_have_their_newest_row_first_leaves_one_gap() {
+    let files = ["@2,2 @1,1", "@4,4 @3,NAN @2,2", "@4,4 @3,NAN @2,2", "@5,5 @4,4 @3,NAN @2,2"];
+    assert_eq!(stored("columns = 'time,rain'", &files), "2 1 4 gap 5");
+}

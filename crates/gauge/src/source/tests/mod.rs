@@ -1,9 +1,13 @@
 //! Sources on real files and pipes, before a spool in memory that is killed when the test says.
 
+mod again;
+mod bucket;
 mod documents;
 mod following;
 mod gaps;
+mod halves;
 mod logger;
+mod replacing;
 
 use std::io::Write;
 use std::os::fd::OwnedFd;

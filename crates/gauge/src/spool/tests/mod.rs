@@ -221,7 +221,7 @@ fn the_bytes_of_format_3_stay_as_they_are() {
         message.origin = Some(Origin { id: 3, digest: 4, is_repeat: false });
         let cursor = Some((input, Some(vec![5])));
         message.progress =
-            Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]) };
+            Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]), lead: None };
         give(&mut spool, message).unwrap();
     }
     assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [10_953_040_957_945_540_844; 2]);

@@ -1,0 +1,119 @@
+//! Whether the file at the path has the rows that were read, when it is not simply that file grown.
+//!
+//! Rows that differ speak for themselves. Of equal ones, only the way in which the file came there can tell.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::time::Instant;
+
+use super::Follower;
+use super::rotation::Survey;
+use crate::delivery::Rows;
+use crate::source::cursor::{Cursor, FilePlace, Identity, Place, modified};
+use crate::source::file::{OpenFile, begins_with, hashed};
+use crate::source::glance::Glance;
+
+/// A rename over a file changes both within so many nanoseconds.
+const RENAME_NS: i128 = 20_000_000;
+/// A beginning with so many changes of value tells its file from any other.
+const TELLING_CHANGES: usize = 6;
+
+#[derive(PartialEq)]
+pub(super) enum Kin {
+    Same,
+    New,
+    Unsure,
+}
+
+impl Kin {
+    /// Of a `new` file whose equal rows reach the place. `old` is the one that was read, if it is in reach.
+    pub(super) fn of(
+        new: &Metadata,
+        place: &FilePlace,
+        old: Option<&Metadata>,
+        survey: &Survey,
+    ) -> io::Result<Self> {
+        let (born, is_longer) = (Identity::of(new).birth(), new.len() > place.position);
+        if place.identity.is_of(new) {
+            return Ok(if is_longer || modified(new).0 <= place.modified.0 + 1 {
+                Self::Same
+            } else {
+                Self::Unsure
+            });
+        }
+        let changed = |file: &Metadata| (file.ctime(), file.ctime_nsec());
+        let nanoseconds =
+            |(seconds, more): (i64, i64)| i128::from(seconds) * 1_000_000_000 + i128::from(more);
+        let has_pushed_out = |old: &Metadata| {
+            born.is_some_and(|born| born < changed(old))
+                && (nanoseconds(changed(new)) - nanoseconds(changed(old))).abs() <= RENAME_NS
+        };
+        let has_older_rows = born > Some(modified(new)) && old.is_none_or(|old| old.nlink() == 0);
+        let is_download = (is_longer || modified(new) == place.modified)
+            && (has_older_rows || old.is_some_and(has_pushed_out));
+        let is_kept = old.map_or(Ok(false), |old| survey.is_kept(old))?;
+        Ok(match (is_download, is_kept) {
+            (true, false) => Self::Same,
+            (false, true) => Self::New,
+            (false, false) if !is_longer && old.is_some_and(|old| born > Some(changed(old))) => Self::New,
+            _ => Self::Unsure,
+        })
+    }
+}
+
+impl Follower {
+    /// Whether the followed file may be in the middle of being written anew.
+    pub(super) fn awaits_rewrite(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
+        let (length, rows) = (own.metadata()?.len(), Glance::at(own, &self.lines)?);
+        if length >= place.position {
+            // It may have come back since it was looked at.
+            let is_back = place.is_spent
+                && begins_with(own, place)?
+                && (place.identity.is_surely_of(&own.metadata()?) || !rows.are_equal());
+            self.seen.stayed.take_if(|_| is_back);
+            return Ok(is_back);
+        } else if !self.open.as_ref().map_or(Ok(true), |open| open.began_as(own))? {
+            return Ok(false);
+        }
+        // A slow download gets more time while it grows. Equal rows would seem to be coming back for ever.
+        let now = Instant::now();
+        let was_coming = self.seen.shorter.is_some_and(|(since, _)| now - since < self.patience);
+        let is_coming_back = self.open.is_some() && !rows.are_equal();
+        self.seen.shorter.take_if(|(_, before)| is_coming_back && *before < length);
+        self.seen.stayed = None;
+        let is_patient = now - self.seen.shorter.get_or_insert((now, length)).0 < self.patience;
+
+        // To read rows without times again would double them. So it waits until the file may have gained a new one.
+        let has_nothing_new = (rows.changes() == 0 || !rows.are_equal())
+            && self.sketch.begins(own)?
+            && !Glance::of(self.sketch.head.clone(), &self.lines).are_equal()
+            && (was_coming
+                || length <= self.sketch.short_length.unwrap_or(length).max(self.sketch.head.len() as u64));
+        if has_nothing_new
+            && length > self.sketch.head.len() as u64
+            && self.sketch.short_length.replace(length) != Some(length)
+        {
+            let cursor =
+                Cursor { sketch: self.sketch.clone(), ..self.lines.cursor(Place::File(place.clone())) };
+            self.store(Rows::default(), cursor.progress(self.input));
+        }
+        Ok(is_patient || has_nothing_new)
+    }
+
+    /// Goes on behind the rows that were read, if the followed file still shows where they end.
+    pub(super) fn accept_edit(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
+        let is_telling = Glance::of(self.sketch.head.clone(), &self.lines).changes() >= TELLING_CHANGES;
+        let Some(position) = self.sketch.find_end(own, is_telling.then_some(self.lines.line.count))? else {
+            return Ok(false);
+        };
+        let mut place = FilePlace { start: 0, position, ..place.clone() };
+        place.hash = hashed(own, &place)?.hash;
+        let mut counted = self.lines.clone();
+        OpenFile::replay(own.try_clone()?, 0..position, &mut counted)?;
+        self.lines.line = counted.line;
+        self.open = Some(OpenFile::resume(own.try_clone()?, place, &mut self.lines)?.growing(self.patience));
+        (self.seen.shorter, self.seen.stayed) = (None, None);
+        Ok(true)
+    }
+}

@@ -1,0 +1,120 @@
+//! A regular file that is read to its end, and may be given again.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::path::PathBuf;
+
+use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
+use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at, read_last};
+use super::glance::Glance;
+use super::lines::{Line, Lines};
+use super::{Outlet, name_of};
+use crate::decode::{Declaration, Lost};
+use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::{Notice, blocking};
+
+const MAY_BE_NEW: &str = "begins with rows without times that are logged already, which are not read again: \
+                          add --growing if it only grows, or give it on standard input if they are new";
+
+/// Reads a file that may have been added to or written anew. Standard input has no `path`.
+pub(super) async fn read_once(
+    file: File,
+    path: Option<PathBuf>,
+    declaration: Declaration,
+    saved: Saved,
+    outlet: Outlet,
+) -> io::Result<()> {
+    let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
+    let mut lines = Lines::new(declaration.clone(), &saved.decoder, Line::default());
+    lines.begin();
+    // A driver's file is a new measurement each time that it is read, and shows that by a false length.
+    let length = file.metadata()?.len();
+    if length == 0 || read_at(&file, length - 1, 1)?.is_empty() {
+        let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
+        read_last(&mut lines, &bytes, &mut rows);
+        let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
+        outlet.send(Delivery::Message(Message::new(rows, progress))).await;
+        return Ok(());
+    }
+    let is_named = path.is_some();
+    let (mut open, is_unsure);
+    (open, lines, is_unsure) = blocking(move || {
+        let Some(cursor @ Cursor { place: Place::File(place), .. }) = &Cursor::of(input, &saved) else {
+            return afresh(file, lines);
+        };
+        let mut resumed = Lines::at(declaration, cursor, &saved);
+        match holds(&file, place, &resumed, is_named)? {
+            Holds::No => afresh(file, lines),
+            holds => {
+                Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds == Holds::Likely))
+            }
+        }
+    })
+    .await?;
+    if let Some(path) = path.filter(|_| is_unsure) {
+        outlet.tell(Notice::Unsure(path, MAY_BE_NEW)).await;
+        let rows = Rows { losses: vec![Lost { after: 0, time_ms: None, is_step: false }], ..Rows::default() };
+        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
+    }
+    if lines.line.count > 0 {
+        outlet.tell(Notice::Resumed(lines.line.count)).await;
+    }
+    while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
+        let step;
+        (step, open, lines) = blocking(move || {
+            let step = open.next(&mut lines).and_then(|next| match next {
+                Next::Rows(rows) => Ok((rows, false)),
+                Next::End => Ok((open.finish(&mut lines)?, true)),
+                Next::Changed => Err(io::Error::other("the file was written anew while it was being read")),
+            });
+            (step, open, lines)
+        })
+        .await;
+        let (rows, has_ended) = step?;
+        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
+        if has_ended {
+            // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
+            (&open.file).seek(SeekFrom::Start(open.place.position))?;
+            open.place.is_saved = true;
+            outlet.send(Delivery::OnceSaved(open.progress(input, &lines))).await;
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn afresh(mut file: File, lines: Lines) -> io::Result<(OpenFile, Lines, bool)> {
+    let offset = file.stream_position()?;
+    Ok((OpenFile::from(file, offset)?, lines, false))
+}
+
+/// Whether the rows before a place are to be passed over.
+#[derive(PartialEq)]
+enum Holds {
+    Surely,
+    /// They may also be new ones, which look just alike.
+    Likely,
+    No,
+}
+
+/// Rows without times on standard input are new each time that all was saved, as they are in a pipe.
+fn holds(mut file: &File, place: &FilePlace, lines: &Lines, is_named: bool) -> io::Result<Holds> {
+    let (offset, found) = (file.stream_position()?, file.metadata()?);
+    let has_longer_row =
+        place.lacks_newline && !matches!(read_at(file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
+    let is_unchanged = place.identity.is_of(&found) && place.modified == modified(&found);
+    let is_shared = offset > place.start && offset <= place.position;
+    // Dated rows can be read again for what they may give now, and none is doubled.
+    let has_more_to_give = place.has_refused && (place.is_saved || !is_unchanged) || lines.is_declared_anew;
+    Ok(if offset > place.position || has_longer_row || !begins_with(file, place)? {
+        Holds::No
+    } else if is_shared
+        || if place.has_undated { is_unchanged && (is_named || !place.is_saved) } else { !has_more_to_give }
+    {
+        Holds::Surely
+    } else if is_named && place.has_undated && !Glance::up_to(place.position, file, lines)?.are_equal() {
+        Holds::Likely
+    } else {
+        Holds::No
+    })
+}

@@ -1,0 +1,54 @@
+//! Inputs that are given again.
+
+use super::*;
+
+#[test]
+fn a_file_without_times_doubles_no_row_though_it_is_not_said_to_grow() {
+    let mut rig = Rig::new();
+    for (rows, expected) in [("rain=1\nrain=2\n", "1 2"), ("rain=3\n", "gap 3")] {
+        rig.append("rows", rows);
+        (0..2).for_each(|_| rig.read(false));
+        assert_eq!(rig.rain(), expected);
+    }
+}
+
+/// A logger that writes its file anew with each hour's tips gives the same bytes.
+#[test]
+#[should_panic(expected = "rows are doubled")]
+fn known_issue_a_file_of_equal_rows_that_has_grown_doubles_none_though_it_is_not_said_to_grow() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        rig.append("rows", "rain=1\n");
+        rig.read(false);
+    }
+    assert_eq!(rig.rain(), "1 1", "rows are doubled");
+}
+
+#[test]
+fn a_dated_file_gives_the_values_that_a_new_declaration_adds() {
+    let mut rig = Rig::new();
+    rig.write("rows", "When,Stage (m),Precip (mm)\n1700000000,1,2\n");
+    for more in ["", "rain.from = 'Precip (mm)'"] {
+        rig.declaration = format!("time.from = 'When'\nlevel.from = 'Stage (m)'\n{more}").parse().unwrap();
+        rig.read(false);
+    }
+    assert_eq!(rig.rain(), "level=1 2");
+}
+
+#[test]
+fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
+    let totals = |all: &[u32]| String::from_iter(all.iter().map(|it| format!("170000000{it},{it}\n")));
+    let (own, other) =
+        ("rain.counter = true", "time.from = 1\nrain = { from = 2, unit = 'mm', counter = true }");
+    for (card, expected) in [(own, "1 1 1 1 1"), (other, "1 1 1 gap 1")] {
+        let mut rig = Rig::new();
+        for (name, declaration, rows) in
+            [("rows", own, &[0, 1][..]), ("card", card, &[0, 1, 2, 3]), ("rows", own, &[4, 5])]
+        {
+            rig.declaration = declaration.parse().unwrap();
+            rig.append(name, &format!("time,rain\n{}", totals(rows)));
+            rig.run_until(Source::File { path: rig.path(name), is_growing: true }, usize::MAX);
+        }
+        assert_eq!(rig.rain(), expected);
+    }
+}

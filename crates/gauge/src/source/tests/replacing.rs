@@ -1,0 +1,166 @@
+//! A followed file that downloads and editors put others in the place of.
+
+use super::*;
+
+fn tips(count: usize) -> String {
+    "rain=1\n".repeat(count)
+}
+
+fn counted(values: impl IntoIterator<Item = u32>) -> String {
+    values.into_iter().map(|value| format!("rain={value}\n")).collect()
+}
+
+impl Rig {
+    /// Takes longer than a step of the kernel's clock, as a download does.
+    pub(super) fn download(&mut self, text: &str) {
+        self.write("draft", text);
+        std::thread::sleep(Duration::from_millis(25));
+        fs::rename(self.path("draft"), self.path("rows")).unwrap();
+    }
+}
+
+#[test]
+fn equal_tips_leave_no_gap_when_their_file_is_renamed_or_replaced_by_a_longer_copy() {
+    for (is_download, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        rig.write("rows", "");
+        let mut follower = rig.follower("rows");
+        for count in 1..=4 {
+            if is_download {
+                rig.download(&tips(count));
+            } else {
+                rig.rotate(false);
+                rig.append("rows", &tips(1));
+            }
+            if is_restarted {
+                follower = rig.follower("rows");
+            }
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.rain(), "1 1 1 1", "{is_download} {is_restarted}");
+    }
+}
+
+/// It may also have been moved to another folder, and a file with new tips put in its place.
+#[test]
+fn a_longer_copy_of_equal_tips_doubles_none_while_a_snapshot_links_to_the_old_file() {
+    let mut rig = Rig::new();
+    rig.write("rows", &tips(1));
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    fs::hard_link(rig.path("rows"), rig.path("snapshot")).unwrap();
+    rig.download(&tips(2));
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "1 gap 1");
+}
+
+#[test]
+fn dated_tips_are_not_doubled_by_a_download_that_first_puts_the_old_file_aside() {
+    let mut rig = Rig::new();
+    rig.declaration = "keep_repeats = true".parse().unwrap();
+    for count in 1..=3 {
+        fs::rename(rig.path("rows"), rig.path("rows.bak")).ok();
+        rig.write("rows", &String::from_iter((0..count).map(|it| format!("time=170000000{it},rain=1\n"))));
+        rig.read(true);
+    }
+    assert_eq!(rig.rain(), "1 1 1");
+}
+
+#[test]
+fn a_download_that_is_slow_to_begin_or_breaks_off_doubles_no_row() {
+    for (part, is_restarted) in [0, 3, 70].into_iter().flat_map(|part| [(part, false), (part, true)]) {
+        let mut rig = Rig::new();
+        let mut follower = rig.follower("rows");
+        for last in [99, part, part, 100] {
+            rig.write("rows", &counted(1..=last));
+            if is_restarted {
+                follower = rig.follower("rows");
+            }
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.stored().join("\n"), counted(1..=100).trim(), "{part} {is_restarted}");
+    }
+}
+
+#[test]
+fn a_shortened_file_that_its_logger_goes_on_in_is_not_waited_for() {
+    let mut rig = Rig::new();
+    for rows in [counted(1..=99), counted(1..=70), counted((1..=70).chain([200]))] {
+        rig.write("rows", &rows);
+        rig.read(true);
+    }
+    assert!(rig.rain().ends_with(" 200"));
+}
+
+#[test]
+fn an_edit_anywhere_among_rows_without_times_doubles_none() {
+    let edits =
+        [("rain=1\n", "rain=1.5\n"), ("rain=50\n", ""), ("rain=99\n", "rain=9\n"), (&*counted(1..=40), "")];
+    for ((old, new), way) in edits.into_iter().flat_map(|edit| [0, 1, 2].map(|way| (edit, way))) {
+        let mut rig = Rig::new();
+        rig.write("rows", &counted(1..=99));
+        let mut follower = rig.follower("rows");
+        rig.catch_up(&mut follower);
+        rig.stored();
+        let edited = counted(1..=100).replace(old, new);
+        if way == 0 {
+            rig.download(&edited)
+        } else {
+            rig.write("rows", &edited)
+        }
+        if way == 2 {
+            follower = rig.follower("rows");
+        }
+        rig.catch_up(&mut follower);
+        assert_eq!(rig.rain(), "gap 100", "{old} {way}");
+    }
+}
+
+#[test]
+fn a_download_that_is_the_first_not_to_overlap_leaves_a_gap() {
+    let downloads = [
+        ([[1, 2], [2, 3], [6, 7]], "1 2 3 gap 6 7"),
+        ([[1, 2], [3, 4], [5, 6]], "1 2 3 4 5 6"),
+        ([[2, 1], [3, 2], [4, 3]], "2 1 3 4"),
+    ];
+    for (files, expected) in downloads {
+        let mut rig = Rig::new();
+        let mut follower = rig.follower("rows");
+        for seconds in files {
+            rig.download(&seconds.map(|it| format!("time=170000000{it},rain={it}\n")).concat());
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.rain(), expected);
+    }
+}
+
+#[test]
+fn a_file_that_came_and_went_while_the_gauge_was_paused_leaves_a_gap() {
+    let mut rig = Rig::new();
+    rig.write("rows", "rain=1\n");
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    std::thread::sleep(Duration::from_millis(10_100));
+    for value in 2..=4 {
+        rig.rotate(false);
+        fs::remove_file(rig.path("rows.2")).ok();
+        rig.append("rows", &counted([value]));
+    }
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "1 gap 3 4");
+}
+
+/// To the gauge, this is just a file that has had one row.
+#[test]
+#[should_panic(expected = "rain is lost with no gap")]
+fn known_issue_rain_that_an_empty_file_gains_and_loses_while_no_gauge_runs_leaves_a_gap() {
+    let mut rig = Rig::new();
+    let mut follower = rig.follower("rows");
+    for rows in ["rain=1\n", ""] {
+        rig.write("rows", rows);
+        rig.catch_up(&mut follower);
+    }
+    ["rain=20\n", "rain=3\n"].into_iter().for_each(|rows| rig.write("rows", rows));
+    rig.read(true);
+    assert_eq!(rig.rain(), "1 gap 3", "rain is lost with no gap");
+}
