@@ -139,8 +139,8 @@ pub enum BadInput {
     /// The input ended before it did.
     #[error("it has no newline at its end, so it may be cut short")]
     CutShort,
-    /// The gauge was restarted in the middle of it, on an input that keeps nothing meanwhile.
-    #[error("the gauge was restarted in the middle of it, so a part may be missing")]
+    /// The gauge or its logger was restarted in the middle of it, on an input that keeps nothing meanwhile.
+    #[error("the gauge or its logger was restarted in the middle of it, so a part may be missing")]
     Torn,
     /// A serial port was opened while it was being sent, or just before. Or the last gauge's place is lost.
     #[error("it came as the gauge started, so its beginning may be missing")]

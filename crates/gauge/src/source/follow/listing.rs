@@ -106,6 +106,14 @@ impl Listing {
         Ok(Self { own, rotated, strays, names })
     }
 
+    /// The files beside it whose names differ from this one's only in their digits.
+    pub(super) fn named_like(&self, file: &Metadata) -> io::Result<Vec<Listed>> {
+        let (mut all, shape) = (self.any_that(|_| true)?, |it: &Listed| shape(&it.path.to_string_lossy()));
+        let own = all.iter().find(|it| it.is(file)).map(shape);
+        all.retain(|it| Some(shape(it)) == own && !self.names.contains(&it.path));
+        Ok(all)
+    }
+
     /// The files beside it that `fit`, whatever their names.
     pub(super) fn any_that(&self, fit: impl Fn(&Metadata) -> bool) -> io::Result<Vec<Listed>> {
         let all = self.names.iter().map(|name| beside(name)).collect::<io::Result<Vec<_>>>()?;
@@ -127,7 +135,6 @@ fn turns(from: &Path, to: &Path) -> io::Result<Vec<(PathBuf, Option<Rank>)>> {
         |&at: &usize| old[at..].starts_with("20") && !old[..at].ends_with(|it: char| it.is_ascii_digit());
     let stem =
         &old[..old.char_indices().map(|it| it.0).take_while(|&at| at <= start).find(is_year).unwrap_or(0)];
-    let shape = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "");
     let date = |name: &str| Rank::date_in(name.strip_prefix(stem)?).filter(|_| shape(name) == shape(&old));
     let mut all = vec![(from.into(), Some(date(&old).unwrap_or(Rank::Unordered)))];
     for mut other in beside(&PathBuf::from_iter(to.iter().take(shared + 1)))? {
@@ -144,6 +151,10 @@ fn turns(from: &Path, to: &Path) -> io::Result<Vec<(PathBuf, Option<Rank>)>> {
         }
     }
     Ok(all)
+}
+
+fn shape(name: &str) -> String {
+    name.replace(|it: char| it.is_ascii_digit(), "")
 }
 
 /// All in its folder. A user may be allowed to read a file, and not to list its folder.

@@ -148,7 +148,13 @@ impl Survey {
         let is_between = |it: &&Listed| {
             since < it.modified() && self.listing.own.iter().all(|own| it.modified() <= own.modified())
         };
-        let (mut files, mut doubted) = (Vec::new(), self.listing.strays.iter().find(is_between).cloned());
+        // A holder under a name of no known form shows how its logger names the others.
+        let alike = about
+            .as_ref()
+            .filter(|_| named.is_none())
+            .map_or(Ok(Vec::new()), |it| self.listing.named_like(it))?;
+        let (mut files, mut doubted) =
+            (Vec::new(), self.listing.strays.iter().chain(&alike).find(is_between).cloned());
         let mut parts = Vec::new();
         for file in self.unknown().filter(|file| !is_holder(file) && file.about.len() > 0) {
             let is_younger = self.listing.own.as_ref().is_some_and(|own| born(file) > born(own));

@@ -52,3 +52,13 @@ fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
         assert_eq!(rig.rain(), expected);
     }
 }
+
+/// To the gauge, this is just a whole file whose writer ends it with no newline.
+#[test]
+#[should_panic(expected = "half a row was signed")]
+fn known_issue_a_last_row_that_is_cut_to_the_form_of_the_one_before_it_is_not_signed() {
+    let mut rig = Rig::new();
+    rig.write("rows", &"rain\n0\n12.4\n"[..8]);
+    rig.read(false);
+    assert_eq!(rig.rain(), "0 gap", "half a row was signed");
+}

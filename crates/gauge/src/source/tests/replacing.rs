@@ -164,3 +164,18 @@ fn known_issue_rain_that_an_empty_file_gains_and_loses_while_no_gauge_runs_leave
     rig.read(true);
     assert_eq!(rig.rain(), "1 gap 3", "rain is lost with no gap");
 }
+
+#[test]
+fn a_file_that_was_rotated_unseen_to_a_name_of_no_known_form_leaves_a_gap() {
+    for (rotations, expected) in [(1, "0 1"), (2, "0 gap 2")] {
+        let mut rig = Rig::new();
+        rig.write("rows", "rain=0\n");
+        rig.read(true);
+        for day in 1..=rotations {
+            fs::rename(rig.path("rows"), rig.path(&format!("day-{day}"))).unwrap();
+            ["neighbour", "rows"].into_iter().for_each(|name| rig.write(name, &counted([day])));
+        }
+        rig.read(true);
+        assert_eq!(rig.rain(), expected);
+    }
+}
