@@ -105,6 +105,14 @@ impl Calm {
         self.wet = logged;
     }
 
+    /// Takes word that the next reading does not follow on from the last.
+    pub(crate) fn skip(&mut self, rule: &Rule, logged: i64) {
+        self.break_off();
+        if rule.window_ms + rule.hold_ms > 0 {
+            self.wet = logged;
+        }
+    }
+
     /// Whether it is low, with a reading from `silent_after` before this date or later.
     pub(crate) fn is_low_at(&self, rule: &Rule, date: i64) -> bool {
         self.is_low
@@ -188,10 +196,7 @@ impl Calm {
             self.ordered.clear();
         }
         if step < 0 || step > rule.silent_after_ms {
-            self.break_off();
-            if rule.window_ms + rule.hold_ms > 0 {
-                self.wet = it.logged;
-            }
+            self.skip(rule, it.logged);
         }
         self.ordered.add(rule, it.sample).follows_gap |= self.whole_since.is_none();
         self.ordered.forget_before(it.sample.at - rule.window_ms);

@@ -100,6 +100,12 @@ impl Rule {
         self.period_ms(sensor, NEWEST).map_or(self.silent_after_ms, by_period)
     }
 
+    /// Whether a gauge's period shows that readings are missing from such a step. It is `None` until that is known.
+    pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64) -> Option<bool> {
+        let Some(most) = self.paced_ms(sensor, index, pace, 2) else { return Some(false) };
+        self.period_ms(sensor, index).or(pace.pause_ms()).map(|_| step > most)
+    }
+
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.
     pub(crate) fn paced_ms(&self, sensor: SensorId, index: u64, pace: &Pace, missed: i64) -> Option<i64> {
         let period = self.period_ms(sensor, index).or_else(|| pace.pause_ms());

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{Class, Judged};
 use crate::window::{BUCKETS, Sample, Series, Window};
-use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
+use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest and for
 /// that of a late reading, and at most for one on either side of a late reading too.
@@ -38,6 +38,8 @@ pub(crate) struct Detector {
     tips: u32,
     in_a_row: u32,
     has_stepped_back: bool,
+    /// The rain that the last reading was taken to correct.
+    replaced: i64,
     /// The log time at which a date last failed to follow the one before.
     muddled_at: Option<i64>,
     pub(crate) follows_gap: bool,
@@ -113,13 +115,25 @@ impl Detector {
     }
 
     fn add(&mut self, rule: &Rule, it: &Judged, is_wary: bool) {
-        let (sample, before) = (it.sample, self.last.replace(*it));
+        let (mut sample, before) = (it.sample, self.last.replace(*it));
         if let Some(before) = &before {
             self.turn(rule, before, it, is_wary);
         }
         let last = before.map_or(sample, |it| it.sample);
         let may_be_copy = it.may_repeat || it.is_repeat() && sample.at != last.at;
         let is_held = may_be_copy && rule.take == Take::Sum && self.by_date.may_hold(sample);
+        // A row of the past that comes again with other rain replaces it, unless a clock is going over those dates again.
+        let (step, elapsed) = it.since(&before.unwrap_or(*it));
+        let may_correct = it.may_correct && rule.take == Take::Sum && rule.version >= 5;
+        let is_live = elapsed > 0 && (step - elapsed).abs() <= LAG_MS && step > 0;
+        let replaced = std::mem::take(&mut self.replaced);
+        if may_correct && it.class == Class::Stray && !is_live {
+            self.replaced = self.by_date.rain_at(sample.at);
+            sample.value = sample.value.saturating_sub(self.replaced);
+        } else if it.is_repeat() && step == 0 {
+            // The old value still stands, so both are tips.
+            sample.value = sample.value.saturating_add(replaced);
+        }
         let dated = (!is_held).then(|| self.by_date.add(rule, sample));
         let turned = self.in_turn.add(rule, Sample { at: sample.at + self.shift, ..sample });
         for bucket in dated.into_iter().chain([turned]) {
@@ -128,6 +142,9 @@ impl Detector {
             if it.is_repeat() && (sample.at, sample.value) == (last.at, last.value) && rule.take == Take::Sum
             {
                 bucket.unsure = bucket.unsure.max(sample.value);
+            } else if may_correct && it.class != Class::Stray && step == 0 {
+                // It is a further tip, or a correction of the newest row.
+                bucket.unsure = bucket.unsure.max(last.value);
             }
         }
         self.follows_gap = false;

@@ -8,7 +8,7 @@ use crate::calm::Calm;
 use crate::ebb::Ebb;
 use crate::enrolled::NEWEST;
 use crate::flood::Detector;
-use crate::history::{Class, History};
+use crate::history::{Class, History, Judged};
 use crate::pace::Pace;
 use crate::window::Sample;
 use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
@@ -116,7 +116,7 @@ impl Gauge {
         if matches!(judged.class, Class::Sound | Class::Misdated) {
             self.life = Life::Unproved { index, date: sample.at };
             self.absence.take(rule, sample.at, judged.logged);
-            self.pace.take(sample.at, judged.logged);
+            self.keep_pace(rule, reading.sensor, &judged);
         }
         if judged.class == Class::Sound {
             self.logged_by(rule, u64::MAX, logged);
@@ -205,7 +205,9 @@ impl Gauge {
             (Life::Heard { era, at, .. }, Some(ms))
                 if era == now.era() && ms - at <= rule.life_ms(sensor, NEWEST, &self.pace) =>
             {
-                (!self.calm.is_low_at(rule, at) || ms < self.resent.until())
+                let may_have_hole =
+                    rule.window_ms > 0 && rule.is_hole(sensor, NEWEST, &self.pace, 0).is_none();
+                (!self.calm.is_low_at(rule, at) || may_have_hole || ms < self.resent.until())
                     .then_some("has too few readings in order to show that it is low")
                     .or(self
                         .absence
@@ -220,6 +222,22 @@ impl Gauge {
                 )
             }
             _ => Some("has no recent reading"),
+        }
+    }
+
+    /// Takes a new reading. If its gauge's period shows that others are missing before it, windows and holds begin anew.
+    fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
+        let before = self.pace;
+        self.pace.take(rule, it.sample.at, it.logged);
+        let step = self.calm.newest_date().map_or(0, |last| it.sample.at - last);
+        // No pause may vouch for itself. The first two are judged at the third reading, by the shorter.
+        let is_hole = rule
+            .is_hole(sensor, it.sample.index, &before, step)
+            .or_else(|| rule.is_hole(sensor, it.sample.index, &self.pace, step.max(before.last_pause_ms())));
+        if is_hole == Some(true) && rule.version >= 5 {
+            self.calm.skip(rule, it.logged);
+            self.detector.follows_gap = true;
+            self.ebb.break_off();
         }
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Judged {
     pub(crate) logged: i64,
     /// Whether it is dated among readings that are forgotten, and so may be a repeat after all.
     pub(crate) may_repeat: bool,
+    /// Whether an earlier reading has its very date and another value, which this one may correct.
+    pub(crate) may_correct: bool,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -90,6 +92,9 @@ impl History {
             None => Class::Sound,
         };
         let may_repeat = Some(date) <= self.forgotten_until;
+        let has_its_date = |old: &u64| old >> HASH_BITS == print >> HASH_BITS;
+        let may_correct =
+            original.is_none() && date <= self.latest_date && self.recent.iter().rev().any(has_its_date);
         if class == Class::Sound {
             self.sound_until = date;
         }
@@ -102,7 +107,7 @@ impl History {
             grow(recent).push_back(print);
             self.latest_date = self.latest_date.max(date);
         }
-        Judged { sample, class, logged, may_repeat }
+        Judged { sample, class, logged, may_repeat, may_correct }
     }
 }
 

@@ -6,6 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::LogTime;
 
+use crate::{Rule, SLACK_MS};
+
 /// So many hold two uploads that each take 40 s.
 const ARRIVALS: usize = 16;
 /// Two readings may be a fitter's trial.
@@ -31,7 +33,14 @@ struct Arrival {
 
 impl Pace {
     /// Takes a new reading's date and log time.
-    pub(crate) fn take(&mut self, date: i64, logged: i64) {
+    pub(crate) fn take(&mut self, rule: &Rule, date: i64, logged: i64) {
+        // A step to or from a wrong date is no pause.
+        let date = match date > logged + SLACK_MS {
+            _ if rule.version < 5 => date,
+            true if self.readings == 0 => logged,
+            true => self.last.0,
+            false => date.max(self.last.0.min(logged + SLACK_MS)),
+        };
         let (last_date, last_logged) = std::mem::replace(&mut self.last, (date, logged));
         self.readings = self.readings.saturating_add(1);
         if self.readings == 1 {
@@ -63,6 +72,11 @@ impl Pace {
             pauses[pauses.len().saturating_sub(2)]
         };
         (self.readings >= READINGS_MIN).then(|| second_longest(0).max(second_longest(1)).into())
+    }
+
+    /// The longest between the dates of its last arrival.
+    pub(crate) fn last_pause_ms(&self) -> i64 {
+        self.arrivals[0].pauses_ms[0].into()
     }
 
     /// The least that its readings have lately lagged.

@@ -25,9 +25,9 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
-    pub(crate) fn new(at: Moment, logged: LogTime, before: Option<&Self>) -> Self {
+    pub(crate) fn new(rule: &Rule, at: Moment, logged: LogTime, before: Option<&Self>) -> Self {
         let mut pace = before.map(|it| it.pace).unwrap_or_default();
-        pace.take(date(at.time_ms), millis(logged).unwrap_or(date(at.time_ms)));
+        pace.take(rule, date(at.time_ms), millis(logged).unwrap_or(date(at.time_ms)));
         Self { at, since: logged, back_by: 0, pace }
     }
 

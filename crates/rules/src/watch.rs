@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 9);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 10);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -377,7 +377,9 @@ impl Watch {
             .iter()
             .find(|it| it.kind == self.rule.kind)
             .filter(|it| self.rule.is_valid(it))?;
-        self.known.heard.insert(sensor, Heard::new(at, record.logged, self.known.heard.get(&sensor)));
+        self.known
+            .heard
+            .insert(sensor, Heard::new(&self.rule, at, record.logged, self.known.heard.get(&sensor)));
         Some(Shown::Low(Vote { figure: Millionths(0), evidence: vec![at.index] }))
     }
 

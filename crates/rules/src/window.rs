@@ -98,6 +98,13 @@ impl Series {
         self.since(rain.at).next().is_some_and(|it| it.first.at <= rain.at && rain.value <= it.most.value)
     }
 
+    /// The most rain that it can have been given under this date.
+    pub(crate) fn rain_at(&self, at: i64) -> i64 {
+        let Some(it) = self.since(at).next().filter(|it| it.first.at <= at) else { return 0 };
+        let known = [it.most, it.first, it.last, it.least].into_iter().find(|it| it.at == at);
+        if it.first.at == it.last.at { it.sum } else { known.unwrap_or(it.most).value.min(it.sum) }
+    }
+
     /// Of each bucket `from` a time on whose figure a reading bears on, the reading with the highest figure.
     pub(crate) fn affected(&self, rule: &Rule, at: i64, from: i64) -> impl Iterator<Item = Sample> {
         let end = self.since(at + 1).next().map(|next| next.first.at + rule.window_ms);

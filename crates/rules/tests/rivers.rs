@@ -51,12 +51,26 @@ fn logged(row: &Row) -> u64 {
 }
 
 fn is_overdue(rows: &[Row], is_paced: bool, now: u64) -> bool {
-    let Some(last) = rows.last() else { return true };
+    let most = if is_paced { paced_ms(rows) } else { 1_200_000 };
+    rows.last().is_none_or(|last| now > logged(last) + most)
+}
+
+/// The same rows, with a gap before each that comes too long after the last for the gauge's pace.
+fn mark_holes(rows: &[Row]) -> Vec<Row> {
+    let step = |at: usize| (rows[at].0 - rows[at - 1].0) as u64;
+    let is_late = |at: usize| match at {
+        0 | 1 => false,
+        2 => step(1).max(step(2)) > paced_ms(&rows[..3]),
+        _ => step(at) > paced_ms(&rows[..at]),
+    };
+    (0..).zip(rows).map(|(at, it)| (it.0, it.1, it.2, it.3 || is_late(at))).collect()
+}
+
+fn paced_ms(rows: &[Row]) -> u64 {
     let mut pauses =
         Vec::from_iter(rows.windows(2).rev().take(16).map(|pair| (pair[1].0 - pair[0].0) as u64));
     pauses.sort_unstable();
-    let paced = pauses.iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000);
-    now > logged(last) + if is_paced { paced.min(1_200_000) } else { 1_200_000 }
+    pauses.iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000).min(1_200_000)
 }
 
 /// Tidal, flashy, slow or flapping; every 2 s to every 15 minutes; on time, late or with gaps.
@@ -85,6 +99,13 @@ fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool
     }
 }
 
+fn payloads(sensor: SensorId, (time, level, rain, is_gap): Row) -> Vec<Payload> {
+    let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().expect("a value"));
+    let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
+    let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
+    gap.into_iter().chain([Payload::Reading(reading)]).collect()
+}
+
 fn example(is_paced: bool, has_hold: bool) -> Rules {
     let limit = if is_paced { "" } else { "silent_after = '20m'" };
     let start = format!("[[rule]]\n{limit}\n{}", if has_hold { "hold = '40m'" } else { "" });
@@ -109,6 +130,7 @@ fn compare(is_paced: bool) {
     for seed in 0..96 {
         let (rules, rng) = (example(is_paced, seed >= 48), &mut StdRng::seed_from_u64(seed));
         let rivers = [(); 4].map(|()| river(rng, seed));
+        let with_holes = rivers.each_ref().map(|rows| if is_paced { mark_holes(rows) } else { rows.clone() });
         let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
         log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
@@ -117,17 +139,14 @@ fn compare(is_paced: bool) {
         // Whether the simple rule has been unknown since its last alert, and never clear.
         let mut doubted = [None; 4];
         for (index, (gauge, count)) in (0..).zip(log) {
-            let ((time, level, rain, is_gap), sensor) = (rivers[gauge][count - 1], SensorId(gauge as u32));
-            let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().unwrap());
-            let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
-            let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
+            let row @ (time, level, ..) = rivers[gauge][count - 1];
             heard[gauge] = count;
             let is_agreed =
                 raised.iter().any(|((_, gauge), at): (&(_, Option<_>), _)| gauge.is_none() && !at.is_empty());
             let was_lost =
                 is_overdue(&rivers[gauge][..count - 1], is_paced, logged(&rivers[gauge][count - 1]));
-            let (mut begins, now) = ([false; 4], log_time(reading.time_ms));
-            let payloads = Vec::from_iter(gap.into_iter().chain([Payload::Reading(reading)]));
+            let (mut begins, now) = ([false; 4], log_time(time as u64));
+            let payloads = payloads(SensorId(gauge as u32), row);
             for (place, watch) in watches.iter_mut().enumerate() {
                 let records = payloads.iter().map(|payload| Record { index, logged: now, payload });
                 let alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
@@ -146,9 +165,12 @@ fn compare(is_paced: bool) {
                     if rule.agree.is_some() && is_agreed && was_lost {
                         *state = (*state).max(Unknown);
                     }
-                    *state = simply(rule, window, &rivers[gauge][..count], *state, down_since);
+                    *state = simply(rule, window, &with_holes[gauge][..count], *state, down_since);
                     let vote = |id: usize| {
-                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(silent[id])])
+                        simple[place][longer][id].0.max(
+                            [Clear, Unknown]
+                                [usize::from(silent[id] || is_paced && rule.window_ms > 0 && heard[id] < 3)],
+                        )
                     };
                     let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
                     votes.sort();

@@ -196,7 +196,7 @@ fn rain_that_is_like_the_last_before_a_clock_was_set_back_is_not_taken_for_its_d
 
 #[test]
 fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
-    let mut log = Log::new("kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]");
+    let mut log = Log::uneven("kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]");
     let [least, most] = ["level=-2147483648e127", "level=2147483647e127"].map(|level| (0, u64::MAX, level));
     assert_eq!(log.at_second(0).story(&[least, most, (0, 0, "level=1e-128")]), ".!.");
     assert_eq!(log.live(0, &[(1, 2.0), (3, 2.5), (22, 2.5), (23, 3.6)]), "..o!");
@@ -216,7 +216,7 @@ fn rain_that_was_ahead_of_a_log_time_that_was_ahead_itself_leaves_no_doubt_until
 
 #[test]
 fn like_tips_that_are_dated_ahead_drain_anew_when_log_time_is_set_back() {
-    let mut log = Log::new(SUM);
+    let mut log = Log::uneven(SUM);
     log.at_minute(200).minutes(&[(400, 16.0), (400, 16.0)]);
     for minute in (100..=160).step_by(5) {
         log.live(0, &[(minute, 0.0)]);

@@ -35,6 +35,11 @@ impl Log {
         Self::in_valley(&valley(), keys)
     }
 
+    /// For a gauge that reports at uneven times, so that only a pause of over 20 minutes shows a reading missing.
+    pub(crate) fn uneven(keys: &str) -> Self {
+        Self::new(&format!("{keys}; silent_after = '20m'"))
+    }
+
     /// For a rule that watches so many gauges that it remembers only 1,024 readings of each.
     pub(crate) fn crowded(keys: &str) -> Self {
         let valley = Valley::new([1; 32], 4, 1_024).expect("a sound valley");

@@ -1,7 +1,7 @@
 //! Gauges that drown, where neither the rule nor the roster says how often they report.
 
 use rand::prelude::*;
-use tidewatch_rules::Answer::{Clear, Unknown};
+use tidewatch_rules::Answer::{Alert, Clear, Unknown};
 
 use crate::log::*;
 
@@ -150,5 +150,33 @@ fn a_clock_that_is_behind_lengthens_no_gauges_life() {
         let log = &mut Log::new(keys);
         (0..=100).step_by(2).for_each(|second| arrive(log, second, second + 600));
         assert!((30..=37).contains(&seconds_clear(log, 700)), "{keys}");
+    }
+}
+
+#[test]
+fn readings_that_are_missing_by_the_gauges_pace_leave_no_window_whole_and_no_hold_served() {
+    let (hold, rise) = (format!("{LEVEL}; hold = '1m'"), RISE.replace("15m", "1m"));
+    for (keys, first, answer) in [(SUM.replace("1h", "1m"), 0, Unknown), (rise, 0, Unknown), (hold, 4, Alert)]
+    {
+        let log = &mut Log::new(&keys);
+        let mut report = |second, value| {
+            log.at_second(second).read(0, second, &format!("level={value} rain=0"));
+            log.answer()
+        };
+        (0..=16).step_by(2).for_each(|second| _ = report(second, if second < 16 { first } else { 0 }));
+        for second in (86..=146).step_by(2) {
+            assert_eq!(report(second, 0), if second < 146 { answer } else { Clear }, "{keys} at {second}");
+        }
+    }
+}
+
+#[test]
+fn wrong_dates_lengthen_no_gauges_life() {
+    for (keys, wrong) in [LEVEL, SILENCE].into_iter().flat_map(|keys| [(keys, 0), (keys, 200_000)]) {
+        let log = &mut Log::new(keys);
+        for second in (0..=50).step_by(2) {
+            arrive(log, second + if [6, 18].contains(&second) { wrong } else { 100_000 }, 100_000 + second);
+        }
+        assert!((30..=45).contains(&seconds_clear(log, 100_050)), "{keys}, {wrong}");
     }
 }

@@ -227,7 +227,7 @@ fn rain_that_looks_like_a_copy_is_not_aged_by_the_history_that_follows_it() {
 
 #[test]
 fn a_wild_reading_among_forgotten_ones_is_not_aged_by_the_history_that_follows_it() {
-    let mut log = Log::new(&format!("{LEVEL}; hold = '15m'"));
+    let mut log = Log::uneven(&format!("{LEVEL}; hold = '15m'"));
     log.minutes(&every_two_minutes(0..361, |_| 1.0));
     // The first was made at minute 364.
     assert_eq!(
@@ -495,4 +495,16 @@ fn a_flood_that_looks_like_a_part_of_the_usual_upload_is_unknown() {
 #[should_panic(expected = "clear in a flood")]
 fn known_issue_a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_history_is_unknown() {
     assert_ne!(after_a_habit(2, 0..0), Answer::Clear, "clear in a flood");
+}
+
+#[test]
+fn corrected_rain_takes_the_place_of_the_old() {
+    let story = |corrections: &[(u64, f64)]| {
+        let mut log = Log::new(SUM);
+        log.at_minute(20).minutes(&[(5, 0.0), (10, 18.0), (15, 7.0)]);
+        String::from_iter((21..).zip(corrections).map(|(now, row)| log.at_minute(now).minutes(&[*row])))
+    };
+    assert_eq!(story(&[(10, 17.0), (10, 19.0), (10, 23.0), (10, 24.0)]), "...!");
+    assert_eq!(story(&[(10, 1.0), (20, 22.0), (22, 1.0)]), "..!");
+    assert_eq!(story(&[(15, 6.0), (20, 6.0), (22, 1.0)]), "..!");
 }
