@@ -47,7 +47,7 @@ fn a_reading_that_was_held_back_and_is_dated_ahead_gives_no_all_clear() {
 
 #[test]
 fn a_wild_timestamp_and_then_readings_that_were_held_back_open_no_gate() {
-    let mut log = Log::uneven(SUM);
+    let mut log = Log::new(SUM);
     log.at_minute(100).minutes(&[
         (100, 25.0),
         (400, 0.0),
@@ -65,7 +65,7 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_open_no_gate() {
 fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        let mut log = Log::new(rule);
+        let mut log = Log::uneven(rule);
         assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
         log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
         let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
