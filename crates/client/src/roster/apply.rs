@@ -4,7 +4,7 @@
 //! hold the change and the log, and hear each other. Until then nodes see only the permit, with which they cannot end the
 //! epoch. Nothing can recall an order either, so it also stays here while the valley cannot log it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::courier::{Parcel, Report, json};
+use super::courier::{Objection, Parcel, Report, json};
 use super::{ApplyError, Progress, STATUS_TIME_MAX, Step};
 use crate::api::{OrderSubmission, Prospect, RosterStatus, path};
 use crate::{Http, HttpError};
@@ -101,12 +101,17 @@ pub async fn apply(
     let is_risky = run.old != run.new || protocol.is_some();
     let needed = new.quorum() + options.spare.unwrap_or(if is_risky { new.faults().div_ceil(2) } else { 0 });
     let needed = needed.min(new.nodes);
-    let (mut estranged, old, liars) =
-        (parcel.estranged.subscribe(), run.old.clone(), run.params(&run.old).faults());
-    let (present, liars) = if is_in_force { (run.new.clone(), new.faults()) } else { (old, liars) };
-    let are_many = |nodes: &BTreeSet<NodeId>| present.iter().filter(|it| nodes.contains(it)).count() > liars;
+    let present = if is_in_force { run.new.clone() } else { run.old.clone() };
+    let liars = run.params(&present).faults();
+    let too_many = async |objection| {
+        let are_many = |all: &BTreeMap<_, _>| {
+            present.iter().filter(|it| all.get(*it) == Some(&objection)).count() > liars
+        };
+        _ = parcel.objections.subscribe().wait_for(are_many).await;
+    };
     tokio::select! {
-        () = estranged.wait_for(are_many).map(drop) => Err(ApplyError::Undone),
+        () = too_many(Objection::OtherRoster) => Err(ApplyError::Undone),
+        () = too_many(Objection::Expired) => Err(ApplyError::Expired),
         outcome = see_through(run, change.order, needed, is_trial) => outcome,
     }
 }

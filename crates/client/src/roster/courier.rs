@@ -1,6 +1,6 @@
 //! One node's part in a change: it is shown the transitions that it lacks, is given the change, and is watched.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,14 @@ const DOWNLOAD_TURN: Duration = Duration::from_secs(1);
 /// A node's last word, or why there is none.
 pub(super) type Report = Result<RosterStatus, HttpError>;
 
+/// Why a node will never take the change.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Objection {
+    /// Its roster neither leads to the parcel's nor follows from it.
+    OtherRoster,
+    Expired,
+}
+
 /// What the couriers of all nodes share.
 pub(super) struct Parcel {
     pub(super) http: Http,
@@ -35,8 +43,7 @@ pub(super) struct Parcel {
     staging: Bytes,
     /// Whether the nodes are to try the next roster out.
     is_trial: bool,
-    /// The nodes whose rosters neither lead to that one nor follow from it.
-    pub(super) estranged: watch::Sender<BTreeSet<NodeId>>,
+    pub(super) objections: watch::Sender<BTreeMap<NodeId, Objection>>,
     uploads: Semaphore,
     turns: Semaphore,
 }
@@ -57,7 +64,7 @@ impl Parcel {
             next,
             staging,
             is_trial,
-            estranged: watch::Sender::default(),
+            objections: watch::Sender::default(),
             uploads: Semaphore::new(UPLOADS_MAX),
             turns: Semaphore::new(ASKED_AT_ONCE),
         }
@@ -95,7 +102,7 @@ impl Parcel {
             },
         };
         if !is_related {
-            self.estranged.send_if_modified(|nodes| nodes.insert(node));
+            self.object(node, Objection::OtherRoster);
             return Err(HttpError::Connection("its roster has other changes than this one".into()));
         }
         let roster = self.roster.borrow().clone();
@@ -110,9 +117,17 @@ impl Parcel {
             }
         }
         if status.epoch == self.epoch && !status.staged.contains(&self.next) {
-            return self.upload(node, path::STAGED, self.staging.clone()).await;
+            let report = self.upload(node, path::STAGED, self.staging.clone()).await;
+            if let Err(HttpError::Status { status: 410, .. }) = report {
+                self.object(node, Objection::Expired);
+            }
+            return report;
         }
         Ok(status)
+    }
+
+    fn object(&self, node: NodeId, objection: Objection) {
+        self.objections.send_if_modified(|all| all.insert(node, objection) != Some(objection));
     }
 
     /// Has a node try the next roster out. Earlier releases refuse the question, and so are never ready.

@@ -42,6 +42,12 @@ pub enum ApplyError {
     /// A rival change ended the epoch.
     #[error("another change came into force first, so this one never will: propose and sign it again")]
     Overtaken,
+    /// The log's time has passed the change's.
+    #[error(
+        "the change has expired, by the log's time: delete it, and propose and sign it again. If it is new, compare \
+         this machine's clock with the nodes', or propose it with a longer `--valid-for`"
+    )]
+    Expired,
     /// The roster has a change that the valley has not.
     #[error(
         "the nodes hold another roster, so a restore has undone a change in this file. Run `tidewatch roster update` on a \
@@ -59,6 +65,13 @@ pub enum ApplyError {
         /// The next roster, if it is known to be in force.
         in_force: Option<Arc<Roster>>,
     },
+}
+
+impl ApplyError {
+    /// Whether the change can never come into force, even if its order is out.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Stalled | Self::Stuck { .. })
+    }
 }
 
 impl Step {

@@ -35,6 +35,9 @@ const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 const STRAY_PAUSE_PER_NODE: Duration = Duration::from_secs(1);
 const STRAY_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// An order that was on its way when its change expired has reached the log by then, or never will.
+const EXPIRY_SURE_AFTER_S: u64 = 60;
+
 /// Where the node stands among the rosters
 #[utoipa::path(get, path = path::ROSTER, tag = "roster", params(RosterQuery), responses(
     (status = 200, description = "Its word on that", body = RosterStatus),
@@ -105,6 +108,7 @@ pub(super) async fn follow_change(
     (status = 200, description = "Where it stands now. `staged` names the change once it is durable", body = RosterStatus),
     (status = 400, description = "The request is malformed", body = Problem),
     (status = 408, description = "The body came too slowly", body = Problem),
+    (status = 410, description = "The change has expired", body = Problem),
     (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "The change is stale, unsound or short of signatures, or the node lacks the program for its protocol", body = Problem),
     (status = 503, description = "The node is too busy", body = Problem),
@@ -119,6 +123,15 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
     let Some(staged) = api.checked(body, CHANGE_BYTES_MAX, check).await? else {
         return Ok(Json(api.roster_status()));
     };
+    let logged_s = api.log.newest_mark().and_then(|(_, mark)| mark.time.seconds());
+    if staged
+        .staging
+        .text
+        .expires_at()
+        .is_some_and(|at| Some(at.saturating_add(EXPIRY_SURE_AFTER_S)) < logged_s)
+    {
+        return Err(Failure::lasting(StatusCode::GONE, "the change has expired, by the log's time"));
+    }
     let (terms, protocol) = (staged.successor.terms, staged.successor.file.protocol);
     if !api.release.protocols.contains(&protocol) {
         let refusal = |why| Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, why);
@@ -135,7 +148,7 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
 #[utoipa::path(post, path = path::ORDER, tag = "roster", request_body = OrderSubmission, responses(
     (status = 200, description = "The order is on its way to the log", body = RosterStatus),
     (status = 400, description = "The request is malformed", body = Problem),
-    (status = 409, description = "The change is not staged at this node", body = Problem),
+    (status = 409, description = "The change is not staged at this node, or has expired", body = Problem),
     (status = 408, description = "The body came too slowly", body = Problem),
     (status = 413, description = "The body is too large", body = Problem),
     (status = 422, description = "The order is stale, forged or short of signatures", body = Problem),
@@ -148,7 +161,10 @@ pub(super) async fn order(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
     };
     let (next, entry) = api.checked(body, BODY_BYTES_MAX, check).await?;
     if !api.bridge.place().standing.staged.contains(&next) {
-        return Err(Failure::passing(StatusCode::CONFLICT, "this node has not staged the change"));
+        return Err(Failure::passing(
+            StatusCode::CONFLICT,
+            "this node has not staged the change, or it has expired",
+        ));
     }
     let order = Handed { entries: vec![entry], checked_by: None };
     match api.bridge.ask(|reply| Request::Submit(order, None, reply)).await.ok_or_else(Failure::busy)?[..] {

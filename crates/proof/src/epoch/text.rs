@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Error, Hash, NonceStep, NonceTree, Result, merkle};
 
+/// A text's first line may be this and a number. To earlier programs it is a comment, so they can still follow the change.
+const EXPIRY: &str = "# expires_at = ";
+
 /// The text of a change, byte for byte as it was signed. Cheap to clone.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ChangeText {
@@ -47,6 +50,16 @@ impl ChangeText {
     /// The text.
     pub fn as_str(&self) -> &str {
         &self.text
+    }
+
+    /// The same change, which may come into force only until this log time, in seconds since 1970.
+    pub fn expiring_at(&self, seconds: u64) -> Result<Self> {
+        Self::new(&format!("{EXPIRY}{seconds}\n{}", self.text))
+    }
+
+    /// That time, if it has one. Only nodes heed it, and a change that is in force verifies for ever.
+    pub fn expires_at(&self) -> Option<u64> {
+        self.text.strip_prefix(EXPIRY)?.lines().next()?.parse().ok()
     }
 
     /// Its root and length.

@@ -9,6 +9,7 @@ use tidewatch_proof::{
 };
 
 use crate::machine::edge::Opening;
+use crate::mempool::orders::Orders;
 use crate::wire::envelope::Subject;
 use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
@@ -121,9 +122,15 @@ impl Chain {
         }
     }
 
-    /// The hashes of the rosters that are staged.
-    pub(super) fn staged(&self) -> Vec<Hash> {
-        self.staged.iter().flatten().map(|staged| staged.successor.terms.roster).collect()
+    /// The staged changes, as they stand at a log time in seconds.
+    pub(super) fn orders(&self, now: Option<u64>) -> Orders {
+        let mut orders = Orders::default();
+        for staged in self.staged.iter().flatten() {
+            let has_expired = staged.staging.text.expires_at().is_some_and(|at| Some(at) < now);
+            if has_expired { &mut orders.expired } else { &mut orders.open }
+                .push(staged.successor.terms.roster);
+        }
+        orders
     }
 
     pub(super) fn stage(&mut self, staged: Arc<Staged>) {

@@ -35,6 +35,7 @@ use self::seat::{EpochWire, Seat};
 use self::survey::Survey;
 use self::upload::Uploads;
 use crate::machine::edge::Legacy;
+use crate::mempool::orders::Orders;
 use crate::peers::congestion::Congestion;
 use crate::safety::fence::precedes_closing;
 use crate::safety::ledger::closing_mark;
@@ -212,9 +213,13 @@ impl Member {
         Standing {
             roster: self.chain.roster().clone(),
             directory: self.chain.directory().clone(),
-            staged: self.chain.staged(),
+            staged: self.orders().open,
             is_prepared: self.is_prepared(),
         }
+    }
+
+    fn orders(&self) -> Orders {
+        self.chain.orders(self.with_log(|log| log.state().mark.as_ref()?.1.time.seconds()))
     }
 
     fn with_log<T>(&self, look: impl FnOnce(&dyn Log) -> Option<T>) -> Option<T> {
@@ -368,6 +373,10 @@ impl Member {
     }
 
     fn announce(&mut self, wire: &mut dyn Wire) {
+        let orders = self.orders();
+        if self.running().is_some_and(|seat| seat.machine().set_orders(orders)) {
+            self.announced = None;
+        }
         let is_prepared = self.is_prepared();
         if self.announced.replace(is_prepared) != Some(is_prepared) {
             wire.note_standing(&self.standing());

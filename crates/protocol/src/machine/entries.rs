@@ -4,6 +4,7 @@ use tidewatch_proof::{Entry, NodeId, Pack, Round};
 
 use super::Machine;
 use crate::mempool::Outlook;
+use crate::mempool::orders::Orders;
 use crate::safety::ledger::Logged;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
@@ -59,6 +60,11 @@ impl Machine {
         self.allowances.arrears.bars(entry.sensor(), self.cx.now)
     }
 
+    /// Takes the staged changes, and returns whether they are news.
+    pub(crate) fn set_orders(&mut self, orders: Orders) -> bool {
+        self.mempool.set_orders(orders, &self.ledger)
+    }
+
     /// Takes up the books of an earlier start or epoch, once it has been given the roster.
     pub(crate) fn recall(&mut self, books: &Books) {
         self.allowances.recall(books);
@@ -98,6 +104,7 @@ impl Machine {
         round: Round,
         entry: Option<Entry>,
     ) -> Result<(), Rejected> {
+        let entry = entry.filter(|entry| !self.mempool.bars(entry));
         let (round, entered) = (round.min(*self.window().end()), self.pace.entered());
         let is_old = round <= entered
             || self.demand.is_urgent(round)

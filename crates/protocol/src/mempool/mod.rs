@@ -4,6 +4,7 @@ pub(crate) mod allowance;
 mod arrears;
 pub(crate) mod author;
 pub(crate) mod forwarder;
+pub(crate) mod orders;
 mod queue;
 mod run;
 mod runs;
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 
 use tidewatch_proof::{Entry, Round, SensorId};
 
+use crate::mempool::orders::Orders;
 use crate::mempool::queue::Queue;
 use crate::mempool::run::{Run, Waiting};
 use crate::mempool::runs::Runs;
@@ -28,6 +30,8 @@ pub(crate) struct Mempool {
     len: usize,
     expire_at: Time,
     queue: Queue,
+    /// A machine that is not told of these carries any order.
+    pub(crate) orders: Option<Orders>,
     pub(crate) equivocators: BTreeSet<SensorId>,
 }
 
@@ -100,8 +104,31 @@ impl Mempool {
         self.runs().filter_map(|(sensor, run)| run.chain(ledger.last(sensor)).next())
     }
 
+    /// Whether an entry is an order that this node does not carry.
+    pub(crate) fn bars(&self, entry: &Entry) -> bool {
+        entry.sensor() == SensorId::AUTHORITY && self.orders.as_ref().is_some_and(|orders| orders.bar(entry))
+    }
+
+    /// Takes the staged changes, and drops an order that is not for one of them. Returns whether they are news.
+    pub(crate) fn set_orders(&mut self, orders: Orders, ledger: &Ledger) -> bool {
+        if self.orders.as_ref() == Some(&orders) {
+            return false;
+        }
+        let (writer, last) = (SensorId::AUTHORITY, ledger.last(SensorId::AUTHORITY));
+        if self.runs.get(writer).is_some_and(|run| run.chain(last).any(|held| orders.bar(&held.entry))) {
+            self.len -= self.count_of(writer);
+            self.evict(writer);
+            self.runs.update(|_, _| {});
+        }
+        self.orders = Some(orders);
+        true
+    }
+
     /// Whether there is room for an entry of a sensor whose last number is `last`.
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
+        if self.bars(entry) {
+            return Err(Refusal::NotReady);
+        }
         let run = self.runs.get(entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
         // Entries behind a hole wait for this one, and must not keep it out.

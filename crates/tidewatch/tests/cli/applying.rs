@@ -180,9 +180,10 @@ fn once_the_order_is_out_no_run_says_that_the_change_has_failed() {
     assert!(first.has_said("UNDECIDED") && second.has_said("UNDECIDED"));
 }
 
+/// The ledger knows of no expiry, so a lying author can log the order of a change that too few nodes have staged.
 #[test]
 #[should_panic(expected = "it is in force")]
-fn known_issue_a_change_that_was_held_back_for_a_year_has_expired() {
+fn known_issue_an_order_that_no_node_has_staged_expires_too() {
     let valley = Valley::new([1; 32], 4, 1).and_then(|it| it.with_authority(&[2; 32], 1, None)).unwrap();
     let (change, mut log) = (Change::to(&valley.roster), MadeUpLog::new(valley, 1_800_000_000));
     log.grow_to(1, 0..1);

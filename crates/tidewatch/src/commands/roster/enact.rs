@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde_json::json;
 use tidewatch_client::roster::{self, ApplyError, ApplyOptions, Progress, Step};
+use tidewatch_follower::export::timestamp;
 use tidewatch_proof::{Error, HolderSecret, Order, Params, Roster, RosterFile, Successor, secret_file};
 
 use super::change_file::ChangeFile;
@@ -132,7 +133,7 @@ impl Sign {
                 io::stdin().is_terminal(),
                 "read the change with `tidewatch roster show`, and then give --yes"
             );
-            warn(explain(&roster, &successor, &self.change));
+            warn(explain(&roster, &successor, &file, &self.change));
             warn(format!("Sign this as {:?}? Type yes:", authority.holders[holder].name));
             let answer = io::stdin().lines().next().transpose()?;
             ensure!(answer.is_some_and(|answer| answer.trim() == "yes"), "nothing was signed");
@@ -190,11 +191,9 @@ impl Apply {
             Err(ref why @ ApplyError::Stuck { in_force: Some(ref roster), .. }) => {
                 (roster.clone(), Some(anyhow!("{why}")))
             }
-            Err(why @ (ApplyError::Refused(_) | ApplyError::Overtaken | ApplyError::Undone)) => {
-                return Err(why.into());
-            }
+            Err(why) if why.is_final() => return Err(why.into()),
             Err(why) if file.handed_in => unfinished(format!(
-                "{why}\nUNDECIDED: the order has been handed in, and the change may come into force at any time. Apply it \
+                "{why}\nUNDECIDED: the order has been handed in, and the change may come into force until it expires. Apply it \
                  again to see it through."
             )),
             Err(why) => {
@@ -296,26 +295,32 @@ pub(super) fn describe(
             "epoch": next.params.epoch,
             "hash": hex::encode(next.terms.roster),
             "effects": words::effects(roster, next),
+            "expires": expiry(file),
             "signers": signers,
             "threshold": roster.authority().map(|authority| authority.threshold),
         }))?;
     } else {
-        say(format!("{}\n{}", explain(roster, next, path), tally(roster, &signers, file)))?;
+        say(format!("{}\n{}", explain(roster, next, file, path), tally(roster, &signers, file)))?;
     }
     Ok(())
 }
 
-fn explain(roster: &Roster, next: &Successor, path: &Path) -> String {
+fn explain(roster: &Roster, next: &Successor, file: &ChangeFile, path: &Path) -> String {
     let effects: String = words::effects(roster, next).iter().map(|line| format!("  {line}\n")).collect();
     format!(
-        "{} leads from roster {} of {:?} to roster {}:\n{effects}Network: {}\nNext roster: {}",
+        "{} leads from roster {} of {:?} to roster {}:\n{effects}Expires: {}\nNetwork: {}\nNext roster: {}",
         path.display(),
         roster.params().epoch,
         roster.name(),
         next.params.epoch,
+        expiry(file).unwrap_or("never".into()),
         hex::encode(roster.params().network),
         hex::encode(next.terms.roster)
     )
+}
+
+fn expiry(file: &ChangeFile) -> Option<String> {
+    file.text.expires_at().map(|seconds| timestamp(seconds.saturating_mul(1000)))
 }
 
 fn tally(roster: &Roster, signers: &[String], file: &ChangeFile) -> String {

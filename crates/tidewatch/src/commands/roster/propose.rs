@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::num::{NonZeroU8, NonZeroU32};
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use tidewatch_node::install::PublicPart;
@@ -82,6 +83,9 @@ pub(super) struct Draft {
     /// The change to begin, or to add to
     #[arg(long, default_value = "change.toml", value_name = "FILE")]
     change: PathBuf,
+    /// How long from now it can be put in force
+    #[arg(long, value_name = "TIME", default_value = "30d", value_parser = tidewatch_rules::duration::parse)]
+    valid_for: Duration,
 }
 
 #[derive(clap::Args)]
@@ -205,8 +209,10 @@ impl Draft {
             Params::NODES_MIN
         );
         ensure!(wanted != *roster.file(), "that would change nothing");
+        let text = Change { restored_at, ..Change::between(&roster, &wanted) }.to_text()?;
+        let expires_at = UNIX_EPOCH.elapsed()?.saturating_add(self.valid_for).as_secs();
         let mut file =
-            ChangeFile::new(Change { restored_at, ..Change::between(&roster, &wanted) }.to_text()?);
+            ChangeFile::new(if restored_at.is_some() { text } else { text.expiring_at(expires_at)? });
         let successor = file.successor(&roster)?;
         file.save(&self.change)?;
         enact::describe(&roster, &successor, &mut file, &self.change, json)

@@ -1,0 +1,71 @@
+//! Signed changes that are held back.
+
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use serde_json::{Value, json};
+use tidewatch_client::api::{OrderSubmission, path};
+use tidewatch_node::{Node, Parts};
+use tidewatch_proof::{Change, Purpose, Staged, Staging, Successor};
+use tidewatch_protocol::Input;
+use tidewatch_protocol::schedule::first_authors;
+
+use crate::changes::{enact, pilot};
+use crate::harness::{Site, eventually};
+
+fn wait_for_log_time(site: &Site, seconds: u64) {
+    (0..4)
+        .for_each(|node| _ = site.wait_for_status(node, |it| it.protocol.log_time.seconds() > Some(seconds)));
+}
+
+#[test]
+fn a_change_that_was_held_back_for_a_year_has_expired() {
+    let site = pilot();
+    site.run("roster revoke gauge-3", "");
+    let text = site.read("change.toml");
+    let expiry: u64 = text.split("expires_at = ").nth(1).unwrap().lines().next().unwrap().parse().unwrap();
+    let last_year = expiry - 365 * 86_400;
+    site.write("change.toml", &text.replacen(&expiry.to_string(), &last_year.to_string(), 1));
+    site.run("roster sign --key holder-0.key --yes", "");
+    wait_for_log_time(&site, last_year);
+    assert!(site.fail("roster apply", "").contains("has expired"));
+    site.submit(3, "level=1");
+    site.shell("rm change.toml");
+    enact(&site, "revoke gauge-3");
+}
+
+fn post(site: &Site, node: u16, path: &str, body: &Value) {
+    let send = || ureq::post(format!("http://{}{path}", site.address(node.into()))).send(body.to_string());
+    eventually(|| format!("{:?}", send()), || send().ok());
+}
+
+#[test]
+fn a_lying_author_that_has_held_an_order_back_cannot_log_it_late() {
+    let mut site = Site::laid_out();
+    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).unwrap();
+    site.write("roster.toml", &site.valley.roster.to_toml());
+    let (timeless, expiry) =
+        (Change::to(&site.valley.roster).to_text().unwrap(), UNIX_EPOCH.elapsed().unwrap().as_secs() + 10);
+    let text = timeless.expiring_at(expiry).unwrap();
+    let successor = Successor::new(&site.valley.roster, &text).unwrap();
+    let [permit, order] =
+        [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, successor.terms).to_entry());
+
+    // The liar is a correct node that is told of no expiry.
+    let liar = first_authors(&site.valley.roster.params())[0].0;
+    let node = Node::load(&site.path(&format!("node-{liar}/node.toml"))).unwrap();
+    let ((mut engine, log), stopper) = (node.start(node.disk().unwrap()).unwrap(), node.stopper());
+    let staged = Staged { staging: Staging { text: timeless, permit: permit.clone() }, successor };
+    engine.handle(node.clock.now(), Input::Stage(staged.into()));
+    thread::spawn(move || node.bind().and_then(|socket| node.run(Parts::new(Box::new(socket), engine, log))));
+    let (correct, staging) =
+        (Vec::from_iter((0..4).filter(|&it| it != liar)), json!(Staging { text, permit }));
+    correct.iter().for_each(|&node| site.start_node(node));
+    correct.iter().for_each(|&node| post(&site, node, path::STAGED, &staging));
+
+    wait_for_log_time(&site, expiry);
+    post(&site, liar, path::ORDER, &json!(OrderSubmission { order }));
+    (0..3).for_each(|_| _ = site.submit(1, "level=1"));
+    assert_eq!(site.get(correct[0].into(), path::ROSTER)["epoch"], 1);
+    stopper.stop();
+}
