@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from test_light import up_to_now
-from test_valley import NODES, nodes, roster, tidewatch
+from test_valley import NODES, change, nodes, roster, tidewatch
 
 from tidewatch import Client, Forked, Invalid, Roster
 from tidewatch.merkle import range_root
@@ -31,6 +31,37 @@ def start(nodes: Nodes) -> None:
     nodes[:] = [subprocess.Popen(["tidewatch", "node", "-c", f"node-{it}/node.toml"]) for it in range(NODES)]
 
 
+def restore() -> None:
+    tidewatch("restore propose archive")
+    tidewatch("roster sign --key holder-0.key --yes")
+    for node in range(NODES):
+        Path(f"vote-{node}").write_text(tidewatch(f"restore node -c node-{node}/node.toml archive"))
+    tidewatch("restore seal vote-0 vote-1 vote-2")
+
+
+def test_no_reader_is_current_under_a_change_that_a_restore_has_undone(
+    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 1)
+    tidewatch("archive copy --once archive")
+    shutil.copy("roster.toml", "first.toml")
+    change("set-gauge 1 --name culvert")
+    lost = Roster.load("roster.toml")
+    stop(nodes)
+    for node in range(NODES):
+        shutil.rmtree(f"node-{node}/data")
+    shutil.copy("first.toml", "roster.toml")
+    Path("change.toml").unlink()
+    restore()
+    start(nodes)
+    assert Client(roster).last_number(0) == 1
+    client = Client(lost, timeout=15)
+    for ask in lambda: client.last_number(0), lambda: up_to_now(client.watch([0])):
+        with pytest.raises(TimeoutError, match="a restore has undone"):
+            ask()
+
+
 @pytest.mark.parametrize("source", ["archive", "backups"])
 def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     nodes: Nodes, roster: Roster, source: str, monkeypatch: pytest.MonkeyPatch
@@ -52,11 +83,7 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     for node in range(NODES):
         shutil.rmtree(f"node-{node}/data")
     if source == "archive":
-        tidewatch("restore propose archive")
-        tidewatch("roster sign --key holder-0.key --yes")
-        for node in range(NODES):
-            Path(f"vote-{node}").write_text(tidewatch(f"restore node -c node-{node}/node.toml archive"))
-        tidewatch("restore seal vote-0 vote-1 vote-2")
+        restore()
     else:
         for node in range(NODES):
             shutil.move(f"backup-{node}", f"node-{node}/data")

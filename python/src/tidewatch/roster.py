@@ -72,11 +72,16 @@ class Roster:
         self.network = edition.network
         self.hash = edition.hash
         self.urls, self.likely_ips = edition.urls, edition.likely_ips
-        self.places = list(zip(edition.urls, edition.link_keys, strict=True))
         self.quorum, self.pace_ms = edition.quorum, edition.pace_ms
         self.sensor_keys, self.sensor_names = edition.sensor_keys, edition.sensor_names
         self.revoked = edition.revoked
         self.epoch = edition.epoch
+
+    def place(self, node: int) -> tuple[str, bytes]:
+        """A node's URL and its key, from one edition."""
+        with self._changing:
+            require(node < len(self.urls), "it has left the roster")
+            return self.urls[node], b"".join(self._editions[-1].link_keys[node : node + 1])
 
     def sensor_id(self, sensor: int | str) -> int:
         """The id of the sensor that has this id or name."""
