@@ -42,6 +42,8 @@ pub(super) struct Connection<'a> {
     /// What the broker is to put on the messages of the gauge's topic.
     label: Option<usize>,
     topic: Topic,
+    /// Whether a subscription has been granted, and its retained messages may still be coming.
+    expects_old: bool,
     is_stopping: bool,
 }
 
@@ -72,6 +74,7 @@ impl<'a> Connection<'a> {
             is_version_5: welcome.is_version_5,
             is_foreign: false,
             topic: Topic::Unasked,
+            expects_old: false,
             is_stopping: false,
         };
         this.begin(welcome).await?;
@@ -109,6 +112,7 @@ impl<'a> Connection<'a> {
             }
         }
         let was_version_5 = session.inbox.habits.is_version_5;
+        session.inbox.habits.signs.is_inherited |= !session.noted.is_empty() && was_version_5.is_none();
         self.is_foreign = !session.noted.is_empty() && was_version_5 == Some(!welcome.is_version_5);
         session.fallbacks = if welcome.is_version_5 { 0 } else { session.fallbacks.saturating_add(1) };
         if !welcome.is_version_5 {
@@ -187,6 +191,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
+        self.expects_old |= matches!(event, Event::Answer(TAKE | TAKE_AGAIN.., _));
         // What comes after a stop stays at the broker.
         if matches!(event, Event::Pong) && !self.is_stopping && self.session.inbox.queue.hear_pong() {
             self.link.send(Request::Ping)?;
@@ -194,6 +199,16 @@ impl<'a> Connection<'a> {
         match event {
             Event::Message(mut message) => {
                 // Only a subscription brings old messages.
+                let habits = &mut self.session.inbox.habits;
+                if habits.signs.is_inherited
+                    && !self.is_foreign
+                    && message.is_old
+                    && !message.is_repeat
+                    && !self.expects_old
+                {
+                    (habits.is_version_5, self.is_foreign) = (Some(true), true);
+                    self.take_up_session().await;
+                }
                 message.is_retained |= self.is_foreign && std::mem::take(&mut message.is_old);
                 if self.session.is_in_doubt {
                     self.take_up_session().await;
@@ -215,7 +230,10 @@ impl<'a> Connection<'a> {
             Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
                 self.on_drained().await?;
             }
-            Event::Pong if self.session.inbox.is_idle() => self.session.inbox.relapse.end_replay(),
+            Event::Pong if self.session.inbox.is_idle() => {
+                self.expects_old = false;
+                self.session.inbox.relapse.end_replay();
+            }
             Event::Answer(..) | Event::Pong => {}
         }
         Ok(())

@@ -2,11 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
+use super::overflow::Overflow;
+use super::relapse::Queued;
+
 /// No topic begins so, since `#` can only end one.
 const AT_MOST_ONCE: &str = "#0 ";
 const REUSES_IDS: &str = "#ids";
 const LAST_ID: &str = "#id ";
 const WATCHED: &str = "#seen ";
+const SIGNS: &str = "#signs ";
 const KEEPS_TOPICS: &str = "#keeps";
 const VERSIONS: [&str; 2] = ["#3.1.1", "#5"];
 const TOPICS_MAX: usize = 16;
@@ -25,6 +31,19 @@ pub(super) struct Habits {
     pub(super) keeps_topics: bool,
     /// No message that has yet to come was published before this time.
     pub(super) watched_ms: Option<u64>,
+    pub(super) signs: Signs,
+}
+
+/// What only a later message can give a meaning to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Signs {
+    pub(super) overflow: Overflow,
+    pub(super) queued: Queued,
+    /// Whether rain was passed over as a repeat, before the broker had shown how it gives identifiers.
+    pub(super) may_lack_twin: bool,
+    /// Whether an earlier release has subscribed the session, in either version of MQTT.
+    pub(super) is_inherited: bool,
 }
 
 impl Habits {
@@ -35,6 +54,10 @@ impl Habits {
             reuses_ids: session.split('\0').any(|part| part == REUSES_IDS),
             last_id: session.split('\0').find_map(|part| part.strip_prefix(LAST_ID)?.parse().ok()),
             watched_ms: session.split('\0').find_map(|part| part.strip_prefix(WATCHED)?.parse().ok()),
+            signs: session
+                .split('\0')
+                .find_map(|part| serde_json::from_str(part.strip_prefix(SIGNS)?).ok())
+                .unwrap_or_default(),
             keeps_topics: session.split('\0').any(|part| part == KEEPS_TOPICS),
             is_version_5: session
                 .split('\0')
@@ -50,6 +73,7 @@ impl Habits {
         let own = own.chain(self.last_id.map(|id| format!("{LAST_ID}{id}")));
         let own = own.chain(self.keeps_topics.then(|| KEEPS_TOPICS.into()));
         let own = own.chain(self.watched_ms.map(|time_ms| format!("{WATCHED}{time_ms}")));
+        let own = own.chain(serde_json::to_string(&self.signs).map(|signs| format!("{SIGNS}{signs}")));
         Vec::from_iter(topics.iter().cloned().chain(own)).join("\0")
     }
 

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewatch_mqtt::link::{self, PAYLOAD_BYTES_MAX};
 use tokio::sync::{mpsc, oneshot};
 
-use super::habits::Habits;
+use super::habits::{Habits, Signs};
 use super::identifiers::UNACKNOWLEDGED_MAX;
-use super::overflow::Overflow;
 use super::queue::Queue;
 use super::relapse::Relapse;
 use super::retention::Retention;
@@ -33,7 +32,6 @@ pub(super) struct Inbox {
     counts_rain: bool,
     retention: Retention,
     pub(super) relapse: Relapse,
-    overflow: Overflow,
     pub(super) queue: Queue,
     /// That of the message in hand.
     arrival: Arrival,
@@ -85,7 +83,6 @@ impl Inbox {
             decoder: Decoder::new(declaration, &saved.decoder),
             retention: Retention::default(),
             relapse: Relapse::default(),
-            overflow: Overflow::default(),
             gauge,
             marks: saved.marks,
             recent: VecDeque::new(),
@@ -107,15 +104,11 @@ impl Inbox {
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
-        let (before, new) = (self.habits.clone(), origin.filter(|_| !is_known));
-        if new.is_some_and(|origin| self.relapse.hear(origin, &mut self.habits)) {
-            self.recent.clear();
-            self.miss("has gone back to an old state of the session").await;
-        }
-        if origin.is_some_and(|origin| self.overflow.hear(origin)) {
-            self.miss("has skipped some identifiers, as it does while its queue is full").await;
-        }
-        let may_be_old = new.is_some_and(|origin| self.relapse.remember(origin));
+        let before = self.habits.clone();
+        let may_be_old = match origin {
+            Some(origin) => self.weigh_identifier(origin, is_known).await,
+            None => false,
+        };
         let mut rows = match is_known {
             _ if self.is_unwanted(message) => Rows::default(),
             true => self.doubt_repeat(message),
@@ -140,6 +133,31 @@ impl Inbox {
         }
         self.store(delivery, message.id.map_or(Stored::Other, Stored::Message)).await;
         if is_in_doubt { self.retention.hear_live(topic, digest) } else { None }
+    }
+
+    /// Has a gap signed for any loss that it shows, and tells whether its message may be of a queue that has come before.
+    async fn weigh_identifier(&mut self, origin: Origin, is_known: bool) -> bool {
+        if !is_known && self.relapse.hear(origin, &mut self.habits) {
+            self.recent.clear();
+            self.miss("has gone back to an old state of the session").await;
+        }
+        let is_queued = self.queue.is_draining();
+        let is_crowded = is_queued || self.storing.iter().any(|it| matches!(it.what, Stored::Message(_)));
+        if self.habits.signs.overflow.hear(origin, is_crowded && !self.habits.reuses_ids) {
+            self.miss("has skipped some identifiers, as it does while its queue is full").await;
+        }
+        self.habits.reuses_ids |= !origin.is_repeat && self.recent.iter().any(|it| it.0 == origin.id);
+        self.habits.signs.may_lack_twin &= !self.habits.signs.overflow.is_sure();
+        if self.habits.reuses_ids && std::mem::take(&mut self.habits.signs.may_lack_twin) {
+            self.miss("uses identifiers again, and an earlier repeat may have been new").await;
+        }
+        let may_be_old = !is_known
+            && (self.relapse.remember(origin)
+                || is_queued && self.relapse.replays(&self.habits.signs.queued, origin));
+        if is_queued && !is_known && !may_be_old {
+            self.habits.signs.queued.note(origin);
+        }
+        may_be_old
     }
 
     fn decode(&mut self, message: &link::Message, topic: u64, digest: u64) -> Rows {
@@ -175,7 +193,6 @@ impl Inbox {
         if rows.has_rain() && !self.counts_rain {
             self.habits.hear_rain(topic, message.id.is_none());
         }
-        self.habits.reuses_ids |= !message.is_repeat && self.recent.iter().any(|it| Some(it.0) == message.id);
     }
 
     fn note_watch(&mut self) {
@@ -184,11 +201,14 @@ impl Inbox {
     }
 
     /// Sets aside what looks like a repeat, if it may as well be more rain under the same identifier.
-    fn doubt_repeat(&self, message: &link::Message) -> Rows {
-        match self.habits.reuses_ids && !self.counts_rain {
-            true => self.doubt(message, MAY_BE_TWIN, Rows::has_rain),
-            false => Rows::default(),
+    fn doubt_repeat(&mut self, message: &link::Message) -> Rows {
+        let rows =
+            if self.counts_rain { Rows::default() } else { self.doubt(message, MAY_BE_TWIN, Rows::has_rain) };
+        if self.habits.reuses_ids {
+            return rows;
         }
+        self.habits.signs.may_lack_twin |= !rows.skipped.is_empty();
+        Rows::default()
     }
 
     /// Passes over a message whose like has been taken. It is set aside if it has a row without a time, and `matters`.
@@ -258,7 +278,7 @@ impl Inbox {
         self.queue.reconnect(has_session);
         self.relapse.reconnect(has_session, &mut self.habits);
         if !has_session {
-            self.overflow = Overflow::default();
+            self.habits.signs = Signs::default();
             self.recent.clear();
         } else if self.habits.loses_rain_in_an_absence() {
             self.miss("keeps nothing that is published at QoS 0, as this rain is").await;

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use super::habits::Habits;
 use crate::delivery::Origin;
 
@@ -16,6 +18,29 @@ pub(super) struct Relapse {
     /// The identifiers and digests of the session's newest messages.
     remembered: VecDeque<(u16, u64)>,
     stage: Stage,
+}
+
+/// What a restarted gauge knows of the last queue that it drained, which is what a broker is likely to have saved.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Queued {
+    first: u16,
+    count: u16,
+    /// A bit for each digest.
+    digests: u64,
+}
+
+impl Queued {
+    pub(super) fn note(&mut self, origin: Origin) {
+        if origin.id.wrapping_sub(self.first) > self.count.saturating_add(1) {
+            *self = Self { first: origin.id, ..Self::default() };
+        }
+        self.count = self.count.max(origin.id.wrapping_sub(self.first).saturating_add(1));
+        self.digests |= 1 << (origin.digest % 64);
+    }
+
+    fn has(&self, origin: Origin) -> bool {
+        origin.id.wrapping_sub(self.first) < self.count && self.digests & 1 << (origin.digest % 64) != 0
+    }
 }
 
 #[derive(Default, PartialEq)]
@@ -63,6 +88,11 @@ impl Relapse {
             self.remembered.push_front((origin.id, origin.digest));
         }
         may_be_old
+    }
+
+    /// The same by what is stored.
+    pub(super) fn replays(&self, queued: &Queued, origin: Origin) -> bool {
+        self.stage == Stage::Replaying && queued.has(origin)
     }
 
     /// What was queued has come. New messages get the old identifiers too, and may well look alike.

@@ -76,3 +76,33 @@ async fn the_connection_is_served_while_messages_wait_for_the_disk() {
     waiting.remove(0)();
     assert_eq!(acknowledged.await, Ok(false), "only what is on disk is acknowledged");
 }
+
+/// Earlier releases noted only the topics. Under a subscription of MQTT 5, the retain flag is on new messages too.
+#[tokio::test]
+async fn a_retained_message_is_taken_from_an_inherited_session_whose_broker_has_dropped_version_5() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let broker = listener.local_addr().unwrap().to_string().parse().unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut hello = [0; 512];
+            if stream.read(&mut hello).is_ok_and(|_| hello[8] == 4) {
+                let [retained, plain] =
+                    [(0x33, 1), (0x32, 2)].map(|(flags, id)| [flags, 6, 0, 1, b't', 0, id, b'0' + id]);
+                stream.write_all(&[&[0x20, 2, 1, 0][..], &retained, &plain].concat()).unwrap();
+                stream.read_to_end(&mut Vec::new()).ok();
+            }
+        }
+    });
+    let (gauge, mut deliveries) = mpsc::channel(8);
+    let subscription = Subscription { broker, client_id: Some("gauge".into()), topic: "t".into() };
+    let ((_stop, stopped), saved) =
+        (watch::channel(false), Saved { session: "t".into(), ..Saved::default() });
+    tokio::spawn(listen(subscription, Declaration::default(), saved, gauge, stopped));
+    loop {
+        let Delivery::Message(message) = deliveries.recv().await.unwrap() else { continue };
+        (message.stored)();
+        if let Some(row) = message.rows.rows.first() {
+            return assert_eq!(row.sample.measurements[0].value, 1);
+        }
+    }
+}

@@ -582,3 +582,15 @@ fn a_session_is_kept_if_the_topic_that_cannot_be_left_shares_no_message_with_the
     broker.deliver(3, false, TIP);
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
+
+#[test]
+fn rain_that_was_taken_for_a_repeat_leaves_a_gap_once_the_broker_uses_an_identifier_again() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let mut gauge = site.spawn(&command);
+    Scripted::accept(&listener).deliver(1, false, TIP);
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, TIP);
+    broker.deliver(1, false, "rain=2");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "gap 2-2", "2"]);
+}

@@ -267,6 +267,48 @@ fn rain_that_a_brokers_full_queue_has_dropped_leaves_a_gap() {
     assert_eq!(logged(&site, 101)[99..101], ["1", "gap 101-101"]);
 }
 
+#[test]
+fn a_short_queue_that_was_full_leaves_a_gap_though_the_gauge_is_restarted_before_the_next_message() {
+    let site = Site::start();
+    let broker = Mosquitto::with_settings(&site, "small", "allow_anonymous true\nmax_queued_messages 5");
+    site.write("tips", &"rain=1\n".repeat(9));
+    let mut gauge = listening(&site, &broker, "weir");
+    for gap in [6, 13] {
+        gauge.signal(Signal::TERM);
+        gauge.exit_code();
+        broker.publish_lines("weir", &site.path("tips"));
+        let drains = listening(&site, &broker, "weir");
+        logged(&site, gap - 1);
+        drop(drains);
+        gauge = listening(&site, &broker, "weir");
+        broker.publish("weir", "rain=2", &[]);
+        assert_eq!(logged(&site, gap)[gap - 2..gap], ["1".into(), format!("gap {gap}-{gap}")]);
+        logged(&site, gap + 1);
+    }
+}
+
+#[test]
+fn a_crashed_brokers_old_queue_is_not_doubled_by_a_gauge_that_was_restarted_too() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=1", &[]);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    broker.publish("weir", "rain=20", &[]);
+    broker.publish("weir", "rain=30", &[]);
+    broker.restart();
+    let mut gauge = listening(&site, &broker, "weir");
+    logged(&site, 3);
+    gauge.stop();
+    broker.kill();
+    broker.resume();
+    broker.publish("weir", "rain=20", &[]);
+    let _gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "rain=2", &[]);
+    assert_eq!(logged(&site, 6), ["1", "20", "30", "gap 4-4", "20", "2"]);
+}
+
 /// To the gauge, this is just what a broker does that was sent nothing.
 #[test]
 #[should_panic(expected = "rain is lost with no gap")]
