@@ -102,6 +102,7 @@ impl Gauge {
         while let Some(Some(outcomes)) = self.in_flight.next().now_or_never() {
             self.note_outcomes(outcomes);
         }
+        self.mind_restores().await?;
         while let Some((held, result)) = self.outcomes.pop_front() {
             match (&held, result) {
                 (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt), held.numbers())),
@@ -122,7 +123,7 @@ impl Gauge {
             }
             self.spool.lock().settle(&held);
             if *held.numbers().end() > self.counts.logged {
-                self.inquiry.close();
+                self.inquiry.note_progress();
             }
         }
         (self.flush)().await;

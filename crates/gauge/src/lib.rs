@@ -14,6 +14,7 @@ mod hand_in;
 mod migrate;
 mod mqtt;
 mod notice;
+mod probe;
 mod restored;
 mod run;
 mod settings;
@@ -73,6 +74,11 @@ pub enum Error {
     /// An entry in the spool can never be saved.
     #[error("number {0} cannot be saved: {1}")]
     Refused(u64, Refused),
+    /// Its input has ended, and nothing shows that the log still has the rows that were passed over.
+    #[error(
+        "the valley does not show that it has the rows that came before: on a private log, give a token: {0}"
+    )]
+    Unconfirmed(tidewatch_client::ReadError),
 }
 
 /// One sensor, with its spool and its way to the valley.
@@ -97,6 +103,8 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
+    /// The last restore of which the spool has been told.
+    restored_at: u32,
     tell: Box<dyn FnMut(Notice) + Send>,
     /// Waits until what was told would outlast a kill.
     flush: Box<dyn Fn() -> BoxFuture<'static, ()> + Send>,
@@ -128,6 +136,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
+            restored_at: 0,
             tell: Box::new(tell),
             flush: Box::new(flush),
             network,

@@ -89,6 +89,7 @@ impl Gauge {
         let mut ahead = Ahead::default();
         loop {
             if asking.is_none() {
+                self.mind_restores().await?;
                 self.hand_in().await?;
                 self.inquire(!inlet.is_open, is_held_up);
             }
@@ -123,7 +124,7 @@ impl Gauge {
                         Err(_) => {}
                     }
                 }
-                answer = self.inquiry.answer() => self.take_answer(answer).await?,
+                answer = self.inquiry.answer() => self.take_answer(answer, !inlet.is_open).await?,
                 () = sleep_until(retry_at), if !is_idle => {
                     retry_at = Instant::now() + RETRY_PERIOD;
                     self.retry(inlet, &mut ahead).await?;
@@ -153,6 +154,7 @@ impl Gauge {
 
     /// Takes what the nodes have said at the start of the sensor's last number.
     async fn learn(&mut self, last: Option<u64>) -> io::Result<()> {
+        self.mind_restores().await?;
         if last.is_some_and(|last| last < self.counts.logged) {
             self.inquiry.want();
         }

@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Reading;
 
 use super::Spool;
 use super::queue::Run;
@@ -55,6 +56,7 @@ impl Spool {
         runs.sort_by_key(|run| run.number);
         runs.into_iter().for_each(|run| next.hot.queue.push(run));
         next.hot.queue.logged = last;
+        next.hot.unchecked = next.hot.unchecked.min(last);
         if gone.is_empty() {
             // The log may have lost later numbers too, of which this spool has never heard.
             next.push(Stored::GAP);
@@ -66,11 +68,72 @@ impl Spool {
         Ok(lost.end - lost.start - gone.iter().map(|run| run.count).sum::<u64>())
     }
 
+    /// Takes the time of the valley's last restore.
+    pub(crate) fn hear_of_restore(&mut self, restored_at: u32) -> io::Result<()> {
+        let hot = &mut self.state.hot;
+        if restored_at <= hot.restored_at {
+            return Ok(());
+        }
+        (hot.restored_at, hot.unchecked) = (restored_at, hot.queue.logged);
+        self.flush()
+    }
+
+    /// The last reading that it has signed under one of these numbers, and still has.
+    pub(crate) fn last_given(&self, numbers: Range<u64>) -> Option<Reading> {
+        let runs = self.state.hot.given.0.iter().filter_map(|run| run.within(numbers.clone()));
+        let kept = Vec::from_iter(runs.flat_map(|run| self.state.kept_parts(run)));
+        kept.into_iter().rev().flat_map(|run| (0..run.count).rev().map(move |nth| run.after(nth))).find_map(
+            |run| {
+                let row = self.state.rows_from(&self.mirror, run.row).ok()?.into_iter().next()?;
+                Some(self.state.reading(run.number, row.0.sample)).filter(|it| !it.measurements.is_empty())
+            },
+        )
+    }
+
+    /// The unchecked numbers are looked for. Those from `first_lost` on wait again, and so get new ones.
+    pub(crate) fn end_check(&mut self, first_lost: Option<u64>) -> io::Result<u64> {
+        let mut next = self.state.clone();
+        let lost = first_lost.unwrap_or(u64::MAX)..std::mem::take(&mut next.hot.unchecked) + 1;
+        let runs = self.state.hot.given.0.iter().filter_map(|run| run.within(lost.clone()));
+        runs.flat_map(|run| self.state.kept_parts(run)).for_each(|run| next.hot.queue.push(run));
+        let kept = next.hot.queue.waiting() - self.counts().waiting;
+        if first_lost.is_some() {
+            next.push(Stored::GAP);
+        }
+        self.commit(next, 0).map(|()| kept)
+    }
+
+    /// An earlier release noted no numbers. If the log's `last` reading is as many rows back as it is numbers, the rows
+    /// since had theirs one by one.
+    pub(crate) fn align(&mut self, last: Option<&Reading>) {
+        let ((end, next), number) = (self.first_given(), last.map_or(0, |it| it.number));
+        let count = next.saturating_sub(number + 1);
+        let Some(row) = end.checked_sub(count).filter(|_| count > 0) else { return };
+        let before = || self.state.rows_from(&self.mirror, row.checked_sub(1)?).ok()?.into_iter().next();
+        if last.map_or(row == 0, |last| {
+            before().is_some_and(|it| self.state.reading(number, it.0.sample) == *last)
+        }) {
+            self.state.hot.given.0.insert(0, Run { row, number: number + 1, count });
+        }
+    }
+
+    /// Whether some of the rows that it remembers may not be in the log.
+    pub(crate) fn doubts_its_memory(&self) -> bool {
+        self.state.hot.doubted.is_some()
+    }
+
+    /// The first row whose number is known, and that number.
+    fn first_given(&self) -> (u64, u64) {
+        let hot = &self.state.hot;
+        hot.given
+            .0
+            .first()
+            .map_or((hot.queue.unnumbered.start, hot.queue.logged + 1), |run| (run.row, run.number))
+    }
+
     /// The times of remembered rows that may have had a number after `last`, though nothing says which.
     fn times_without_numbers(&self, last: u64) -> Vec<u64> {
-        let (hot, leaves) = (&self.state.hot, &self.state.cold.leaves);
-        let first = hot.given.0.first().map(|run| (run.row, run.number));
-        let (end, number) = first.unwrap_or((hot.queue.unnumbered.start, hot.queue.logged + 1));
+        let ((end, number), leaves) = (self.first_given(), &self.state.cold.leaves);
         let gathered = leaves.iter().filter(|leaf| leaf.rows.is_empty()).filter_map(|leaf| leaf.dated);
         let mut times = Vec::from_iter(gathered.flat_map(|span| [span.first, span.last]));
         let mut row = end.saturating_sub(number.saturating_sub(last + 1));

@@ -81,6 +81,10 @@ pub(super) struct Hot {
     pub(super) stream: u64,
     pub(super) misdated: Misdated,
     pub(super) lead: Lead,
+    /// The valley's last restore that the gauge has heard of.
+    pub(super) restored_at: u32,
+    /// The numbers up to this one had their receipts before that, and have not been looked for since.
+    pub(super) unchecked: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use tidewatch_proof::SensorId;
 
 use crate::changes::pilot;
-use crate::gauges::{GAUGE, logged};
-use crate::harness::Program;
+use crate::gauges::{GAUGE, counted, logged};
+use crate::harness::{Program, Site};
 use crate::retention::Guided;
 
 fn dated(levels: RangeInclusive<u32>) -> String {
@@ -107,8 +107,7 @@ fn a_gauge_whose_token_has_lapsed_goes_on_after_a_restore() {
 
 /// The log reaches the gauge's last number again, and only the entries themselves would show the loss.
 #[test]
-#[should_panic(expected = "the lost row is missing")]
-fn known_issue_a_lost_row_is_logged_again_though_its_number_was_used_after_the_restore() {
+fn a_lost_row_is_logged_again_though_its_number_was_used_after_the_restore() {
     let mut guided = Guided::new(pilot());
     guided.site.run(GAUGE, &dated(1..=1));
     guided.site.run("archive copy --once north", "");
@@ -117,4 +116,34 @@ fn known_issue_a_lost_row_is_logged_again_though_its_number_was_used_after_the_r
     guided.site.submit(0, "level=9");
     guided.site.run(GAUGE, &dated(1..=3));
     assert!(guided.site.run("tail --from 0 --once", "").contains("level=2"), "the lost row is missing");
+}
+
+#[test]
+fn lost_rows_are_each_logged_once_whether_some_or_all_of_their_numbers_were_used_after_the_restore() {
+    for used in [2, 6] {
+        let mut guided = Guided::new(pilot());
+        guided.site.run(GAUGE, &dated(1..=3));
+        guided.site.run("archive copy --once north", "");
+        guided.site.run(GAUGE, &dated(4..=8));
+        restore(&mut guided);
+        (0..used).for_each(|_| _ = guided.site.submit(0, "level=9"));
+        (0..2).for_each(|_| _ = guided.site.run(GAUGE, &dated(1..=8)));
+        let mut all = logged(&guided.site, 9 + used);
+        all.retain(|it| it != "9" && !it.starts_with("gap"));
+        all.sort();
+        assert_eq!(all, counted(8));
+    }
+}
+
+#[test]
+fn a_gauge_with_no_token_ends_if_all_its_input_is_saved_though_its_key_was_used_elsewhere() {
+    let mut site = Site::start();
+    site.run(GAUGE, &dated(1..=3));
+    site.submit(0, "level=9");
+    site.shell("umask 077; openssl rand -hex 16 > tokens");
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| site.configure(node, "tokens = '../tokens'"));
+    (0..4).for_each(|node| site.start_node(node));
+    site.write("rows", &dated(1..=3));
+    assert_eq!(site.spawn(&format!("{GAUGE} --file rows")).exit_code(), Some(0));
 }

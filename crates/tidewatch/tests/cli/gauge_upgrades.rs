@@ -104,6 +104,11 @@ fn a_spool_of_01c2cc0_opens_with_nothing_lost() {
 }
 
 #[test]
+fn a_spool_of_6aa8f6ac_opens_with_nothing_lost() {
+    assert_opens_whole(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-6aa8f6ac.tar.gz"));
+}
+
+#[test]
 fn a_spool_of_197bc41e_opens_with_nothing_lost() {
     assert_opens_whole(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-197bc41e.tar.gz"));
 }

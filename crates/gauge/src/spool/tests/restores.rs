@@ -62,3 +62,16 @@ fn a_lost_row_of_unknown_number_is_set_aside_if_it_comes_again() {
     let skipped = String::from_utf8(read(&disk, skipped::FILE)).unwrap();
     assert_eq!(Vec::from_iter(skipped.lines().map(|line| &line[line.len() - 2..])), ["=3", "=4"]);
 }
+
+#[test]
+fn lost_rows_of_unknown_numbers_come_back_if_the_logs_last_reading_shows_which_they_are() {
+    for (second, expected) in [(2, &["3=3", "4=4", "5..=5"][..]), (1, &["3..=4"])] {
+        let mut spool = open(&MemoryDisk::new());
+        take(&mut spool, 1..5, true).unwrap();
+        drain(&mut spool);
+        spool.state.hot.given = given::Given::default();
+        spool.align(Some(&spool.state.reading(2, row(second, 1, true).sample)));
+        spool.go_back(2).unwrap();
+        assert_eq!(settled(&mut spool), expected);
+    }
+}
