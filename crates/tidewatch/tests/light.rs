@@ -372,3 +372,33 @@ fn a_liar_that_kept_a_lost_log_keeps_no_follower_fresh_where_rounds_repeat() {
     }
     assert!(follower.complete_at() <= Some(restored_at), "fresh on a lost log");
 }
+
+/// Nodes keep the states that prove entries further apart in a larger valley.
+#[test]
+fn a_light_follower_gets_through_a_long_import_in_a_valley_of_many_gauges() {
+    let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
+    let (mut world, mut random) = (World::new(&valley, 0), StdRng::seed_from_u64(0));
+    let gap = |sensor, number| {
+        Entry::new(&Payload::Gap(Gap { sensor: SensorId(sensor), from: number, to: number }), [1; 64])
+            .unwrap()
+    };
+    for round in 1..=220 {
+        let numbers = 5000 * (round - 1) + 1..=5000 * round;
+        let mut entries = Vec::from_iter(numbers.map(|number| gap(100, number)).chain([gap(5000, round)]));
+        world.mark.round = round;
+        world.state.end_round(world.log.len() as u64, &mut entries, world.mark.clone(), &[0; 32]);
+        world.append(entries);
+    }
+    world.round([0; 32]);
+    world.store.begin_checkpoint().unwrap();
+    let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
+    let (mut follower, mut now) =
+        (Light::new(&[SensorId(100)].into(), vec![NodeId(0)], options), Duration::ZERO);
+    while follower.position() < Some(1_100_000) {
+        now = now.max(follower.deadline());
+        for ask in follower.poll(now, &mut random).0 {
+            let event = follower.hear(now, &ask, Ok(world.answer(&ask.want)), &AnySeal);
+            assert!(!matches!(event, Some(Event::Left { .. })), "it takes a correct node for a liar");
+        }
+    }
+}

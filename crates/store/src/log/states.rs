@@ -16,10 +16,13 @@ use super::volumes::{Part, ReadAhead, Volumes};
 use super::{Anchor, Reader};
 use crate::checksum::CHECKSUM_BYTES;
 use crate::error::ReadError;
+use crate::geometry::Geometry;
 
 const HEADER_BYTES: u64 = (size_of::<u64>() + size_of::<u32>() + CHECKSUM_BYTES) as u64;
 /// A smaller valley is spaced as one of this many sensors, so that a volume has at most 1,024 states.
 const SENSORS_MIN: usize = 64;
+/// A light follower holds 2^20 entries at most until states prove them, and a round may go on past the spacing.
+const SPACING_MAX: u64 = (1 << 20) - (1 << 16);
 
 /// States on their way to the files.
 #[derive(Debug, Default)]
@@ -32,7 +35,7 @@ pub(super) struct UnwrittenStates {
 impl UnwrittenStates {
     /// Takes the states of `new`, if some have fallen due since `old`.
     pub(super) fn offer(&self, volumes: &Volumes, sensors: usize, old: &LogState, new: &LogState) {
-        let spacing = volumes.geometry.state_entries * sensors.max(SENSORS_MIN).next_power_of_two() as u64;
+        let spacing = spacing(volumes.geometry, sensors);
         if let (Some((before, _)), Some((index, _))) = (&old.mark, &new.mark)
             && before / spacing < index / spacing
         {
@@ -51,6 +54,11 @@ impl UnwrittenStates {
         }
         Ok(())
     }
+}
+
+/// The entries from one mark whose states are kept to the next.
+fn spacing(geometry: Geometry, sensors: usize) -> u64 {
+    (geometry.state_entries * sensors.max(SENSORS_MIN).next_power_of_two() as u64).min(SPACING_MAX)
 }
 
 impl Reader {
