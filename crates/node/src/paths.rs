@@ -7,7 +7,7 @@
 //! So a node with a false address works with those that it can reach, and not with its like. Before a change of nodes, those
 //! of the next roster therefore [greet](Paths::greet) each other, and tell whom they have not heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,6 +26,9 @@ const CHALLENGE_LIFE_S: u64 = 4;
 const ALIAS_REST: Duration = Duration::from_millis(100);
 const ALIAS_REST_MIN: Duration = Duration::from_secs(2);
 const NOTE_BYTES: usize = 17;
+/// The same note goes to one address no more often, however many replays ask for it. So many are remembered for that.
+const REPEAT_PAUSE: Duration = Duration::from_millis(50);
+const REMEMBERED_NOTES_MAX: usize = 4096;
 /// An echo with this token answers no challenge, and only shows that its sender is there.
 const GREETING: u128 = 0;
 /// The pause between two greetings to one peer grows by this with each peer. One is unheard after so many pauses.
@@ -41,6 +44,8 @@ pub(crate) struct Paths {
     peers: Vec<Path>,
     moves: BTreeMap<NodeId, Move>,
     notes: Vec<Note>,
+    /// The notes that have been sent since a moment.
+    sent: (Time, BTreeSet<Note>),
     /// When the nodes of each staged roster may next be greeted.
     greet_at: BTreeMap<Hash, Time>,
 }
@@ -75,6 +80,7 @@ impl Paths {
             peers: Vec::new(),
             moves: BTreeMap::new(),
             notes: Vec::new(),
+            sent: Default::default(),
             greet_at: BTreeMap::new(),
         }
     }
@@ -192,7 +198,10 @@ impl Paths {
                 self.moves.insert(peer, Move { to, challenges: challenges + 1, due: now + CHALLENGE_PAUSE });
             }
         }
-        std::mem::take(&mut self.notes)
+        if now >= self.sent.0 + REPEAT_PAUSE || self.sent.1.len() > REMEMBERED_NOTES_MAX {
+            self.sent = (now, BTreeSet::new());
+        }
+        self.notes.drain(..).filter(|&note| self.sent.1.insert(note)).collect()
     }
 
     fn challenge(&mut self, now: Time, peer: NodeId, address: SocketAddr) {
@@ -298,6 +307,18 @@ mod tests {
             paths.receive(Time::ZERO, PEER, at(2), &vec![first; length]);
             let notes: usize = (0..50).map(|tick| paths.step(CHALLENGE_PAUSE * tick).len()).sum();
             assert!(notes <= usize::from(length >= NOTE_BYTES), "{first}, {length}");
+        }
+    }
+
+    #[test]
+    fn a_flood_of_replays_draws_twenty_notes_a_second_to_each_source() {
+        for payload in [[0; NOTE_BYTES], [CHALLENGE; NOTE_BYTES]] {
+            let (mut paths, mut notes) = (paths(1), 0);
+            for now in (0..1_000).map(Time::from_millis) {
+                [2, 3].into_iter().for_each(|source| _ = paths.receive(now, PEER, at(source), &payload));
+                notes += paths.step(now).len();
+            }
+            assert_eq!(notes, 40);
         }
     }
 

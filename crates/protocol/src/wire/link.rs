@@ -265,6 +265,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the thief reads it")]
+    fn known_issue_a_key_that_is_stolen_later_opens_no_recorded_datagram() {
+        let mut recorded = Vec::new();
+        links("here", 0).wrap(NodeId(1), b"hello", &mut recorded);
+        assert!(links("here", 1).unwrap(&recorded, &mut Vec::new()).is_err(), "the thief reads it");
+    }
+
+    #[test]
     fn payloads_that_differ_in_one_bit_share_no_key_stream() {
         let (mut payload, mut seen) = ([0; 1_000], BTreeSet::new());
         for (to, last) in [(1, 0), (1, 1), (2, 0)] {
