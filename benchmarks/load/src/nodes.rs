@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidewatch_client::Http;
-use tidewatch_node::Layout;
+use tidewatch_node::{Layout, PROTOCOL_COMMAND};
 use tidewatch_proof::{NodeId, Valley};
 use tokio::time::sleep;
 
@@ -21,7 +21,7 @@ use crate::plan::weight;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Dropping it kills the nodes, and removes their data.
+/// Dropping it kills the nodes, and removes their data unless one has ended by itself.
 pub(crate) struct Nodes {
     children: Vec<Child>,
     folder: PathBuf,
@@ -35,8 +35,12 @@ pub(crate) struct Counters(BTreeMap<String, Vec<f64>>);
 /// A valley on this machine, whose gauges are entitled to this rate, and to their backlogs at once.
 pub(crate) fn valley(options: &Options, rate: f64) -> Result<Valley> {
     let total: f64 = (0..options.gauges).map(|gauge| weight(options, gauge)).sum();
+    // Release 0.1.0 has no such command.
+    let said = Command::new(&options.program).arg(PROTOCOL_COMMAND).output().context("the nodes' program")?;
+    let protocol = String::from_utf8_lossy(&said.stdout).trim().parse().unwrap_or(1);
     // Nodes with the last rate's keys would take their new folders for lost journals.
     Ok(Valley::with(rand::random(), options.nodes, options.gauges, |file| {
+        file.protocol = protocol;
         file.pace_ms = options.pace_ms.unwrap_or(file.pace_ms);
         file.lanes = options.lanes.unwrap_or(file.lanes);
         for (node, port) in file.nodes.iter_mut().zip(options.port..) {
@@ -85,7 +89,7 @@ impl Nodes {
             if let Some(cores) = options.node_cores.iter().cycle().nth(at) {
                 command.args(["taskset", "-c", cores]);
             }
-            command.arg(&options.program).args(["node", "--config"]).arg(config);
+            command.arg(&options.program).args(["node", "--config"]).arg(config).env("RUST_BACKTRACE", "1");
             let log = File::create(nodes.folder.join(format!("{at}.log")))?;
             nodes.children.push(command.stdout(log.try_clone()?).stderr(log).spawn().context("setpriv")?);
         }
@@ -137,10 +141,21 @@ impl Nodes {
 
 impl Drop for Nodes {
     fn drop(&mut self) {
+        let ended =
+            (0..).zip(&mut self.children).filter_map(|(node, child)| Some((node, child.try_wait().ok()??)));
+        let ended = Vec::from_iter(ended);
         // These fail only for what is gone already.
         self.children.iter_mut().for_each(|child| _ = child.kill());
         self.children.iter_mut().for_each(|child| _ = child.wait());
-        _ = fs::remove_dir_all(&self.folder);
+        for (node, status) in &ended {
+            eprintln!(
+                "Node {node} ended with {status}. Its messages and data are in {}.",
+                self.folder.display()
+            );
+        }
+        if ended.is_empty() {
+            _ = fs::remove_dir_all(&self.folder);
+        }
     }
 }
 
