@@ -8,6 +8,8 @@ use super::declaration::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
+/// A lone row that is so far ahead, while the next is not, had a wrong date.
+const CLOCKS_APART_MS_MAX: u64 = 120_000;
 /// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.
 const LEAP_MM: u8 = 50;
 /// After a fall by more than this, a first move right back to the old total is more likely a return than rain.
@@ -46,16 +48,35 @@ impl Counter {
         Self { last: total, before_doubt: None, counted_ms: (time_ms, time_ms) }
     }
 
-    /// Whether a row of this time is yet to be counted.
-    pub(super) fn advances_to(&mut self, time_ms: u64, now_ms: u64) -> Result<bool, String> {
+    /// The time and the total of its last row.
+    pub(super) fn last_row(&self) -> (u64, Decimal) {
+        (self.counted_ms.1, self.last)
+    }
+
+    /// Whether a row is yet to be counted. `before` is the row before the last.
+    pub(super) fn advances_to(
+        &mut self,
+        (time_ms, total): (u64, Decimal),
+        before: Option<(u64, Decimal)>,
+        now_ms: u64,
+    ) -> Result<bool, String> {
         let (first_ms, last_ms) = self.counted_ms;
         let horizon_ms = now_ms.saturating_add(AHEAD_MS_MAX);
-        if time_ms > last_ms || (last_ms > horizon_ms && time_ms <= horizon_ms) {
+        let is_astray = before.is_some_and(|(since_ms, least)| {
+            (since_ms + 1..last_ms).contains(&time_ms) && !(least..=self.last).contains(&total)
+        });
+        let was_misdated = is_astray && (time_ms..last_ms).contains(&(now_ms + CLOCKS_APART_MS_MAX));
+        if time_ms > last_ms || was_misdated || (time_ms..last_ms).contains(&horizon_ms) {
             self.counted_ms = (first_ms.min(time_ms), time_ms);
             return Ok(true);
         }
         if time_ms < first_ms {
             return Err("it is older than the counter's first row: give a counter's rows oldest first".into());
+        }
+        if is_astray {
+            return Err(
+                "it is dated between the counter's last two rows, and its total is not between theirs".into(),
+            );
         }
         Ok(false)
     }
@@ -108,8 +129,8 @@ impl Counter {
             }),
         };
         let measurement = step.and_then(|step| rule.convert(kind, step));
-        let may_be_short = std::mem::take(&mut doubt.has_skipped) && base.is_none()
-            || (doubt.rises > 0 || may_fall) && base.is_some_and(|base| base > last);
+        let may_be_short =
+            std::mem::take(&mut doubt.has_skipped) && base.is_none() || base.is_some_and(|base| base > last);
         // A glitch may last for several rows, so the doubt changes only when the counter moves.
         if total != last {
             let good = self.before_doubt.unwrap_or(last);

@@ -29,6 +29,7 @@ mod unit_field;
 mod value;
 
 use encoding_rs::Encoding;
+use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use self::declaration::Format;
@@ -188,7 +189,8 @@ impl Pass<'_> {
         }
         // A header must not be lost if the rows under it will be read.
         if !is_other || marked.is_ascii_compatible() && declared.is_ascii_compatible() {
-            self.read(after_zeros(&text));
+            let text = self.after_zeros(&text);
+            self.read(text);
         }
     }
 
@@ -222,7 +224,7 @@ impl Pass<'_> {
         while !rest.is_empty() {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
-            let content = after_zeros(line.trim_end_matches(['\n', '\r']));
+            let content = self.after_zeros(line.trim_end_matches(['\n', '\r']));
             if self.state.lines_skipped < self.declaration.skip_lines {
                 self.check_skipped(read_line, content);
             }
@@ -289,16 +291,19 @@ impl Pass<'_> {
         line.is_empty() || self.declaration.ignore.iter().any(is_ignored)
     }
 
+    /// A power cut leaves zeros in the place of rows, and the logger goes on behind them. One alone may be a part of UTF-16.
+    fn after_zeros<'a>(&mut self, text: &'a str) -> &'a str {
+        let (rest, is_hole) = (text.trim_start_matches('\0'), text.starts_with("\0\0\0\0"));
+        if is_hole {
+            self.decoded.lose(Kind::RAIN, None, false);
+        }
+        if is_hole || rest.starts_with(['{', '[']) { rest } else { text }
+    }
+
     /// Sets aside text of which no row can be made.
     fn refuse(&mut self, why: BadInput, text: &str) {
         self.decoded.refuse(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
     }
-}
-
-/// A power cut leaves zeros in a file, behind which its logger goes on. One alone may be a part of UTF-16.
-fn after_zeros(text: &str) -> &str {
-    let rest = text.trim_start_matches('\0');
-    if text.starts_with("\0\0\0\0") || rest.starts_with(['{', '[']) { rest } else { text }
 }
 
 /// Whether the first of a line's cells is a spreadsheet's error, such as `#N/A` or `#DIV/0!`.

@@ -141,6 +141,12 @@ impl Pass<'_> {
             measurements.clear();
         }
         if measurements.is_empty() {
+            // No other kind explains why a cell is empty.
+            if row.values.iter().all(|it| it.text.is_empty()) {
+                for kind in row.values.iter().filter_map(|it| it.role.kind()) {
+                    self.decoded.lose(kind, row.time_ms, false);
+                }
+            }
             return self.set_aside(faults, row.origin.clone());
         }
         let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
@@ -218,10 +224,19 @@ impl Pass<'_> {
             self.decoded.lose(kind, time_ms, true);
             return Ok(None);
         };
-        if let Some(time_ms) = time_ms
-            && !counter.advances_to(time_ms, now_ms)?
-        {
-            return Ok(None);
+        if let Some(time_ms) = time_ms {
+            let (last, before) = (counter.last_row(), &mut self.state.added.rain_before);
+            match counter.advances_to((time_ms, total), before.filter(|_| kind == Kind::RAIN), now_ms) {
+                Ok(true) if kind == Kind::RAIN => *before = Some(last),
+                Ok(true) => {}
+                Ok(false) => return Ok(None),
+                Err(why) => {
+                    if before.is_some_and(|(since_ms, _)| since_ms < time_ms) {
+                        self.decoded.lose(kind, Some(last.0), true);
+                    }
+                    return Err(why);
+                }
+            }
         }
         if raw.is_failure_code() && !counter.is_just_below(total) {
             self.state.added.doubts.entry(kind).or_default().has_skipped = true;

@@ -23,6 +23,9 @@ use super::unit::Unit;
 use super::value::number;
 use super::{BadInput, Pass, digest, unit_field};
 
+/// So many tables of one file have their widths remembered.
+const TABLES_MAX: usize = 4;
+
 /// What the lines so far have shown of a table.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Table {
@@ -162,9 +165,8 @@ fn read_row(
 /// Where no header gives the width, the row before does. A logger that lost its power within a row's last value
 /// writes the next row straight behind it, and the digits of the two then look like one number.
 fn check_growth(pass: &mut Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> Result<(), String> {
-    let last = std::mem::replace(&mut pass.state.last_width, cells.len() as u32) as usize;
-    let is_one_table =
-        columns.width.is_none() && pass.declaration.conditions.is_empty() && pass.record.topic.is_none();
+    let last = swap_width(pass, columns, cells) as usize;
+    let is_one_table = columns.width.is_none() && pass.record.topic.is_none();
     let ended_in_value = columns.read.iter().any(|column| usize::from(column.place) + 1 == last);
     if is_one_table && ended_in_value && cells.iter().skip(last).any(|cell| number(cell).is_some()) {
         return Err(format!(
@@ -175,11 +177,35 @@ fn check_growth(pass: &mut Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) 
     Ok(())
 }
 
+/// Notes a row's width, and gives that of the last row with the same texts for `only`, or 0.
+fn swap_width(pass: &mut Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> u32 {
+    let last = std::mem::replace(&mut pass.state.last_width, cells.len() as u32);
+    let texts = conditions(columns, cells);
+    if texts.is_empty() {
+        return last;
+    }
+    let mut kinds = columns.read.iter().filter_map(|it| it.role.kind());
+    if !pass.is_wanted(None, &texts) || !kinds.any(|kind| pass.is_wanted(Some(kind), &texts)) {
+        return 0;
+    }
+    let table = digest(&Vec::from_iter(texts.iter().map(|it| it.text.as_bytes()))) as u32;
+    let widths = &mut pass.state.added.widths;
+    let last = widths.extract_if(.., |it| it.0 == table).last().map_or(0, |it| it.1);
+    widths.truncate(TABLES_MAX - 1);
+    widths.insert(0, (table, cells.len() as u32));
+    last
+}
+
+fn conditions<'a>(columns: &Columns, cells: &'a [Cow<'_, str>]) -> Vec<Cell<'a>> {
+    let conditions = columns.read.iter().filter(|column| matches!(column.role, Role::Condition(_)));
+    conditions.map(|column| Cell::new(column.role, column.cell(cells))).collect()
+}
+
 /// Some loggers write several tables to one file, each with its own width, and begin each row with its table's number.
 fn is_of_other_table(pass: &Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
-    let conditions = columns.read.iter().filter(|column| matches!(column.role, Role::Condition(_)));
-    let texts = Vec::from_iter(conditions.clone().map(|column| Cell::new(column.role, column.cell(cells))));
-    cells.len() > 1 && conditions.into_iter().all(|column| column.place == 0) && !pass.is_wanted(None, &texts)
+    let is_named_first =
+        columns.read.iter().all(|it| it.place == 0 || !matches!(it.role, Role::Condition(_)));
+    cells.len() > 1 && is_named_first && !pass.is_wanted(None, &conditions(columns, cells))
 }
 
 /// A topic whose last part is a kind's name is a header of one column.

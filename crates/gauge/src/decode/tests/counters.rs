@@ -67,3 +67,26 @@ fn a_small_glitch_of_a_counter_that_resets_is_no_rain() {
     assert_eq!(steps("resets = true", "1.2 1.4 0 0 0 1.4 1.6"), "0.2 0 0 0 gap 0 0.2");
     assert_eq!(steps("resets = true", "1.2 1.4 0 0.2 9"), "0.2 0 0.2 8.8");
 }
+
+#[test]
+fn a_storm_that_may_be_a_counters_return_leaves_a_gap_however_late_it_comes() {
+    assert_eq!(steps("scale = 1", "29 30 0 0 0 32 33"), "1 gap 0 0 gap 2 1");
+}
+
+#[test]
+fn one_misdated_total_does_not_make_repeats_of_those_that_follow() {
+    for (rows, expected) in [
+        ("-9:1 -8:2 600:3 -6:20 -5:0 -4:5", "1 1 17 0 5"),
+        // Here either the date is wrong, or rows from before a reset have come late.
+        ("-900:1 -899:2 -300:3 -897:20 -896:0 -299:5", "1 1 gap 2"),
+        ("-9:1 -5:8 -7:4 -5:8 -4:9", "7 1"),
+        ("-60:1 0:2 60:3 -60:1 0:2 60:3 120:4", "1 1 1"),
+    ] {
+        let row = |row: &str| {
+            let (minute, total) = row.split_once(':').unwrap();
+            format!("{},{total}\n", NOW_MS as i64 / 1000 + 60 * minute.parse::<i64>().unwrap())
+        };
+        let declaration = "columns = 'time,rain'\nrain = { counter = true, resets = true }";
+        assert_eq!(read(declaration, String::from_iter(rows.split(' ').map(row))).rain.join(" "), expected);
+    }
+}

@@ -54,3 +54,10 @@ fn a_counter_begins_anew_in_another_unit() {
         assert_eq!(outcome.rain.join(" "), expected, "{second}");
     }
 }
+
+#[test]
+fn two_rows_that_have_run_together_are_refused_in_a_file_of_several_tables() {
+    let declaration = "time.format = 'arrival'\nlevel = { from = 2, only = { 1 = 7 } }\nrain = { from = 3, only = { 1 = 115 } }";
+    read(declaration, "115,9,0\n7,1.5,3,4\n115,9,0115,9,1\n7,1.6,3,4\n115,9,2\n")
+        .is(&["rain=0", "level=1.5", "level=1.6", "rain=2"], &["run together"]);
+}

@@ -80,3 +80,12 @@ fn a_live_input_says_once_that_only_has_matched_nothing() {
         .map(|ms| decoder.decode(Record::line(b"1800000000,other,1\n", NOW_MS + ms)).set_aside.len());
     assert_eq!(faults, [0, 0, 1, 0]);
 }
+
+#[test]
+fn rain_that_is_null_or_lies_under_a_power_cuts_zeros_leaves_a_gap() {
+    for (lost, expected) in [("{\"rain\":null}\n", "1 gap 2"), ("\0\0\0\0\0\0\0\0", "1 2 gap")] {
+        assert_eq!(read("", format!("{{\"rain\":1}}\n{lost}{{\"rain\":2}}\n")).rain.join(" "), expected);
+    }
+    assert_eq!(read("", "rain=1\n\0\0\0\0\0\0\0rain=2\n").rain, ["1", "gap", "2"]);
+    assert_eq!(read("", "level,rain\n1,1\n2,\n3,2\n").rain, ["1", "2"]);
+}
