@@ -417,3 +417,21 @@ fn a_second_level_is_not_shown_for_a_first_that_has_failed() {
     }
     assert_eq!(node.first_look().1[0].0, ["level=4.5"]);
 }
+
+#[test]
+fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
+    let mut node = Node::new();
+    let levels = (0..4).map(|nth| (900 * nth, "level=1"));
+    for (round, (second, value)) in (1..).zip(levels.chain((1..12).map(|nth| (2_700 + 20 * nth, "rain=0.2"))))
+    {
+        let time = LogTime::from_bits(NOW_S + second);
+        let measurements = vec![value.parse().unwrap()];
+        let reading =
+            Reading { sensor: SensorId(0), number: round, time_ms: time.unix_ms().unwrap(), measurements };
+        node.log(
+            &(vec![Payload::Reading(reading)], Mark { round, dated: round - 1, time, ..Mark::default() }),
+            false,
+        );
+    }
+    assert_eq!(node.first_look().1[0].1, Some(900));
+}

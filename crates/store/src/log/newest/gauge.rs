@@ -30,11 +30,11 @@ pub struct Gauge {
     kinds: Vec<(Kind, Track<Arc<Row>>)>,
 }
 
-/// A reading, with its own date and those of the readings before it, last first.
+/// A reading, with its own date and those of the readings before it, last first. Each says whether it had a level.
 #[derive(Debug, Clone)]
 struct Paced {
     row: Arc<Row>,
-    dates: Vec<u64>,
+    dates: Vec<(u64, bool)>,
 }
 
 impl Gauge {
@@ -58,14 +58,11 @@ impl Gauge {
         self.shown_kinds().filter_map(|kind| value_of(self.reading_of(kind)?, kind))
     }
 
-    /// The usual seconds between its readings: the second longest of its last steps, since the longest may be an outage.
+    /// The usual seconds between its levels, or between all its readings if few of the recent ones are levels.
     pub fn period_s(&self) -> Option<u32> {
         let dates = self.readings.as_ref()?.newest().dates.iter().rev();
-        let mut rising = Vec::from_iter(dates.copied());
-        rising.dedup_by(|date, highest| date <= highest);
-        let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
-        steps.sort_unstable();
-        steps.iter().nth_back(1).map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+        usual_step_s(dates.clone().filter(|it| it.1).map(|it| it.0))
+            .or_else(|| usual_step_s(dates.map(|it| it.0)))
     }
 
     /// Whether the search has made sure of its newest reading, its period and the values that it has met.
@@ -117,7 +114,7 @@ impl Gauge {
         for reading in entry.readings() {
             let last = self.readings.as_mut().and_then(|track| track.rows_mut().next_back());
             let earlier = last.iter().flat_map(|last| &last.dates).copied();
-            let dates = [reading.time_ms].into_iter().chain(earlier).take(RECENT_READINGS).collect();
+            let dates = [date_of(&reading)].into_iter().chain(earlier).take(RECENT_READINGS).collect();
             let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
             self.take_values(standing, &row, Track::take_later);
             self.take_reading(standing, Paced { row, dates }, Track::take_later);
@@ -131,8 +128,10 @@ impl Gauge {
         }
         for reading in Vec::from_iter(entry.readings()).into_iter().rev() {
             let later = self.readings.iter_mut().flat_map(Track::rows_mut);
-            later.filter(|it| it.dates.len() < RECENT_READINGS).for_each(|it| it.dates.push(reading.time_ms));
-            let dates = vec![reading.time_ms];
+            later
+                .filter(|it| it.dates.len() < RECENT_READINGS)
+                .for_each(|it| it.dates.push(date_of(&reading)));
+            let dates = vec![date_of(&reading)];
             let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
             self.take_values(standing, &row, Track::take_earlier);
             self.take_reading(standing, Paced { row, dates }, Track::take_earlier);
@@ -202,6 +201,19 @@ impl Gauge {
             self.kinds.iter().filter(move |(kind, it)| *kind == Kind::LEVEL || is_recent(it.last_number()));
         shown.map(|(kind, _)| *kind)
     }
+}
+
+/// The second longest of the last steps, since the longest may be an outage.
+fn usual_step_s(dates: impl Iterator<Item = u64>) -> Option<u32> {
+    let mut rising = Vec::from_iter(dates);
+    rising.dedup_by(|date, highest| date <= highest);
+    let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
+    steps.sort_unstable();
+    steps.iter().nth_back(1).map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+}
+
+fn date_of(reading: &Reading) -> (u64, bool) {
+    (reading.time_ms, reading.measurements.iter().any(|it| it.kind == Kind::LEVEL))
 }
 
 fn value_of((_, reading): &Row, kind: Kind) -> Option<Measurement> {
