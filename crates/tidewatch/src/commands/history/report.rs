@@ -104,8 +104,13 @@ impl Report {
             bound("from", earliest),
             as_of.index,
             bound("at log time", self.as_of_ms()),
-            bound("but only what was logged by", span.logged_by_ms)
+            bound("but only what has a log time up to", span.logged_by_ms)
         ));
+        if span.clock == SpanClock::Log || span.logged_by_ms.is_some() {
+            lines.push(
+                "The log's clock stands still in an outage, so a reading may have been saved later.".into(),
+            );
+        }
         lines.join("\n")
     }
 
