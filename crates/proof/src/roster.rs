@@ -328,6 +328,11 @@ impl Roster {
         }))
     }
 
+    /// Whether it bears the signature of a key that its sensor has had before, and so may be in the log.
+    pub fn has_retired_signature(&self, entry: &Entry) -> bool {
+        self.past.keys_of(entry.sensor()).any(|key| self.check_signatures([(entry, Some(key))].into_iter()))
+    }
+
     /// Whether each holds readings, under the present key of an active sensor.
     pub fn check_unsealed(&self, all: &[Unsealed]) -> bool {
         let claims = all.iter().map(|it| {

@@ -65,7 +65,9 @@ fn a_node_that_is_cut_off_gives_no_old_state_over_coap() {
     let rig = Rig::with_marks();
     let (mut gauge, paths) = (Gauge::proved(&rig), ["sensors/0/state", "marks/newest"]);
     assert_eq!(paths.map(|path| code(&gauge.response(path, &[]))), [ResponseType::Content; 2]);
+    assert_eq!(code(&gauge.response("rosters/1/order", &[])), ResponseType::NotFound);
     cut_off(&rig);
+    assert_eq!(code(&gauge.response("rosters/1/order", &[])), ResponseType::ServiceUnavailable);
     assert_eq!(paths.map(|path| code(&gauge.response(path, &[]))), [ResponseType::ServiceUnavailable; 2]);
 }
 

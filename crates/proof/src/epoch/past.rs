@@ -72,6 +72,11 @@ impl Past {
         }
     }
 
+    /// The keys that a sensor has had, and has no longer.
+    pub(crate) fn keys_of(&self, id: SensorId) -> impl Iterator<Item = &ed25519::Key> {
+        self.sensor_keys.range((id, 0)..=(id, u32::MAX)).filter_map(|(_, held)| Some(&held.as_ref()?.1))
+    }
+
     pub(crate) fn spent_keys(&self) -> impl Iterator<Item = SensorPublic> {
         self.sensor_keys.values().flatten().map(|(public, _)| *public)
     }

@@ -10,11 +10,17 @@ use tidewatch_proof::{
     Cursor, Entry, Kind, Measurement, Payload, Reading, Receipt, SensorId, SensorState, StateProof, merkle,
 };
 
+use crate::archives::load;
+use crate::changes::{enact, pilot};
 use crate::harness::{Program, Site, eventually};
 
 /// Four running nodes, and where each listens for CoAP.
 fn site() -> (Site, Vec<SocketAddr>) {
-    let (mut site, addresses) = (Site::laid_out(), free_addresses(4).expect("free ports"));
+    start_with_coap(Site::laid_out())
+}
+
+fn start_with_coap(mut site: Site) -> (Site, Vec<SocketAddr>) {
+    let addresses = free_addresses(4).expect("free ports");
     for (node, address) in addresses.iter().enumerate() {
         let path = site.path(&format!("node-{node}/node.toml"));
         let config = Config { coap: Some(*address), ..Config::load(&path).expect("a sound config") };
@@ -170,4 +176,39 @@ fn libcoaps_client_follows_two_gauges_in_blocks() {
         let (_, extract) = cursor.after(&update, 0).unwrap();
         assert_eq!(extract.entries.iter().filter(|it| it.entry.is_of_sensor()).count(), 101);
     }
+}
+
+/// Has the nodes start again, with none of the entries so far in memory.
+fn with_a_cold_log(mut site: Site) -> (Site, SocketAddr) {
+    load(&site, 1_100);
+    (0..4).for_each(|node| site.node(node).stop());
+    let (site, addresses) = start_with_coap(site);
+    (site, addresses[0])
+}
+
+#[test]
+fn a_saved_entry_is_no_forgery_once_its_gauge_has_a_new_key() {
+    let site = pilot();
+    let saved: Entry = serde_json::from_value(site.submit(3, "level=1")["entry"].take()).expect("an entry");
+    site.write("new.toml", &site.run("keygen sensor --key new.key --name gauge-3", ""));
+    enact(&site, "rekey new.toml");
+    let (site, address) = with_a_cold_log(site);
+    for (path, kind) in [("e", 1), ("l", 2), ("s", 5)] {
+        let answer = || post(&site, address, &[], path, std::slice::from_ref(&saved)).first().copied();
+        assert_eq!(eventually(|| format!("an answer at /{path}"), answer), kind);
+    }
+}
+
+#[test]
+fn a_recent_mark_is_served_after_a_restart() {
+    let (site, address) = with_a_cold_log(Site::start());
+    let mut client = Command::new("coap-client-notls");
+    client.args(["-o", "answer", &format!("coap://{address}/marks/after/5")]).current_dir(site.path(""));
+    let ask = || {
+        Program::spawn(&mut client).exit_code();
+        fs::read(site.path("answer")).ok().filter(|answer| !answer.is_empty())
+    };
+    let mark: Entry =
+        serde_json::from_value(site.get(0, "/v1/receipts/5/time")["mark"]["entry"].take()).expect("a mark");
+    assert!(eventually(|| "the mark".into(), ask)[1..].starts_with(mark.bytes()));
 }

@@ -124,18 +124,18 @@ impl Request {
         Some((Self::of(&packet, datagram.len()), refusal.map_or(Ok(packet), Err)))
     }
 
-    /// A well-formed request that has to wait for a round or the disk, and what it asks for. Later blocks of an answer are not among them.
+    /// A well-formed request that may have to wait for a round or the disk, and what it asks for. Later blocks of an answer are not among them.
     pub(super) fn parse_question(datagram: &[u8]) -> Option<(Self, Question)> {
         let packet = Packet::from_bytes(datagram).ok()?;
         let question = match path(&packet)[..] {
             [b"n"] => Question::Nonce(packet.payload[..].try_into().ok()?, known_index(&packet)),
             [b"u"] => Question::Update(borsh::from_slice(&packet.payload).ok()?),
             ref path => {
-                let subject = Subject::at(path).filter(|subject| subject.tells_end())?;
-                Question::End(Query { subject, known_index: known_index(&packet) })
+                let subject = Subject::at(path)?;
+                Question::Get(Query { subject, known_index: known_index(&packet) })
             }
         };
-        let method = if let Question::End(_) = question { RequestType::Get } else { RequestType::Post };
+        let method = if let Question::Get(_) = question { RequestType::Get } else { RequestType::Post };
         let is_request = packet.header.get_version() == 1
             && packet.header.code == MessageClass::Request(method)
             && matches!(packet.header.get_type(), MessageType::Confirmable | MessageType::NonConfirmable)

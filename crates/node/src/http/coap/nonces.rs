@@ -16,7 +16,6 @@ use super::message::{Answer, Request};
 use super::query::Query;
 use crate::http::Api;
 use crate::http::client::{CLIENT, Client, DiskShare, address_of};
-use crate::http::recency::Recency;
 
 /// Addresses share so many places evenly.
 const SHARED: usize = 1024;
@@ -38,7 +37,7 @@ pub(super) enum Question {
     /// With the index of a receipt whose path the sender has kept.
     Nonce(Hash, Option<u64>),
     Update(UpdateQuery),
-    End(Query),
+    Get(Query),
 }
 
 /// A request that has a place. It ends with [`Nonces::finish`].
@@ -52,21 +51,18 @@ pub(super) struct NonceJob {
 impl NonceJob {
     pub(super) async fn answer(&self, api: &Arc<Api>) -> Answer {
         let error = |code, why: &str| Answer::Error(code, why.into());
+        let client = Arc::new(Client::new(address_of(self.sender.peer.ip()), self.disk.clone()));
         match &self.question {
             &Question::Nonce(nonce, known_index) => match api.prove(nonce).await {
                 Ok(proof) => Answer::Fresh { proof: Box::new(proof), known_index },
                 Err(_) => error(ResponseType::ServiceUnavailable, "no round has sealed the nonce"),
             },
-            Question::End(query) => match api.end(Recency::Current).await {
-                Ok(_) => query.answer(&api.log, None),
-                Err(_) => Answer::refused(Reason::NotReady),
-            },
+            Question::Get(query) => CLIENT.scope(client, query.answer_slowly(api)).await,
             Question::Update(query) if !query.has_sensors_up_to(SENSORS_MAX) => {
                 error(ResponseType::BadRequest, "name 1 to 16 sensors, by rising ids")
             }
             Question::Update(query) => {
                 let limit = Some(query.limit.unwrap_or(ROWS_MAX).min(ROWS_MAX));
-                let client = Arc::new(Client::new(address_of(self.sender.peer.ip()), self.disk.clone()));
                 match CLIENT.scope(client, api.update(UpdateQuery { limit, ..query.clone() })).await {
                     Ok(answer) => {
                         Answer::Payload(ResponseType::Changed, borsh::to_vec(&answer).unwrap_or_default())
@@ -88,6 +84,10 @@ impl Nonces {
         datagram: &[u8],
     ) -> Option<Result<NonceJob, Option<Vec<u8>>>> {
         let (mut request, question) = Request::parse_question(datagram)?;
+        if matches!(&question, Question::Get(query) if gate.can_answer(query)) {
+            return None;
+        }
+        let is_public = matches!(&question, Question::Get(query) if query.subject.is_public());
         let sender = gate.admission.identify(now, peer, request.echo());
         let (address, key) = (address_of(peer.ip()), (peer, request.id()));
         if self.open.get(&address).is_some_and(|(open, _)| open.contains(&key)) {
@@ -98,7 +98,7 @@ impl Nonces {
         let cost = if let Question::Nonce(..) = question { 1 } else { super::query::COST_ENTRIES };
         let refusal = if !sender.is_proved {
             Answer::Challenge { logged: None }
-        } else if gate.is_private {
+        } else if gate.is_private && !is_public {
             Answer::private()
         } else if !gate.is_serving {
             Answer::refused(Reason::NotReady)

@@ -1,6 +1,8 @@
-//! What can be asked with `GET`: a mark, a sensor's state, or a change of the roster. Each is answered from memory.
+//! What can be asked with `GET`: a mark, a sensor's state, or a change of the roster.
 //!
 //! The paths are long enough that a challenge is no longer than the request, or it could not be sent.
+
+use std::sync::Arc;
 
 use coap_lite::ResponseType;
 use tidewatch_client::api::Reason;
@@ -9,13 +11,15 @@ use tidewatch_store::{ReadError, Reader};
 
 use super::message::{Answer, REQUEST_BYTES_MAX, encode};
 use super::rosters::{self, Part};
+use crate::http::Api;
+use crate::http::recency::Recency;
 
 /// What a query takes from its sender's allowance.
 pub(super) const COST_ENTRIES: usize = 4;
 /// What is left of a datagram beside a header, the firmware's token and an Echo option.
 const PAYLOAD_BYTES_MAX: usize = REQUEST_BYTES_MAX - 17;
 /// A gauge's kept path is as new as a round trip can make it, if the log has grown by fewer entries since.
-const RECENT_ENTRIES: u64 = 1 << 14;
+pub(super) const RECENT_ENTRIES: u64 = 1 << 14;
 
 pub(super) struct Query {
     pub(super) subject: Subject,
@@ -70,6 +74,21 @@ impl Subject {
 }
 
 impl Query {
+    /// The answer that memory alone could not give, or could not vouch for.
+    pub(super) async fn answer_slowly(&self, api: &Arc<Api>) -> Answer {
+        let is_sure = match self.subject {
+            Subject::MarkAfter(index) => match api.read(move |log| log.mark_after(index)).await {
+                Ok(mark) => {
+                    return Answer::Payload(ResponseType::Content, encode(&mark, false, self.known_index));
+                }
+                Err(_) => false,
+            },
+            Subject::Change(epoch, _) => api.is_in_force(api.epoch()).await || epoch < api.epoch(),
+            Subject::NewestMark | Subject::State(_) => api.end(Recency::Current).await.is_ok(),
+        };
+        if is_sure { self.answer(&api.log, Some(&api.roster())) } else { Answer::refused(Reason::NotReady) }
+    }
+
     pub(super) fn answer(&self, log: &Reader, roster: Option<&Roster>) -> Answer {
         let log = log.in_memory();
         let receipt = |mark| encode(&mark, false, self.known_index);
