@@ -25,7 +25,7 @@ pub(crate) const FOLDER_SEGMENTS: u64 = 1000;
 const READ_AHEAD: usize = 2;
 
 const MANIFEST: &str = "archive.json";
-const FIRST_ROSTER: &str = "first-roster.toml";
+pub(crate) const FIRST_ROSTER: &str = "first-roster.toml";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -420,6 +420,6 @@ pub(crate) fn change_name(epoch: u32) -> String {
     format!("changes/{epoch:08}.json")
 }
 
-fn json(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("every field has a form in JSON")
 }

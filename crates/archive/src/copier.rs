@@ -46,6 +46,8 @@ pub struct Copier {
     /// The index at which the check of the recent segments goes on, and in how many calls.
     check_next: u64,
     check_in: u64,
+    /// How often it has checked one of the rosters.
+    roster_checks: usize,
 }
 
 /// Some entries, a page at a time.
@@ -73,7 +75,7 @@ impl Source for Reader {
                 tree.size()
             ))
         };
-        Reader::prefix(self, tree).await.map_err(unproved)
+        self.prefix_in_own_epoch(tree).await.map_err(unproved)
     }
 }
 
@@ -86,11 +88,15 @@ impl Copier {
             let Segment { header, snapshot, .. } = archive.read(archive.whole_at(last)).await?;
             tip = Tip::at(&snapshot.expect("a whole segment has one"), &header.after.tree);
         }
-        let (before, mut open) = (tip.tree.clone(), Vec::new());
+        let (before, mut open, is_unproved) = (tip.tree.clone(), Vec::new(), !tip.is_proved());
         let mut recent = pin!(archive.entries(before.size(), &end));
         while let Some((_, entries)) = recent.try_next().await? {
             tip.extend(&entries);
             open.extend(entries);
+        }
+        if is_unproved && !tip.is_proved() {
+            tip = archive.unmarked_tip(before.size()).await?.0;
+            tip.extend(&open);
         }
         if tip.tree != end {
             return Err(Error::Fork("the newest segment".into()));
@@ -105,6 +111,7 @@ impl Copier {
             is_clear: false,
             check_next: 0,
             check_in: 0,
+            roster_checks: 0,
         })
     }
 
@@ -157,8 +164,14 @@ impl Copier {
         Ok(self.tip.tree.size() >= size)
     }
 
-    /// Reads the recent segments in turn, at one small one a call. Returns the name of one that it had to write anew.
+    /// Reads the rosters and the recent segments in turn, at one small one of each a call. Returns the name of one that it had to write anew.
     pub async fn check_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
+        self.roster_checks += 1;
+        if let Some(changes) = self.roster_checks.checked_rem(self.rosters)
+            && let Some(mended) = self.archive.mend_roster(changes as u32).await?
+        {
+            return Ok(Some(mended));
+        }
         let held = self.before.size()..self.stored;
         self.check_in = self.check_in.saturating_sub(1);
         if held.is_empty() || self.check_in > 0 {
@@ -195,9 +208,10 @@ impl Copier {
 
     /// Writes the entries from `start` to the tip, and reads back whichever copier's segment is there then.
     async fn store(&mut self, source: &impl Source, start: u64, snapshot: Option<Snapshot>) -> Result<()> {
-        let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await?);
-        self.archive.check_place().await?;
+        let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await);
         self.tip.check_roster(&source.roster())?;
+        let after = after?;
+        self.archive.check_place().await?;
         self.archive.store_roster(source.roster(), &mut self.rosters).await?;
         let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
         let mut before = self.before.clone();

@@ -17,6 +17,7 @@ mod s3;
 mod segment;
 mod server;
 mod tip;
+mod unmarked;
 mod upkeep;
 
 pub use archive::{Archive, SEGMENT_ENTRIES};

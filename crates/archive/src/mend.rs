@@ -1,4 +1,4 @@
-//! Writing damaged or missing recent segments anew.
+//! Writing damaged or missing rosters and recent segments anew.
 //!
 //! Each archive cuts its recent segments in its own places, so no other has a copy to put in. But nodes drop nothing that
 //! follows the whole segments, so those entries can be fetched again. Nothing is removed for this, and an archive that
@@ -9,6 +9,7 @@ use std::ops::Range;
 use futures_util::TryStreamExt;
 use tidewatch_proof::merkle::Frontier;
 
+use crate::archive::{FIRST_ROSTER, change_name, json};
 use crate::copier::pages;
 use crate::{Archive, Error, Result, Segment, Source};
 
@@ -52,6 +53,28 @@ impl Archive {
             Ok(()) => Ok((indices.end, Some(self.name(&indices)))),
             Err(why) => Err(Error::Unmended(Box::new([flaw, why]))),
         }
+    }
+
+    /// Reads the object that gives the roster after so many changes. Returns its name if it had to be written anew.
+    pub(crate) async fn mend_roster(&self, changes: u32) -> Result<Option<String>> {
+        let (name, own) = match self.roster().transition(changes) {
+            Some(transition) => (change_name(changes), json(transition)),
+            None => (FIRST_ROSTER.into(), self.roster().first().to_toml().into()),
+        };
+        let is_bad = match self.objects.read(&name).await {
+            Ok(stored) if stored == own => false,
+            // Another copier may have stored it under another seal, or in another layout.
+            Ok(_) => {
+                matches!(self.clone().check_rosters().await, Err(Error::Damaged { name: bad, .. }) if bad == name)
+            }
+            Err(Error::Missing(_)) => true,
+            Err(other) => return Err(other),
+        };
+        if is_bad {
+            self.check_place().await?;
+            self.objects.replace(&name, own).await?;
+        }
+        Ok(is_bad.then_some(name))
     }
 
     async fn write_anew(&self, indices: Range<u64>, source: &impl Source) -> Result<()> {

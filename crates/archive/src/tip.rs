@@ -45,6 +45,11 @@ impl Tip {
         is_known.then_some(()).ok_or(Error::OtherChange(epoch - 1))
     }
 
+    /// Whether a mark bears its states out.
+    pub(crate) fn is_proved(&self) -> bool {
+        self.mark.is_some() && self.snapshot().state_after(&self.tree).is_ok()
+    }
+
     pub(crate) fn snapshot(&self) -> Snapshot {
         let (before, mark) = self.mark.clone().unzip();
         Snapshot {

@@ -222,3 +222,46 @@ async fn one_gauges_history_is_whole_and_true_or_refused() {
     }
     assert!((10..sound.len() / 997 / 2).contains(&refused), "{refused} were refused");
 }
+
+#[tokio::test]
+async fn a_copier_writes_a_rotten_or_missing_roster_anew() {
+    let (folder, mut log) = (TempDir::new().unwrap(), log());
+    (0..2).for_each(|_| revoke_the_last(&mut log));
+    log.grow_to(100, 0..5);
+    let mut copier = copier(folder.path(), &log, SEGMENT).await.unwrap();
+    copy(&mut copier, &log, log.size()).await.unwrap();
+    for name in ["first-roster.toml", "changes/00000001.json", "changes/00000002.json"] {
+        let path = folder.path().join(name);
+        let sound = fs::read_to_string(&path).unwrap();
+        for damaged in [Some(sound.replace('7', "8")), Some(sound[..900].into()), None] {
+            damaged.map_or_else(|| fs::remove_file(&path), |text: String| fs::write(&path, text)).unwrap();
+            let mut mended = Vec::new();
+            for _ in 0..3 {
+                mended.extend(copier.check_recent(&log).await.unwrap());
+            }
+            assert_eq!((mended, &fs::read_to_string(&path).unwrap()), (vec![name.into()], &sound));
+        }
+    }
+}
+
+#[tokio::test]
+async fn rot_in_a_snapshot_that_no_mark_proves_is_found_and_goes_no_further() {
+    let (folder, mut log) = (TempDir::new().unwrap(), log());
+    log.has_marks = false;
+    log.grow_to(400, 0..1);
+    log.grow_to(700, 1..2);
+    log.has_marks = true;
+    log.grow_to(800, 1..2);
+    copy(&mut copier(folder.path(), &log, SEGMENT).await.unwrap(), &log, log.size()).await.unwrap();
+    let path = folder.path().join("segments/000000/000000000.seg");
+    let (mut bytes, state) = (fs::read(&path).unwrap(), [&[0; 4][..], &400u64.to_le_bytes()].concat());
+    let chain = bytes.windows(12).position(|it| it == state).unwrap() + 30;
+    bytes[chain] ^= 1;
+    fs::write(path, bytes).unwrap();
+
+    let mut copier = copier(folder.path(), &log, SEGMENT).await.unwrap();
+    log.grow_to(1_100, 1..2);
+    copy(&mut copier, &log, log.size()).await.unwrap();
+    let flaw = copier.archive().check_unmarked().await.unwrap_err();
+    assert!(flaw.to_string().contains("000000000.seg"), "{flaw}");
+}

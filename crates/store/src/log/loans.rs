@@ -78,6 +78,11 @@ impl Reader {
         self.shared.loans.lock().piece(piece).is_some()
     }
 
+    /// Whether the loans show which entry holds a sensor's number.
+    pub fn has_loan_of(&self, sensor: SensorId, number: u64) -> bool {
+        self.shared.loans.lock().index(sensor, number).is_some()
+    }
+
     /// Takes a piece below the floor, with its path up to a peak of [`Reader::floor_tree`]. Returns whether it is true.
     pub fn lend_piece(&self, number: u64, entries: Vec<Entry>, path: &[Hash]) -> bool {
         if entries.len() as u64 != PIECE_ENTRIES || path.len() >= (u64::BITS - PIECE_ENTRIES.ilog2()) as usize

@@ -210,6 +210,7 @@ async fn check(
                 pass.feed(&entries)?;
                 bar.inc(entries.len() as u64);
             }
+            archive.check_unmarked().await?;
         }
         Source::Folder(inspection, _) => {
             for piece in &mut *inspection {

@@ -619,3 +619,50 @@ fn put_an_old_log(site: &Site, node: u16) {
     let head = tidewatch_proof::Head { round, size: store.frontier().size(), root: store.frontier().root() };
     store.publish(site.valley.seal(head)).and_then(|()| store.begin_checkpoint()).expect("room on the disk");
 }
+
+#[test]
+fn an_archive_that_hangs_holds_up_no_receipt_that_the_other_can_give() {
+    let (mut guided, log) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.wait_for_drops(0..4);
+    guided.started[0].1.as_ref().expect("it runs").signal(rustix::process::Signal::STOP);
+    let (index, old) =
+        log.entries.iter().enumerate().skip(5_000).find(|it| !it.1.is_mark()).expect("a reading");
+    let request = ureq::post(format!("http://{}/v1/entries", guided.site.address(0)));
+    let body = json!({ "entries": [old] }).to_string();
+    let answer = request.content_type("application/json").send(body).expect("it is saved");
+    let answer: Value = serde_json::from_reader(answer.into_body().into_reader()).expect("JSON");
+    assert_eq!(answer["outcomes"][0]["index"], index);
+}
+
+#[test]
+fn an_archive_that_has_not_reached_a_change_of_nodes_restores_what_it_has() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    let (first, kept) = (site.read("roster.toml"), site.submit(1, "level=1"));
+    site.submit(1, "level=2");
+    let id = prepare_newcomer(site);
+    site.start_node(id);
+    enact(site, &format!("add node-{id}.toml"));
+    site.submit(1, "level=3");
+    tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+        let roster = Arc::new(Roster::load(&site.path("roster.toml")).expect("a roster"));
+        let reader =
+            Reader::new(Http::new(roster.clone()), Arc::new(SealCache::new(roster.clone())), NodeId(0));
+        let archive = Archive::open_or_create(&Place::Folder(site.path("north")), roster, 512).await;
+        let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+        let size = kept["seal"]["head"]["size"].as_u64().expect("a size");
+        copier.copy_towards(&reader, size).await.expect("it is copied");
+    });
+    site.nodes.truncate(4);
+    site.nodes.fill_with(|| None);
+    assert!(site.fail("restore propose north", "").contains("take the later changes out"));
+    fs::remove_dir_all(site.path("north/changes")).expect("it is there");
+    fs::remove_file(site.path("change.toml")).expect("it is there");
+    for name in ["roster.toml", "nodes.toml"] {
+        site.write(name, &first);
+    }
+    guided.restore();
+    assert_eq!(guided.site.get(0, &format!("/v1/receipts/{}", kept["index"]))["entry"], kept["entry"]);
+}

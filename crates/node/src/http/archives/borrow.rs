@@ -1,13 +1,16 @@
 //! Reads that reach below the floor. Clients get their answers under the newest seal, and never learn of the archives.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidewatch_proof::SensorId;
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::{ReadError, Want};
 
-use super::{Archives, lock};
+use super::{Archives, Remote, lock};
 
 /// The most loans for one read. A time proof's search takes the most, which is about ten.
 const LOANS_MAX: usize = 32;
@@ -51,32 +54,45 @@ impl Archives {
     }
 
     async fn borrow_pieces(&self, first: u64, count: u64) -> Option<()> {
-        let tree = &self.log.floor_tree();
         for remote in self.remotes() {
-            let lacking = Vec::from_iter((first..first + count).filter(|&piece| !self.log.has_loan(piece)));
-            let fetch = async |piece| {
-                remote
-                    .piece(tree, piece)
-                    .await
-                    .map(|(entries, path)| self.log.lend_piece(piece, entries, &path))
-            };
-            // It goes last before it is asked, so that one which hangs is passed over even if this read is given up.
-            let is_it = |other: &Arc<_>| Arc::ptr_eq(other, &remote);
-            lock(&self.remotes).sort_by_key(is_it);
-            if try_join_all(lacking.into_iter().map(fetch)).await.is_ok() {
-                lock(&self.remotes).sort_by_key(|other| !is_it(other));
+            if self.borrow_from(&remote, first..first + count).await.is_some() {
                 return Some(());
             }
         }
         None
     }
 
-    /// A number belongs to the first entry that covers it, which no proof shows. So every archive is asked.
+    async fn borrow_from(&self, remote: &Arc<Remote>, pieces: Range<u64>) -> Option<()> {
+        let tree = &self.log.floor_tree();
+        let lacking = Vec::from_iter(pieces.filter(|&piece| !self.log.has_loan(piece)));
+        let fetch = async |piece| {
+            remote.piece(tree, piece).await.map(|(entries, path)| self.log.lend_piece(piece, entries, &path))
+        };
+        // It goes last before it is asked, so that one which hangs is passed over even if this read is given up.
+        let is_it = |other: &Arc<_>| Arc::ptr_eq(other, remote);
+        lock(&self.remotes).sort_by_key(is_it);
+        try_join_all(lacking.into_iter().map(fetch)).await.ok()?;
+        lock(&self.remotes).sort_by_key(|other| !is_it(other));
+        Some(())
+    }
+
+    /// A number belongs to the first entry that covers it. A reading always is that, but no proof shows it of a gap. So
+    /// all archives are asked, and only a gap waits for the last of them.
     async fn borrow_index(&self, sensor: SensorId, number: u64) -> Option<()> {
-        let remotes = self.remotes();
-        let named = join_all(remotes.iter().map(|remote| remote.index(sensor, number))).await;
-        let named = std::collections::BTreeSet::from_iter(named.into_iter().flatten());
-        for index in named.into_iter().filter(|&index| index < self.log.floor()) {
+        let ask = |remote: Arc<Remote>| async move {
+            let index = remote.index(sensor, number).await.filter(|&index| index < self.log.floor())?;
+            self.borrow_from(&remote, index / PIECE_ENTRIES..index / PIECE_ENTRIES + 1).await;
+            Some(index)
+        };
+        let mut answers = FuturesUnordered::from_iter(self.remotes().into_iter().map(ask));
+        let mut named = BTreeSet::new();
+        while let Some(index) = answers.next().await {
+            if self.log.has_loan_of(sensor, number) {
+                return Some(());
+            }
+            named.extend(index);
+        }
+        for index in named {
             self.borrow_pieces(index / PIECE_ENTRIES, 1).await?;
             if self.log.lend_index(sensor, number, index) {
                 return Some(());

@@ -58,7 +58,9 @@ impl Args {
                 Action::Export(args) => args.run().await,
                 Action::Roster { archive } => {
                     let roster = Archive::own_roster(&archive).await.with_context(|| archive.to_string())?;
-                    Ok(say(roster.to_toml())?)
+                    say(roster.to_toml())?;
+                    let checked = Archive::open(&archive, roster).await?.check_rosters().await;
+                    checked.with_context(|| format!("{archive}: that roster may lack changes"))
                 }
             }
         })

@@ -266,7 +266,7 @@ async fn fill(store: &mut Store, archive: &Archive, end: &End) -> anyhow::Result
         (progress("restoring", end.tree.size() - start), pin!(archive.entries(start, &end.tree)));
     for count in 1.. {
         let Some((first, entries)) = runs.try_next().await? else { break };
-        if entries.len() as u64 == archive.segment_entries() {
+        if entries.len() as u64 == archive.segment_entries() && entries.iter().any(Entry::is_mark) {
             // Its snapshot has the states, which would be half of the work.
             let (prefix, snapshot) = archive.snapshot(first).await?;
             store.append_round(&entries, &leaves(&entries), snapshot.state_after(&prefix.tree)?)?;
