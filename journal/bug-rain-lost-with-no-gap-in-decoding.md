@@ -11,4 +11,6 @@ An independent test of the gauge found them, on real nodes.
 
 Lowering the limit of a day would have been simpler for the second. But a logger in the wrong zone is always hours ahead, and its overlapping downloads would then be counted twice. After two or more misdated rows in a row, later totals still pass for repeats. Rules then miss the rain readings, and say `unknown`.
 
+The model of a logger had zeros that hid no row, and forbade a gap there. Those are the same bytes as zeros that hide some, so it now demands a gap at just those places.
+
 The last tests of `counters.rs`, `places.rs` and `vanishing.rs` in `decode/tests` failed before the change.

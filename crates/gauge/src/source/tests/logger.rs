@@ -24,6 +24,8 @@ struct Logger {
     file: File,
     offset: u64,
     rows: u32,
+    /// Those before which zeros stand, where rain may have been.
+    behind_zeros: Vec<u32>,
     /// Of the open file.
     first_row: u32,
     rotations: u32,
@@ -47,6 +49,7 @@ impl Logger {
             file,
             offset: 0,
             rows: 0,
+            behind_zeros: Vec::new(),
             first_row: 1,
             rotations: 0,
             day: 0,
@@ -161,6 +164,7 @@ impl Logger {
             // A power cut leaves zeros.
             8 => {
                 self.offset = self.file.metadata().unwrap().len() + 10;
+                self.behind_zeros.push(self.rows + 1);
                 self.write_row();
             }
             9 => {
@@ -229,7 +233,8 @@ fn each_row_is_stored_once_and_in_order_whatever_a_logger_does_to_its_file() {
         logger.write_row();
         logger.catch_up();
         let stored = logger.rig.stored().join(" ").replace("rain=", "");
-        let written = Vec::from_iter((1..=logger.rows).map(|row| row.to_string())).join(" ");
+        let gap = |row| if row > 1 && logger.behind_zeros.contains(&row) { "gap " } else { "" };
+        let written = Vec::from_iter((1..=logger.rows).map(|row| format!("{}{row}", gap(row)))).join(" ");
         (stored != written).then(|| {
             format!(
                 "seed {seed}, {:?}, copies {}: {stored}\n{:?}",
