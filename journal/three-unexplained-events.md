@@ -3,7 +3,7 @@
 ## Seventeen entries that were never seen again
 
 In [a spoiled audit](independent-check.md#after-complaints-and-portions), clients had a seal that was one round longer than the stopped nodes' logs. We repeated that six times on seven real nodes: a kill of all under load, four disks wiped, and the way out of lost journals.
-Each time the remaining folders' logs lacked 52 to 488 readings that had receipts, since a log on disk ends at its last checkpoint. Each time every node served them all afterwards.
+Each time the longest remaining log lacked 52 to 488 readings that had receipts, since a log on disk ends at its last checkpoint. Each time every node served them all afterwards.
 
 So what was seen is usual, and we found no loss. The evidence was spoiled by a second valley with the same keys. A new valley now has a salt, so that cannot happen again.
 

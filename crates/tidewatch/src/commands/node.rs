@@ -36,6 +36,8 @@ impl Args {
 
     /// `flush` is dropped before another program takes this one's place.
     fn run_logged(self, flush: &mut Option<impl Sized>) -> anyhow::Result<()> {
+        // Once an upgrade has replaced the file, the system no longer gives its path.
+        let own_path = env::current_exe();
         let node = Node::load(&self.config)?;
         let data = node.config.data.clone();
         let program = match Program::of_folder(&data, &node.release) {
@@ -45,7 +47,7 @@ impl Args {
                 Err(Error::Restart) => {
                     drop(flush.take());
                     // It stays the same process, so whatever watches it sees no failure.
-                    let failure = Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+                    let failure = Command::new(own_path?).args(env::args_os().skip(1)).exec();
                     return Err(failure).context(Error::Restart);
                 }
                 outcome => return Ok(outcome?),

@@ -571,6 +571,30 @@ fn a_blank_node_a_sleeper_and_a_newcomer_start_from_a_snapshot() {
 }
 
 #[test]
+fn a_node_starts_from_a_snapshot_though_its_program_has_been_replaced() {
+    let (mut guided, _) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.wait_for_drops(0..4);
+    guided.started.iter_mut().for_each(|(_, archive)| *archive = None);
+    let bin = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
+    let (site, program) = (&mut guided.site, bin.path().join("tidewatch"));
+    let install = || fs::hard_link(env!("CARGO_BIN_EXE_tidewatch"), &program).expect("a link");
+    site.nodes[3] = None;
+    fs::remove_dir_all(site.path("node-3/data")).expect("it is there");
+    install();
+    let mut command = Command::new(&program);
+    command.args(["node", "--config", "node-3/node.toml"]).current_dir(site.path("")).envs(site.machine());
+    site.nodes[3] = Some(Program::spawn(&mut command));
+    site.node(3).wait_for("has started");
+    fs::remove_file(&program).expect("it is there");
+    install();
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.site.node(3).wait_for("starts again from a snapshot");
+    guided.site.node(3).wait_for("has started");
+}
+
+#[test]
 fn private_archives_serve_the_nodes_and_no_stranger() {
     let (mut guided, _) = Guided::old();
     guided.site.make_ca("ca");
