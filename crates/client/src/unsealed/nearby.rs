@@ -1,4 +1,6 @@
 //! Where a gauge and its followers meet when they are cut off: at the first few nodes in reach, by distance from the gauge.
+//!
+//! Those few may all lie. So both also go round the next ones, one at a time, until they have met at more nodes than may.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +19,8 @@ const CANDIDATES_MAX: usize = 32;
 /// The most nodes that one client keeps asking. Those nearest its own come first.
 const VISITED_MAX: usize = 32;
 const VISIT_EVERY: Duration = Duration::from_millis(500);
+/// The time between two visits on the round. The longest round is then shorter than a node remembers what a follower wants.
+const STEP_EVERY: Duration = Duration::from_secs(4);
 /// How long a node that has failed is left alone, unless it has answered within that time too.
 const REST: Duration = Duration::from_secs(30);
 
@@ -26,6 +30,11 @@ struct Nearby {
     /// Each sensor's, nearest first.
     candidates: Vec<Vec<NodeId>>,
     visits: BTreeMap<NodeId, Visits>,
+    /// How many nodes may lie.
+    faults: usize,
+    /// The steps of the round so far, and when the next is due.
+    steps: usize,
+    step_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,7 +82,8 @@ impl Nearby {
         let mut sensors = sensors.to_vec();
         sensors.sort_by(|a, b| apart(home, *a).total_cmp(&apart(home, *b)));
         let candidates = sensors.into_iter().map(nearest).collect();
-        Self { epoch: roster.params().epoch, home, candidates, visits: BTreeMap::new() }
+        let (epoch, faults) = (roster.params().epoch, roster.params().faults());
+        Self { epoch, home, candidates, visits: BTreeMap::new(), faults, steps: 0, step_at: None }
     }
 
     fn note(&mut self, node: NodeId, has_answered: bool, now: Instant) {
@@ -81,6 +91,13 @@ impl Nearby {
         visits.is_under_way = false;
         visits.answered = has_answered.then_some(now).or(visits.answered);
         visits.failed = (!has_answered).then_some(now);
+    }
+
+    fn next_on_the_round(&self, candidates: &[NodeId]) -> Option<NodeId> {
+        let in_reach =
+            candidates.iter().filter(|node| self.visits.get(node).is_none_or(|it| it.failed.is_none()));
+        let round = Vec::from_iter(in_reach.take(self.faults + 1).skip(MEETING_NODES));
+        Some(*round[self.steps.checked_rem(round.len())?])
     }
 
     /// The nodes to visit now.
@@ -100,6 +117,15 @@ impl Nearby {
                 }
             }
         }
+        if now >= *self.step_at.get_or_insert(now + STEP_EVERY) {
+            chosen.extend(
+                self.candidates
+                    .iter()
+                    .filter_map(|it| self.next_on_the_round(it))
+                    .take(VISITED_MAX / MEETING_NODES),
+            );
+            (self.steps, self.step_at) = (self.steps + 1, Some(now + STEP_EVERY - VISIT_EVERY / 2));
+        }
         chosen
             .retain(|node| !std::mem::replace(&mut self.visits.entry(*node).or_default().is_under_way, true));
         chosen
@@ -115,8 +141,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "may all lie")]
-    fn known_issue_a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
+    fn a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
         let (roster, start) = (Valley::new([1; 32], 16, 1).unwrap().roster, Instant::now());
         let [gauge, follower] = [14, 15].map(|home| {
             let (mut nearby, mut visited) =
