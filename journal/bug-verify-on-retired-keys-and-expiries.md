@@ -16,7 +16,7 @@ Putting the mark in every document would work offline too. But it changes the pa
 
 ## What is left
 
-With no node in reach the edit still passes, as `known_issue_an_alert_that_is_edited_to_have_expired_is_not_verified_offline` shows. So does one that also names version 3 of the rules, which did write that very document. Whoever can edit an alert can also drop it.
+With no node in reach the edit still passed. [That is mended too](bug-edited-expiry-passes-offline.md).
 
 ## The tests
 

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{LogTime, Receipt, Roster, SensorId, TimeProof};
+use tidewatch_proof::{Receipt, Roster, SensorId, TimeProof};
 use tidewatch_rules::{
     Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION, is_not_xml,
 };
@@ -27,7 +27,9 @@ const CIRCLES_MAX: usize = 64;
 /// Documents of rules from this version on have an expiry, a shape and a receipt among their parameters.
 const FULL_SINCE: u32 = 3;
 /// From this version on, the document of a late reading always has the mark that dates it.
-const MARKED_SINCE: u32 = 4;
+const LATE_MARKED_SINCE: u32 = 4;
+/// From this one on every document has, so that its expiry can be checked offline.
+pub(crate) const MARKED_SINCE: u32 = 5;
 /// A reading is late if it was logged after one part in so many of its document's life.
 const LATE_PARTS: u64 = 10;
 /// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
@@ -73,7 +75,7 @@ pub struct Received {
     pub receipts: Vec<Receipt>,
     /// Whether a forwarder has.
     pub is_stripped: bool,
-    /// When the tipping reading was logged, if that was late.
+    /// When the tipping reading was logged. Older documents say so only if that was late.
     pub logged: Option<TimeProof>,
     pub(crate) elements: Vec<Element>,
 }
@@ -88,7 +90,7 @@ pub struct NotAnAlert(String);
 struct Tipping {
     #[serde(flatten)]
     receipt: Receipt,
-    /// That of the mark which dates a late reading.
+    /// That of the mark which dates its reading.
     #[serde(skip_serializing_if = "Option::is_none")]
     mark: Option<Receipt>,
 }
@@ -179,8 +181,11 @@ impl Draft {
         self.origin.map(|(_, from)| from).filter(|from| *from != INHERITED)
     }
 
-    /// Its document, with the receipts of its evidence. Unless the tipping reading [is known to be timely](may_be_late), it needs
-    /// that of the `mark` which dates it.
+    pub(crate) fn is_since(&self, version: u32) -> bool {
+        self.origin.is_some_and(|(own, _)| own >= version)
+    }
+
+    /// Its document, with the receipts of its evidence, and that of the `mark` which dates the tipping reading.
     ///
     /// # Panics
     /// If its rule is not among `rules`.
@@ -206,10 +211,24 @@ impl Received {
 
     /// Whether it passes for the document of a timely reading, which by now can have been logged late.
     pub fn may_lack_its_mark(&self, rules: &Rules, now_ms: u64) -> bool {
-        let Draft { rule, at, origin, .. } = &self.claim;
+        let Draft { rule, at, .. } = &self.claim;
         self.logged.is_none()
-            && origin.is_some_and(|(version, _)| version >= MARKED_SINCE)
+            && self.claim.is_since(FULL_SINCE)
             && rules.rules.iter().any(|it| it.name == *rule && is_late(it, *at, now_ms))
+    }
+
+    /// Takes the proof that such a document lacks, and returns whether its expiry can then be judged. An earlier release
+    /// wrote the very document that a forger would make of a late reading's, to have it expire before its time.
+    pub fn date_by(&mut self, proof: TimeProof, rules: &Rules, now_ms: u64) -> bool {
+        if self.claim.is_since(LATE_MARKED_SINCE) {
+            self.logged = Some(proof);
+            return true;
+        }
+        let logged_ms = proof.mark.entry.mark().and_then(|it| it.time.unix_ms()).unwrap_or(0);
+        let is_cut_short = |it: &Rule| {
+            is_late(it, self.claim.at, logged_ms) && now_ms < logged_ms + it.expires_after_ms as u64
+        };
+        !rules.rules.iter().any(|it| it.name == self.claim.rule && is_cut_short(it))
     }
 
     fn read(xml: &str) -> Result<Self, Box<dyn std::error::Error>> {
@@ -287,8 +306,8 @@ fn write(
     parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
     let logged_ms = mark.and_then(|it| it.entry.mark()?.time.unix_ms()).filter(|ms| is_late(rule, at, *ms));
-    let tipping =
-        |receipt: &Receipt| Tipping { receipt: receipt.clone(), mark: logged_ms.and(mark).cloned() };
+    let mark = mark.filter(|_| logged_ms.is_some() || draft.is_since(MARKED_SINCE));
+    let tipping = |receipt: &Receipt| Tipping { receipt: receipt.clone(), mark: mark.cloned() };
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
     parameters.extend(receipts.first().filter(|_| is_full).map(|it| ("receipt", json(tipping(it)))));
     let expires = cap_time(logged_ms.unwrap_or(at.time_ms).saturating_add(life_ms(rule, at.index, receipts)));
@@ -366,11 +385,6 @@ impl<'a> Info<'a> {
 /// Whether a document's life counts from when its reading was logged, and not from its date. The gauge's clock may be far behind.
 fn is_late(rule: &Rule, at: Moment, logged_ms: u64) -> bool {
     logged_ms.saturating_sub(at.time_ms) > rule.expires_after_ms as u64 / LATE_PARTS
-}
-
-/// Whether it can have been, if it was logged by this log time. An earlier era's seconds may have been any.
-pub fn may_be_late(rule: &Rule, at: Moment, logged_by: LogTime) -> bool {
-    logged_by.era() > 0 || logged_by.unix_ms().is_none_or(|ms| is_late(rule, at, ms))
 }
 
 /// An alert of silence bears the date of the last reading before it, and must outlast that silence.

@@ -16,7 +16,7 @@ use tidewatch_rules::{
     Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, VERSION_MIN, Watch,
 };
 
-use crate::cap::{Draft, NAMESPACE, Received};
+use crate::cap::{Draft, MARKED_SINCE, NAMESPACE, Received};
 use crate::dating::Dater;
 use crate::pages::Pages;
 use crate::xml::{self, Element};
@@ -33,6 +33,9 @@ pub enum Mismatch {
     /// The reading that it cites first tips nothing.
     #[error("its rule neither raises nor clears such an alert at index {0}")]
     NotRaised(u64),
+    /// The proof on which its expiry rests has been taken out.
+    #[error("it lacks the mark that dates its reading")]
+    NoMark,
     /// It carries the wrong receipts.
     #[error("it should cite the readings at {0:?}")]
     Evidence(Vec<u64>),
@@ -112,6 +115,9 @@ impl<'a> Case<'a> {
     ) -> Result<Self, Mismatch> {
         if received.claim.origin.is_some_and(|(version, _)| version > VERSION) {
             return Err(Mismatch::LaterVersion);
+        }
+        if received.claim.is_since(MARKED_SINCE) && received.logged.is_none() {
+            return Err(Mismatch::NoMark);
         }
         let name = &received.claim.rule;
         let rule = rules.rules.iter().find(|rule| rule.name == *name);

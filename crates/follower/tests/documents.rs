@@ -6,7 +6,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use tidewatch_follower::cap::{self, Draft, INHERITED, Received};
+use tidewatch_follower::cap::{Draft, INHERITED, Received};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
 use tidewatch_proof::{
@@ -113,7 +113,16 @@ impl Log {
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
             let alert = Alert { gauge: None, at, clears, gauges, evidence: vec![at.index], from: None };
             let draft = Draft { origin, ..Draft::new(&VALLEY.roster, self.watch.rule(), alert) };
-            self.verdict(&draft.message(&VALLEY.roster, &self.rules, &[self.receipt(at.index)], None).xml)
+            self.verdict(
+                &draft
+                    .message(
+                        &VALLEY.roster,
+                        &self.rules,
+                        &[self.receipt(at.index)],
+                        Some(&self.receipt(at.index + 1)),
+                    )
+                    .xml,
+            )
         })
     }
 }
@@ -274,8 +283,9 @@ fn a_document_has_an_expiry_and_the_shape_of_its_gauges_or_of_its_rule() {
         let file = format!("sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 1\n{keys}");
         let rules = Rules::from_toml(&file, &roster).unwrap();
         let alert = Alert { gauge: gauge.map(SensorId), ..log.documents[0].clone() };
-        let xml =
-            Draft::new(&roster, &rules.rules[0], alert).message(&roster, &rules, &[log.receipt(0)], None).xml;
+        let xml = Draft::new(&roster, &rules.rules[0], alert)
+            .message(&roster, &rules, &[log.receipt(0)], Some(&log.receipt(1)))
+            .xml;
         let xml = String::from_iter(xml.lines().map(str::trim));
         assert!(xml.contains(&format!("</areaDesc>{shape}</area>")), "{xml}");
         assert!(xml.contains("</certainty><expires>2027-01-18T08:00:00-00:00</expires><headline>"), "{xml}");
@@ -361,21 +371,13 @@ fn each_flood_in_a_pack_has_the_documents_that_it_would_have_unpacked() {
 }
 
 #[test]
-fn after_the_clocks_are_set_back_the_present_does_not_show_that_a_reading_was_timely() {
-    let rule = toml::from_str("name = 'r'\nkind = 'level'\nabove = 1").unwrap();
-    let at = Moment::from_bits(7, 1_800_000_000_000);
-    let may_be_late = |era| cap::may_be_late(&rule, at, LogTime::new(era, 1_800_000_000).unwrap());
-    assert_eq!([0, 1].map(may_be_late), [false, true]);
-}
-
-#[test]
 fn names_that_xml_cannot_hold_leave_a_document_well_formed() {
     let valley = Valley::with([1; 32], 4, 8, |file| {
         (file.name, file.sensors[0].name) = ("vale\u{ffff}\u{1}".into(), "\u{fffe}weir".into());
     });
     let (roster, log) = (valley.unwrap().roster, ford());
     let draft = Draft::new(&roster, log.watch.rule(), log.documents[0].clone());
-    let xml = draft.message(&roster, &log.rules, &[log.receipt(0)], None).xml;
+    let xml = draft.message(&roster, &log.rules, &[log.receipt(0)], Some(&log.receipt(1))).xml;
     assert!(xml.contains(">vale\u{fffd}\u{fffd}<") && xml.contains("at \u{fffd}weir"), "{xml}");
     let (received, tipping) = (Received::parse(&xml).unwrap(), log.receipt(0));
     assert_eq!(Case::new(&roster, &log.rules, &received, &tipping).unwrap().alone(), Ok(Whole));
@@ -389,7 +391,11 @@ fn a_document_is_judged_by_the_version_of_the_rules_that_it_names() {
     log = log.read(0, &[(0, 1.0)]);
     log.append(LogTime::from_bits(START_SECONDS + 40), None);
     let xml = log.xml(&log.documents[0]);
-    let third = xml.replace(&format!("<value>{VERSION}<"), "<value>3<");
+    let draft = Draft {
+        origin: Some((3, 0)),
+        ..Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[0].clone())
+    };
+    let third = draft.message(&VALLEY.roster, &log.rules, &[log.receipt(0)], None).xml;
     assert_eq!([log.verdict(&third), log.verdict(&xml)], [Some(Whole), None]);
 }
 

@@ -161,6 +161,24 @@ impl Alert {
     }
 }
 
+impl Standing {
+    /// Takes a further document, unless it would raise an alert twice, or end other alerts than stand. Returns whether it has.
+    pub fn add(&mut self, alert: &Alert) -> bool {
+        let raised = self.raised.get(&alert.gauge).map_or(&[][..], |it| it);
+        if alert.is_all_clear() && raised == alert.clears {
+            self.raised.remove(&alert.gauge);
+            self.high.retain(|gauge, _| alert.gauge.is_some_and(|own| own != *gauge));
+        } else if !alert.is_all_clear() && !raised.contains(&alert.at) && raised.len() < RAISED_MAX {
+            let raised = self.raised.entry(alert.gauge).or_default();
+            raised.insert(raised.partition_point(|it| it.place() < alert.at.place()), alert.at);
+        } else {
+            return false;
+        }
+        self.changes += 1;
+        true
+    }
+}
+
 impl Watch {
     /// For the log from the index `start` on. If that is not 0, the readings before it count as a gap.
     pub fn new(rule: Rule, start: u64) -> Self {
@@ -305,7 +323,21 @@ impl Watch {
 
     /// The all-clear of the reading at this index, if it still waits for log time to move on.
     pub fn ending_at(&self, index: u64) -> Option<&Alert> {
-        self.known.ending.values().find(|it| it.at.index == index)
+        self.endings().find(|it| it.at.index == index)
+    }
+
+    /// All the all-clears that wait so.
+    pub fn endings(&self) -> impl Iterator<Item = &Alert> {
+        self.known.ending.values()
+    }
+
+    /// Takes word that its newest alert, or an all-clear that waits, cannot go out. The next reading that shows as much gives another.
+    pub fn withdraw(&mut self, alert: &Alert) {
+        self.known.ending.remove(&alert.gauge);
+        self.known.inherited.insert(alert.gauge);
+        if !alert.is_all_clear() && self.known.raised.remove(&alert.gauge).is_some() {
+            self.known.changes = self.known.changes.saturating_sub(1);
+        }
     }
 
     /// Whether the reading at this index may yet have a document, once log time has moved on.
@@ -422,7 +454,8 @@ impl Watch {
                 || self.known.raised.contains_key(&self.subject(sensor)) && !seems_down())
     }
 
-    fn is_low(&self, sensor: SensorId) -> bool {
+    /// Whether the last readings of this gauge showed it low, however old they are.
+    pub fn is_low(&self, sensor: SensorId) -> bool {
         self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low) || self.known.heard.contains_key(&sensor)
     }
 

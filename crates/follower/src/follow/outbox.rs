@@ -8,20 +8,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
-use tidewatch_rules::{Moment, Rule};
+use tidewatch_rules::{Alert, Moment, Rule};
 
 use crate::cap::Draft;
 
 /// The documents that a subject may have at once, and the most of its files that are kept.
 pub(super) const ALLOWANCE: usize = 256;
 
-#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Outbox {
     /// By a rule's name, and the gauge unless the rule is one of agreement.
     pub(super) subjects: BTreeMap<(String, Option<SensorId>), Subject>,
 }
 
-#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Subject {
     /// Oldest first, each with the number of changes that were left out before it.
     pub(super) waiting: VecDeque<(Draft, u64)>,
@@ -56,11 +56,32 @@ impl Subject {
 }
 
 impl Outbox {
-    pub(super) fn push(&mut self, draft: Draft) {
+    /// Returns whether it is within the allowance.
+    pub(super) fn push(&mut self, draft: Draft) -> bool {
         let subject = self.subjects.entry((draft.rule.clone(), draft.gauge)).or_default();
         let is_over = subject.spent + subject.waiting.len() > ALLOWANCE && !subject.is_last_owed();
         let left_out = subject.waiting.pop_back_if(|_| is_over).map_or(0, |(_, earlier)| earlier + 1);
         subject.waiting.push_back((draft, left_out));
+        subject.spent + subject.waiting.len() <= ALLOWANCE
+    }
+
+    /// Has a document go out again, before those of its subject that wait.
+    pub(super) fn put_back(&mut self, draft: Draft) {
+        let subject = self.subjects.entry((draft.rule.clone(), draft.gauge)).or_default();
+        if subject.waiting.iter().all(|(it, _)| *it != draft) {
+            if let Some(place) = subject.sent.iter().rposition(|it| *it == draft.at.place_bits()) {
+                subject.sent.remove(place);
+            }
+            subject.spent = subject.spent.saturating_sub(1);
+            subject.waiting.push_front((draft, 0));
+        }
+    }
+
+    /// Whether a document has had this one's place, and so its identifier.
+    pub(super) fn has_used(&self, rule: &str, alert: &Alert) -> bool {
+        self.subjects.get(&(rule.into(), alert.gauge)).is_some_and(|it| {
+            it.sent.contains(&alert.at.place_bits()) || it.waiting.iter().any(|(it, _)| it.at == alert.at)
+        })
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).

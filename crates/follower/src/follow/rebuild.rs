@@ -1,7 +1,7 @@
 //! Rules that read the log again, because they are new or edited, or their cache is behind or lost.
 //!
 //! No flood may wait long for that. So a stand-in, which knows only what the bookmark says, serves the log's head once the
-//! rebuild has had its head start. Its documents can differ from other followers'.
+//! rebuild has had its head start. It can alert later than other followers, so the rebuild then adds the documents that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,11 +18,22 @@ use crate::pages::Pages;
 /// So many entries are read at the least, for the sake of loggers that send old readings again.
 const ENTRIES_MIN: u64 = 50_000;
 
+/// The most documents of one rule that are kept for that.
+const MISSED_MAX: usize = 1 << 13;
+
+/// What one watch has raised.
+#[derive(Default)]
+pub(super) struct Found {
+    /// Each subject's last document.
+    pub(super) last: BTreeMap<Option<SensorId>, Alert>,
+    /// All those in the stand-in's part of the log.
+    pub(super) since_start: Vec<Alert>,
+}
+
 pub(super) struct Rebuild {
     /// The first index that its watches have not seen.
     pub(super) next: u64,
-    /// Each with its subjects' last documents.
-    pub(super) watches: Vec<(Watch, BTreeMap<Option<SensorId>, Alert>)>,
+    pub(super) watches: Vec<(Watch, Found)>,
     source: Source,
 }
 
@@ -34,6 +45,8 @@ pub(super) struct Source {
     /// Whether the head waits for it, so that it need leave no room on the link.
     is_awaited: bool,
     pages: Pages,
+    /// Where the head was at the follower's start, and where it is.
+    start: u64,
     head: Receiver<u64>,
     is_at_ease: Receiver<bool>,
 }
@@ -42,7 +55,7 @@ impl Rebuild {
     pub(super) fn new(source: Source, next: u64, watches: Vec<Watch>) -> Box<Self> {
         Box::new(Self {
             next,
-            watches: watches.into_iter().map(|it| (it, BTreeMap::new())).collect(),
+            watches: watches.into_iter().map(|it| (it, Found::default())).collect(),
             source,
         })
     }
@@ -99,9 +112,14 @@ impl Rebuild {
 
     pub(super) fn take(&mut self, stretch: &Stretch) {
         let roster = self.source.reader.roster();
-        for (watch, last) in &mut self.watches {
+        for (watch, found) in &mut self.watches {
             watch.follow(&roster);
-            last.extend(stretch.run(watch, self.next).into_iter().map(|alert| (alert.gauge, alert)));
+            for alert in stretch.run(watch, self.next) {
+                if alert.at.index >= self.source.start && found.since_start.len() < MISSED_MAX {
+                    found.since_start.push(alert.clone());
+                }
+                found.last.insert(alert.gauge, alert);
+            }
         }
         self.next = stretch.end();
     }
@@ -115,7 +133,8 @@ impl Source {
         head: Receiver<u64>,
         is_at_ease: Receiver<bool>,
     ) -> Self {
-        Self { pages: Pages::new(reader.clone()), reader, gauges, is_awaited, head, is_at_ease }
+        let start = *head.borrow();
+        Self { start, pages: Pages::new(reader.clone()), reader, gauges, is_awaited, head, is_at_ease }
     }
 
     /// A follower of its own, unless it must read the whole log in pages that give way to the head.

@@ -3,6 +3,7 @@
 //! Each subject keeps its newest, and before that the all-clear of an alert that did get through.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -11,7 +12,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::FollowError;
-use crate::cap::Message;
+use crate::cap::{Draft, Message};
 
 /// The least time between tries.
 pub(super) const WAIT_MIN: Duration = Duration::from_secs(5);
@@ -29,12 +30,16 @@ pub(super) trait Outlet: Sync {
 
 /// Those of one outlet.
 #[derive(Default)]
-pub(super) struct Refused(Mutex<BTreeMap<Subject, Owed>>);
+pub(super) struct Refused {
+    owed: Mutex<BTreeMap<Subject, Owed>>,
+    /// What a restart must send again. It has a lock of its own, since the other is held while an outlet is away.
+    drafts: std::sync::Mutex<BTreeMap<Subject, Vec<Draft>>>,
+}
 
 /// What one subject has yet to deliver.
 struct Owed {
-    /// Each with whether it is an all-clear.
-    messages: VecDeque<(Message, bool)>,
+    /// Each with its draft, unless it is not saved.
+    messages: VecDeque<(Message, Option<Draft>)>,
     since: Instant,
     tried_at: Instant,
     /// Whether a later alert has got through, so that it must wait for the next document.
@@ -48,10 +53,10 @@ impl Refused {
         to: &impl Outlet,
         subject: Subject,
         message: &Message,
-        is_all_clear: bool,
+        draft: Option<&Draft>,
     ) -> Result<(), FollowError> {
-        let earlier = self.0.lock().await.remove(&subject).and_then(|mut it| it.messages.pop_front());
-        let messages = earlier.filter(|(_, ends)| *ends).into_iter().chain([(message.clone(), is_all_clear)]);
+        let earlier = self.owed.lock().await.remove(&subject).and_then(|mut it| it.messages.pop_front());
+        let messages = earlier.filter(is_all_clear).into_iter().chain([(message.clone(), draft.cloned())]);
         let mut owed = Owed {
             messages: messages.collect(),
             since: Instant::now(),
@@ -62,27 +67,43 @@ impl Refused {
         if owed.messages.len() > 1 {
             // The earlier may be refused for its size alone.
             outcome = to.deliver(&subject.0, message).await;
-            owed.is_held = owed.messages.pop_back_if(|_| outcome.is_ok()).is_some_and(|(_, ends)| !ends);
+            owed.is_held =
+                owed.messages.pop_back_if(|_| outcome.is_ok()).is_some_and(|it| !is_all_clear(&it));
         }
-        if !owed.messages.is_empty() {
-            self.0.lock().await.insert(subject, owed);
+        if owed.messages.is_empty() {
+            self.lock_drafts().remove(&subject);
+        } else {
+            // The newest goes again even if it has got through, so that no all-clear comes last in a flood.
+            let mut drafts = Vec::from_iter(owed.messages[0].1.iter().chain(draft).cloned());
+            drafts.dedup();
+            self.lock_drafts().insert(subject.clone(), drafts);
+            self.owed.lock().await.insert(subject, owed);
         }
         outcome
     }
 
+    /// Those that are owed, each subject's in order.
+    pub(super) fn drafts(&self) -> Vec<Draft> {
+        self.lock_drafts().values().flatten().cloned().collect()
+    }
+
+    fn lock_drafts(&self) -> MutexGuard<'_, BTreeMap<Subject, Vec<Draft>>> {
+        self.drafts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Takes word that a newer document has gone another way.
     pub(super) async fn forget(&self, subject: &Subject) {
-        self.0.lock().await.remove(subject);
+        self.owed.lock().await.remove(subject);
     }
 
     /// Makes the other tries, for ever. One refusal stands for all of its rule, since a broker may hang up at each.
     pub(super) async fn retry<T: Outlet>(&self, to: &T) {
         loop {
             sleep(WAIT_MIN / 5).await;
-            let mut subjects = Vec::from_iter(self.0.lock().await.keys().cloned());
+            let mut subjects = Vec::from_iter(self.owed.lock().await.keys().cloned());
             subjects.shuffle(&mut rand::rng());
             for subject in subjects {
-                let mut all = self.0.lock().await;
+                let mut all = self.owed.lock().await;
                 let is_due = |it: &&mut Owed| {
                     it.tried_at.elapsed() >= (3 * (it.tried_at - it.since)).clamp(WAIT_MIN, T::WAIT_MAX)
                 };
@@ -91,6 +112,7 @@ impl Refused {
                 };
                 if owed.deliver(to, &subject.0).await.is_ok() {
                     all.remove(&subject);
+                    self.lock_drafts().remove(&subject);
                 } else {
                     all.iter_mut()
                         .filter(|((rule, _), _)| *rule == subject.0)
@@ -99,6 +121,10 @@ impl Refused {
             }
         }
     }
+}
+
+fn is_all_clear((_, draft): &(Message, Option<Draft>)) -> bool {
+    draft.as_ref().is_some_and(|it| !it.clears.is_empty())
 }
 
 impl Owed {
@@ -137,8 +163,12 @@ mod tests {
         let own = [(0, "first ends", true), (0, "second", false), (0, "second ends", true)];
         for (gauge, name, ends) in own.into_iter().chain((1..100).map(|gauge| (gauge, "", false))) {
             let message = Message { identifier: name.into(), summary: String::new(), xml: String::new() };
+            let draft = Draft { clears: Vec::from_iter(ends.then(Default::default)), ..Draft::default() };
             assert!(
-                refused.send(&broker, ("r".into(), Some(SensorId(gauge))), &message, ends).await.is_err()
+                refused
+                    .send(&broker, ("r".into(), Some(SensorId(gauge))), &message, Some(&draft))
+                    .await
+                    .is_err()
             );
         }
         broker.1.lock().await.clear();

@@ -1,7 +1,7 @@
 //! Alerts on readings that are not saved, for a follower that is cut off with its gauges.
 //!
-//! Once such a reading shows a gauge high, it stays so until a fresh view of the log has reached that reading. From
-//! there the log speaks for itself. So only saved readings end an alert.
+//! Once such a reading shows a gauge high, it stays so until a fresh view of the log has reached that reading, or any
+//! view has shown the gauge low after it. From there the log speaks for itself. So only saved readings end an alert.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::outbox::ALLOWANCE;
 use super::outputs::{Outputs, blocking};
+use super::watches::Watches;
 use crate::cap::not_saved::{self, Showing};
 use crate::dating::Stretch;
 
@@ -38,6 +39,8 @@ pub(super) struct Lookout {
     unjudged: BTreeSet<SensorId>,
     /// Each gauge's last number in the log, as far as this run has read it.
     saved: BTreeMap<SensorId, u64>,
+    /// Readings that are dated up to this may be in the part of the log that earlier runs have read.
+    passed_ms: u64,
     /// It outlasts a restart, if there is a file for it.
     highs: watch::Sender<Highs>,
     /// By a rule's name, and the gauge unless the rule is one of agreement.
@@ -75,7 +78,8 @@ impl Told {
 }
 
 impl Lookout {
-    pub(super) fn new(outputs: Arc<Outputs>, file: Option<PathBuf>) -> Self {
+    pub(super) fn new(outputs: Arc<Outputs>, file: Option<PathBuf>, passed: LogTime) -> Self {
+        let passed_ms = passed.unix_ms().map_or(0, |ms| ms + 2 * LogTime::PERIOD.as_millis() as u64);
         let kept = file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
         let (highs, (sender, found), mut tasks) =
             (watch::Sender::new(kept.unwrap_or_default()), mpsc::channel(1), JoinSet::new());
@@ -84,7 +88,7 @@ impl Lookout {
             tasks.spawn(keep(outputs.clone(), file, highs.subscribe()));
         }
         let (held, unjudged, saved, told) = Default::default();
-        Self { outputs, found, held, unjudged, saved, highs, told, tasks }
+        Self { outputs, found, held, unjudged, saved, passed_ms, highs, told, tasks }
     }
 
     /// Returns when a new reading has come.
@@ -107,7 +111,7 @@ impl Lookout {
     /// Adds what it knows to the rules' states, and sends the documents that are due.
     pub(super) fn apply(
         &mut self,
-        watches: &[Watch],
+        watches: &Watches,
         states: &mut BTreeMap<String, RuleState>,
         now: LogTime,
         is_fresh: bool,
@@ -115,7 +119,7 @@ impl Lookout {
         let mut highs = self.highs.borrow().clone();
         self.judge(watches, now, &mut highs);
         let roster = self.outputs.reader.roster();
-        for watch in watches {
+        for watch in &watches.all {
             let Some((high, state)) =
                 highs.get_mut(&watch.rule().name).zip(states.get_mut(&watch.rule().name))
             else {
@@ -124,7 +128,8 @@ impl Lookout {
             high.retain(|sensor, High { reading, .. }| {
                 let is_reached =
                     self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
-                !(is_fresh && is_reached) && roster.sensor(*sensor).is_some_and(|record| record.is_active())
+                !(is_reached && (is_fresh || watch.is_low(*sensor)))
+                    && roster.sensor(*sensor).is_some_and(|record| record.is_active())
             });
             watch.add_unsealed(state, high.keys().copied());
             let holds = state.answer == Answer::Alert && !high.is_empty();
@@ -152,7 +157,7 @@ impl Lookout {
         }
     }
 
-    fn judge(&mut self, watches: &[Watch], now: LogTime, highs: &mut Highs) {
+    fn judge(&mut self, watches: &Watches, now: LogTime, highs: &mut Highs) {
         let reach_ms = self.outputs.rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
         let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
         for sensor in std::mem::take(&mut self.unjudged) {
@@ -163,8 +168,13 @@ impl Lookout {
             }
             let (readings, signed): (Vec<_>, Vec<_>) =
                 held.values().map(|(reading, signed)| (reading, signed)).unzip();
-            for watch in watches {
+            for watch in &watches.all {
                 if let Some((place, Millionths(millionths))) = watch.high_among(&readings, now) {
+                    // Its flood may be saved and over, which only the rules that read the log again can tell.
+                    if watches.is_rebuilding() && readings[place].time_ms <= self.passed_ms {
+                        self.unjudged.insert(sensor);
+                        continue;
+                    }
                     let high =
                         High { signed: signed[place].clone(), reading: readings[place].clone(), millionths };
                     highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);

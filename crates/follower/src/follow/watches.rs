@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use tidewatch_proof::{Cursor, LogTime};
-use tidewatch_rules::{Alert, Rule, Watch};
+use tidewatch_rules::{Alert, Rule, Take, Watch};
 
 use super::bookmark::{Bookmark, Told};
 use super::cache::Cache;
-use super::rebuild::Rebuild;
+use super::outbox::Outbox;
+use super::rebuild::{Found, Rebuild};
 use crate::dating::Stretch;
 
 /// The newest entries that are kept for a rebuild. Pages alone would always be a step behind a log that grows.
@@ -93,29 +94,38 @@ impl Watches {
         self.recent.front().is_none_or(|oldest| oldest.from <= rebuild.next)
     }
 
-    /// The only documents that follow are those that put right which alerts stand.
-    pub(super) fn give_way_to(&mut self, mut rebuild: Rebuild, mut raise: impl FnMut(&Rule, Alert)) {
+    /// The only documents that follow are those that the stand-ins have missed, and those that put right which alerts stand.
+    /// None takes an identifier that the `outbox` has used, since receivers would drop it as a repeat.
+    pub(super) fn give_way_to(
+        &mut self,
+        mut rebuild: Rebuild,
+        outbox: &Outbox,
+        mut raise: impl FnMut(&Rule, Alert),
+    ) {
         let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
-        for (mut watch, mut last) in rebuild.watches {
+        for (mut watch, Found { mut last, mut since_start }) in rebuild.watches {
             if self.time != LogTime::NONE {
                 last.extend(watch.pass(self.time).into_iter().map(|alert| (alert.gauge, alert)));
             }
-            let name = watch.rule().name.clone();
+            // A silence shares its place with the all-clear before it, under another identifier.
+            let (name, is_silence) = (watch.rule().name.clone(), watch.rule().take == Take::Silence);
+            let is_used = |alert: &Alert| !is_silence && outbox.has_used(&name, alert);
+            since_start.retain(|_| !is_silence);
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let mut told = stand_in.standing();
-            for ended in last.values().filter(|it| it.is_all_clear()) {
-                if told.raised.get(&ended.gauge) == Some(&ended.clears) {
-                    told.raised.remove(&ended.gauge);
-                    told.high.retain(|gauge, _| ended.gauge.is_some_and(|own| own != *gauge));
-                    told.changes += 1;
-                    raise(watch.rule(), ended.clone());
+            for alert in since_start.iter().chain(last.values().filter(|it| it.is_all_clear())) {
+                if !is_used(alert) && told.add(alert) {
+                    raise(watch.rule(), alert.clone());
                 }
             }
             for alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
-                raise(watch.rule(), alert);
+                if is_used(&alert) { watch.withdraw(&alert) } else { raise(watch.rule(), alert) }
             }
+            Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
+                .iter()
+                .for_each(|it| watch.withdraw(it));
             *stand_in = watch;
             self.stand_ins.retain(|it| *it != name);
         }

@@ -20,6 +20,7 @@ pub(super) struct Alert {
     name: String,
     pub(super) received: Received,
     checked: Checked,
+    is_expiry_in_doubt: bool,
 }
 
 /// How much of it has been found true.
@@ -45,13 +46,14 @@ pub(super) async fn recheck(
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
     let mut deadline = Instant::now() + MARK_PATIENCE;
-    for Alert { name, received, checked } in alerts {
-        if let Ok(reader) = reader
-            && received.may_lack_its_mark(rules, Clocks::now().time_ms)
+    for Alert { name, received, checked, is_expiry_in_doubt } in alerts {
+        let now_ms = Clocks::now().time_ms;
+        *is_expiry_in_doubt = received.may_lack_its_mark(rules, now_ms);
+        if let (Ok(reader), true) = (&reader, *is_expiry_in_doubt)
+            && let Ok(Ok(proof)) = timeout_at(deadline, reader.time_proof(received.claim.at.index)).await
         {
-            let proof = timeout_at(deadline, reader.time_proof(received.claim.at.index)).await;
-            received.logged = proof.ok().and_then(Result::ok);
-            deadline = received.logged.as_ref().map_or(deadline, |_| Instant::now() + MARK_PATIENCE);
+            *is_expiry_in_doubt = !received.date_by(proof, rules, now_ms);
+            deadline = Instant::now() + MARK_PATIENCE;
         }
         let tipping = match (received.receipts.first(), reader.clone()) {
             (Some(receipt), _) => Ok(receipt.clone()),
@@ -103,11 +105,11 @@ async fn read(replay: &mut Replay, reader: &Reader, sealed: u64) -> Result<(), R
 impl Alert {
     pub(super) fn parse(name: &str, xml: &str) -> anyhow::Result<Self> {
         let checked = Checked::Receipts("Give --rules to check them.".into());
-        Ok(Self { name: name.into(), received: Received::parse(xml)?, checked })
+        Ok(Self { name: name.into(), received: Received::parse(xml)?, checked, is_expiry_in_doubt: false })
     }
 
     pub(super) fn is_verified(&self) -> bool {
-        matches!(self.checked, Checked::Alone | Checked::Whole)
+        matches!(self.checked, Checked::Alone | Checked::Whole) && !self.is_expiry_in_doubt
     }
 
     pub(super) fn verdict(&self) -> String {
@@ -130,6 +132,10 @@ impl Alert {
                 "UNVERIFIED {name}: the log so far does not give this {kind} under the rule {rule}, nor does it belie it. \
                  An earlier release may have written it, or a follower whose alert stood through an edit or an upgrade. \
                  So may a forger."
+            ),
+            _ if self.is_expiry_in_doubt => format!(
+                "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but it may expire too soon. It has the form \
+                 of an earlier release, which does not prove when its reading was logged, and no node has shown that this was in time."
             ),
             Checked::Alone => format!(
                 "verified {name}: the rule {rule} gives this very alert at index {index}, unless its alert stood already. \

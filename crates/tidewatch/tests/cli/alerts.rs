@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use tidewatch_rules::VERSION;
+
 use crate::bookmarks::log_levels;
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
@@ -180,8 +182,8 @@ fn a_follower_removes_the_drafts_that_no_other_is_writing() {
     assert_eq!(paths.map(|path| path.exists()), [false, true, true, true, true]);
 }
 
-/// The exit code for the alert of a late reading, which has lost its mark and has the expiry of a timely one.
-fn verdict_on_an_early_expiry(options: &str) -> Option<i32> {
+/// The exit codes, by the version that it names, for the alert of a late reading, which has lost its mark and has the expiry of a timely one.
+fn verdicts_on_an_early_expiry(options: &str) -> [Option<i32>; 3] {
     let site = Site::start();
     let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
     // No gate is clear until the log has a time.
@@ -197,17 +199,20 @@ fn verdict_on_an_early_expiry(options: &str) -> Option<i32> {
         let start = xml.find(from).expect(from);
         xml.replace_range(start..start + xml[start..].find(to).expect(to), new);
     }
-    site.output(&format!("verify --rules rules.toml{options}"), &xml).status.code()
+    [VERSION, 4, 3].map(|version| {
+        let named = "rulesVersion</valueName>\n      <value>";
+        let xml = xml.replace(&format!("{named}{VERSION}"), &format!("{named}{version}"));
+        site.output(&format!("verify --rules rules.toml{options}"), &xml).status.code()
+    })
 }
 
+/// Version 3 gave that very document.
 #[test]
 fn an_alert_that_is_edited_to_have_expired_is_false() {
-    assert_eq!(verdict_on_an_early_expiry(""), Some(1));
+    assert_eq!(verdicts_on_an_early_expiry(""), [1, 1, 3].map(Some));
 }
 
-/// Without the nodes it is the very document of a reading that was logged in time.
 #[test]
-#[should_panic(expected = "it is verified")]
-fn known_issue_an_alert_that_is_edited_to_have_expired_is_not_verified_offline() {
-    assert_ne!(verdict_on_an_early_expiry(" --offline"), Some(0), "it is verified");
+fn an_alert_that_is_edited_to_have_expired_is_not_verified_offline() {
+    assert_eq!(verdicts_on_an_early_expiry(" --offline"), [1, 3, 3].map(Some));
 }

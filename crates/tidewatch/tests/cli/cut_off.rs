@@ -8,9 +8,12 @@ use serde_json::{Value, json};
 use tidewatch_proof::{Reading, SensorId, Unsealed};
 
 use crate::alerts::file_of;
+use crate::bookmarks::log_levels;
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, FORD, UNKNOWN, wait_for_answer};
 use crate::harness::{Site, eventually};
+use crate::liar::{Liars, Lie};
+use crate::light_followers::name_gauges;
 use crate::mosquitto::Mosquitto;
 
 const FOLLOW: &str =
@@ -161,4 +164,29 @@ fn a_document_that_the_disk_refused_is_written_later_and_is_not_false_once_its_k
     let verdict = site.output(&format!("verify {file}"), "");
     let is_named = String::from_utf8_lossy(&verdict.stdout).contains("no longer in force");
     assert!(verdict.status.code() == Some(3) && is_named, "{verdict:?}");
+}
+
+/// A node that is behind goes on handing out a reading that is saved.
+#[test]
+fn a_flood_that_is_saved_and_over_raises_no_unsaved_alert_while_the_rules_read_the_log_again() {
+    let site = Site::start();
+    name_gauges(&site, [1, 2]);
+    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let flood = preview(&site, 0, 9, 120, "level=4");
+    log_levels(&site, [(now - 120, 4), (now, 1)]);
+    let follow = FOLLOW.replace("rules.toml", "named.toml");
+    let mut follower = site.spawn(&follow);
+    follower.wait_for("ENDED");
+    let is_wanted = || {
+        let request = ureq::post(format!("http://{}/v1/unsealed", site.address(3)));
+        request.send(json!({ "unsealed": [flood] }).to_string()).ok()?;
+        site.get(3, "/v1/unsealed?sensors=0")["unsealed"].get(0).cloned()
+    };
+    eventually(|| "the node to hold the reading".into(), is_wanted);
+    follower.stop();
+    fs::remove_file(site.path("place.cache")).unwrap();
+    let _fronts = Liars::start(&site, 3, Lie::DawdlesOverThePast);
+    let mut follower = site.spawn(&format!("{follow} --roster lying.toml"));
+    follower.wait_for("the rules have read the log again");
+    assert!(!follower.has_said("notsaved"), "{:#?}", follower.lines());
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use rustix::process::Signal;
 use tidewatch_follower::cap::Received;
 use tidewatch_proof::SensorId;
 
@@ -175,14 +176,18 @@ fn light_is_refused_with_a_rule_over_all_gauges() {
     assert!(refusal.contains("each rule to name its gauges"), "{refusal}");
 }
 
-/// No alert waits for the past, so rules that know nothing of it stand in.
+/// No alert waits for the past, so rules that know nothing of it stand in, and raise theirs a shower later.
 #[test]
-#[should_panic(expected = "a later reading")]
-fn known_issue_a_follower_that_lost_its_cache_has_the_same_documents_though_the_past_is_held_back() {
+fn a_follower_that_lost_its_cache_has_the_alert_of_the_others_once_the_past_is_no_longer_held_back() {
     let follow = format!("{FOLLOW} --whole-log");
-    let site = crash_between_showers(&follow);
+    let mut site = crash_between_showers(&follow);
+    let [theirs, later] = [2, 3].map(|place| format!("-{}-wet:", site.index(place)));
     fs::remove_file(site.path("kept.cache")).unwrap();
-    let _fronts = Liars::start(&site, 4, Lie::HoldsTheStart);
-    let alert = site.spawn(&format!("{follow} --roster lying.toml")).wait_for("-wet:");
-    assert!(alert.contains(&format!("-{}-wet:", site.index(2))), "a later reading has raised it: {alert}");
+    let _fronts = Liars::start(&site, 3, Lie::HoldsTheStart);
+    site.node(3).signal(Signal::STOP);
+    let mut follower = site.spawn(&format!("{follow} --roster lying.toml --node 0"));
+    follower.wait_for(&later);
+    site.node(3).signal(Signal::CONT);
+    let file = file_of(&follower.wait_for(&theirs)).replace("alerts", "light");
+    site.run(&format!("verify --rules named.toml {file}"), "");
 }

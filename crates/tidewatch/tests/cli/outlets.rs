@@ -1,9 +1,13 @@
 //! A follower whose files or broker fail for a while.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{File, Permissions};
+use std::io::Seek;
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
+use crate::gates::{ALERT, FORD, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
@@ -80,12 +84,13 @@ fn refuse_an_alert(site: &Site) -> (Mosquitto, Program, Program) {
 }
 
 #[test]
-#[should_panic(expected = "forgotten")]
-fn known_issue_a_document_that_the_broker_refused_is_sent_after_a_restart() {
+fn a_document_that_the_broker_refused_is_sent_after_a_restart() {
     let site = Site::start();
     let (mut broker, mut siren, mut follower) = refuse_an_alert(&site);
     follower.stop();
     broker.restart();
+    // Under an access list, the broker keeps nothing for a restored session until its client is back.
+    siren.wait_for("tidewatch/hello there");
     let _follower =
         site.spawn(&format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address));
     site.submit(0, "level=1");
@@ -111,4 +116,77 @@ fn an_export_that_runs_out_of_room_leaves_whole_lines() {
     shell.args(["-c", script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(site.path(""));
     assert_eq!(Program::spawn(&mut shell).exit_code(), Some(1));
     assert!(site.read("log").ends_with("}\n"), "{}", site.read("log"));
+}
+
+/// A follower that appends to the file `log`, after some words of the shell's.
+fn append_to_log(site: &Site, prelude: &str, options: &str) -> Program {
+    let script =
+        format!("{prelude} \"$0\" follow --roster roster.toml --bookmark place --json {options} >> log");
+    let mut shell = std::process::Command::new("sh");
+    Program::spawn(shell.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(site.path("")))
+}
+
+/// The gauges of its lines, once it has that of the last.
+fn exported_gauges(read: impl Fn() -> String, last: u64) -> Vec<u64> {
+    let is_whole = |log: &String| log.contains(&format!("\"sensor\":{last},")) && log.ends_with('\n');
+    let log = eventually(&read, || Some(read()).filter(is_whole));
+    log.lines()
+        .map(|line| serde_json::from_str::<Value>(line).expect(line)["sensor"].as_u64().expect(line))
+        .collect()
+}
+
+#[test]
+fn an_export_that_runs_out_of_room_stops_no_state_and_goes_on_once_there_is_room() {
+    let mut site = Site::with_sensors(4, 16);
+    site.start_all();
+    (0..12).for_each(|gauge| _ = site.submit(gauge, "level=4"));
+    site.write("log", &"{\"sensor\":99}\n".repeat(3_600));
+    let mut follower =
+        append_to_log(&site, "trap '' XFSZ; exec prlimit --fsize=51200:", "--rules rules.toml --state state");
+    follower.wait_for("the export waits");
+    wait_for_answer(&site, FORD, ALERT, "");
+    let pid = follower.pid().as_raw_nonzero().to_string();
+    assert!(
+        std::process::Command::new("prlimit")
+            .args(["--fsize=unlimited:", "--pid", &pid])
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_eq!(exported_gauges(|| site.read("log"), 11)[3_600..], Vec::from_iter(0..12));
+}
+
+/// The limit on its size kills the first follower within a write.
+#[test]
+fn an_export_that_its_follower_may_not_read_loses_no_entry_at_a_kill() {
+    let mut site = Site::with_sensors(4, 16);
+    site.start_all();
+    (0..12).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    site.write("log", "");
+    let file = File::open(site.path("log")).unwrap();
+    file.set_permissions(Permissions::from_mode(0o200)).unwrap();
+    let exec = match rustix::process::geteuid().is_root() {
+        true => "exec setpriv --bounding-set -dac_override,-dac_read_search",
+        false => "exec",
+    };
+    assert_eq!(append_to_log(&site, &format!("{exec} prlimit --core=0 --fsize=2000"), "").exit_code(), None);
+    let read = || {
+        (&file).rewind().unwrap();
+        std::io::read_to_string(&file).unwrap()
+    };
+    for last in [11, 12] {
+        let mut follower = append_to_log(&site, exec, "");
+        assert_eq!(BTreeSet::from_iter(exported_gauges(read, last)), BTreeSet::from_iter(0..=last));
+        follower.stop();
+        site.submit(12, "level=1");
+    }
+}
+
+#[test]
+fn a_follower_whose_notices_nobody_reads_serves_its_gate() {
+    let site = Site::start();
+    site.submit(0, "level=4");
+    let fill = "mkfifo notices; exec 2<>notices; dd if=/dev/zero of=notices oflag=nonblock 2>/dev/null; exec";
+    let _follower = append_to_log(&site, fill, "--rules rules.toml --state state");
+    wait_for_answer(&site, FORD, ALERT, "");
 }

@@ -5,7 +5,7 @@ use std::fs;
 use crate::alerts::file_of;
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, UNKNOWN, wait_for_answer};
-use crate::harness::Site;
+use crate::harness::{Program, Site, eventually};
 use crate::liar::{Liars, Lie};
 
 const FOLLOW: &str = "follow --rules rules.toml --alerts alerts --bookmark bookmark --state state";
@@ -91,4 +91,39 @@ fn a_gauge_that_the_authority_renames_stops_no_follower_and_belies_no_document()
     for rules in ["rules.toml", "renamed.toml"] {
         site.run(&format!("verify --rules {rules} {alert} {all_clear}"), "");
     }
+}
+
+fn follow_a_level(site: &Site, keys: &str) -> Program {
+    let rule = "name = 'r'\nkind = 'level'\ngauges = { gauge-0 = 0 }\nsilent_after = '20m'";
+    site.write("level.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}\n{keys}"));
+    site.spawn("follow --rules level.toml --bookmark place")
+}
+
+#[test]
+fn an_alert_has_its_all_clear_though_its_follower_is_killed_and_its_rule_edited() {
+    let site = Site::start();
+    let mut follower = follow_a_level(&site, "above = 3");
+    follower.wait_for("fresh");
+    let before = fs::read(site.path("place")).unwrap();
+    site.submit(0, "level=3.5");
+    follower.wait_for("ALERT");
+    // An alert waits only briefly for a disk that is busy, so a write that has begun may end first.
+    let is_written = || !site.path("place.part").exists() || fs::read(site.path("place")).unwrap() != before;
+    eventually(|| "the bookmark's write to end".into(), || is_written().then_some(()));
+    drop(follower);
+    let mut follower = follow_a_level(&site, "above = 4");
+    site.submit(0, "level=1");
+    follower.wait_for("ENDED");
+}
+
+#[test]
+fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_not_have_ended_the_last() {
+    let site = Site::start();
+    let mut follower = follow_a_level(&site, "above = 3");
+    _ = ["level=4.5", "level=2.8"].map(|level| site.submit(0, level));
+    follower.wait_for("ENDED");
+    follower.stop();
+    let mut follower = follow_a_level(&site, "above = 3\nclear = 2.5");
+    follower.wait_for("the rules have read the log again");
+    follower.wait_for(&format!("-{}-r:", site.submit(0, "level=6")["index"]));
 }
