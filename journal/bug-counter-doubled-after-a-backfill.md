@@ -4,9 +4,9 @@ An independent test of the gauges stopped a service, gave the missed totals with
 
 **The cause.** Each input's cursor has a copy of the decoder, for its own header. The counter was in that copy too, so the service went on from its own last total.
 
-**The fix.** An input that is resumed takes each counter from whichever input has counted furthest. If that one had other fields, its totals may be in another unit. The counter then takes a new base, behind a gap.
+**The fix.** Each input takes its counters from the last one that had the same fields. If one with other fields has counted further, its totals may be in another unit. The counter then takes a new base, behind a gap.
 
-**What was weighed.** The decoder of the last input alone would not do, since a run on skipped rows may come in between. To keep counters outside the decoder would need a migration of every cursor.
+**What was weighed.** The decoder of the last input alone would not do, since a run on skipped rows may come in between. The first form took the counter with the latest date of any input. By reading, one wrong date at the end of an old file would then have brought a stale total back at every start. To keep counters outside the decoder would need a migration of every cursor.
 
 **What it costs.** A backfill under another declaration costs one step and a gap.
 

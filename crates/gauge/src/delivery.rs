@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use tidewatch_proof::Kind;
 
 use crate::Notice;
-use crate::decode::{BadInput, Decoded, Lost, Row, SetAside};
+use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
 use crate::source::Lead;
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
+
+/// No cursor of an input begins with it.
+const SHELVED: u8 = 0xff;
 
 pub(crate) enum Delivery {
     Message(Message),
@@ -90,6 +93,35 @@ pub(crate) struct Saved {
     /// The digest of each stored message that the broker may send again, by its packet identifier.
     pub(crate) marks: BTreeMap<u16, u64>,
     pub(crate) lead: Lead,
+}
+
+impl Saved {
+    /// The cursor in which a decoder's state is kept once the `next` is of other fields, as in a run on skipped rows.
+    pub(crate) fn shelved(decoder: &[u8], next: &[u8]) -> Option<(u64, Vec<u8>)> {
+        let fingerprint =
+            Decoder::fingerprint_of(decoder).filter(|it| Decoder::fingerprint_of(next) != Some(*it))?;
+        Some((fingerprint, [&[SHELVED], decoder].concat()))
+    }
+
+    /// The last state of each declaration's decoder. Of two for one, the later holds.
+    pub(crate) fn decoders(&self) -> Vec<&[u8]> {
+        self.cursors
+            .values()
+            .filter_map(|it| it.strip_prefix(&[SHELVED]))
+            .chain([&self.decoder[..]])
+            .collect()
+    }
+
+    /// The decoder for an input that has no cursor, and whether a counter's next step is missing.
+    pub(crate) fn decoder_for(&self, declaration: Declaration) -> (Decoder, bool) {
+        let (all, own) =
+            (self.decoders(), Decoder::fingerprint_of(&Decoder::new(declaration.clone(), &[]).state()));
+        let last = all.iter().copied().rfind(|it| Decoder::fingerprint_of(it) == own);
+        let mut decoder = Decoder::new(declaration, last.unwrap_or(&self.decoder));
+        // Its rain may have been logged in another form meanwhile.
+        let has_lost_count = last != Some(&self.decoder) && decoder.forget_counters();
+        (decoder, has_lost_count)
+    }
 }
 
 impl Delivery {

@@ -1,34 +1,35 @@
-//! A counter belongs to its gauge, whichever input brings its totals. So an input that is resumed takes it over from the
-//! one that has counted furthest.
+//! A counter belongs to its gauge, whichever input brings its totals. So each input takes it over from the last.
 
 use super::Decoder;
 use super::state::State;
 
 impl Decoder {
-    /// `states` are those of the gauge's inputs, with the newest last. False if a counter must begin anew, since it has
-    /// gone on under another declaration.
-    pub(crate) fn take_over_counters<'a>(&mut self, states: impl Iterator<Item = &'a [u8]>) -> bool {
-        let (own, mut is_whole) = (self.declaration.fingerprint(), true);
-        // It follows the version.
-        let fingerprint = |saved: &[u8]| Some(u64::from_le_bytes(*saved.get(1..)?.first_chunk()?));
-        let states = Vec::from_iter(
-            states.filter_map(|saved| fingerprint(saved).map(|it| (it == own, State::load(saved, it)))),
-        );
-        for (kind, _) in self.declaration.values.iter().filter(|(_, rule)| rule.counter) {
-            let counters =
-                states.iter().filter_map(|(fits, state)| Some((state.counters.get(kind)?, *fits, state)));
-            let Some((counter, fits, state)) = counters.max_by_key(|(it, fits, _)| (it.last_ms(), *fits))
-            else {
-                continue;
-            };
-            self.state.added.doubts.remove(kind);
-            if fits {
-                self.state.counters.insert(*kind, counter.clone());
-                self.state.added.doubts.extend(state.added.doubts.get(kind).map(|it| (*kind, it.clone())));
-            } else {
-                is_whole &= self.state.counters.remove(kind).is_none();
-            }
+    /// What tells the states of one declaration's fields from those of another's. It follows the version.
+    pub(crate) fn fingerprint_of(state: &[u8]) -> Option<u64> {
+        Some(u64::from_le_bytes(*state.get(1..)?.first_chunk()?))
+    }
+
+    /// It tells whether there were any.
+    pub(crate) fn forget_counters(&mut self) -> bool {
+        let had_any = !self.state.counters.is_empty();
+        self.state.take_counters(State::default());
+        had_any
+    }
+
+    /// `states` has the last of each declaration. False if a counter must begin anew, since it has gone on under other fields.
+    pub(crate) fn take_over_counters(&mut self, states: &[&[u8]], now_ms: u64) -> bool {
+        let own = self.declaration.fingerprint();
+        let load = |saved: &&[u8]| Self::fingerprint_of(saved).map(|it| (it, State::load(saved, it)));
+        let mut others = Vec::from_iter(states.iter().filter_map(load));
+        for (_, last) in others.extract_if(.., |(fingerprint, _)| *fingerprint == own) {
+            self.state.take_counters(last);
         }
-        is_whole
+        let count = self.state.counters.len();
+        self.state.counters.retain(|kind, counter| {
+            let mut later = others.iter().filter_map(|(_, other)| other.counters.get(kind));
+            !later.any(|other| (counter.last_ms() + 1..=now_ms).contains(&other.last_ms()))
+        });
+        self.state.added.doubts.retain(|kind, _| self.state.counters.contains_key(kind));
+        self.state.counters.len() == count
     }
 }

@@ -89,6 +89,11 @@ impl State {
         [encode(&(VERSION, self)), added].concat()
     }
 
+    pub(super) fn take_counters(&mut self, other: Self) {
+        (self.counters, self.added.doubts) = (other.counters, other.added.doubts);
+        self.added.counted_in = other.added.counted_in;
+    }
+
     pub(super) fn begin(&mut self) {
         self.lines_skipped = 0;
         self.is_after_return = false;

@@ -10,7 +10,7 @@ use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::queue::Queue;
 use super::relapse::Relapse;
 use super::retention::Retention;
-use crate::decode::{Decoder, Record, digest};
+use crate::decode::{Decoder, Lost, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
 use crate::watch::{Arrival, Watch};
 use crate::{BadInput, Declaration, Notice};
@@ -28,6 +28,8 @@ const MAY_BE_OLD: &str = "the broker has gone back to an old state, and had sent
 pub(super) struct Inbox {
     filter: String,
     decoder: Decoder,
+    /// Whether a counter's next step is missing.
+    has_lost_count: bool,
     /// A counter's next total makes good any message that is lost.
     counts_rain: bool,
     retention: Retention,
@@ -72,6 +74,7 @@ impl Inbox {
         saved: Saved,
         gauge: mpsc::Sender<Delivery>,
     ) -> Self {
+        let (decoder, has_lost_count) = saved.decoder_for(declaration.clone());
         let habits = Habits::read(&String::from_utf8_lossy(&saved.session));
         Self {
             filter,
@@ -80,7 +83,8 @@ impl Inbox {
             queue: Queue::new(Watch::resume(habits.watched_ms)),
             arrival: Arrival::now(),
             habits,
-            decoder: Decoder::new(declaration, &saved.decoder),
+            decoder,
+            has_lost_count,
             retention: Retention::default(),
             relapse: Relapse::default(),
             gauge,
@@ -116,6 +120,9 @@ impl Inbox {
             false if may_be_old => self.doubt(message, MAY_BE_OLD, |_| true),
             false => self.decode(message, topic, digest),
         };
+        if std::mem::take(&mut self.has_lost_count) {
+            rows.losses.insert(0, Lost { after: 0, time_ms: None, is_step: true });
+        }
         rows.may_be_newer = self.arrival.is_earliest;
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();

@@ -21,6 +21,9 @@ pub(crate) struct Lines {
     /// The time of the last row that was set aside.
     refused_ms: u64,
     tips: Tips,
+    /// Whether the last row ended in a bare 0, and how the last other one did.
+    is_after_zero: bool,
+    wet_ending: Option<Ending>,
     /// Whether a counter's next step is missing.
     has_lost_count: bool,
     /// As in the [`Cursor`].
@@ -74,16 +77,22 @@ impl Lines {
             refused_ms: 0,
             tips: Tips::default(),
             watched_ms: None,
+            is_after_zero: false,
+            wet_ending: None,
             has_lost_count: false,
         }
+    }
+
+    /// For an input that has no cursor.
+    pub(super) fn after(declaration: Declaration, saved: &Saved) -> Self {
+        let (decoder, has_lost_count) = saved.decoder_for(declaration.clone());
+        Self { has_lost_count, ..Self::new(declaration, &decoder.state(), Line::default()) }
     }
 
     /// Goes on at a cursor, with the counters as any other input has left them.
     pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
         let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
-        let others = Vec::from_iter(saved.cursors.keys().filter_map(|&input| Cursor::of(input, saved)));
-        let states = others.iter().chain([cursor]).map(|it| &it.decoder[..]).chain([&saved.decoder[..]]);
-        lines.has_lost_count = !lines.decoder.take_over_counters(states);
+        lines.has_lost_count = !lines.decoder.take_over_counters(&saved.decoders(), crate::now_ms());
         Self { tips: cursor.tips.clone(), watched_ms: cursor.watched_ms, ..lines }
     }
 
@@ -151,7 +160,11 @@ impl Lines {
     /// Whether a file's last row, which has no newline, ends as the row before it did. What is left of `12.52` may
     /// be `1`, while a logger is writing or after a download broke off.
     pub(super) fn looks_whole(&self, last: &[u8]) -> bool {
-        !last.ends_with(b".") && Ending::of(last) >= self.line.ending
+        // A zero says nothing of the form of other values.
+        let is_after_zero = self.is_after_zero && !ends_in_zero(last) && Ending::of(last) != Ending::NoNumber;
+        let usual =
+            if is_after_zero { self.wet_ending.unwrap_or(Ending::Decimals(1)) } else { self.line.ending };
+        !last.ends_with(b".") && Ending::of(last) >= usual
     }
 
     /// Sets aside the end of an input, unless it holds no value.
@@ -180,7 +193,9 @@ impl Lines {
             Doubt::Headless | Doubt::None => {
                 let mut decoded = self.decode(bytes, now_ms);
                 if !decoded.rows.is_empty() {
-                    self.line.ending = Ending::of(bytes);
+                    (self.line.ending, self.is_after_zero) = (Ending::of(bytes), ends_in_zero(bytes));
+                    self.wet_ending =
+                        Some(self.line.ending).filter(|_| !self.is_after_zero).or(self.wet_ending);
                 }
                 let stored = decoded.rows.len().min(self.line.rows_stored as usize);
                 decoded.rows.drain(..stored);
@@ -219,6 +234,10 @@ impl Lines {
     fn place(&self) -> String {
         format!("line {}", self.line.count + 1)
     }
+}
+
+fn ends_in_zero(line: &[u8]) -> bool {
+    Ending::of(line) == Ending::Digits(1) && line.iter().rfind(|it| it.is_ascii_digit()) == Some(&b'0')
 }
 
 impl Ending {

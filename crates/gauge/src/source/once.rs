@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at, read_last};
 use super::glance::Glance;
-use super::lines::{Line, Lines};
+use super::lines::Lines;
 use super::{Outlet, name_of};
 use crate::decode::{Declaration, Lost};
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
@@ -25,7 +25,7 @@ pub(super) async fn read_once(
     outlet: Outlet,
 ) -> io::Result<()> {
     let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
-    let mut lines = Lines::new(declaration.clone(), &saved.decoder, Line::default());
+    let mut lines = Lines::after(declaration.clone(), &saved);
     lines.begin();
     // A driver's file is a new measurement each time that it is read, and shows that by a false length.
     let length = file.metadata()?.len();

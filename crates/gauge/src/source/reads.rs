@@ -4,7 +4,7 @@
 use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
 use super::lead::Lead;
-use super::lines::{Doubt, Line, Lines};
+use super::lines::{Doubt, Lines};
 use crate::decode::{BadInput, Declaration, Decoder, Lost};
 use crate::delivery::{Message, Progress, Rows, Saved};
 use crate::watch::{Arrival, Watch};
@@ -143,7 +143,7 @@ impl Reads {
         {
             return (Lines::at(self.declaration.clone(), &cursor, &self.saved), begun.clone());
         }
-        let mut lines = Lines::new(self.declaration.clone(), &self.saved.decoder, Line::default());
+        let mut lines = Lines::after(self.declaration.clone(), &self.saved);
         // The logger on a port does not begin anew with the gauge.
         if matches!(about.joint, Joint::Nothing | Joint::PipeOpened) {
             lines.begin();

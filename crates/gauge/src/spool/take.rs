@@ -12,7 +12,7 @@ use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
 use crate::decode::{BadInput, Sample};
-use crate::delivery::{Delivery, Message, Progress};
+use crate::delivery::{Delivery, Message, Progress, Saved};
 use crate::{Notice, now_ms};
 
 /// The most rows that wait: 46 days at one every 2 s.
@@ -158,6 +158,11 @@ impl State {
 
     fn advance(&mut self, progress: &Progress) {
         let hot = &mut self.hot;
+        if let Some(shelved) = progress.decoder.as_ref().and_then(|next| Saved::shelved(&hot.decoder, next)) {
+            let cursors = &mut Arc::make_mut(&mut self.cold).cursors;
+            cursors.retain(|other| other.0 != shelved.0);
+            cursors.push(shelved);
+        }
         for (kept, new) in [(&mut hot.decoder, &progress.decoder), (&mut hot.session, &progress.session)] {
             if let Some(new) = new {
                 kept.clone_from(new);

@@ -25,7 +25,7 @@ use self::trail::Trail;
 use super::Outlet;
 use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
-use super::lines::{Line, Lines};
+use super::lines::Lines;
 use super::sketch::Sketch;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
@@ -93,7 +93,7 @@ impl Follower {
         let mut follower = Self {
             input: input_id(&path.to_string_lossy()),
             path,
-            lines: Lines::new(declaration.clone(), &saved.decoder, Line::default()),
+            lines: Lines::after(declaration.clone(), saved),
             declaration,
             open: None,
             lost: None,
@@ -137,7 +137,7 @@ impl Follower {
         if let Some((other, cursor)) =
             others.into_iter().find_map(|other| Some((other, self.take_cursor(other)?)))
         {
-            self.store(Rows::default(), cursor.progress(self.input));
+            self.store(Rows::default(), Progress { decoder: None, ..cursor.progress(self.input) });
             self.trail
                 .clone()
                 .into_iter()

@@ -58,7 +58,40 @@ fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
 #[should_panic(expected = "half a row was signed")]
 fn known_issue_a_last_row_that_is_cut_to_the_form_of_the_one_before_it_is_not_signed() {
     let mut rig = Rig::new();
-    rig.write("rows", &"rain\n0\n12.4\n"[..8]);
+    rig.write("rows", &"rain\n3\n12.4\n"[..8]);
     rig.read(false);
-    assert_eq!(rig.rain(), "0 gap", "half a row was signed");
+    assert_eq!(rig.rain(), "3 gap", "half a row was signed");
+}
+
+#[test]
+fn a_last_row_without_a_newline_is_not_judged_by_a_zero_before_it() {
+    for (rows, expected) in [
+        ("0 1", "0 gap"),
+        ("0.2 0 1", "0.2 0 gap"),
+        ("0 1.2", "0 1.2"),
+        ("2 0 1", "2 0 1"),
+        ("0.2 0 0", "0.2 0 0"),
+    ] {
+        let mut rig = Rig::new();
+        rig.write("rows", &format!("rain {rows}").replace(' ', "\n"));
+        rig.read(false);
+        assert_eq!(rig.rain(), expected);
+    }
+}
+
+#[test]
+fn a_run_under_other_columns_leaves_a_pipe_its_header_and_its_counter_a_gap() {
+    for (own, expected) in [("", "1 9 4"), ("rain.counter = true", "9 gap")] {
+        let mut rig = Rig::new();
+        for (declaration, rows) in
+            [(own, "rain\n1\n"), ("columns = 'time,rain'", "1700000000,9\n"), (own, "4\n")]
+        {
+            rig.declaration = declaration.parse().unwrap();
+            let (pipe, mut logger) = io::pipe().unwrap();
+            logger.write_all(rows.as_bytes()).unwrap();
+            drop(logger);
+            rig.read_pipe(&pipe, usize::MAX);
+        }
+        assert_eq!(rig.rain(), expected);
+    }
 }
