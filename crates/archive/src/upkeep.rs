@@ -61,6 +61,21 @@ impl Archive {
         self.check_key(key).await
     }
 
+    /// Whether the key that vouches for it is one that the roster lists.
+    pub async fn is_listed(&self) -> Result<bool> {
+        let own = match self.objects.read(KEY).await {
+            Err(Error::Missing(_)) => return Ok(false),
+            own => own?,
+        };
+        Ok(self
+            .roster()
+            .file()
+            .retention
+            .iter()
+            .flat_map(|it| &it.archives)
+            .any(|it| own == hex::encode(it.key)))
+    }
+
     pub(crate) async fn check_key(&self, key: &[u8; 32]) -> Result<()> {
         (self.objects.read(KEY).await? == hex::encode(key)).then_some(()).ok_or(Error::OtherKey)
     }

@@ -224,3 +224,25 @@ fn nothing_is_dropped_until_an_empty_node_would_find_a_snapshot_with_a_mark() {
     site.start_node(3);
     site.wait_for_status(3, |it| it.status.serving);
 }
+
+#[test]
+fn a_restore_skips_nothing_on_a_backups_word_and_voids_nothing_that_its_second_archive_has() {
+    let (mut guided, _) = Guided::old();
+    let site = &mut guided.site;
+    let archives = Archives::honest(site);
+    site.run("archive copy --once --segment-entries 512 backup", "");
+    site.submit(1, "level=9.9");
+    site.run("archive copy --once north", "");
+    drop(archives);
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r node-?/data");
+    site.run("restore propose backup", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let restore = |node| format!("restore node --config node-{node}/node.toml backup");
+    (0..3).for_each(|node| site.write(&format!("{node}.json"), &site.run(&restore(node), "")));
+    let with_north = site.output(&format!("{} --also north", restore(3)), "");
+    site.run("restore seal 0.json 1.json 2.json", "");
+    site.start_node(0);
+    let is_refused = String::from_utf8_lossy(&with_north.stderr).contains("would void them");
+    assert_eq!((floor(site, 0), is_refused), (0, true));
+}

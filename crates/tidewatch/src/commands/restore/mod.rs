@@ -154,10 +154,7 @@ async fn restore_node(
     let closing = end.closing(roster, &order, id, &node.secret);
     let start = match also {
         Some(also) => shared_snapshot(&archive, place, also, &end).await.with_context(|| also.to_string())?,
-        None => archive
-            .old_snapshot(end.seconds().unwrap_or(0), end.tree.size())
-            .await
-            .with_context(|| place.to_string())?,
+        None => old_snapshot(&archive, place, &end).await.with_context(|| place.to_string())?,
     };
 
     // Until it is whole, the folder has a lost journal, so a node that is started on half of it does no harm.
@@ -178,6 +175,12 @@ async fn restore_node(
     ensure!(store.frontier().root() == closing.mark.seal.head.root, "the archive has changed meanwhile");
     tidewatch_node::install::declare_first_boot(&node, store)?;
     warn(end.account(roster));
+    if let Some((prefix, _)) = start {
+        warn(format!(
+            "The node begins at index {}. Keep {place}, and serve it as one of the roster's archives, since the earlier entries are on no node.",
+            prefix.tree.size()
+        ));
+    }
     Ok(say(serde_json::to_string(&Transition { text: file.text, closing })?)?)
 }
 
@@ -247,6 +250,11 @@ async fn shared_snapshot(
     );
     ensure!(!also.is_same_as(place), "it is the first archive");
     let second = Archive::open(also, archive.roster().clone()).await?;
+    ensure!(
+        !has_more(&second, end.tree.size()).await,
+        "it has saved entries that {place} lacks, and this restore would void them. Delete the change and any folders that \
+         it has filled, and restore from this archive instead"
+    );
     let step = archive.segment_entries().max(second.segment_entries());
     let size = second.whole_size().await?.min(end.tree.size()) / step * step;
     tell_of_holes(&second, also, size).await?;
@@ -257,6 +265,35 @@ async fn shared_snapshot(
         "FORK: it is not of the same log as the first"
     );
     Ok(Some((prefix, snapshot)).filter(|(_, snapshot)| !snapshot.entries.is_empty()))
+}
+
+/// Whether an archive can be read up to some entry beyond this size that is no mark.
+async fn has_more(archive: &Archive, size: u64) -> bool {
+    let mut next = size;
+    while let Ok(segment) = archive.segment_at(next).await {
+        if segment.header.indices().zip(&segment.entries).any(|(index, it)| index >= size && !it.is_mark()) {
+            return true;
+        }
+        next = segment.header.indices().end;
+    }
+    false
+}
+
+/// Where the history ends that the nodes could have dropped, if this archive is one that will serve it to them.
+async fn old_snapshot(
+    archive: &Archive,
+    place: &Place,
+    end: &End,
+) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
+    let old = archive.old_snapshot(end.seconds().unwrap_or(0), end.tree.size()).await?;
+    if old.is_some() && !archive.is_listed().await? {
+        warn(format!(
+            "{place} is not one of the roster's archives, so the node takes the whole log from it. To have it take the place \
+             of one that is lost, first start `tidewatch archive copy` on it once, with that one's `--key` and `--http`."
+        ));
+        return Ok(None);
+    }
+    Ok(old)
 }
 
 /// Copies the rest of the log.
