@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tidewatch_net::{Chain, ClientCa, FileError, Reloading, ServerTls, TokenDiges
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use super::client::CLIENT;
 use super::failure::Failure;
 use crate::Tls;
 
@@ -104,11 +106,15 @@ impl Visitor {
             let why = "this port speaks TLS: its URL must begin with https://";
             return Some(Failure::lasting(StatusCode::UPGRADE_REQUIRED, why).into_response());
         }
-        if !self.access.is_restricted() || is_open(request) || matches!(self.certificate, Some(Ok(_))) {
+        if !self.access.is_restricted() || is_open(request) {
             return None;
         }
-        let why = match (request.headers().get(AUTHORIZATION), &self.certificate, &self.access.tokens) {
-            (Some(header), ..) if self.take_token(header).is_some() => return None,
+        let header = request.headers().get(AUTHORIZATION);
+        if matches!(self.certificate, Some(Ok(_))) || header.and_then(|it| self.take_token(it)).is_some() {
+            CLIENT.with(|client| client.has_login.store(true, Relaxed));
+            return None;
+        }
+        let why = match (header, &self.certificate, &self.access.tokens) {
             (_, Some(Err(why)), _) => format!("this node does not take that client certificate: {why}"),
             (_, _, None) => "this node is read only with a client certificate (--cert)".into(),
             (Some(_), ..) => "this node does not take that token".into(),

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use socket2::{Domain, Socket, Type};
 use tidewatch_client::api::Problem;
-use tidewatch_node::Limits;
+use tidewatch_node::{Config, Limits};
 
 use crate::rig::{PATIENCE, Rig, submission, until};
 
@@ -100,6 +100,32 @@ fn a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses(
     let rig = Rig::with(Limits { connections: NonZeroU32::new(8).unwrap(), ..Limits::default() });
     assert!(gets_past(&rig, 1, 0..0));
     assert!(gets_past(&rig, 2, 2..30), "the gauge was closed");
+}
+
+#[test]
+#[should_panic(expected = "the reader was closed")]
+fn known_issue_a_reader_of_a_public_log_outlasts_strangers() {
+    outlast_strangers(None);
+}
+
+#[test]
+fn a_reader_with_a_token_outlasts_strangers_with_any_number_of_addresses() {
+    let mut tokens = tempfile::NamedTempFile::new().unwrap();
+    tokens.write_all(b"0123456789abcdef").unwrap();
+    outlast_strangers(Some(tokens.path().into()));
+}
+
+fn outlast_strangers(tokens: Option<std::path::PathBuf>) {
+    let limits = Limits { connections: NonZeroU32::new(8).unwrap(), ..Limits::default() };
+    let rig = Rig::with_marks_and(Config { tokens, limits, ..Config::default() });
+    let mut reader = connect_from(&rig, 1);
+    let ask = "GET /v1/log HTTP/1.1\r\nauthorization: Bearer 0123456789abcdef\r\n";
+    write!(reader, "{ask}\r\n").unwrap();
+    reader.read_exact(&mut [0; 12]).unwrap();
+    let _strangers = Vec::from_iter((2..30).map(|host| connect_from(&rig, host)));
+    assert_eq!(rig.get("/livez").status(), 200);
+    _ = write!(reader, "{ask}connection: close\r\n\r\n");
+    assert!(until_closed(reader).contains("HTTP/1.1 200"), "the reader was closed");
 }
 
 #[test]
