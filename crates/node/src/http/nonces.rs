@@ -68,7 +68,15 @@ impl Api {
     /// The proof for a client's nonce.
     pub(super) async fn prove(&self, nonce: Hash) -> Result<FreshProof, Failure> {
         self.seal()?;
-        timeout(self.patience(STALE_MS), self.nonces.prove(nonce)).await.map_err(|_| Failure::unproved())?
+        let prove = async {
+            let proof = self.nonces.prove(nonce).await?;
+            // The node may have found meanwhile that it is far behind. It would refuse whatever this proof leads to.
+            while !self.bridge.is_serving() {
+                sleep(TREES_APART).await;
+            }
+            Ok(proof)
+        };
+        timeout(self.patience(STALE_MS), prove).await.map_err(|_| Failure::unproved())?
     }
 
     /// How long to wait for a nonce: so many milliseconds more than a sound valley can take.

@@ -64,3 +64,18 @@ fn a_crowd_of_nonces_is_twenty_a_second_to_the_protocol_and_each_gets_its_proof(
     let handed_in = rig.script().nonces_seen - before;
     assert!(handed_in as u128 <= 1 + began.elapsed().as_millis() / 50, "{handed_in}");
 }
+
+#[test]
+fn a_node_that_has_stopped_serving_gives_out_no_proof() {
+    let rig = Rig::with_marks();
+    rig.script().proof_takes = None;
+    let seen = rig.script().nonces_seen;
+    std::thread::scope(|scope| {
+        let asker = scope.spawn(|| rig.get(&format!("/v1/nonces/{}", "ab".repeat(32))).status());
+        crate::rig::until(|| rig.script().nonces_seen > seen);
+        rig.script().status.phase = tidewatch_protocol::Phase::CatchingUp;
+        crate::rig::until(|| rig.get("/v1/lag").status() == 503);
+        rig.script().proof_takes = Some(Default::default());
+        assert_eq!(asker.join().unwrap(), 503);
+    });
+}
