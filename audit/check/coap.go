@@ -158,7 +158,7 @@ func (j *judge) checkCoapExcuse(e *event, request coap.Message, excuse []byte, i
 	}
 	saysBehind, isLate := bytes.Contains(excuse, []byte("catching up")), bytes.Contains(excuse, []byte("time")) && took >= 995
 	doubts := request.Path() == "l" && j.mayBeOld(e) && (isLate && took >= coapWaitMs-5 || saysBehind && !j.isCalm(e))
-	doubts = doubts || saysBehind && j.mayBeForged(e, e.Sent...) && j.mayDoubtRoster(e)
+	doubts = doubts || saysBehind && j.mayBeForged(e, e.Sent...) && j.mayDoubt(CoapInTime, e, 300)
 	hasCause := !j.wasServing(e) || j.isRotten(e) || isCrowded || reach < e.Sent[len(e.Sent)-1].Last() || saysBehind && j.mayBeUnready(e) || doubts
 	j.expect(TrueExcuses, hasCause || isLate, e, "5.03 %q", excuse)
 	if !hasCause && isLate && j.isUndisturbed(e, took) { // That may be true, but it owed a receipt or its word.

@@ -64,6 +64,19 @@ func (j *judge) mayDoubtRoster(e *event) bool {
 	return rosters > 1 || j.mayBeOld(e) && !j.isCalm(e)
 }
 
+// mayDoubt says whether a forgery may be refused only for now. A node that has asked its peers for limitMs truly does not know,
+// and in a calm valley that is a miss of time.
+func (j *judge) mayDoubt(inTime Check, e *event, limitMs float64) bool {
+	if j.mayDoubtRoster(e) {
+		return true
+	}
+	hasAsked := e.At-e.From >= limitMs-5
+	if hasAsked {
+		j.expect(inTime, false, e, "no quorum showed its roster to be in force, at %s", j.usage(e.From, e.At))
+	}
+	return hasAsked
+}
+
 // checkSlowLasts holds all but one in twenty of those to the limit without loss. One slow round may have kept three of them waiting.
 func (j *judge) checkSlowLasts() {
 	if slow := len(kit.Filter(j.slowLasts, func(isSlow bool) bool { return isSlow })); j.slowLasts != nil {

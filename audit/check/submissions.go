@@ -90,7 +90,7 @@ func (j *judge) checkRefusal(e *event, entry proof.Entry, outcome record.Outcome
 	case "too_far_ahead":
 		isTrue, isForNow = !follows, true
 	case "not_ready":
-		isTrue, isForNow = j.mayBeUnready(e) || j.mayBeForged(e, entry) && j.mayDoubtRoster(e), true
+		isTrue, isForNow = j.mayBeUnready(e) || j.mayBeForged(e, entry) && j.mayDoubt(InTime, e, 1000), true
 	case "overloaded":
 		// A line waits only a second for an old receipt, and any wait may have been halved.
 		isOutOfTime := e.Line > 0 && entry.Key() <= last && took >= 999 || took >= e.WaitMs/2-1
