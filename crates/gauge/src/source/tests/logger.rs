@@ -141,7 +141,8 @@ impl Logger {
         while self.rows < self.first_row + 1 {
             self.write_row();
         }
-        if self.rig.spool.counts().waiting < self.first_row.into() {
+        let gaps = self.behind_zeros.iter().filter(|row| (2..=self.first_row).contains(row)).count();
+        if self.rig.spool.counts().waiting < u64::from(self.first_row) + gaps as u64 {
             self.catch_up();
         }
         self.file = self.create(".draft", &fs::read(self.path("rows")).unwrap());
@@ -237,7 +238,7 @@ fn each_row_is_stored_once_and_in_order_whatever_a_logger_does_to_its_file() {
         let written = Vec::from_iter((1..=logger.rows).map(|row| format!("{}{row}", gap(row)))).join(" ");
         (stored != written).then(|| {
             format!(
-                "seed {seed}, {:?}, copies {}: {stored}\n{:?}",
+                "seed {seed}, {:?}, copies {}: {stored}\nand not {written}\n{:?}",
                 logger.naming, logger.copies, logger.story
             )
         })
