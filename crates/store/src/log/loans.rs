@@ -3,7 +3,7 @@
 //! The store never waits for a network. A read that lacks something fails and says what it [wants](Want). Its caller fetches that,
 //! lends it to the store, and reads again. Whatever is lent is checked against the floor's tree.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewatch_proof::merkle::{Frontier, node_hash};
@@ -17,6 +17,7 @@ use super::piece::Piece;
 /// About 4 MB, and enough for ten pages.
 const PIECES_MAX: usize = 48;
 const INDICES_MAX: usize = 1024;
+const UNMARKED_MAX: usize = 1 << 14;
 
 /// What a read needs of the history below the floor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,6 +37,8 @@ pub enum Want {
 #[derive(Debug, Default)]
 pub(super) struct Loans {
     pieces: VecDeque<(u64, Loan)>,
+    /// Pieces that had no mark. A backlog's rounds are longer than all the loans, so a search must not need these again.
+    pub(super) unmarked: BTreeSet<u64>,
     indices: VecDeque<((SensorId, u64), u64)>,
 }
 
@@ -101,11 +104,15 @@ impl Reader {
             node = Node::ending_at(number, node.level + 1);
         }
         // The lock is taken first, so that a floor which rises meanwhile clears this too.
-        let (loans, tree) = (&mut self.shared.loans.lock().pieces, self.floor_tree());
+        let (loans, tree) = (&mut *self.shared.loans.lock(), self.floor_tree());
         let is_true = number < tree.size() / PIECE_ENTRIES && tree.peak(&node.entries()) == Some(hash);
         if is_true {
-            loans.drain(..loans.len().saturating_sub(PIECES_MAX - 1));
-            loans.push_back((number, Loan { piece, nodes }));
+            if loans.unmarked.len() >= UNMARKED_MAX {
+                loans.unmarked.clear();
+            }
+            loans.unmarked.extend((!piece.entries().iter().any(Entry::is_mark)).then_some(number));
+            loans.pieces.drain(..loans.pieces.len().saturating_sub(PIECES_MAX - 1));
+            loans.pieces.push_back((number, Loan { piece, nodes }));
         }
         is_true
     }

@@ -435,3 +435,24 @@ fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
     }
     assert_eq!(node.first_look().1[0].1, Some(900));
 }
+
+#[test]
+fn a_time_is_proved_among_dropped_rounds_that_are_longer_than_all_the_loans() {
+    let (mut node, mut numbers) = (Node::new(), 1..);
+    for round in 1..=4 {
+        let time = LogTime::from_bits(NOW_S + 5 * round);
+        let gap = |from| Payload::Gap(Gap { sensor: SensorId(0), from, to: from });
+        let payloads = numbers.by_ref().take(30 * PIECE_ENTRIES as usize).map(gap).collect();
+        node.log(&(payloads, Mark { round, dated: round.saturating_sub(2), time, ..Mark::default() }), false);
+    }
+    let copy = node.copy(110);
+    let reader = copy.store.reader();
+    let proof = (0..32).find_map(|_| match reader.time_proof(0) {
+        Err(ReadError::Archived(Want::Pieces { first, count })) => {
+            (first..first + count).for_each(|piece| node.lend(&reader, piece));
+            None
+        }
+        proof => Some(proof),
+    });
+    assert_eq!(proof, Some(node.store.reader().time_proof(0)));
+}

@@ -12,8 +12,8 @@ use tidewatch_store::{ReadError, Want};
 
 use super::{Archives, Remote, lock};
 
-/// The most loans for one read. A time proof's search takes the most, which is about ten.
-const LOANS_MAX: usize = 32;
+/// The most loans for one read. A time proof's search takes the most, which is about ten, or dozens in a backlog.
+const LOANS_MAX: usize = 128;
 
 impl Archives {
     /// Reads again and again, and borrows what each try has lacked, beginning with `want`.
