@@ -17,7 +17,7 @@ use crate::{Limits, Tls, allow_all_descriptors};
 /// A client that has taken no byte for this long is closed. An archive may need three minutes to read a segment.
 const IDLE_S_MAX: NonZeroU32 = NonZeroU32::new(200).expect("it is not 0");
 /// What all clients together may hold. Past it, the connections that hold most are closed.
-const CLIENTS_MB_MAX: NonZeroU32 = NonZeroU32::new(64).expect("it is not 0");
+const CLIENTS_MB_MAX: NonZeroU32 = NonZeroU32::new(48).expect("it is not 0");
 
 /// Who may ask.
 pub struct Guard(Arc<Access>);

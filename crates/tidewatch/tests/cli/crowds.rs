@@ -24,12 +24,7 @@ fn no_crowd_of_clients_takes_a_node_past_its_memory() {
     tidewatch_node::allow_all_descriptors();
     let mut site = Site::start();
     for (what, connections, bytes) in attacks() {
-        let connect = |_| {
-            let mut stream = TcpStream::connect(site.address(0)).ok()?;
-            stream.set_write_timeout(Some(PATIENCE)).ok()?;
-            stream.write_all(&bytes).is_ok().then_some(stream)
-        };
-        let crowd: Vec<_> = (0..connections).filter_map(connect).collect();
+        let crowd: Vec<_> = (0..connections).filter_map(|_| send(site.address(0), &bytes)).collect();
         // The valley goes on meanwhile, and the node has time to read what it was sent.
         site.submit(1, "level=1");
         drop(crowd);
@@ -63,6 +58,22 @@ fn strangers_with_no_token_do_not_fill_an_archives_memory() {
     let _crowd = Vec::from_iter((0..40).filter_map(connect));
     assert!(archive.peak_bytes() < PROMISED_BYTES_MAX, "{} bytes", archive.peak_bytes());
     assert!(answers().is_some());
+
+    tidewatch_node::allow_all_descriptors();
+    let mut crowds = Vec::new();
+    let many_requests = ("answers that are never taken", 60, unread);
+    for (what, connections, bytes) in attacks().into_iter().skip(1).chain([many_requests]).cycle().take(10) {
+        crowds.extend((0..connections).filter_map(|_| send(address, &bytes)));
+        eventually(|| format!("the archive after {what}"), answers);
+        assert!(archive.peak_bytes() < PROMISED_BYTES_MAX, "{} bytes after {what}", archive.peak_bytes());
+    }
+    println!("{} MB", archive.peak_bytes() / 1_000_000);
+}
+
+fn send(address: std::net::SocketAddr, bytes: &[u8]) -> Option<TcpStream> {
+    let mut stream = TcpStream::connect(address).ok()?;
+    stream.set_write_timeout(Some(PATIENCE)).ok()?;
+    stream.write_all(bytes).is_ok().then_some(stream)
 }
 
 /// What each attack is, its connections, and what it sends on each.
