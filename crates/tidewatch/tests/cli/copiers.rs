@@ -67,3 +67,15 @@ fn storage_that_is_away_is_not_called_damaged() {
     copier.wait_for("finds nothing wrong");
     assert!(!copier.has_said("DAMAGED"), "{:#?}", copier.lines());
 }
+
+#[test]
+fn an_edited_receipt_and_an_emptied_archive_are_not_passed() {
+    let site = Site::start();
+    let mut receipt = site.submit(1, "level=1");
+    receipt["entry"] = site.submit(1, "level=9.9")["entry"].take();
+    site.write("edited.json", &receipt.to_string());
+    site.run("archive copy --once north", "");
+    let audit = site.output("audit north --receipt edited.json", "").status.code();
+    site.shell("rm -r north/recent");
+    assert_eq!([audit, site.output("archive export north", "").status.code()], [Some(1); 2]);
+}

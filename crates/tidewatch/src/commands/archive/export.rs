@@ -38,6 +38,12 @@ impl Args {
     pub(super) async fn run(self) -> anyhow::Result<()> {
         let (mut archive, place) = (self.stored.open().await?, || self.stored.archive.to_string());
         let end = archive.end().await.with_context(place)?.map(|end| end.tree).unwrap_or_default();
+        // The roster is stored with the first segment.
+        ensure!(
+            end.size() > 0 || Archive::own_roster(&self.stored.archive).await.is_err(),
+            "{}: it has had segments, and its storage lists none",
+            place()
+        );
         ensure!(
             self.from <= end.size(),
             "index {} is past the archive's end: it has {} entries",
