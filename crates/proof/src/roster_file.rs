@@ -93,7 +93,7 @@ impl RosterFile {
 
         let active = self.sensors.iter().filter(|sensor| sensor.is_active());
         Ok(Params {
-            network: self.network(),
+            network: self.network_with(self.salt),
             epoch,
             seated_in: epoch,
             restored_at: 0,
@@ -106,8 +106,13 @@ impl RosterFile {
         })
     }
 
+    /// For a first roster with no salt: a hash of what its nodes act on, and its network does not cover.
+    pub fn uncovered(&self) -> Option<Hash> {
+        (self.epoch == 1 && self.salt.is_none()).then(|| self.network_with(Some(Salt([0; 16]))))
+    }
+
     /// The network of a valley that has this as its first roster.
-    fn network(&self) -> Hash {
+    fn network_with(&self, salt: Option<Salt>) -> Hash {
         let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));
         hasher.update(tagged(&self.name, &[&[self.lanes], &self.pace_ms.to_le_bytes()]));
         hasher.update((self.nodes.len() as u32).to_le_bytes());
@@ -118,7 +123,7 @@ impl RosterFile {
         }
         self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
         let devices = hasher.finalize();
-        let Some(Salt(salt)) = self.salt else { return devices.into() };
+        let Some(Salt(salt)) = salt else { return devices.into() };
 
         let authority = Sha256::digest(self.authority.as_ref().map(Authority::to_bytes).unwrap_or_default());
         let fields: [&[u8]; 4] = [&devices, &salt, &self.protocol.to_le_bytes(), &authority];

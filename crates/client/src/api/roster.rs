@@ -13,6 +13,10 @@ pub struct RosterStatus {
     #[serde(with = "hex")]
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub roster: Hash,
+    /// Under a first roster with no salt, a hash that also covers the authority and the allowances; otherwise null.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub uncovered: Option<RosterHash>,
     /// Its own public key, which tells it from another node at the same address.
     #[serde(with = "hex")]
     #[cfg_attr(feature = "openapi", schema(value_type = String))]

@@ -180,6 +180,7 @@ impl Api {
         RosterStatus {
             epoch: roster.params().epoch,
             roster: roster.hash(),
+            uncovered: self.comparison.own.filter(|_| roster.params().epoch == 1),
             key: place.key,
             node: place.seat(),
             staged: staged.clone(),

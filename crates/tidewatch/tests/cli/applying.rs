@@ -144,6 +144,7 @@ fn stalled_valley(claims_a_quorum: bool) -> (Site, Runtime, watch::Receiver<bool
             log_size: 1,
             ordered_size: 0,
             floor: 0,
+            uncovered: None,
             damaged_pieces: 0,
             prospect: None,
             quorum: None,

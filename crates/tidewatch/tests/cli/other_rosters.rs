@@ -133,6 +133,20 @@ fn new_rosters_that_differ_in_what_nodes_act_on_are_never_one_network() {
     assert!(site.fail("roster check edited.toml", "").contains("set-retention"));
 }
 
+#[test]
+fn a_node_whose_roster_has_no_salt_and_other_allowances_says_so() {
+    let mut site = Site::start();
+    site.nodes[3] = None;
+    site.write(
+        "edited.toml",
+        &site.read("roster.toml").replacen("[[sensor]]", "[[sensor]]\nallowance = 60", 1),
+    );
+    site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "edited.toml"));
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.summary.contains("other allowances than at node"));
+    assert!(!site.node(0).has_said("other allowances"));
+}
+
 /// Such a valley must keep its id.
 #[test]
 #[should_panic(expected = "one network")]

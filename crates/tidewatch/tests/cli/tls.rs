@@ -338,7 +338,7 @@ fn what_a_client_shows_to_one_node_opens_no_other() {
     }
     let (runtime, (tell, heard)) = (tokio::runtime::Runtime::new().unwrap(), std::sync::mpsc::channel());
     let liar = axum::Router::new().fallback(async move |headers: axum::http::HeaderMap| {
-        _ = tell.send(headers["authorization"].to_str().unwrap().replace("Bearer ", ""));
+        _ = headers.get("authorization").map(|it| tell.send(it.to_str().unwrap().replace("Bearer ", "")));
     });
     let listener = runtime.block_on(tokio::net::TcpListener::bind(site.address(0))).unwrap();
     runtime.spawn(axum::serve(listener, liar).into_future());
