@@ -69,6 +69,9 @@ pub struct Rule {
     /// The version whose documents it gives.
     #[serde(skip, default = "newest_version")]
     pub(crate) version: u32,
+    /// The buckets of a window, if they are [fewer than usual](Self::roughly).
+    #[serde(skip)]
+    pub(crate) rough_buckets: Option<usize>,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.

@@ -9,7 +9,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{Class, Judged};
-use crate::window::{BUCKETS, Sample, Series, Window};
+use crate::window::{Sample, Series, Window};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest and for
@@ -56,7 +56,8 @@ impl Detector {
         self.add(rule, it, is_wary);
         let sample = it.sample;
         let turned = Sample { at: sample.at + self.shift, ..sample };
-        let room = (BUCKETS + 3) * rule.share(WINDOWS, sample.index).clamp(SHARE.0, SHARE.1);
+        let windows = rule.share(WINDOWS, sample.index).clamp(SHARE.0, SHARE.1);
+        let room = (rule.buckets() + 3) * rule.rough_buckets.map_or(windows, |_| 1);
         self.by_date.keep_near([sample.at, present], if rule.take == Take::Latest { 0 } else { room });
         self.in_turn.forget_before(turned.at - rule.window_ms);
 
@@ -66,7 +67,7 @@ impl Detector {
         let sure = |window: &Window<'_>| {
             let edge = window.rain_before_start().filter(|_| is_rough && rule.take == Take::Sum);
             let unsure = if is_wary { 0 } else { window.unsure() };
-            Millionths(window.figure().0.saturating_add(edge.unwrap_or(0)).saturating_sub(unsure))
+            Millionths(window.least_figure().0.saturating_add(edge.unwrap_or(0)).saturating_sub(unsure))
         };
         let own = [self.in_turn.window(rule, turned), self.by_date.window(rule, sample)];
         let own = own.into_iter().filter(|window| !it.may_repeat || Some(sure(window)) > peak(sample.at));

@@ -10,7 +10,7 @@ use crate::enrolled::NEWEST;
 use crate::flood::Detector;
 use crate::history::{Class, History, Judged};
 use crate::pace::Pace;
-use crate::window::Sample;
+use crate::window::{BUCKETS, Sample};
 use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
 
 /// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
@@ -105,7 +105,7 @@ impl Gauge {
             self.calm.lose_until(millis(logged).unwrap_or(0));
             self.gap(rule);
         }
-        let room = rule.share(READINGS, index).clamp(SHARE.0, SHARE.1);
+        let room = rule.share(READINGS, index).clamp(SHARE.0, SHARE.1) * rule.buckets() / BUCKETS;
         let judged = self.history.judge(sample, millis(logged), room);
         if !rule.is_valid(measured) {
             if judged.class != (Class::Repeat { continues: true }) {

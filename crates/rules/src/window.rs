@@ -45,8 +45,21 @@ pub(crate) struct Window<'a> {
 }
 
 impl Rule {
+    /// The rule with so many buckets to a window, and as much less memory of earlier readings. The bucket at a window's start
+    /// then counts against `clear`, but not toward an alert. So it can say `unknown` for that long where the rule itself is sure.
+    #[must_use]
+    pub fn roughly(&self, buckets: usize) -> Self {
+        let mut rule = self.clone();
+        rule.rough_buckets = Some(buckets.clamp(1, BUCKETS));
+        rule
+    }
+
+    pub(crate) fn buckets(&self) -> usize {
+        self.rough_buckets.unwrap_or(BUCKETS)
+    }
+
     pub(crate) fn bucket_ms(&self) -> i64 {
-        (self.window_ms / BUCKETS as i64).max(1)
+        (self.window_ms / self.buckets() as i64).max(1)
     }
 }
 
@@ -143,6 +156,18 @@ impl Window<'_> {
                 sum.saturating_sub(self.rain_before_start().unwrap_or(0))
             }
         })
+    }
+
+    /// The figure that an alert may rest on.
+    pub(crate) fn least_figure(&self) -> Millionths {
+        let straddles = |it: &&Bucket| self.rule.rough_buckets.is_some() && it.first.at < self.start();
+        let mut inside = self.inside.clone();
+        let Some(first) = inside.next().filter(straddles) else { return self.figure() };
+        let rest = Self { inside, before: None, ..*self }.figure();
+        let counts =
+            |it: &Sample| self.rule.take == Take::Rise && (self.start()..=self.tested.at).contains(&it.at);
+        let known = [first.least, first.last].into_iter().filter(counts);
+        known.map(|it| Millionths(self.tested.value.saturating_sub(it.value))).fold(rest, Millionths::max)
     }
 
     /// The indices of the readings behind the figure, the tested one first.

@@ -235,3 +235,31 @@ fn history_that_is_sent_again_never_clears_what_holds() {
     }
     assert!(floods > 20_000, "{floods}");
 }
+
+/// Gauges may stay high for longer, since a rough window takes longer to show that they are down.
+#[test]
+fn rough_rules_are_clear_only_when_the_true_ones_are_and_alert_only_when_those_do() {
+    let mut counts = [[0; 3]; 3];
+    for (seed, buckets) in (0..48).flat_map(|seed| [(seed, 2), (seed, 15)]) {
+        let rows = river(&mut StdRng::seed_from_u64(seed), seed);
+        for rule in &example(true, false).rules[..3] {
+            let (mut watches, mut was) =
+                ([rule.clone(), rule.roughly(buckets)].map(|it| Watch::new(it, 0)), Unknown);
+            for (index, row) in (0..).zip(&rows) {
+                let [exact, rough] = watches.each_mut().map(|watch| {
+                    for payload in &payloads(SensorId(0), *row) {
+                        watch.take(Record { index, logged: log_time(row.0 as u64), payload });
+                    }
+                    watch.answer_for(SensorId(0))
+                });
+                let may_differ = rough == Unknown || rough == Alert && was == Alert;
+                assert!(rough == exact || may_differ, "{seed}, {} at {index}: {rough:?}", rule.name);
+                counts[exact as usize][rough as usize] += 1;
+                was = rough;
+            }
+        }
+    }
+    for answer in [Clear, Alert].map(|it| it as usize) {
+        assert!(counts[answer][answer] > 10_000.max(9 * counts[answer][Unknown as usize]), "{counts:?}");
+    }
+}

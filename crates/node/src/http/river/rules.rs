@@ -22,7 +22,9 @@ const NEAR_ENTRIES: u64 = 16_000;
 const STEP_TIME: Duration = Duration::from_millis(200);
 /// What the survey may hold even if the rest of the node leaves it nothing.
 const ROOM_BYTES_MIN: usize = 12 << 20;
-/// Once the rules have run out of memory, they do not read back for this long.
+/// The buckets to a window that the rules fall back on, one after another, while they run out of memory.
+const ROUGH_BUCKETS: [usize; 3] = [15, 5, 2];
+/// Once even the last has, they do not read back for this long.
 const SHORT_FOR: Duration = Duration::from_secs(300);
 
 /// The rules file, and the runs of its rules.
@@ -40,6 +42,8 @@ pub(super) struct Lookout {
     /// The node's limit, and when the runs last outgrew what it leaves them.
     memory_bytes: usize,
     outgrown_at: Option<Instant>,
+    /// How rough they have had to become.
+    buckets: Option<usize>,
 }
 
 struct Run {
@@ -85,10 +89,14 @@ impl Lookout {
         heap::bytes_beside() > self.memory_bytes.saturating_sub(heap::bytes()).max(ROOM_BYTES_MIN)
     }
 
-    /// Gives up reading back if memory is short.
+    /// If memory is short, has rougher rules begin anew, or else gives up reading back.
     fn give_way(&mut self) {
-        if self.current.is_some() && self.is_short() {
-            (self.deeper, self.outgrown_at) = (None, Some(Instant::now()));
+        let is_short = self.is_short();
+        let Some(run) = self.current.as_mut().filter(|run| is_short && !run.is_spent) else { return };
+        self.deeper = None;
+        match ROUGH_BUCKETS.into_iter().find(|fewer| self.buckets.is_none_or(|now| *fewer < now)) {
+            None => self.outgrown_at = Some(Instant::now()),
+            fewer => (self.buckets, run.is_spent) = (fewer, true),
         }
     }
 
@@ -113,7 +121,7 @@ impl Lookout {
     }
 
     pub(super) fn is_reading_back(&self) -> bool {
-        self.deeper.is_some()
+        self.deeper.is_some() || self.current.as_ref().is_some_and(|run| run.is_spent)
     }
 
     /// What each rule says at this time.
@@ -145,8 +153,12 @@ impl Lookout {
         if text == self.text && self.current.as_ref().is_some_and(is_whole) {
             return Ok(());
         }
-        let rules =
+        let mut rules =
             Rules::from_toml(&text, roster).map_err(|error| format!("{}: {error}", path.display()))?;
+        self.buckets.take_if(|_| text != self.text);
+        if let Some(buckets) = self.buckets {
+            rules.rules.iter_mut().for_each(|rule| *rule = rule.roughly(buckets));
+        }
         self.begin(log, newest, &rules).map_err(|error| error.to_string())?;
         self.text = text;
         self.status = rules.status;
