@@ -29,3 +29,8 @@ A node whose file holds whole tokens knows them, and the guide says how to avoid
 ## Tests
 
 `tls::what_a_client_shows_to_one_node_opens_no_other` failed on the old program, and runs the guide's command. Python has `test_each_node_is_shown_another_form_of_the_token`.
+
+## What the fix broke
+
+Python programs set `roster.urls` to reach nodes through a tunnel. We first ignored that list, which Python's own tests showed, and then paired it with the keys by position, which an independent test of the gates showed.
+A key is now found by its URL, and an address that the roster lacks gets the token as it was given. `test_a_token_reads_through_urls_that_a_program_has_set` shows it.

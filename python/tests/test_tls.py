@@ -72,6 +72,13 @@ def test_a_silent_name_server_stops_nothing(roster, monkeypatch):
     ended.set()
 
 
+def test_a_token_reads_through_urls_that_a_program_has_set(roster):
+    listed = roster.urls[2]
+    for url in listed, listed + "/":
+        roster.urls = [url]
+        assert with_token(roster).last_number(0) == 0
+
+
 def test_each_node_is_shown_another_form_of_the_token():
     dialer, url = Dialer(None, "x" * 32), urlsplit("https://weir.example")
     shown = {dialer.authorization(url, bytes([node]) * 32)["Authorization"] for node in range(2)}

@@ -32,12 +32,14 @@ class Dialer:
         self._lookups: dict[str, tuple[float, Future[None]]] = {}
         self._found: dict[str, list[str]] = {}
 
-    def authorization(self, url: SplitResult, key: bytes) -> dict[str, str]:
-        """The token's form for the node with this key, unless it would cross a network in the clear."""
+    def authorization(self, url: SplitResult, key: bytes | None) -> dict[str, str]:
+        """The token, in the form for this key if there is one, unless it would travel in the clear."""
         host = url.hostname or ""
         is_local = ip_address(host).is_loopback if _is_address(host) else host == "localhost"
         is_private = url.scheme == "https" or is_local
-        form = sha256(f"tidewatch/2/token {key.hex()} {self._token}".encode()).hexdigest()[:32]
+        form = self._token
+        if key:
+            form = sha256(f"tidewatch/2/token {key.hex()} {form}".encode()).hexdigest()[:32]
         return {"Authorization": f"Bearer {form}"} if self._token and is_private else {}
 
     @contextmanager

@@ -37,7 +37,7 @@ class Edition:
         self.likely_ips = {node["http"]: urlsplit(f"//{node['udp']}").hostname for node in nodes}
         self.quorum = (len(nodes) + (len(nodes) - 1) // 3) // 2 + 1
         self.pace_ms: int = table["pace_ms"]
-        self.link_keys = [bytes.fromhex(node["key"]) for node in nodes]
+        self.link_keys = {node["http"]: bytes.fromhex(node["key"]) for node in nodes}
         self.vote_keys = [self._possessed(node["vote_key"], node["possession"]) for node in nodes]
         self.threshold: int = authority["threshold"]
         self.holder_keys = [self._possessed(it["key"], it["possession"]) for it in authority["holder"]]

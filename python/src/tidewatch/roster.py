@@ -77,11 +77,11 @@ class Roster:
         self.revoked = edition.revoked
         self.epoch = edition.epoch
 
-    def place(self, node: int) -> tuple[str, bytes]:
-        """A node's URL and its key, from one edition."""
+    def place(self, node: int) -> tuple[str, bytes | None]:
+        """One of `urls`, and the key of the node that the roster has there, if any."""
         with self._changing:
             require(node < len(self.urls), "it has left the roster")
-            return self.urls[node], b"".join(self._editions[-1].link_keys[node : node + 1])
+            return self.urls[node], self._editions[-1].link_keys.get(self.urls[node])
 
     def sensor_id(self, sensor: int | str) -> int:
         """The id of the sensor that has this id or name."""
