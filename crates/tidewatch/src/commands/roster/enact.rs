@@ -193,7 +193,7 @@ impl Apply {
             }
             Err(why) if why.is_final() => return Err(why.into()),
             Err(why) if file.handed_in => unfinished(format!(
-                "{why}\nUNDECIDED: the order has been handed in, and the change may come into force until it expires. Apply it \
+                "{why}\nUNDECIDED: the order has been handed in, and the change may come into force when the valley resumes. Apply it \
                  again to see it through."
             )),
             Err(why) => {
@@ -313,7 +313,7 @@ fn explain(roster: &Roster, next: &Successor, file: &ChangeFile, path: &Path) ->
         roster.params().epoch,
         roster.name(),
         next.params.epoch,
-        expiry(file).unwrap_or("never".into()),
+        expiry(file).map_or("never".into(), |time| format!("{time}, by the log's time")),
         hex::encode(roster.params().network),
         hex::encode(next.terms.roster)
     )
