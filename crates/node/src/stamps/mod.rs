@@ -74,7 +74,7 @@ impl Stamps {
 
     /// Takes the operator's word that this is the folder which the node last ran on, unless a stamp shows otherwise.
     pub(crate) fn accept_move(mut self, store: &Store) -> io::Result<()> {
-        if let Some(doubt) = self.outdated(store) {
+        if let Some(doubt) = self.outdated(store)? {
             return Err(io::Error::other(format!(
                 "the folder {doubt}. Move the newest one here, or start the node on this one, and it will catch up"
             )));
@@ -90,7 +90,7 @@ impl Stamps {
         (store, recovered): (&mut Store, &mut Recovered),
         stopping: &Stopping,
     ) -> io::Result<bool> {
-        let doubt = self.outdated(store).or_else(|| self.displaced());
+        let doubt = self.outdated(store)?.or_else(|| self.displaced());
         if let Some(doubt) = doubt.filter(|_| *recovered != Recovered::Lost) {
             warn!(
                 "The data folder {doubt}. It may lack votes, so its journal counts as lost, and the node catches up before \
@@ -110,15 +110,15 @@ impl Stamps {
         Ok(node.config.trust_lost_journal && !is_trust_spent)
     }
 
-    fn outdated(&self, store: &Store) -> Option<Doubt> {
+    fn outdated(&self, store: &Store) -> io::Result<Option<Doubt>> {
         let stamped = self.pair.newer().progress;
-        let found = Progress { life: store.life(), batch: store.last_batch() };
-        match &self.witness {
+        let found = Progress { life: store.life()?, batch: store.last_batch() };
+        Ok(match &self.witness {
             Some((witness, path)) if witness.progress > found && !self.is_misdated(witness) => {
                 Some(Doubt::Older(path.clone()))
             }
             _ => (stamped > found).then_some(Doubt::Mixed),
-        }
+        })
     }
 
     /// Whether a witness is from before this new folder, and outranks it only because its clock was ahead. It is then of another
@@ -144,7 +144,7 @@ impl Stamps {
     /// Notes a new life in the journal, before any stamp names it. The clock only serves to pass witnesses that are out
     /// of this process's reach.
     fn next_life(&self, store: &mut Store) -> io::Result<Progress> {
-        let life = now_ms().max(self.newest().progress.life.max(store.life()) + 1);
+        let life = now_ms().max(self.newest().progress.life.max(store.life()?) + 1);
         store.set_life(life).map(|()| Progress { life, batch: store.last_batch() })
     }
 

@@ -31,7 +31,7 @@ impl Remains {
             if let Some(file) = files.open(&slot_name(slot))? {
                 end = slot + 1 + SLOT_GAP_MAX;
                 let (bytes, before) =
-                    (file.read(0, file.size()? as usize).unwrap_or_default(), batches.len());
+                    (file.read_or_fail(0, file.size()? as usize)?.unwrap_or_default(), batches.len());
                 let sectors = batch::sectors(&bytes);
                 let first = listed.iter().find(|segment| segment.slot == slot && !segment.is_ready());
                 for (number, role, mut run) in batch::beginnings(&sectors, first.map(|segment| segment.first))
