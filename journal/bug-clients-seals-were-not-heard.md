@@ -29,6 +29,14 @@ A node that finds its own vote there gives up its journal. The others now know o
 
 Two tests of readers need a fork, which their own followers would now prevent. They pause those until the fork is made.
 
+## What the first version got wrong
+
+An independent test of it found two faults.
+
+- **It could stop a sound valley.** After a restore with no date, the lost log can have the present one's rounds. A follower of that log showed its seal at a later restart, and three nodes gave up their journals.
+  Such a valley's nodes now ask for no seal, and take one only among lost journals, as before. `a_clients_seal_costs_a_node_its_journal_unless_it_may_be_of_a_lost_log` failed without that.
+- **A client kept silent if the roster had changed since the images.** It now shows the seal that closed the node's epoch. `witnesses.rs` has that case too.
+
 ## What it costs
 
 A private log now takes seals with no login, since gauges have none. It checks one only while it asks for one.

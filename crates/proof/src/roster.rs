@@ -9,9 +9,9 @@ use tidewatch_ed25519::{self as ed25519, Claim};
 
 use crate::epoch::Past;
 use crate::{
-    Authority, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order,
-    Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers, Successor,
-    Transition, Unsealed, VoteSignature, bls, entry, epoch_of,
+    Authority, Change, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature,
+    Order, Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers,
+    Successor, Transition, Unsealed, VoteSignature, bls, entry, epoch_of,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
@@ -215,6 +215,20 @@ impl Roster {
         let is_below = |since: Params| (since.restored_at > 0 || epoch > 1) && round <= since.base_of(epoch);
         let earlier = (1..epoch.min(self.params.epoch)).rev();
         earlier.take_while(|ended| is_below(params(ended + 1))).last().unwrap_or(epoch)
+    }
+
+    /// The first epoch that a restore with no date has ended. A closing mark names its round's authors, and a restore's has none.
+    pub fn undated_restore(&self) -> Option<u32> {
+        let is_one = |Transition { closing, text }: &Transition| {
+            closing.mark.entry.mark().is_some_and(|mark| mark.hint.is_empty())
+                && Change::from_text(text).is_ok_and(|change| change.restored_at.is_none())
+        };
+        (1..).zip(self.transitions()).find(|(_, it)| is_one(it)).map(|(epoch, _)| epoch)
+    }
+
+    /// Whether a log that was lost may have had seals of this epoch's rounds.
+    pub fn may_repeat_lost_rounds(&self) -> bool {
+        self.params.restored_at == 0 && self.undated_restore().is_some()
     }
 
     /// The index of the log from which it is in force.

@@ -17,12 +17,14 @@ use crate::api::{RosterStatus, SEALED_HEADER, path};
 const PAUSE: Duration = Duration::from_millis(500);
 
 impl Http {
-    /// Shows the newest seal to the node that has sent these headers, if it lacks that.
+    /// Shows the node that has sent these headers the newest seal of its epoch, if it lacks that.
     pub(super) fn bear_witness(&self, place: &Place, headers: &HeaderMap) -> Option<()> {
         let known: Round = headers.get(SEALED_HEADER)?.to_str().ok()?.parse().ok()?;
         let tracker = self.tracker.as_ref()?;
         let is_news = |round| round > known && epoch_of(round) == epoch_of(known);
-        let seal = tracker.seals.newest().filter(|seal| is_news(seal.head.round))?;
+        let closing =
+            tracker.seals.roster().transition(epoch_of(known)).map(|it| it.closing.mark.seal.clone());
+        let seal = closing.or_else(|| tracker.seals.newest()).filter(|seal| is_news(seal.head.round))?;
         let mut shown = lock(&tracker.shown_at);
         shown.retain(|_, at| at.elapsed() < PAUSE);
         if !shown.contains_key(&place.url) {

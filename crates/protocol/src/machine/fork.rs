@@ -19,6 +19,8 @@ use crate::{Fork, Time};
 #[derive(Default)]
 pub(super) struct Forks {
     halt: Option<Halt>,
+    /// Whether clients may hold seals of these rounds from a log that a restore has given up.
+    pub(super) may_repeat_lost_rounds: bool,
     /// The latest heads that need no second look. Most seals arrive several times.
     agreed: VecDeque<Head>,
     /// The record of the newest round that added entries to the log, and since when it has waited for a sync.

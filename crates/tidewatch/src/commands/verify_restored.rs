@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
 use tidewatch_client::Reader;
-use tidewatch_proof::{Change, Hash, Roster, Seal, Transition, epoch_of};
+use tidewatch_proof::{Hash, Roster, Seal, epoch_of};
 use tokio::time::timeout;
 
 const HEADS_AT_ONCE: usize = 8;
@@ -22,7 +22,7 @@ pub(super) struct MaybeLost(BTreeSet<(u64, Hash)>);
 
 impl MaybeLost {
     pub(super) fn of<'a>(seals: impl Iterator<Item = &'a Seal>, roster: &Roster) -> Self {
-        let Some((ended, _)) = (1..).zip(roster.transitions()).find(|(_, it)| is_undated_restore(it)) else {
+        let Some(ended) = roster.undated_restore() else {
             return Self::default();
         };
         let heads = seals.map(|seal| seal.head).filter(|head| epoch_of(head.round) > ended);
@@ -47,10 +47,4 @@ impl MaybeLost {
         }
         Ok(true)
     }
-}
-
-/// A closing mark names the authors of its round, and a restore's round has none.
-fn is_undated_restore(Transition { text, closing }: &Transition) -> bool {
-    closing.mark.entry.mark().is_some_and(|mark| mark.hint.is_empty())
-        && Change::from_text(text).is_ok_and(|change| change.restored_at.is_none())
 }

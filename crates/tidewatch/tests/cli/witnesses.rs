@@ -14,7 +14,7 @@ const GAUGE: &str = "gauge --key sensors/0.key --spool spool --json";
 /// The whole machines of nodes 0 and 1 are put back to before a reading that they saved with node 2, which stays away.
 /// `witness` has that saved, and leaves a client running that goes on asking.
 fn put_back_beside(witness: impl FnOnce(&mut Site) -> Program) {
-    let mut site = Site::start();
+    let mut site = pilot();
     site.nodes.fill_with(|| None);
     (0..2).for_each(|node| back_up(&site, node));
     (0..3).for_each(|node| site.start_node(node));
@@ -43,6 +43,19 @@ fn a_gauge_shows_up_whole_machines_that_were_put_back() {
 fn a_follower_shows_up_whole_machines_that_were_put_back() {
     put_back_beside(|site| {
         let follower = site.spawn("follow --from 0");
+        follower.indices_up_to(site.submit(0, "level=1")["index"].as_u64().unwrap());
+        site.nodes.fill_with(|| None);
+        follower
+    });
+}
+
+#[test]
+fn a_follower_shows_up_machines_that_were_put_back_to_before_a_change_of_the_roster() {
+    put_back_beside(|site| {
+        let follower = site.spawn("follow --from 0");
+        site.run("roster set-gauge gauge-5 --name weir", "");
+        site.run("roster sign --key holder-0.key --yes", "");
+        site.run("roster apply --spare 0", "");
         follower.indices_up_to(site.submit(0, "level=1")["index"].as_u64().unwrap());
         site.nodes.fill_with(|| None);
         follower
