@@ -16,7 +16,7 @@ Signing a failure code in the empty place would have kept the second value in th
 
 ## What it costs
 
-While the first instrument fails, the second's values wait in `skipped`.
+While the first instrument fails, the second's values wait in `skipped`. A first value of rain is logged twice under one time if a second is added later. Rules take that for a repeat, but a plain sum over an export counts both. The second alone would have passed for a correction of the first.
 
 ## The tests
 

@@ -17,11 +17,12 @@ A lone word is also what a logger prints for a failed value or a restart, and th
 | Doubt a value that leaps | A flood leaps |
 | Doubt a change of decimals | Chosen. A logger's format does not change with the river, and another series usually has another |
 
+Our first version doubted more decimals too. An independent test then shut out a whole flood with `1.0 1.0 1.0 ERR 1.25`, since a logger that drops its zeros shows few on a steady river. Only fewer count now.
 A logger that has varied its decimals is never doubted. In its first three rows, only a change by two decimals counts. Rows are taken again once the old decimals or a known header come.
 
 ## What is left
 
-Another series with the same decimals has the same bytes as a message, and is still signed. The word is reported, and the gauge exits with 1.
+Another series with as many decimals has the same bytes as a message, and is still signed. The word is reported, and the gauge exits with 1.
 
 ## The test
 

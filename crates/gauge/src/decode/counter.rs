@@ -8,7 +8,7 @@ use super::declaration::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
-/// A lone row that is so far ahead, while the next is not, had a wrong date.
+/// Rows that leapt so far ahead of the clock had wrong dates, if a later total comes with a date that they passed over.
 const CLOCKS_APART_MS_MAX: u64 = 120_000;
 /// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.
 const LEAP_MM: u8 = 50;
@@ -36,6 +36,9 @@ pub(super) struct Doubt {
     pub(super) has_skipped: bool,
 }
 
+/// The times and totals of two rows that followed each other: the last two, or those around a leap into the future.
+pub(super) type Pause = [(u64, Decimal); 2];
+
 pub(super) struct Step {
     pub(super) measurement: Measurement,
     /// Whether rain may be missing, as it is if what is taken for the counter's return was a storm.
@@ -53,20 +56,24 @@ impl Counter {
         (self.counted_ms.1, self.last)
     }
 
-    /// Whether a row is yet to be counted. `before` is the row before the last.
+    /// Whether a row is yet to be counted.
     pub(super) fn advances_to(
         &mut self,
         (time_ms, total): (u64, Decimal),
-        before: Option<(u64, Decimal)>,
+        pause: &mut Option<Pause>,
         now_ms: u64,
     ) -> Result<bool, String> {
         let (first_ms, last_ms) = self.counted_ms;
         let horizon_ms = now_ms.saturating_add(AHEAD_MS_MAX);
-        let is_astray = before.is_some_and(|(since_ms, least)| {
-            (since_ms + 1..last_ms).contains(&time_ms) && !(least..=self.last).contains(&total)
+        let is_astray = pause.is_some_and(|[(since_ms, least), (until_ms, most)]| {
+            (since_ms + 1..until_ms).contains(&time_ms) && !(least..=most).contains(&total)
         });
-        let was_misdated = is_astray && (time_ms..last_ms).contains(&(now_ms + CLOCKS_APART_MS_MAX));
+        let present_ms = now_ms + CLOCKS_APART_MS_MAX;
+        let leap =
+            pause.filter(|[(since_ms, _), (until_ms, _)]| (*since_ms..*until_ms).contains(&present_ms));
+        let was_misdated = is_astray && leap.is_some() && time_ms <= present_ms;
         if time_ms > last_ms || was_misdated || (time_ms..last_ms).contains(&horizon_ms) {
+            *pause = leap.filter(|_| time_ms > last_ms).or(Some([self.last_row(), (time_ms, total)]));
             self.counted_ms = (first_ms.min(time_ms), time_ms);
             return Ok(true);
         }

@@ -239,7 +239,7 @@ fn units(
 
 fn cell(declaration: &Declaration, role: Role, value: &Value, [unit, unit_field]: Units) -> Cell<'static> {
     let cell = match value {
-        Value::Null => Cell::new(role, ""),
+        Value::Null => Cell { is_null: true, ..Cell::new(role, "") },
         Value::String(text) => Cell {
             has_decimal_comma: declaration.has_decimal_comma(),
             ..Cell::new(role, text.trim().to_owned())

@@ -22,11 +22,19 @@ pub(super) struct Cell<'a> {
     /// The one that another field gives it.
     pub(super) unit_field: Option<&'static str>,
     pub(super) has_decimal_comma: bool,
+    pub(super) is_null: bool,
 }
 
 impl<'a> Cell<'a> {
     pub(super) fn new(role: Role, text: impl Into<Cow<'a, str>>) -> Self {
-        Self { role, text: text.into(), unit: None, unit_field: None, has_decimal_comma: false }
+        Self {
+            role,
+            text: text.into(),
+            unit: None,
+            unit_field: None,
+            has_decimal_comma: false,
+            is_null: false,
+        }
     }
 }
 
@@ -141,11 +149,9 @@ impl Pass<'_> {
             measurements.clear();
         }
         if measurements.is_empty() {
-            // No other kind explains why a cell is empty.
-            if row.values.iter().all(|it| it.text.is_empty()) {
-                for kind in row.values.iter().filter_map(|it| it.role.kind()) {
-                    self.decoded.lose(kind, row.time_ms, false);
-                }
+            // No other kind explains why it is null.
+            for kind in row.values.iter().filter(|it| it.is_null).filter_map(|it| it.role.kind()) {
+                self.decoded.lose(kind, row.time_ms, false);
             }
             return self.set_aside(faults, row.origin.clone());
         }
@@ -225,14 +231,13 @@ impl Pass<'_> {
             return Ok(None);
         };
         if let Some(time_ms) = time_ms {
-            let (last, before) = (counter.last_row(), &mut self.state.added.rain_before);
-            match counter.advances_to((time_ms, total), before.filter(|_| kind == Kind::RAIN), now_ms) {
-                Ok(true) if kind == Kind::RAIN => *before = Some(last),
+            let pause = if kind == Kind::RAIN { &mut self.state.added.rain_pause } else { &mut None };
+            match counter.advances_to((time_ms, total), pause, now_ms) {
                 Ok(true) => {}
                 Ok(false) => return Ok(None),
                 Err(why) => {
-                    if before.is_some_and(|(since_ms, _)| since_ms < time_ms) {
-                        self.decoded.lose(kind, Some(last.0), true);
+                    if pause.is_some_and(|[(since_ms, _), _]| since_ms < time_ms) {
+                        self.decoded.lose(kind, Some(counter.last_row().0), true);
                     }
                     return Err(why);
                 }

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rust_decimal::Decimal;
 use tidewatch_proof::Kind;
 
-use super::counter::{Counter, Doubt};
+use super::counter::{Counter, Doubt, Pause};
 use super::json_broken::Opening;
 use super::only::Matches;
 use super::oversize::Oversize;
@@ -66,8 +65,7 @@ pub(super) struct Added {
     pub(super) counted_in: BTreeMap<Kind, f32>,
     /// The skipped lines at whose places an earlier input had words, one bit for each.
     pub(super) skipped_text: u64,
-    /// The time and the total of the row before a rain counter's last.
-    pub(super) rain_before: Option<(u64, Decimal)>,
+    pub(super) rain_pause: Option<Pause>,
     /// For the last few tables of a file that has several, a hash of what names each, and its last row's width.
     pub(super) widths: Vec<(u32, u32)>,
 }

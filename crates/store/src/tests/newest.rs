@@ -418,11 +418,11 @@ fn a_second_level_is_not_shown_for_a_first_that_has_failed() {
     assert_eq!(node.first_look().1[0].0, ["level=4.5"]);
 }
 
-#[test]
-fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
+fn period_of_levels_behind(tips: u64) -> Option<u32> {
     let mut node = Node::new();
     let levels = (0..4).map(|nth| (900 * nth, "level=1"));
-    for (round, (second, value)) in (1..).zip(levels.chain((1..12).map(|nth| (2_700 + 20 * nth, "rain=0.2"))))
+    for (round, (second, value)) in
+        (1..).zip(levels.chain((1..=tips).map(|nth| (2_700 + 20 * nth, "rain=0.2"))))
     {
         let time = LogTime::from_bits(NOW_S + second);
         let measurements = vec![value.parse().unwrap()];
@@ -433,7 +433,18 @@ fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
             false,
         );
     }
-    assert_eq!(node.first_look().1[0].1, Some(900));
+    node.first_look().1[0].1
+}
+
+#[test]
+fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
+    assert_eq!(period_of_levels_behind(11), Some(900));
+}
+
+#[test]
+#[should_panic(expected = "Some(20)")]
+fn known_issue_thirty_tips_do_not_set_the_period_of_a_level() {
+    assert_eq!(period_of_levels_behind(30), Some(900));
 }
 
 #[test]

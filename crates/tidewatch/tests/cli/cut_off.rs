@@ -190,3 +190,14 @@ fn a_flood_that_is_saved_and_over_raises_no_unsaved_alert_while_the_rules_read_t
     follower.wait_for("the rules have read the log again");
     assert!(!follower.has_said("notsaved"), "{:#?}", follower.lines());
 }
+
+/// Two sets of three among five may share only a liar, so safety needs four.
+#[test]
+#[should_panic(expected = "2f + 1 nodes save nothing")]
+fn known_issue_three_correct_nodes_of_five_save_a_reading() {
+    let mut site = Site::of_size(5);
+    site.start_all();
+    site.nodes[3..].fill_with(|| None);
+    let submitted = site.output("submit --timeout 5s --key sensors/0.key level=1", "");
+    assert!(submitted.status.success(), "2f + 1 nodes save nothing");
+}

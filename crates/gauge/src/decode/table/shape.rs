@@ -18,8 +18,12 @@ impl Shape {
     pub(super) fn check(&mut self, number: &str) -> Result<(), String> {
         let decimals = number.split_once('.').map_or(0, |(_, part)| part.len().min(9) as u8);
         let change = if self.rows == 0 { 0 } else { decimals.abs_diff(self.decimals) };
-        if self.is_under_word && !self.has_varied && change > u8::from(self.rows < STEADY_ROWS) {
-            let why = "its decimals have changed under a word that may be a header";
+        // A logger that drops its zeros may have shown few decimals on a steady river, and would be shut out in a flood.
+        if self.is_under_word
+            && !self.has_varied
+            && self.decimals.saturating_sub(decimals) > u8::from(self.rows < STEADY_ROWS)
+        {
+            let why = "it has lost decimals under a word that may be a header";
             return Err(format!("{why}: say what the rows hold, with --columns or a declaration"));
         }
         let (rows, has_varied) = (STEADY_ROWS.min(self.rows + 1), self.has_varied || change > 0);

@@ -291,6 +291,7 @@ fn rows_of_another_shape_under_an_unknown_word_are_not_read_by_the_old_header() 
         ("1.25 1.26 1.27 Regen 0.2 0.4 Pegel 1.28", "level=1.25 level=1.26 level=1.27 level=1.28"),
         ("1.25 Niederschlag 12 rain 13", "level=1.25 rain=13"),
         // A logger that drops its zeros has no shape, and a flood changes none.
+        ("1 1 1 ERR 1.25 2.37", "level=1 level=1 level=1 level=1.25 level=2.37"),
         ("1.25 1.3 1.31 ERR 1.4", "level=1.25 level=1.3 level=1.31 level=1.4"),
         ("1.25 1.26 1.27 ERR 14.20 15", "level=1.25 level=1.26 level=1.27 level=14.20 level=15"),
     ] {

@@ -61,3 +61,16 @@ fn two_rows_that_have_run_together_are_refused_in_a_file_of_several_tables() {
     read(declaration, "115,9,0\n7,1.5,3,4\n115,9,0115,9,1\n7,1.6,3,4\n115,9,2\n")
         .is(&["rain=0", "level=1.5", "level=1.6", "rain=2"], &["run together"]);
 }
+
+/// Alone, the second would pass for a correction of the first.
+#[test]
+#[should_panic(expected = "the first is logged twice")]
+fn known_issue_a_second_rain_that_is_added_later_does_not_repeat_the_first() {
+    let (mut decoder, mut known) = (Decoder::new(Declaration::default(), &[]), Known::default());
+    let input = b"time,rain,rain\n1800000000,10,\n1800000000,10,11\n";
+    let rows = decoder.decode(Record::line(input, NOW_MS)).rows.into_iter();
+    let with_first = rows
+        .filter_map(|row| known.admit_and_remember(row))
+        .filter(|it| it.sample.measurements[0].value == 10);
+    assert_eq!(with_first.count(), 1, "the first is logged twice");
+}

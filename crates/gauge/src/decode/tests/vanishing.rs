@@ -87,5 +87,6 @@ fn rain_that_is_null_or_lies_under_a_power_cuts_zeros_leaves_a_gap() {
         assert_eq!(read("", format!("{{\"rain\":1}}\n{lost}{{\"rain\":2}}\n")).rain.join(" "), expected);
     }
     assert_eq!(read("", "rain=1\n\0\0\0\0\0\0\0rain=2\n").rain, ["1", "gap", "2"]);
+    assert_eq!(read("", "-,rain\n1,1\n2,\n3,2\n").rain, ["1", "2"]);
     assert_eq!(read("", "level,rain\n1,1\n2,\n3,2\n").rain, ["1", "2"]);
 }
