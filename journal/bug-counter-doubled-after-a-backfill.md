@@ -6,7 +6,7 @@ An independent test of the gauges stopped a service, gave the missed totals with
 
 **The fix.** Each input takes its counters from the last one that had the same fields. If one with other fields has counted further, its totals may be in another unit. The counter then takes a new base, behind a gap.
 
-**What was weighed.** The decoder of the last input alone would not do, since a run on skipped rows may come in between. The first form took the counter with the latest date of any input. By reading, one wrong date at the end of an old file would then have brought a stale total back at every start. To keep counters outside the decoder would need a migration of every cursor.
+**What was weighed.** The decoder of the last input alone would not do, since a run on skipped rows may come in between. The first form took the counter with the latest date of any input. One wrong date at the end of an old file then brought a stale total back at every start, and an independent test got 113 mm for 40. To keep counters outside the decoder would need a migration of every cursor.
 
 **What it costs.** A backfill under another declaration costs one step and a gap.
 

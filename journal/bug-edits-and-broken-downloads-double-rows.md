@@ -18,3 +18,6 @@ Each needs rows that differ enough not to come again by chance, since one dry da
 **What is left.** An edit in a file of a few rows, or of nearly equal ones, looks like a new file. A download that stalls in its middle for over a second, and then goes on slowly, looks like a logger that goes on in a shortened file.
 
 **Tests.** `a_download_that_is_slow_to_begin_or_breaks_off_doubles_no_row` and `an_edit_anywhere_among_rows_without_times_doubles_none` failed before.
+
+**A fault of the fix.** An independent test wrote `0.2 0.4` over `0.2 0.4 0.2`, and then another file. The two rows were waited in, and lost with no gap.
+The wait now needs three changes of value, and rows that go unread after it leave a gap. `a_short_file_that_begins_like_the_last_is_stored_or_leaves_a_gap` failed before.

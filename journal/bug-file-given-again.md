@@ -16,3 +16,6 @@ They could still be new, so it says so and signs a gap for rain. `--growing` say
 **What is left.** A logger that adds a tip to its file, and one that writes this hour's two tips over last hour's one, leave the same bytes, inode and times. The second follows the guide, so equal rows still count as new.
 
 **Tests.** `source/tests/again.rs`, which failed before.
+
+**A fault of the fix.** An independent test added a field and changed `rain.scale` together, and all the old rain was signed again as corrections, which a sum adds up.
+A file that is read again unchanged now gives no rain for a time that has some. `a_dated_file_that_is_read_again_under_another_scale_doubles_no_rain` failed before.

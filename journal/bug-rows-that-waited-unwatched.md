@@ -40,3 +40,5 @@ An idle gauge on a pipe or port wakes every 5 s, and a stop takes one more commi
 
 Four tests in `cli/gauge_dates.rs` failed before. `rain_that_may_have_fallen_long_after_its_date_has_a_gap_behind_it` covers the gap.
 The expected failure for the pipe let its row wait for 10 ms. Its successor waits for 2.2 s, since `echo 1 | tidewatch gauge` should not be dated before the command was given, as the pipe's coarse time would have it.
+
+The first form compared a file's time with the date that it had just given, so a backlog of over 4 KiB counted as of unknown time, and its rain got a needless gap. `all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time` failed then.

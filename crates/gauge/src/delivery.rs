@@ -54,6 +54,8 @@ pub(crate) struct Rows {
     pub(crate) kept: String,
     /// Whether those without a time have the earliest at which they can have come.
     pub(crate) may_be_newer: bool,
+    /// Whether another declaration has read their bytes. Any rain that it gave stands, or both would add up.
+    pub(crate) is_read_again: bool,
 }
 
 /// How a broker's message is known if it comes again.

@@ -74,10 +74,10 @@ impl Watch {
 
     /// The same for an input whose last row was `written` no sooner than this, and just then if that `is_exact`.
     pub(crate) fn lapse_of(self, written: Self, is_exact: bool) -> Option<Arrival> {
-        if written.seen <= self.seen {
-            return self.lapse();
-        }
-        written.lapse().map(|arrival| Arrival { is_earliest: !is_exact, ..arrival })
+        // Rows of that very write may have been read already. A time long before the last look is wrong.
+        let is_exact = is_exact && written.seen.is_some_and(|it| Some(it + MARGINS_MS.0) >= self.seen);
+        let later = if written.seen > self.seen { written } else { self };
+        later.lapse().map(|arrival| Arrival { is_earliest: !is_exact, ..arrival })
     }
 
     /// Whether a running gauge has looked lately.

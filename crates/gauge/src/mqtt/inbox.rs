@@ -104,7 +104,11 @@ impl Inbox {
         is_version_5: bool,
     ) -> Option<u16> {
         let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
+        let was_live = !self.queue.is_draining();
         self.arrival = self.queue.hear_message(message.id.is_some());
+        if was_live && self.arrival.is_earliest {
+            self.note_absence().await;
+        }
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
         let is_known =
             message.id.is_some_and(|id| self.marks.insert(id, digest) == Some(digest)) && message.is_repeat;
@@ -287,11 +291,17 @@ impl Inbox {
         if !has_session {
             self.habits.signs = Signs::default();
             self.recent.clear();
-        } else if self.habits.loses_rain_in_an_absence() {
-            self.miss("keeps nothing that is published at QoS 0, as this rain is").await;
+        } else {
+            self.note_absence().await;
         }
         for storing in self.storing.iter_mut().filter(|storing| matches!(storing.what, Stored::Message(_))) {
             storing.what = Stored::Other;
+        }
+    }
+
+    async fn note_absence(&mut self) {
+        if self.habits.loses_rain_in_an_absence() {
+            self.miss("keeps nothing that is published at QoS 0, as this rain is").await;
         }
     }
 

@@ -106,3 +106,25 @@ async fn a_retained_message_is_taken_from_an_inherited_session_whose_broker_has_
         }
     }
 }
+
+#[tokio::test]
+async fn a_pause_leaves_a_gap_while_rain_is_published_at_qos_0() {
+    let (gauge, mut deliveries) = mpsc::channel(16);
+    let mut inbox = Inbox::new("t".into(), Declaration::default(), Saved::default(), gauge);
+    let tip = tidewatch_mqtt::link::Message {
+        topic: "t".into(),
+        payload: "rain=1".into(),
+        id: None,
+        is_repeat: false,
+        is_retained: false,
+        is_old: false,
+        labels: Vec::new(),
+    };
+    inbox.take(&tip, || false, true).await;
+    inbox.queue.watch = crate::watch::Watch::resume(Some(crate::now_ms() - 60_000));
+    for _ in 0..2 {
+        inbox.take(&tip, || false, true).await;
+    }
+    let gaps = std::iter::from_fn(|| deliveries.try_recv().ok()).filter_map(|it| Some(it.message()?.has_gap));
+    assert_eq!(Vec::from_iter(gaps), [false, true, false, false]);
+}

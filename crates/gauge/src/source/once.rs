@@ -37,21 +37,19 @@ pub(super) async fn read_once(
         return Ok(());
     }
     let is_named = path.is_some();
-    let (mut open, is_unsure);
-    (open, lines, is_unsure) = blocking(move || {
+    let (mut open, held);
+    (open, lines, held) = blocking(move || {
         let Some(cursor @ Cursor { place: Place::File(place), .. }) = &Cursor::of(input, &saved) else {
-            return afresh(file, lines);
+            return afresh(file, lines, Holds::No);
         };
         let mut resumed = Lines::at(declaration, cursor, &saved);
         match holds(&file, place, &resumed, is_named)? {
-            Holds::No => afresh(file, lines),
-            holds => {
-                Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds == Holds::Likely))
-            }
+            held @ (Holds::No | Holds::ToReadAgain) => afresh(file, lines, held),
+            holds => Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds)),
         }
     })
     .await?;
-    if let Some(path) = path.filter(|_| is_unsure) {
+    if let Some(path) = path.filter(|_| held == Holds::Likely) {
         outlet.tell(Notice::Unsure(path, MAY_BE_NEW)).await;
         let rows = Rows { losses: vec![Lost { after: 0, time_ms: None, is_step: false }], ..Rows::default() };
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
@@ -70,7 +68,8 @@ pub(super) async fn read_once(
             (step, open, lines)
         })
         .await;
-        let (rows, has_ended) = step?;
+        let (mut rows, has_ended) = step?;
+        rows.is_read_again = held == Holds::ToReadAgain;
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
         if has_ended {
             // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
@@ -83,9 +82,9 @@ pub(super) async fn read_once(
     Ok(())
 }
 
-fn afresh(mut file: File, lines: Lines) -> io::Result<(OpenFile, Lines, bool)> {
+fn afresh(mut file: File, lines: Lines, held: Holds) -> io::Result<(OpenFile, Lines, Holds)> {
     let offset = file.stream_position()?;
-    Ok((OpenFile::from(file, offset)?, lines, false))
+    Ok((OpenFile::from(file, offset)?, lines, held))
 }
 
 /// Whether the rows before a place are to be passed over.
@@ -94,6 +93,8 @@ enum Holds {
     Surely,
     /// They may also be new ones, which look just alike.
     Likely,
+    /// They are the same, but may give more now.
+    ToReadAgain,
     No,
 }
 
@@ -114,6 +115,8 @@ fn holds(mut file: &File, place: &FilePlace, lines: &Lines, is_named: bool) -> i
         Holds::Surely
     } else if is_named && place.has_undated && !Glance::up_to(place.position, file, lines)?.are_equal() {
         Holds::Likely
+    } else if lines.is_declared_anew {
+        Holds::ToReadAgain
     } else {
         Holds::No
     })

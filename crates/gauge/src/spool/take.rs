@@ -78,7 +78,13 @@ impl Spool {
                 if item.is_ok_and(|row| next.close_early_rain(row, message.rows.may_be_newer)) {
                     notices.push(EARLY_RAIN);
                 }
-                let verdict = item.map(|row| (row, known.admit(row.clone())));
+                let verdict = item.map(|row| {
+                    let mut offered = row.clone();
+                    if message.rows.is_read_again && row.is_dated {
+                        known.spare_rain(&mut offered);
+                    }
+                    (row, known.admit(offered))
+                });
                 let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
                 if next.hot.rain.needs_gap(item, new, self.counts_rain) {
                     next.push(Stored::GAP);

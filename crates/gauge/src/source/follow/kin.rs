@@ -11,13 +11,15 @@ use super::Follower;
 use super::rotation::Survey;
 use crate::delivery::Rows;
 use crate::source::cursor::{Cursor, FilePlace, Identity, Place, modified};
-use crate::source::file::{OpenFile, begins_with, hashed};
+use crate::source::file::{OpenFile, begins_with, hashed, read_at};
 use crate::source::glance::Glance;
 
 /// A rename over a file changes both within so many nanoseconds.
 const RENAME_NS: i128 = 20_000_000;
 /// A beginning with so many changes of value tells its file from any other.
 const TELLING_CHANGES: usize = 6;
+/// With so many, a short file is more likely a part of the old one than a new one.
+const LIKELY_CHANGES: usize = 3;
 
 #[derive(PartialEq)]
 pub(super) enum Kin {
@@ -85,20 +87,24 @@ impl Follower {
         let is_patient = now - self.seen.shorter.get_or_insert((now, length)).0 < self.patience;
 
         // To read rows without times again would double them. So it waits until the file may have gained a new one.
-        let has_nothing_new = (rows.changes() == 0 || !rows.are_equal())
+        let has_nothing_new = (rows.changes() == 0 || rows.changes() >= LIKELY_CHANGES && !rows.are_equal())
             && self.sketch.begins(own)?
             && !Glance::of(self.sketch.head.clone(), &self.lines).are_equal()
             && (was_coming
                 || length <= self.sketch.short_length.unwrap_or(length).max(self.sketch.head.len() as u64));
-        if has_nothing_new
-            && length > self.sketch.head.len() as u64
-            && self.sketch.short_length.replace(length) != Some(length)
-        {
+        if has_nothing_new && rows.changes() > 0 && self.sketch.short_length.replace(length) != Some(length) {
             let cursor =
                 Cursor { sketch: self.sketch.clone(), ..self.lines.cursor(Place::File(place.clone())) };
             self.store(Rows::default(), cursor.progress(self.input));
         }
         Ok(is_patient || has_nothing_new)
+    }
+
+    /// Whether the rows of a short file that it has waited in have gone unread.
+    pub(super) fn has_lost_short_rows(&self, own: &File) -> io::Result<bool> {
+        let Some(length) = self.sketch.short_length else { return Ok(false) };
+        let head = &self.sketch.head[..self.sketch.head.len().min(length as usize)];
+        Ok(read_at(own, 0, head.len())? != head)
     }
 
     /// Goes on behind the rows that were read, if the followed file still shows where they end.

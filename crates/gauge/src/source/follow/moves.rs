@@ -22,6 +22,7 @@ use crate::{Notice, now_ms};
 const MAY_BE_NEW: &str = "has only equal rows without times, so nothing shows whether they were written anew";
 const WAS_EDITED: &str =
     "was changed among rows without times that are logged already, which are not read again";
+const WAS_SHORT: &str = "had rows that were taken for a broken download, and may have been new";
 const MAY_BE_LATER: &str = "may have rows that were never read, but nothing shows that it is next in turn";
 
 impl Follower {
@@ -69,7 +70,10 @@ impl Follower {
             }
         }
         (self.seen.shorter, self.seen.stayed) = (None, None);
-        if !rows.losses.is_empty() || !place.identity.is_surely_of(&found) {
+        if !rows.losses.is_empty()
+            || self.sketch.short_length.is_some()
+            || !place.identity.is_surely_of(&found)
+        {
             self.deliver(rows);
         }
         self.tidy(survey)
@@ -230,6 +234,7 @@ impl Follower {
     /// What may be lost on the way to the later files.
     fn doubts(&mut self, later: &Later, place: &FilePlace, survey: &Survey) -> io::Result<Rows> {
         Ok(match (&later.doubted, &survey.own) {
+            (_, Some(own)) if self.has_lost_short_rows(own)? => self.doubt(&self.path.clone(), WAS_SHORT),
             (Some(file), _) if later.files.is_empty() => self.doubt(&file.path, MAY_BE_LATER),
             (_, Some(own)) if self.was_copied_with_rain(place, survey)? && self.repeats_rain(own)? => {
                 self.doubt(&self.path.clone(), MAY_BE_NEW)

@@ -95,3 +95,14 @@ fn a_run_under_other_columns_leaves_a_pipe_its_header_and_its_counter_a_gap() {
         assert_eq!(rig.rain(), expected);
     }
 }
+
+#[test]
+fn a_dated_file_that_is_read_again_under_another_scale_doubles_no_rain() {
+    let mut rig = Rig::new();
+    rig.write("rows", "When,Stage (m),Precip (mm)\n1700000000,1,2\n");
+    for more in ["", "rain.scale = 2\nlevel.from = 'Stage (m)'"] {
+        rig.declaration = format!("time.from = 'When'\nrain.from = 'Precip (mm)'\n{more}").parse().unwrap();
+        rig.read(false);
+    }
+    assert_eq!(rig.rain(), "2 level=1");
+}

@@ -179,3 +179,27 @@ fn a_file_that_was_rotated_unseen_to_a_name_of_no_known_form_leaves_a_gap() {
         assert_eq!(rig.rain(), expected);
     }
 }
+
+#[test]
+fn all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time() {
+    let mut rig = Rig::new();
+    rig.write("rows", &tips(2_000));
+    std::thread::sleep(Duration::from_millis(2_100));
+    let mut follower = rig.follower("rows");
+    while follower.step().unwrap() {}
+    assert!(!follower.out.iter().filter_map(Delivery::message).any(|it| it.rows.may_be_newer));
+}
+
+#[test]
+fn a_short_file_that_begins_like_the_last_is_stored_or_leaves_a_gap() {
+    for (short, next, expected) in [(2, &[9][..], "1 2 9"), (3, &[9], "gap 9"), (3, &[1, 2, 3, 9], "1 2 3 9")]
+    {
+        let mut rig = Rig::new();
+        let mut follower = rig.follower("rows");
+        for rows in [counted(1..=5), counted(1..=short), counted(next.to_vec())] {
+            rig.write("rows", &rows);
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.rain(), format!("1 2 3 4 5 {expected}"));
+    }
+}
