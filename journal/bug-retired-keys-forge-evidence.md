@@ -29,6 +29,10 @@ The two put a round of 2^40 in different epochs, and both now refuse such a seal
 
 After most nodes have been replaced, a true old file needs a node to exit with 0. Offline, it cannot be told from a forgery. At first Python's `Receipt.verify` still passed it, and left the question to `Roster.rests_on_retired_keys`. Nobody who follows the README would ask that, so it now raises `Unverified`.
 A verifier that has only the old roster cannot know that any key has retired.
+In one history the old nodes still serve and have sealed the receipt, and in the other a thief has. Its roster and its receipt are the same bytes in both.
+
+We weighed having a node erase its key once it is released, and did not build it. The packaged service cannot write where its key is. A restore needs the keys of its archive's last roster, so operators keep copies anyway, and would lose the valley without them.
+And in a trial, a node that had been removed was added again under its key and served, so erasing would make a mistaken removal final. Rosters that expire would stop old receipts from verifying.
 
 ## The tests
 
