@@ -81,6 +81,11 @@ impl Remote {
         Ok(true)
     }
 
+    /// The index that its check has come to.
+    pub(super) fn served_up_to(&self) -> Option<u64> {
+        lock(&self.checked).served.map(|(piece, _)| piece * PIECE_ENTRIES)
+    }
+
     /// Has it serve what it owes, if it says that it is well. If it is not, what it has served counts no more.
     pub(super) async fn settle(&self, holding: &Holding) -> Answer<()> {
         if holding.is_stuck {

@@ -92,6 +92,7 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
             keeper.report(&looks);
         }
         keeper.api.log.hold_back(keeper.skipping_from.is_some());
+        keeper.report_skip();
         sleep(pause).await;
     }
 }
@@ -200,6 +201,18 @@ impl Keeper {
         let answers = join_all(looks.iter_mut().filter(vouches).map(passes)).await;
         let count = |answer| answers.iter().filter(|&&it| it == Some(answer)).count();
         Outcome { passed: count(true), under_way: count(false) }
+    }
+
+    fn report_skip(&self) {
+        let progress = self.skipping_from.map(|from| {
+            let reached = self.api.archives.remotes().iter().filter_map(|it| it.served_up_to()).min();
+            format!(
+                "It checks the archives before it skips to a snapshot, and has come to index {}.",
+                reached.unwrap_or(from)
+            )
+        });
+        progress.iter().for_each(|sentence| info!("{sentence}"));
+        *lock(&self.api.archives.progress) = progress;
     }
 
     fn report(&self, looks: &[Look]) {

@@ -40,7 +40,9 @@ pub(super) struct Archives {
     borrowers: Semaphore,
     searchers: Semaphore,
     statuses: Mutex<Vec<ArchiveStatus>>,
+    /// Why the node does not [trust] its lost journal yet, and how far the check of a snapshot has come.
     objection: Mutex<Option<String>>,
+    progress: Mutex<Option<String>>,
 }
 
 /// How a node stands with the retention that the authority has set.
@@ -67,9 +69,9 @@ pub struct ArchiveStatus {
 
 impl Archives {
     pub(super) fn new(log: Reader, bridge: Arc<Bridge>, given: Arc<Roster>) -> Self {
-        let (remotes, statuses, objection) = Default::default();
+        let (remotes, statuses, objection, progress) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, remotes, borrowers, searchers, statuses, objection }
+        Self { log, bridge, given, remotes, borrowers, searchers, statuses, objection, progress }
     }
 
     /// `None` while the roster has no retention.
@@ -78,9 +80,9 @@ impl Archives {
         Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
     }
 
-    /// Why the node does not [trust] its lost journal yet, if an archive is the reason.
-    pub(super) fn objection(&self) -> Option<String> {
-        lock(&self.objection).clone()
+    /// Sentences on what the node is waiting for from the archives.
+    pub(super) fn waits(&self) -> impl Iterator<Item = String> {
+        [&self.objection, &self.progress].into_iter().filter_map(|sentence| lock(sentence).clone())
     }
 
     fn roster(&self) -> Arc<Roster> {
