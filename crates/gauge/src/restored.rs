@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tidewatch_client::ReadError;
+use tidewatch_client::{Pacer, ReadError};
 use tidewatch_proof::{Reading, SensorId};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -176,7 +176,7 @@ impl Gauge {
         }
         // A client sends in the order of handing in, and the lost numbers must now go first.
         (self.in_flight, self.outcomes) = Default::default();
-        self.client = self.reader.client();
+        (self.client, *self.pacer.lock()) = (self.reader.client(), Pacer::default());
         Ok(())
     }
 }

@@ -147,3 +147,23 @@ fn a_gauge_with_no_token_ends_if_all_its_input_is_saved_though_its_key_was_used_
     site.write("rows", &dated(1..=3));
     assert_eq!(site.spawn(&format!("{GAUGE} --file rows")).exit_code(), Some(0));
 }
+
+#[test]
+fn a_gauge_that_packs_goes_on_after_a_restore() {
+    let mut guided = Guided::new(pilot());
+    let mut gauge = guided.site.spawn(&format!("{GAUGE} --pack"));
+    gauge.type_line("1");
+    gauge.wait_for("saved number 1 ");
+    guided.site.run("archive copy --once north", "");
+    gauge.type_line("2");
+    gauge.wait_for("saved number 2 ");
+    guided.site.nodes.fill_with(|| None);
+    gauge.type_line("3\n4\n5\n6");
+    gauge.wait_for("waiting on disk");
+    restore(&mut guided);
+    gauge.wait_for("saved a gap up to number 7 ");
+    // Entries that seem to be on their way for so long hold the next rows back.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    gauge.type_line("8");
+    gauge.wait_for("saved number 8 ");
+}
