@@ -25,7 +25,7 @@ A clock that is set back by a day in a flood holds its alert for that day, or un
 
 `a_backlog_that_drains_at_about_the_speed_of_life_gives_no_all_clear` has three more speeds, and `an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown` is new. Both failed before.
 `a_wrong_clock_has_its_all_clear_…` demanded the all-clear for the very log of the first case. Its clock is now wrong from before the flood, and a new test holds the other order to its later all-clear.
-A reviewer found that weaker, so the old form stayed as an expected failure. [Most of it is mended](bug-alert-stands-after-a-clock-is-set-back.md).
+A reviewer found that weaker, so the old form stayed as an expected failure. [A later attempt at it failed](bug-alert-stands-after-a-clock-is-set-back.md).
 
 ## What a test of this fix found
 

@@ -13,7 +13,7 @@ After a silence of over `silent_after` and a minute, a gauge is in doubt until a
 | Choice | Why not |
 |---|---|
 | Doubt only a gauge whose clock was last seen ahead | The clock can jump in the outage itself |
-| Doubt after every missed reading | Each hiccup would cost a second period, and a relay may lag by `silent_after` anyway |
+| Doubt after every missed reading | Each hiccup would cost a second period |
 | Have `tidewatch gauge` set such rows aside | It cannot know that its own clock is ahead, and other senders gain nothing |
 
 Log time lags at the end of an outage of the valley. Going by it alone, the silence would show one reading late, so the time that later marks prove counts too.
@@ -31,3 +31,4 @@ A clock is an hour ahead, and a relay delays each reading by an hour, from the f
 
 `low_readings_that_are_held_back_until_their_wrong_dates_are_not_clear`, in `crates/rules/tests/cases/paces.rs`.
 Many older stories skip hours, and the new doubt made some pass for the wrong reason. Their harness therefore leaves it out.
+At first the limit was 21 minutes for every gauge, and a test of this fix held a quick one's reading for two. It now goes by the gauge's period, once that is known.

@@ -20,3 +20,11 @@ After a reboot of over two periods and 30 s, a sum or a rise is `unknown` for it
 ## The tests
 
 `readings_that_are_missing_by_the_gauges_pace_leave_no_window_whole_and_no_hold_served`, in `crates/rules/tests/cases/paces.rs`, and the model in `rivers.rs`. Six older stories report at uneven times, and now state their 20 minutes.
+
+## What a test of this fix found
+
+A station's period was that of its level, and it gave rain less often. Each step of its rain was then a hole, so its alert never ended. A step now also has to exceed twice the kind's own middle pause and 30 s.
+The test is `rain_that_comes_less_often_than_its_stations_period_has_its_all_clears`.
+
+All the rain after such a step was also put inside the window, so a logger that slowed down raised a false alert. It is spread over the pause again, since an alert must be sure.
+And in a gauge's first upload one hole vouched for the next, so each step of that now counts apart. Both have a test in `paces.rs`.

@@ -8,8 +8,8 @@ The valley sealed a round only when the follower asked, every 12 s. Its log was 
 
 ## The fix
 
-A follower with a rule on silence now proves a view every 2 s, whatever its `--stale-after`. Log time then skips no step unless the valley is down.
-It only brings a draw forward once the last is proved, and a light follower keeps to its budget of bytes. To shorten all of its periods would have taken its patience from a slow link.
+A follower with a rule on silence now works at the default pace, whatever its `--stale-after`. Log time then skips no step unless the valley is down.
+We first only brought its draws forward, to leave it its patience for slow links. But then one node that hung let the valley rest again.
 
 ## What it costs
 

@@ -336,10 +336,12 @@ impl Replay {
             }
         };
         let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;
+        // An edit may have taken the gauge that tipped an agreement out of it.
+        let may_be_gone = case.rule.agree.is_some() && !case.is_earlier();
         let names_own = claim
             .clears
             .iter()
-            .all(|at| at.index < self.from || run.found[&at.place()].as_ref().is_some_and(is_own));
+            .all(|at| at.index < self.from || run.found[&at.place()].as_ref().map_or(may_be_gone, is_own));
         (case.origin().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
     }
 }

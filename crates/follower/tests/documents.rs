@@ -13,7 +13,7 @@ use tidewatch_proof::{
     Entry, Extract, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
 };
 use tidewatch_rules::dating::Stretch;
-use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, VERSION, Watch};
+use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, Standing, VERSION, Watch};
 
 use self::world::{Clock, Logger, Truth};
 
@@ -408,6 +408,17 @@ fn an_agreement_with_a_gauge_that_kept_its_crest_through_an_edit_is_not_called_f
     log.watch.take_over(told);
     log = log.read(1, &[(2, 4.0)]);
     assert_eq!(log.verdict(&log.xml(&log.documents[0])), Some(Wording));
+}
+
+#[test]
+fn the_all_clear_of_an_agreement_that_has_lost_the_gauge_which_tipped_it_is_not_called_false() {
+    let pair = |other| format!("{LEVEL}; agree = 2; gauges = {{ gauge-0 = 0, gauge-{other} = {other} }}");
+    let mut log = Log::new(&pair(1)).read(0, &[(0, 4.0)]).read(1, &[(0, 4.0)]);
+    let (told, Log { rules, .. }) = (log.watch.standing(), Log::new(&pair(2)));
+    (log.watch, log.rules) = (Watch::new(rules.rules[0].clone(), 0), rules);
+    log.watch.take_over(Standing { raised: told.raised, ..Standing::default() });
+    log = log.read(0, &[(1, 1.0)]);
+    assert_eq!(log.verdict(&log.xml(&log.documents[1])), Some(Wording));
 }
 
 /// It counted the copy as rain.

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Rule, SLACK_MS};
+use crate::SLACK_MS;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Absence {
@@ -13,18 +13,21 @@ pub(crate) struct Absence {
     heard: Option<i64>,
     /// That at which a long silence ended, until the further upload has come.
     ended: Option<i64>,
+    /// How long after a reading the next is missing.
+    due_ms: i64,
 }
 
 impl Absence {
     /// Takes a new reading's date and log time.
-    pub(crate) fn take(&mut self, rule: &Rule, date: i64, logged: i64) {
+    pub(crate) fn take(&mut self, date: i64, logged: i64, due_ms: i64) {
+        self.due_ms = due_ms;
         self.ended.take_if(|then| logged.min(date) > *then);
-        self.logged_by(rule, logged);
+        self.logged_by(logged);
     }
 
     /// Takes a later time for the last one, since log time lags after an outage.
-    pub(crate) fn logged_by(&mut self, rule: &Rule, logged: i64) {
-        if self.heard.replace(logged).is_some_and(|then| logged - then > rule.silent_after_ms + SLACK_MS) {
+    pub(crate) fn logged_by(&mut self, logged: i64) {
+        if self.heard.replace(logged).is_some_and(|then| logged - then > self.due_ms + SLACK_MS) {
             self.ended = Some(logged);
         }
     }

@@ -5,7 +5,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::gauge::Shown;
 use crate::history::{Class, Judged};
-use crate::reported::Reported;
 use crate::window::{Sample, Series};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
 
@@ -34,7 +33,6 @@ pub(crate) struct Calm {
     /// The first and the last log time of the newest readings that came in order, in time, and low, and how far the
     /// first was dated ahead of its log time.
     dry: Option<(i64, i64, i64)>,
-    reported: Reported,
     /// Readings that are dated before these may be older than one that is lost, or than one that was not low.
     whole_from: i64,
     down_from: i64,
@@ -74,15 +72,9 @@ impl Calm {
             return None;
         }
         self.extend(rule, it, step);
-        if it.class == Class::Sound {
-            self.reported.take(rule, it.sample.at);
-        }
-        // Readings from before the flood can come at the speed of life, as those of a clock that was set back do.
+        // Readings from before the flood that come at the speed of life look just like those of a clock that was set back.
         let may_be_older = it.sample.at - crest <= rule.window_ms + rule.hold_ms && rule.version >= 4;
-        if self.weigh(rule, it, is_high)? == Down::ByLogTime
-            && may_be_older
-            && !self.is_set_back(rule, it, step)
-        {
+        if self.weigh(rule, it, is_high)? == Down::ByLogTime && may_be_older {
             return Some(Shown::Ebbed);
         }
         self.is_low = true;
@@ -242,13 +234,6 @@ impl Calm {
         let (since, _, first) = self.dry.filter(goes_on).unwrap_or((it.logged, 0, lead));
         self.dry = Some((since, it.logged, first));
         keeps_pace(first) && it.logged - since > enough
-    }
-
-    /// Whether the newest low readings go over dates that the gauge has reported already, and are no copies.
-    fn is_set_back(&self, rule: &Rule, it: &Judged, step: i64) -> bool {
-        let has_no_room =
-            |(since, _, lead)| self.reported.has_no_room_for(rule, since + lead..it.sample.at, step);
-        rule.version >= 5 && !it.may_repeat && self.dry.is_some_and(has_no_room)
     }
 
     fn note_wet(&mut self, rule: &Rule, it: &Judged, may_be_misplaced: bool) {

@@ -94,16 +94,19 @@ impl Rule {
         self.paced_ms(sensor, index, pace, 2).map_or(i64::MAX, |ms| ms + lag_ms).min(self.silent_after_ms)
     }
 
-    /// The longest that this can be, whatever pace the gauge shows.
-    pub(crate) fn life_ms_max(&self, sensor: SensorId) -> i64 {
-        let by_period = |_| self.life_ms(sensor, NEWEST, &Pace::default());
-        self.period_ms(sensor, NEWEST).map_or(self.silent_after_ms, by_period)
+    /// How long after a reading the next is missing. It is the most that the rule allows, until the gauge's period is known.
+    pub(crate) fn due_ms(&self, sensor: SensorId, index: u64, pace: &Pace) -> i64 {
+        let paced =
+            self.period_ms(sensor, index).or(pace.pause_ms()).and(self.paced_ms(sensor, index, pace, 2));
+        // A station can give this kind less often than the one that its period is for.
+        paced.map_or(i64::MAX, |ms| ms.max(2 * pace.usual_ms() + GRACE_MS)).min(self.silent_after_ms)
     }
 
     /// Whether a gauge's period shows that readings are missing from such a step. It is `None` until that is known.
     pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64) -> Option<bool> {
-        let Some(most) = self.paced_ms(sensor, index, pace, 2) else { return Some(false) };
-        self.period_ms(sensor, index).or(pace.pause_ms()).map(|_| step > most)
+        let is_known =
+            !self.is_paced_by_gauges || self.period_ms(sensor, index).or(pace.pause_ms()).is_some();
+        is_known.then(|| self.is_paced_by_gauges && step > self.due_ms(sensor, index, pace))
     }
 
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.

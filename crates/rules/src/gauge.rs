@@ -115,11 +115,10 @@ impl Gauge {
         }
         if matches!(judged.class, Class::Sound | Class::Misdated) {
             self.life = Life::Unproved { index, date: sample.at };
-            self.absence.take(rule, sample.at, judged.logged);
             self.keep_pace(rule, reading.sensor, &judged);
         }
         if judged.class == Class::Sound {
-            self.logged_by(rule, u64::MAX, logged);
+            self.logged_by(u64::MAX, logged);
         }
         self.ebb.note_clock(rule, sample.at, judged.logged);
         let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
@@ -148,13 +147,13 @@ impl Gauge {
         high.map(Shown::High).or(low).or(has_ebbed.then_some(Shown::Ebbed))
     }
 
-    pub(crate) fn logged_by(&mut self, rule: &Rule, end: u64, time: LogTime) {
+    pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
         if let (Life::Unproved { index, date }, Some(latest)) = (self.life, millis(time))
             && index < end
         {
             let heard = Life::Heard { index, date, era: time.era(), at: date.min(latest) };
             self.life = if date <= latest + SLACK_MS { heard } else { Life::Misdated };
-            self.absence.logged_by(rule, latest);
+            self.absence.logged_by(latest);
         }
     }
 
@@ -229,6 +228,7 @@ impl Gauge {
     fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
         let before = self.pace;
         self.pace.take(rule, it.sample.at, it.logged);
+        self.absence.take(it.sample.at, it.logged, rule.due_ms(sensor, it.sample.index, &self.pace));
         let step = self.calm.newest_date().map_or(0, |last| it.sample.at - last);
         // No pause may vouch for itself. The first two are judged at the third reading, by the shorter.
         let is_hole = rule
@@ -236,7 +236,6 @@ impl Gauge {
             .or_else(|| rule.is_hole(sensor, it.sample.index, &self.pace, step.max(before.last_pause_ms())));
         if is_hole == Some(true) && rule.version >= 5 {
             self.calm.skip(rule, it.logged);
-            self.detector.follows_gap = true;
             self.ebb.break_off();
         }
     }

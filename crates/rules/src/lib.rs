@@ -27,7 +27,6 @@ mod history;
 mod moment;
 mod pace;
 mod quantity;
-mod reported;
 mod silence;
 mod unsealed;
 mod watch;

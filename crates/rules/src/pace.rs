@@ -21,6 +21,8 @@ pub(crate) struct Pace {
     /// Newest first. Only `count` of them are in use.
     arrivals: [Arrival; ARRIVALS],
     count: u8,
+    /// Whether its first upload is over.
+    has_waited: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -46,7 +48,9 @@ impl Pace {
         if self.readings == 1 {
             return;
         }
-        let is_first = self.count == 0 && logged == last_logged;
+        // Each step of the first upload counts apart, or its longest would pass for a habit.
+        self.has_waited |= logged != last_logged;
+        let is_first = !self.has_waited && (self.count == 0 || rule.version >= 5);
         if logged != last_logged || is_first {
             self.arrivals.rotate_right(1);
             self.arrivals[0] = Arrival::default();
@@ -72,6 +76,13 @@ impl Pace {
             pauses[pauses.len().saturating_sub(2)]
         };
         (self.readings >= READINGS_MIN).then(|| second_longest(0).max(second_longest(1)).into())
+    }
+
+    /// The middle one of its pauses by dates, or 0 until it has shown its pace.
+    pub(crate) fn usual_ms(&self) -> i64 {
+        let pauses = &mut self.arrivals.map(|it| it.pauses_ms[0])[..self.count.into()];
+        pauses.sort_unstable();
+        if self.readings >= READINGS_MIN { pauses[(pauses.len() - 1) / 2].into() } else { 0 }
     }
 
     /// The longest between the dates of its last arrival.

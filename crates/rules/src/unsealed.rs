@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::{LogTime, Payload, Reading, SensorId};
 
+use crate::enrolled::NEWEST;
 use crate::gauge::{Shown, millis};
+use crate::pace::Pace;
 use crate::{Answer, Millionths, Record, RuleState, SLACK_MS, Take, Watch};
 
 impl Watch {
@@ -17,7 +19,7 @@ impl Watch {
         }
         let mut gauge = self.gauge(sensor).cloned().unwrap_or_default();
         let (logged_until, leeway_ms, mut high) =
-            (gauge.present(), rule.life_ms_max(sensor) + SLACK_MS, None);
+            (gauge.present(), rule.due_ms(sensor, NEWEST, &Pace::default()) + SLACK_MS, None);
         for (place, &reading) in readings.iter().enumerate() {
             let date = i64::try_from(reading.time_ms).unwrap_or(i64::MAX);
             if date <= logged_until || date > now_ms + leeway_ms || gauge.has_taken(rule, reading) {

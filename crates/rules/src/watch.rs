@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 10);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 11);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -279,7 +279,7 @@ impl Watch {
     /// has none, so this can show that a reading was not misdated. It bears on no document.
     pub fn logged_by(&mut self, index: u64, time: LogTime) {
         for gauge in self.gauges.values_mut() {
-            gauge.logged_by(&self.rule, index, time);
+            gauge.logged_by(index, time);
         }
     }
 

@@ -8,8 +8,9 @@ use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::Answer::{self, Alert, Clear, Unknown};
 use tidewatch_rules::{Moment, Record, Rule, Rules, Take, Watch};
 
-/// A reading's time in milliseconds, its level, its rain, and whether the gauge lost readings just before.
-type Row = (f64, f64, f64, bool);
+/// A reading's time in milliseconds, its level, its rain, and whether the gauge lost readings just before: by its own
+/// word, and by its pace.
+type Row = (f64, f64, f64, [bool; 2]);
 
 fn log_time(time_ms: u64) -> LogTime {
     LogTime::new(0, time_ms / 1_000).expect("a time")
@@ -18,10 +19,11 @@ fn log_time(time_ms: u64) -> LogTime {
 /// One gauge's state after its newest reading, for a window of `window` milliseconds.
 fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut Option<f64>) -> Answer {
     let (now, level, ..) = rows[rows.len() - 1];
-    let is_hole = |pair: &[Row]| pair[1].3 || pair[1].0 - pair[0].0 > rule.silent_after_ms as f64;
+    let is_gap = |pair: &[Row]| pair[1].3[0] || pair[1].0 - pair[0].0 > rule.silent_after_ms as f64;
+    let is_hole = |pair: &[Row]| pair[1].3[1] || is_gap(pair);
     let spans = || rows.windows(2).rev().take_while(|pair| pair[1].0 >= now - window);
     let outside = |pair: &[Row]| ((now - window - pair[0].0) / (pair[1].0 - pair[0].0)).max(0.0);
-    let rain = |pair: &[Row]| pair[1].2 * if is_hole(pair) { 1.0 } else { 1.0 - outside(pair) };
+    let rain = |pair: &[Row]| pair[1].2 * if is_gap(pair) { 1.0 } else { 1.0 - outside(pair) };
     let figure = match rule.take {
         Take::Latest | Take::Silence => level,
         Take::Rise => spans().map(|p| level - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
@@ -42,7 +44,8 @@ fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut 
 
 /// Whether a gauge with these readings is in doubt at this log time, however low they are.
 fn is_silent(rows: &[Row], is_paced: bool, now: u64) -> bool {
-    let is_back = rows.windows(2).last().is_some_and(|pair| logged(&pair[1]) - logged(&pair[0]) > 1_260_000);
+    let due = if is_paced && rows.len() > 2 { paced_ms(rows) } else { 1_200_000 };
+    let is_back = rows.windows(2).last().is_some_and(|it| logged(&it[1]) - logged(&it[0]) > due + 60_000);
     is_back || is_overdue(rows, is_paced, now)
 }
 
@@ -63,7 +66,7 @@ fn mark_holes(rows: &[Row]) -> Vec<Row> {
         2 => step(1).max(step(2)) > paced_ms(&rows[..3]),
         _ => step(at) > paced_ms(&rows[..at]),
     };
-    (0..).zip(rows).map(|(at, it)| (it.0, it.1, it.2, it.3 || is_late(at))).collect()
+    (0..).zip(rows).map(|(at, it)| (it.0, it.1, it.2, [it.3[0], is_late(at)])).collect()
 }
 
 fn paced_ms(rows: &[Row]) -> u64 {
@@ -84,7 +87,7 @@ fn river(rng: &mut StdRng, seed: u64) -> Vec<Row> {
         let tide = 2.4 + 0.9 * (time / 7.1e6 + phase).sin();
         let level = [tide, 1.0 + surge, 1.0 + f64::from(step) / 700.0, rng.random_range(2.2..3.2)];
         let thousandths = |value: f64| (value * 1e3).round() / 1e3;
-        (time, thousandths(level[seed as usize % 4]), thousandths(surge * every / 1e5), missed == 1)
+        (time, thousandths(level[seed as usize % 4]), thousandths(surge * every / 1e5), [missed == 1, false])
     };
     (0..2_000).map(row).collect()
 }
@@ -99,7 +102,7 @@ fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool
     }
 }
 
-fn payloads(sensor: SensorId, (time, level, rain, is_gap): Row) -> Vec<Payload> {
+fn payloads(sensor: SensorId, (time, level, rain, [is_gap, _]): Row) -> Vec<Payload> {
     let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().expect("a value"));
     let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
     let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));

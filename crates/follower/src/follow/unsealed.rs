@@ -63,6 +63,21 @@ struct High {
     signed: Unsealed,
     reading: Reading,
     millionths: i64,
+    /// The `kind` and the `take` of its rule. Earlier releases did not keep them.
+    #[serde(default)]
+    measure: Option<(u8, u8)>,
+}
+
+impl High {
+    /// Whether it shows as much under the rule as that now is.
+    fn holds_under(&self, rule: &Rule) -> bool {
+        let is_comparable = self.measure.is_none_or(|it| it == measure(rule));
+        is_comparable && self.millionths > rule.above.0 && rule.watches(self.reading.sensor)
+    }
+}
+
+fn measure(rule: &Rule) -> (u8, u8) {
+    (rule.kind.0, rule.take as u8)
 }
 
 impl Told {
@@ -125,6 +140,7 @@ impl Lookout {
             else {
                 continue;
             };
+            high.retain(|_, it| it.holds_under(watch.rule()));
             high.retain(|sensor, High { reading, .. }| {
                 let is_reached =
                     self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
@@ -175,8 +191,12 @@ impl Lookout {
                         self.unjudged.insert(sensor);
                         continue;
                     }
-                    let high =
-                        High { signed: signed[place].clone(), reading: readings[place].clone(), millionths };
+                    let high = High {
+                        signed: signed[place].clone(),
+                        reading: readings[place].clone(),
+                        millionths,
+                        measure: Some(measure(watch.rule())),
+                    };
                     highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);
                 }
             }

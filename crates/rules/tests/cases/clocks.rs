@@ -317,27 +317,21 @@ fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
     expect_an_all_clear_after(|log, high| log.live(0, &[(1_999, 0.0)]) + &log.live(-2_000, &[(0, high)]));
 }
 
-#[test]
-fn a_clock_that_is_set_back_over_dates_that_it_has_reported_soon_has_its_all_clear() {
-    expect_an_all_clear_after(|log, high| {
-        let day = Vec::from_iter((500..2_000).step_by(5).map(|minute| (minute, 0.001)));
-        log.live(0, &day) + &log.live(0, &[(2_000, high)])
-    });
-}
-
-/// It has sent only every fifteenth at once.
+/// It has sent only one in so many at once.
 #[test]
 fn readings_that_a_logger_had_left_out_end_no_later_flood_though_they_come_at_the_speed_of_life() {
-    let mut log = Log::new(LEVEL);
-    log.live(0, &Vec::from_iter((0..=300).step_by(15).map(|at| (at, if at == 300 { 4.0 } else { 1.0 }))));
-    let rest = Vec::from_iter((1..300).filter(|at| at % 15 > 0).map(|at| (at, 1.0)));
-    assert_eq!((&*log.live(-300, &rest).replace('.', ""), log.answer()), ("", Answer::Alert));
+    for one_in in [2, 15] {
+        let (mut log, rows) = (Log::new(LEVEL), (0..=300).map(|at| (at, if at == 300 { 4.0 } else { 1.0 })));
+        let (first, rest): (Vec<_>, Vec<_>) = rows.partition(|(at, _)| at % one_in == 0);
+        log.live(0, &first);
+        assert_eq!((&*log.live(-300, &rest).replace('.', ""), log.answer()), ("", Answer::Alert));
+    }
 }
 
-/// The gauge has reported none of those dates. So the log is that of a backlog from before the flood, which must end no alert.
+/// The log is that of a backlog from before the flood, which must end no alert.
 #[test]
 #[should_panic(expected = "no all-clear")]
-fn known_issue_a_clock_that_is_set_back_to_dates_that_it_never_reported_soon_has_its_all_clear() {
+fn known_issue_a_clock_that_is_set_back_a_day_in_a_flood_soon_has_its_all_clear() {
     expect_an_all_clear_after(|log, high| log.live(0, &[(2_000, high)]));
 }
 

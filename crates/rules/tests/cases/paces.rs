@@ -180,3 +180,24 @@ fn wrong_dates_lengthen_no_gauges_life() {
         assert!((30..=45).contains(&seconds_clear(log, 100_050)), "{keys}, {wrong}");
     }
 }
+
+#[test]
+fn a_quick_gauges_reading_that_is_held_back_for_minutes_is_not_clear() {
+    let log = &mut Log::new(LEVEL);
+    (0..=100).step_by(2).chain([210]).for_each(|second| arrive(log, second, second));
+    assert_eq!(log.state_at(210_000).answer, Unknown);
+}
+
+#[test]
+fn one_hole_in_a_first_upload_does_not_vouch_for_the_next() {
+    let mut log = Log::new(&SUM.replace("1h", "15m"));
+    let minutes = (0..=60).filter(|it| !(21..30).contains(it) && !(50..59).contains(it));
+    log.at_minute(60).minutes(&Vec::from_iter(minutes.map(|it| (it, 0.0))));
+    assert_eq!(log.answer(), Unknown);
+}
+
+#[test]
+fn the_rain_of_a_gauge_that_slows_down_is_spread_over_its_pause() {
+    let rows = [(0, 0.0), (1, 0.0), (2, 0.0), (3, 0.0), (21, 36.0)];
+    assert_eq!(Log::new(&SUM.replace("1h", "5m")).live(0, &rows), ".....");
+}

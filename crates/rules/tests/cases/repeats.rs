@@ -498,13 +498,14 @@ fn known_issue_a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_histor
 }
 
 #[test]
-fn corrected_rain_takes_the_place_of_the_old() {
+fn corrected_rain_counts_once() {
     let story = |corrections: &[(u64, f64)]| {
         let mut log = Log::new(SUM);
         log.at_minute(20).minutes(&[(5, 0.0), (10, 18.0), (15, 7.0)]);
         String::from_iter((21..).zip(corrections).map(|(now, row)| log.at_minute(now).minutes(&[*row])))
     };
     assert_eq!(story(&[(10, 17.0), (10, 19.0), (10, 23.0), (10, 24.0)]), "...!");
-    assert_eq!(story(&[(10, 1.0), (20, 22.0), (22, 1.0)]), "..!");
+    assert_eq!(story(&[(10, 0.0), (16, 0.0), (10, 18.0), (20, 6.0)]), "...!", "it was corrected back");
+    assert_eq!(story(&[(10, 17.9), (15, 6.9), (20, 4.0), (22, 2.0)]), "...!", "two rows were corrected");
     assert_eq!(story(&[(15, 6.0), (20, 6.0), (22, 1.0)]), "..!");
 }

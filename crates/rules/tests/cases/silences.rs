@@ -179,3 +179,10 @@ fn each_step_of_a_valley_that_is_asked_seldom_counts_toward_a_silence() {
     report(log, 0, &[0], "level=1");
     assert_eq!((0..300).step_by(10).find(|second| !wait(log, *second..second + 1).is_empty()), Some(50));
 }
+
+#[test]
+fn rain_that_comes_less_often_than_its_stations_period_has_its_all_clears() {
+    let log = &mut paced(SUM);
+    let storms = Vec::from_iter((0..200).step_by(5).map(|at| (at, if at % 100 == 20 { 40.0 } else { 0.0 })));
+    assert_eq!(log.live(0, &storms).replace('.', ""), "!o!o");
+}

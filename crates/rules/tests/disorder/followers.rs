@@ -110,5 +110,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 4_284_588_459_698_392_035);
+    assert_eq!(digest, 11_038_930_147_250_702_064);
 }

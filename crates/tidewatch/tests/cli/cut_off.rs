@@ -201,3 +201,22 @@ fn known_issue_three_correct_nodes_of_five_save_a_reading() {
     let submitted = site.output("submit --timeout 5s --key sensors/0.key level=1", "");
     assert!(submitted.status.success(), "2f + 1 nodes save nothing");
 }
+
+#[test]
+fn an_unsaved_alert_does_not_outlast_its_threshold() {
+    let mut site = Site::start();
+    let mut follower = site.spawn(FOLLOW);
+    follower.wait_for("fresh");
+    cut_off(&mut site);
+    let is_kept = || {
+        post(&site, "/v1/unsealed", json!({ "unsealed": [preview(&site, 0, 1, 0, "level=4.5")] }));
+        fs::read_to_string(site.path("place.unsealed")).ok().filter(|it| it.contains("millionths"))
+    };
+    eventually(|| "an unsaved alert".into(), is_kept);
+    follower.stop();
+    site.write("rules.toml", &site.read("rules.toml").replace("above = 2.5", "above = 6"));
+    let mut follower = site.spawn(FOLLOW);
+    follower.wait_for("STALE");
+    assert!(!follower.has_said("ALERT"), "{:#?}", follower.lines());
+    wait_for_answer(&site, FORD, UNKNOWN, "");
+}
