@@ -34,3 +34,5 @@ A node whose file holds whole tokens knows them, and the guide says how to avoid
 
 Python programs set `roster.urls` to reach nodes through a tunnel. We first ignored that list, which Python's own tests showed, and then paired it with the keys by position, which an independent test of the gates showed.
 A key is now found by its URL, and an address that the roster lacks gets the token as it was given. `test_a_token_reads_through_urls_that_a_program_has_set` shows it.
+
+The same test gave every node a new key at its old address. A reader with the old roster was then refused everywhere, and a 401 names no epoch. Clients now answer a 401 by asking that node for its epoch, which needs no token. `old_rosters::a_token_reads_at_a_node_that_has_had_a_new_key` shows it.

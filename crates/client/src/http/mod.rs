@@ -396,7 +396,33 @@ impl Http {
         Ok((headers, values.boxed()))
     }
 
+    /// A node that has a new key takes no token's form for its old one, so a refusal has the client look for changes.
     async fn call(
+        &self,
+        method: Method,
+        node: NodeId,
+        path: &str,
+        accept: &str,
+        body: Bytes,
+    ) -> Result<(HeaderMap, Incoming), HttpError> {
+        let place = self.place(node)?;
+        let answer = self.call_once(method.clone(), node, path, accept, body.clone()).await;
+        if self.tracker.is_none() || !matches!(answer, Err(HttpError::Status { status: 401, .. })) {
+            return answer;
+        }
+        Box::pin(async {
+            // This needs no token, and its answer names the epoch.
+            _ = self.call_once(Method::GET, node, path::ROSTER, "application/json", Bytes::new()).await;
+            if self.place(node)? == place {
+                answer
+            } else {
+                self.call_once(method, node, path, accept, body).await
+            }
+        })
+        .await
+    }
+
+    async fn call_once(
         &self,
         method: Method,
         node: NodeId,

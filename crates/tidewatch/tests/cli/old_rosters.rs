@@ -89,3 +89,32 @@ fn known_issue_a_gauge_that_was_silent_while_every_node_left_finds_the_new_ones(
     let submit = "submit --roster first.toml --timeout 5s --key sensors/0.key level=1";
     assert!(site.output(submit, "").status.success(), "the gauge finds no node");
 }
+
+#[test]
+fn a_token_reads_at_a_node_that_has_had_a_new_key() {
+    let mut site = pilot();
+    site.nodes[0] = None;
+    site.shell("rm -r node-0/data node-0/node.key; umask 077; openssl rand -hex 16 > tokens");
+    let address = site.address(0);
+    let keygen = format!("keygen node --key node-0/node.key --udp {address} --http http://{address}");
+    site.write("new.toml", &site.run(&keygen, ""));
+    let spare = prepare_newcomer(&mut site);
+    site.start_node(spare);
+    for words in ["roster add node-4.toml", "roster remove 0", "roster add new.toml"] {
+        site.run(words, "");
+    }
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.run("roster apply --spare 0", "");
+    site.write("nodes.toml", &site.read("roster.toml"));
+    site.submit(1, "level=1.25");
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| site.configure(node, "tokens = '../tokens'"));
+    (0..5).for_each(|node| site.start_node(node));
+    // This reader's roster leads to no other node.
+    let lone = (1..4).fold(site.read("first.toml"), |text, node| {
+        text.replace(&format!("http://{}\"", site.address(node)), &format!("http://{address}/{node}\""))
+    });
+    site.write("lone.toml", &lone);
+    let tail = || site.output("tail --once --roster lone.toml --token-file tokens", "");
+    eventually(|| format!("{:?}", tail()), || String::from_utf8_lossy(&tail().stdout).find("level=1.25"));
+}
