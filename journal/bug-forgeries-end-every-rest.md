@@ -19,12 +19,13 @@ We had written that without a round a node cannot tell a rest from a cut. That w
 ## The fix
 
 `epoch/poll.rs` asks with the pings that nodes have always had, so no message is new. Each nonce holds its moment of sending, and an answer counts only for requests that came before that. A node answers only if it serves on a sound journal.
-A node of an earlier release answers with its height, which counts if the log has reached that.
+A node of an earlier release answers with its height, which counts once the log has reached that. At first it had to have done so already, and an independent test found that half the polls then failed in a busy valley of two releases.
 A request waits for the poll no longer than its own wait, and is `not_ready` otherwise.
 
 ## What it costs
 
 A refusal takes one round trip to a quorum. A node sends at most 250 such pings a second, beyond one for each peer. So among 1,000 nodes, one that is flooded with forgeries finishes a poll every 3 s, and says `not_ready` to many.
+On round trips of over 0.3 s between nodes, CoAP's paths with no receipt never say 4.03, and a revoked gauge learns of that when it asks for a receipt. A quicker refusal could be false.
 The audit's limits of time are again what they were. It still lets a node that may be cut off say `not_ready` to a forgery, which is the earlier fix.
 
 ## Tests

@@ -349,7 +349,9 @@ impl Engine for Scripted {
         let mut script = self.script.lock().unwrap();
         match input {
             Input::CallRoll(Some(_)) if script.proof_takes.is_none() => script.status.voters.truncate(1),
-            Input::PollRoster(moment) if script.proof_takes.is_some() => {
+            Input::PollRoster(moment)
+                if script.proof_takes.is_some_and(|it| now.saturating_sub(moment) >= it) =>
+            {
                 script.in_force_at = script.in_force_at.max(Some((1, moment)))
             }
             Input::WantSeal => script.is_called = true,

@@ -54,11 +54,10 @@ impl Member {
                 let (params, Some((seat, height))) = (self.chain.roster().params(), seat.zip(height)) else {
                     return Ok(());
                 };
-                let logged = self.with_log(|log| Some(log.seal()?.head.round)).unwrap_or(0);
                 if self.running().is_none() {
                     self.survey.on_height(&params, seat, nonce, height);
-                } else if epoch == params.epoch && height <= logged.max(params.base()) {
-                    self.poll.on_open(now, seat, nonce);
+                } else if epoch == params.epoch {
+                    self.poll.on_open(now, seat, nonce, height);
                 }
             }
             // A retired key gets the changes that show it to be retired, and no history.
@@ -142,7 +141,8 @@ impl Member {
         let height = |nonce: &_| if is_poll(nonce) { is_open.then_some(params.base()) } else { height };
         self.survey.answer(post, self.chain.open_epoch(), height);
         if is_open {
-            self.poll.step(post, &params, self.chain.directory().seated());
+            let logged = self.with_log(|log| Some(log.seal()?.head.round)).unwrap_or(0);
+            self.poll.step(post, &params, self.chain.directory().seated(), logged);
         }
         self.upload(post)
     }

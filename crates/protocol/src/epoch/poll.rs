@@ -3,7 +3,7 @@
 //! An epoch ends with a quorum's votes for a head that has its closing mark. So it was open at any moment after which a
 //! quorum has said that it has cast no such vote. The nonce of each ping holds the moment at which it was sent.
 
-use tidewatch_proof::{NodeId, Params};
+use tidewatch_proof::{NodeId, Params, Round};
 
 use super::Post;
 use crate::Time;
@@ -30,6 +30,8 @@ pub(super) struct Poll {
 struct Polled {
     /// The latest moment at which it had not voted for a closing.
     open_at: Option<Time>,
+    /// A later one, which counts once the log has reached a round.
+    pending: Option<(Time, Round)>,
     ping_at: Time,
 }
 
@@ -59,17 +61,25 @@ impl Poll {
         self.shown_at
     }
 
-    /// Takes a node's word that it has voted for no closing.
-    pub(super) fn on_open(&mut self, now: Time, seat: NodeId, nonce: [u8; 16]) {
+    /// Takes a node's word that it has voted for no closing above a round. Earlier releases name their height.
+    pub(super) fn on_open(&mut self, now: Time, seat: NodeId, nonce: [u8; 16], above: Round) {
         let sent_at =
             u64::try_from(u128::from_be_bytes(nonce).wrapping_sub(self.origin)).map(Time::from_nanos);
         let polled = &mut self.seats[seat.index()];
-        polled.open_at = polled.open_at.max(sent_at.ok().filter(|&at| at <= now));
+        if let Some(at) = sent_at.ok().filter(|&at| at <= now)
+            && polled.pending.is_none_or(|(earlier, round)| at > earlier && above <= round)
+        {
+            polled.pending = Some((at, above));
+        }
     }
 
     /// For a node that has voted for no closing itself. `seated` has each seat's number in the directory.
-    pub(super) fn step(&mut self, post: &mut Post, params: &Params, seated: &[NodeId]) {
+    pub(super) fn step(&mut self, post: &mut Post, params: &Params, seated: &[NodeId], logged: Round) {
         let (now, Some((wanted, until))) = (post.now, self.wanted) else { return };
+        for polled in &mut self.seats {
+            let reached = polled.pending.take_if(|(_, round)| *round <= logged.max(params.base()));
+            polled.open_at = polled.open_at.max(reached.map(|(at, _)| at));
+        }
         if let Some(own) = seated.iter().position(|&number| Some(number) == post.me) {
             self.seats[own].open_at = Some(now);
         }
@@ -104,14 +114,14 @@ mod tests {
     use super::*;
     use crate::wire::envelope::Envelope;
 
-    /// The pings that node 0 sends at a millisecond.
+    /// The pings that node 0 sends at a millisecond, which is also the round of its log.
     fn step(poll: &mut Poll, ms: u64) -> Vec<(NodeId, [u8; 16])> {
         static FOUR: std::sync::LazyLock<Params> =
             std::sync::LazyLock::new(|| Valley::new([1; 32], 4, 1).unwrap().roster.params());
         let (nodes, mut wire) = (poll.seats.len(), Vec::new());
         let (now, me) = (Time::from_millis(ms), Some(NodeId(0)));
         let mut post = Post { now, wake: Time::MAX, peers: nodes, me, wire: &mut wire };
-        poll.step(&mut post, &Params { nodes, ..*FOUR }, &Vec::from_iter((0..nodes as u16).map(NodeId)));
+        poll.step(&mut post, &Params { nodes, ..*FOUR }, &Vec::from_iter((0..nodes as u16).map(NodeId)), ms);
         let nonce = |(to, payload): &(NodeId, Vec<u8>)| match Envelope::open(payload) {
             Ok(Envelope::Letter(Letter::Ping(nonce))) => (*to, nonce),
             other => panic!("{other:?}"),
@@ -129,11 +139,13 @@ mod tests {
         poll.want(second, second);
         let new = step(&mut poll, 500);
         for &(seat, nonce) in old.iter().chain([&new[0], &new[0]]) {
-            poll.on_open(second, seat, nonce);
+            poll.on_open(second, seat, nonce, 0);
         }
         step(&mut poll, 501);
         assert_eq!(poll.shown_at(), Some(first));
-        poll.on_open(second, new[1].0, new[1].1);
+        poll.on_open(second, new[1].0, new[1].1, 600);
+        step(&mut poll, 599);
+        assert_eq!(poll.shown_at(), Some(first), "its log has not reached that height");
         assert!(step(&mut poll, 900).is_empty());
         assert_eq!(poll.shown_at(), Some(second));
     }
