@@ -33,4 +33,4 @@ Changes that an earlier release proposed have no expiry.
 
 ## Tests
 
-The two in `cli/expiry.rs`. The second fails under protocol 1, where nodes echo such a vertex.
+Those in `cli/expiry.rs`. The second fails under protocol 1, where nodes echo such a vertex. The third shows a slip that an independent test found: adding to a draft reset its expiry to 30 days.

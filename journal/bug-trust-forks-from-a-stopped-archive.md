@@ -26,7 +26,7 @@ A stopped valley cannot change its roster, so an archive that has burnt down wou
 
 ## What it costs, and what is left
 
-The way out of lost journals needs the archives up, or one more line. Archives must be upgraded before that.
+The way out of lost journals needs the archives up, or one more line. Archives must be upgraded before that, since earlier ones cannot tell their end. An independent test found that the node's message did not say so, and it now does.
 An archive that the roster does not name, and whose copier is silent, gives the nodes the very same inputs as no archive. `known_issue_trusted_nodes_do_not_go_on_without_what_a_stopped_archive_holds` keeps showing that.
 
 ## Tests

@@ -69,3 +69,10 @@ fn a_lying_author_that_has_held_an_order_back_cannot_log_it_late() {
     assert_eq!(site.get(correct[0].into(), path::ROSTER)["epoch"], 1);
     stopper.stop();
 }
+
+#[test]
+fn a_change_keeps_its_expiry_when_more_is_added_to_it() {
+    let site = pilot();
+    let expiry = |words| site.run(words, "").parse::<Value>().unwrap()["expires"].take();
+    assert_eq!(expiry("roster revoke gauge-3 --valid-for 1h --json"), expiry("roster revoke gauge-4 --json"));
+}

@@ -52,15 +52,16 @@ pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, lost: Vec<String>)
 
 async fn hear(api: &Api, remote: &Remote, sealed_size: u64) -> Answer<()> {
     let roster = api.archives.roster();
+    let advice = "Start its `archive copy`, or name it in `lost_archives` if it is gone for good";
+    remote.holding(&roster.params().network).await.map_err(|why| format!("{why}. {advice}"))?;
     let end = async {
-        remote.holding(&roster.params().network).await?;
         let end = remote.end().await?.filter(|end| end.tree.size() > sealed_size);
         match end.as_ref().map(|end| end.verify(&roster)) {
             Some(Err(_)) => Err("names an end that this node's roster does not prove".to_owned()),
             _ => Ok(end),
         }
     };
-    let advice = "Start its `archive copy`, or name it in `lost_archives` if it is gone for good";
+    let advice = "It runs, so upgrade it if it is of an earlier release. If it is beyond repair, name it in `lost_archives`";
     let Some(end) = end.await.map_err(|why| format!("{why}. {advice}"))? else { return Ok(()) };
     // A peer may have those entries in its journal. If none has, a node that knows of this seal stops.
     api.bridge.ask(|reply| Request::Handle(Input::Seal(Box::new(end.seal)), reply)).await;

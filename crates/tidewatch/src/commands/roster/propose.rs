@@ -15,6 +15,8 @@ use tidewatch_proof::{
 use super::change_file::ChangeFile;
 use super::{RosterPath, enact};
 
+const VALID_FOR: Duration = Duration::from_hours(30 * 24);
+
 #[derive(clap::Subcommand)]
 pub(super) enum Proposal {
     /// Propose to enrol gauges, or to add nodes
@@ -83,9 +85,9 @@ pub(super) struct Draft {
     /// The change to begin, or to add to
     #[arg(long, default_value = "change.toml", value_name = "FILE")]
     change: PathBuf,
-    /// How long from now it can be put in force
-    #[arg(long, value_name = "TIME", default_value = "30d", value_parser = tidewatch_rules::duration::parse)]
-    valid_for: Duration,
+    /// How long from now it can be put in force [default: as the change says so far, or 30d]
+    #[arg(long, value_name = "TIME", value_parser = tidewatch_rules::duration::parse)]
+    valid_for: Option<Duration>,
 }
 
 #[derive(clap::Args)]
@@ -195,7 +197,8 @@ impl Draft {
     ) -> anyhow::Result<()> {
         let roster = self.roster.load()?;
         roster.authority().ok_or(Error::NoAuthority)?;
-        let (mut wanted, restored_at) = self.so_far(&roster)?;
+        let (mut wanted, begun) = self.so_far(&roster)?;
+        let restored_at = begun.as_ref().and_then(ChangeFile::restored_at);
         let size = wanted.nodes.len();
         edit(&roster, &mut wanted)?;
         // A valley that has the usual lanes and pace for its size keeps to those as it grows.
@@ -210,7 +213,11 @@ impl Draft {
         );
         ensure!(wanted != *roster.file(), "that would change nothing");
         let text = Change { restored_at, ..Change::between(&roster, &wanted) }.to_text()?;
-        let expires_at = UNIX_EPOCH.elapsed()?.saturating_add(self.valid_for).as_secs();
+        let now = UNIX_EPOCH.elapsed()?;
+        let kept = begun
+            .and_then(|it| it.text.expires_at())
+            .filter(|&at| at > now.as_secs() && self.valid_for.is_none());
+        let expires_at = kept.unwrap_or(now.saturating_add(self.valid_for.unwrap_or(VALID_FOR)).as_secs());
         let mut file =
             ChangeFile::new(if restored_at.is_some() { text } else { text.expiring_at(expires_at)? });
         let successor = file.successor(&roster)?;
@@ -218,8 +225,8 @@ impl Draft {
         enact::describe(&roster, &successor, &mut file, &self.change, json)
     }
 
-    /// The roster that the file leads to, and its date if it is a restore. A change that has been applied is replaced.
-    fn so_far(&self, roster: &Roster) -> anyhow::Result<(RosterFile, Option<u32>)> {
+    /// The roster that the file leads to, and the file. A change that has been applied is replaced.
+    fn so_far(&self, roster: &Roster) -> anyhow::Result<(RosterFile, Option<ChangeFile>)> {
         let file = self.change.exists().then(|| ChangeFile::load(&self.change)).transpose()?;
         let Some(file) = file.filter(|file| roster.transitions().all(|it| it.text != file.text)) else {
             return Ok((roster.file().clone(), None));
@@ -230,7 +237,7 @@ impl Draft {
             !file.is_signed(),
             "{path} has been signed: apply it or delete it first, or give another --change"
         );
-        Ok((RosterFile { epoch: roster.file().epoch, ..successor.file }, file.restored_at()))
+        Ok((RosterFile { epoch: roster.file().epoch, ..successor.file }, Some(file)))
     }
 }
 
