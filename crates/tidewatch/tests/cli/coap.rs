@@ -197,6 +197,9 @@ fn a_saved_entry_is_no_forgery_once_its_gauge_has_a_new_key() {
         let answer = || post(&site, address, &[], path, std::slice::from_ref(&saved)).first().copied();
         assert_eq!(eventually(|| format!("an answer at /{path}"), answer), kind);
     }
+    let other = Payload::Reading(Reading { time_ms: 1, ..saved.readings().next().expect("a reading") });
+    let other = site.valley.sensors[3].sign(&site.valley.roster.params().network, &other);
+    assert!(post(&site, address, &[], "e", &[other.expect("a sound reading")]).is_empty(), "it is in no log");
 }
 
 #[test]
