@@ -144,7 +144,10 @@ fn a_node_whose_roster_has_no_salt_and_other_allowances_says_so() {
     site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "edited.toml"));
     site.start_node(3);
     site.wait_for_status(3, |it| it.summary.contains("other allowances than at node"));
-    assert!(!site.node(0).has_said("other allowances"));
+    // Node 0 may have made its own comparison by now, and can then name only node 3.
+    let lines = site.node(0).lines();
+    let mut alarms = lines.iter().filter(|line| line.contains("other allowances"));
+    assert!(alarms.all(|line| line.contains("than at node 3:")), "{lines:#?}");
 }
 
 /// Such a valley must keep its id.
