@@ -13,3 +13,5 @@ For an old spool, it looks for the log's last reading among its rows. If that is
 **What it costs.** After a restore, each gauge asks one question and hands in one old reading, or about 20 if it has lost some. The rows that get new numbers come after later ones.
 
 **Tests.** The former expected failure, and `lost_rows_are_each_logged_once_whether_some_or_all_of_their_numbers_were_used_after_the_restore`, failed before. `spool/tests/restores.rs` has the old spool.
+
+**What is left.** An independent test joined the two: an old spool, all of whose lost numbers were used again. That gauge has no reading to ask for, and sees a log that is long enough.

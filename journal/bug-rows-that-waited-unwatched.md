@@ -42,3 +42,14 @@ Four tests in `cli/gauge_dates.rs` failed before. `rain_that_may_have_fallen_lon
 The expected failure for the pipe let its row wait for 10 ms. Its successor waits for 2.2 s, since `echo 1 | tidewatch gauge` should not be dated before the command was given, as the pipe's coarse time would have it.
 
 The first form compared a file's time with the date that it had just given, so a backlog of over 4 KiB counted as of unknown time, and its rain got a needless gap. `all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time` failed then.
+
+## Attempts to break it
+
+An independent test found three faults. Each has a test in `cli/gauge_dates.rs` that failed before.
+
+- The cost after a kill was worse than we had judged. Rain that came in an instant restart was dated before 80 s of silence, which gave a false alert in one case and hid one in another.
+  The last look is now also kept as the time of an empty file in `/dev/shm`, which wears nothing. So only a power cut still has that cost.
+- All rows of one read had one date, and the rules take rain of one date for copies or corrections. Each row of rain now gets its own millisecond, up to 30 s ahead.
+- A writer that waits for a named pipe to be opened writes its old row just after that. So the pipe's time is not believed in the first 2 s.
+
+It also showed what is left: any later line in a file, even a comment, moves the date of the rows that wait before it. To date those at the last look instead would make every row of a file that is read once an hour look an hour old.

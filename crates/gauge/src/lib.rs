@@ -15,6 +15,7 @@ mod migrate;
 mod mqtt;
 mod notice;
 mod probe;
+mod pulse;
 mod restored;
 mod run;
 mod settings;

@@ -62,6 +62,7 @@ impl Gauge {
             }
             let can_wait = source.can_wait();
             spool.counts_rain = declaration.counts_rain();
+            spool.spreads_rain = !declaration.keeps_repeats();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();

@@ -232,6 +232,7 @@ impl<'a> Connection<'a> {
             }
             Event::Pong if self.session.inbox.is_idle() => {
                 self.expects_old = false;
+                self.session.inbox.pulse.note(self.session.inbox.queue.watch);
                 self.session.inbox.relapse.end_replay();
             }
             Event::Answer(..) | Event::Pong => {}

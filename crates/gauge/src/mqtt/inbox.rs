@@ -12,6 +12,7 @@ use super::relapse::Relapse;
 use super::retention::Retention;
 use crate::decode::{Decoder, Lost, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
+use crate::pulse::Pulse;
 use crate::watch::{Arrival, Watch};
 use crate::{BadInput, Declaration, Notice};
 
@@ -35,6 +36,7 @@ pub(super) struct Inbox {
     retention: Retention,
     pub(super) relapse: Relapse,
     pub(super) queue: Queue,
+    pub(super) pulse: Pulse,
     /// That of the message in hand.
     arrival: Arrival,
     /// As they were last noted.
@@ -80,7 +82,8 @@ impl Inbox {
             filter,
             counts_rain: declaration.counts_rain(),
             topics: Vec::new(),
-            queue: Queue::new(Watch::resume(habits.watched_ms)),
+            queue: Queue::new(Watch::resume(habits.watched_ms.max(Pulse::last_ms(saved.spool, 0)))),
+            pulse: Pulse::of(saved.spool, 0),
             arrival: Arrival::now(),
             habits,
             decoder,

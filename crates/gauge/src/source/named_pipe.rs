@@ -23,11 +23,13 @@ const PIPES_MAX: usize = 4;
 pub(super) struct NamedPipe {
     path: PathBuf,
     pub(super) look_at: Instant,
+    /// Its last look at the path.
+    watch: Option<Watch>,
 }
 
 impl NamedPipe {
     pub(super) fn new(path: PathBuf) -> Self {
-        Self { path, look_at: Instant::now() }
+        Self { path, look_at: Instant::now(), watch: None }
     }
 
     /// Adds the pipe that is at the path, unless it is among those that are `open`.
@@ -47,7 +49,11 @@ impl NamedPipe {
                 opened => Stream::new(opened?).map(Some),
             }
         });
-        open.extend(found.await.map_err(about(&self.path))?);
+        let watch = self.watch.replace(Watch::now());
+        if let Some(mut pipe) = found.await.map_err(about(&self.path))? {
+            pipe.watch = watch;
+            open.push(pipe);
+        }
         if open.len() > PIPES_MAX && !open[0].is_ready() {
             open.remove(0);
         }

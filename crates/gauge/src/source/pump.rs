@@ -23,6 +23,7 @@ use super::unread::Unread;
 use super::{Outlet, about};
 use crate::decode::BadInput;
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
+use crate::pulse::Pulse;
 use crate::watch::{LOOK_PERIOD, Watch};
 use crate::{Notice, blocking, now_ms};
 
@@ -139,7 +140,7 @@ impl Pump {
 
     /// Of several streams, an earlier one is read first.
     async fn pump(&mut self, mut streams: Vec<Stream>, mut named: Option<NamedPipe>) -> io::Result<()> {
-        let outlet = self.outlet.clone();
+        let (outlet, mut pulse) = (self.outlet.clone(), None);
         loop {
             outlet
                 .unless_stopped(timeout_at(self.busy_since + STORE_PATIENCE, outlet.ahead_at_most(0)))
@@ -151,7 +152,11 @@ impl Pump {
             {
                 named.look(&mut streams).await?;
             }
-            streams.iter_mut().for_each(Stream::keep_watch);
+            for stream in &mut streams {
+                if let Some(watch) = stream.keep_watch() {
+                    pulse.get_or_insert_with(|| Pulse::of(self.reads.saved.spool, stream.id)).note(watch);
+                }
+            }
             let look_at = named.as_ref().map_or_else(|| Instant::now() + LOOK_PERIOD, |named| named.look_at);
             let Some(ready) = outlet.unless_stopped(self.wait_for(&mut streams, look_at)).await else {
                 break;

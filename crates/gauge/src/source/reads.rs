@@ -7,6 +7,7 @@ use super::lead::Lead;
 use super::lines::{Doubt, Lines};
 use crate::decode::{BadInput, Declaration, Decoder, Lost};
 use crate::delivery::{Message, Progress, Rows, Saved};
+use crate::pulse::Pulse;
 use crate::watch::{Arrival, Watch};
 use crate::{digest, now_ms};
 
@@ -50,7 +51,8 @@ impl Reads {
 
     /// When the last gauge saw this input hold nothing more.
     pub(super) fn watch_of(&self, input: u64) -> Watch {
-        Watch::resume(Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms))
+        let stored = Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms);
+        Watch::resume(stored.max(Pulse::last_ms(self.saved.spool, input)))
     }
 
     /// Notes that for the next gauge.

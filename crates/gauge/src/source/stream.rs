@@ -16,13 +16,16 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
-use super::cursor::{boot, input_id, modified};
+use super::cursor::{Identity, boot, input_id, modified};
 use super::intake::Joint;
 use super::name_of;
 use crate::watch::{Arrival, Watch};
 
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
+
+/// How long a writer that has waited for a named pipe to be opened may take to write.
+const WRITER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Stream {
     /// Dropped before the input is closed. A device such as `/dev/null` has none, and is always ready.
@@ -91,11 +94,19 @@ impl Stream {
         Self::new(port.into()).map(|port| Self { watch: port.is_port.then(Watch::now), ..port })
     }
 
-    pub(super) fn keep_watch(&mut self) {
+    /// Gives the watch, if the stream is seen to hold nothing.
+    pub(super) fn keep_watch(&mut self) -> Option<Watch> {
         let now = Watch::now();
-        if !self.is_ready() {
-            (self.watch, self.waiting) = (Some(now), None);
+        if self.is_ready() || self.may_free_writer() {
+            return None;
         }
+        (self.watch, self.waiting) = (Some(now), None);
+        self.watch
+    }
+
+    /// A named pipe's writer waits with its row until a reader has come, and only then writes.
+    fn may_free_writer(&self) -> bool {
+        self.joint == Joint::PipeOpened && self.opened_at.elapsed() < WRITER_PATIENCE
     }
 
     /// The arrival of the next read, and how many bytes may share it.
@@ -104,9 +115,17 @@ impl Stream {
         if !watch.is_kept() {
             // A named pipe has the time of its last write. Any other may keep that of its making.
             let (bytes, pipe) = (self.queued_bytes(), self.input.metadata().ok());
-            let written = pipe.filter(|it| it.file_type().is_fifo()).map(|it| Watch::of_file(modified(&it)));
+            let written = pipe.filter(|it| it.file_type().is_fifo()).and_then(|pipe| {
+                let written = Some(Watch::of_file(modified(&pipe)));
+                let born = Identity::of(&pipe).birth().map(|born| (Watch::of_file(born), false));
+                written
+                    .filter(|it| it.lapse().is_some() || !self.may_free_writer())
+                    .map(|it| (it, true))
+                    .or(born)
+            });
             let is_named = name_of(&self.input).is_some_and(|name| name.is_absolute());
-            let lapse = self.waiting.map(|it| it.1).or(watch.lapse_of(written.unwrap_or_default(), is_named));
+            let (written, is_last_write) = written.unwrap_or_default();
+            let lapse = self.waiting.map(|it| it.1).or(watch.lapse_of(written, is_named && is_last_write));
             self.waiting = lapse.map(|arrival| (bytes, arrival));
         }
         match &mut self.waiting {

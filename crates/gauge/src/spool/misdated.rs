@@ -60,6 +60,15 @@ impl State {
     }
 }
 
+/// Gives rain that came in one read a millisecond for each row. Under one date, it would pass for copies or corrections.
+pub(super) fn spread(row: &mut Row, last_ms: &mut u64) {
+    let has_rain = row.sample.measurements.iter().any(|it| it.kind == Kind::RAIN);
+    if last_ms.checked_sub(row.sample.time_ms).is_some_and(|ahead| ahead <= TOLERANCE_MS / 2) {
+        row.sample.time_ms = (*last_ms + u64::from(has_rain)).min(row.sample.time_ms + TOLERANCE_MS / 2);
+    }
+    *last_ms = row.sample.time_ms;
+}
+
 impl Spool {
     /// To be called before rows are handed in, and every second while they wait.
     pub(crate) fn mind_clock(&mut self, now_ms: u64) -> io::Result<()> {

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
-use super::misdated::EARLY_RAIN;
+use super::misdated::{EARLY_RAIN, spread};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
@@ -51,23 +51,12 @@ impl Spool {
         slack: u32,
     ) -> io::Result<()> {
         let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
-        let (now_ms, mut newest) = (now_ms(), self.newest);
+        let (now_ms, mut newest, mut given_ms) = (now_ms(), self.newest, self.given_ms);
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
         for delivery in deliveries {
-            match delivery {
-                Delivery::Forget(is_past) => next.hot.marks.retain(|&id, _| !is_past(id)),
-                &Delivery::Opened { stream, was_emptied } => {
-                    let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
-                    if is_lost && !self.counts_rain && next.lose_unseen() {
-                        notices.push(Notice::RainLost);
-                    }
-                    next.hot.stream = stream;
-                }
-                Delivery::Closed => next.hot.stream = 0,
-                _ => {}
-            }
+            self.note_input(&mut next, delivery, &mut notices);
             let Some(message) = delivery.message().filter(|message| next.mark(message)) else { continue };
             next.advance(&message.progress);
             refused += &message.rows.kept;
@@ -92,7 +81,10 @@ impl Spool {
                 }
                 let Ok((row, verdict)) = verdict else { continue };
                 match verdict {
-                    Verdict::New(row) => {
+                    Verdict::New(mut row) => {
+                        if self.spreads_rain && !row.is_dated {
+                            spread(&mut row, &mut given_ms);
+                        }
                         newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
                         next.push(Stored(row));
                         next.note_ahead(newest, now_ms);
@@ -110,13 +102,29 @@ impl Spool {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;
         }
-        self.newest = newest;
+        (self.newest, self.given_ms) = (newest, given_ms);
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));
         self.has_told_repeat |= repeat.is_some();
         self.has_passed_over |= repeat.is_some();
         Ok(())
+    }
+
+    /// Takes a delivery that has no rows.
+    fn note_input(&self, next: &mut State, delivery: &Delivery, notices: &mut Vec<Notice>) {
+        match delivery {
+            Delivery::Forget(is_past) => next.hot.marks.retain(|&id, _| !is_past(id)),
+            &Delivery::Opened { stream, was_emptied } => {
+                let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
+                if is_lost && !self.counts_rain && next.lose_unseen() {
+                    notices.push(Notice::RainLost);
+                }
+                next.hot.stream = stream;
+            }
+            Delivery::Closed => next.hot.stream = 0,
+            _ => {}
+        }
     }
 
     /// The memory of logged rows grows into a quarter of the room at most.

@@ -108,3 +108,38 @@ fn a_row_from_a_clock_that_is_ahead_has_a_gap_behind_it_if_it_waits_until_its_da
     restart_nodes(&mut site);
     assert_eq!(logged(&site, 3), ["1", "2", "gap 3-3"]);
 }
+
+#[test]
+fn each_row_of_rain_in_one_read_has_a_date_of_its_own() {
+    let site = Site::start();
+    site.run(GAUGE, "rain=4\nrain=5\nrain=5\n");
+    let times =
+        Vec::from_iter(site.readings(3).iter().flat_map(|(_, it)| it.readings()).map(|it| it.time_ms));
+    assert!(times[0] < times[1] && times[1] < times[2], "{times:?}");
+}
+
+#[test]
+fn a_message_that_comes_just_after_a_kill_is_not_dated_before_a_long_silence() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let gauge = listening(&site, &broker, "weir");
+    let silent_from = wait(2 * WAITS.1);
+    drop(gauge);
+    broker.publish("weir", "rain=7", &[]);
+    let _gauge = listening(&site, &broker, "weir");
+    assert!(last_reading(&site, 1).time_ms > silent_from);
+}
+
+#[test]
+fn a_row_whose_writer_has_waited_for_a_named_pipes_reader_is_not_dated_late() {
+    let site = Site::start();
+    site.shell("mkfifo rows");
+    for number in 1..=2 {
+        let path = site.path("rows");
+        std::thread::spawn(move || fs::write(path, "1\n"));
+        let written_by = wait(WAITS.0);
+        let mut gauge = site.spawn(&format!("{GAUGE} --follow rows"));
+        assert!(last_reading(&site, number).time_ms <= written_by || number == 1);
+        gauge.stop();
+    }
+}

@@ -105,6 +105,10 @@ impl Declaration {
         self.rule(Kind::RAIN).counter
     }
 
+    pub(crate) fn keeps_repeats(&self) -> bool {
+        self.keep_repeats
+    }
+
     /// Adds `--columns`.
     pub fn with_columns(mut self, columns: Columns) -> Result<Self, String> {
         if !self.fields.is_empty() {

@@ -29,6 +29,7 @@ use super::lines::Lines;
 use super::sketch::Sketch;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::pulse::Pulse;
 use crate::watch::Watch;
 use crate::{Notice, blocking};
 
@@ -149,6 +150,8 @@ impl Follower {
     /// Reads to the file's present end, and with `waits` goes on as it grows.
     pub(super) async fn run(mut self, outlet: Outlet, waits: bool) -> io::Result<()> {
         self.patience = if waits { WRITER_PATIENCE } else { Duration::ZERO };
+        self.lines.watched_ms = self.lines.watched_ms.max(Pulse::last_ms(self.saved.spool, self.input));
+        let mut pulse = Pulse::of(self.saved.spool, self.input);
         while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
             let has_more;
             (has_more, self) =
@@ -156,12 +159,18 @@ impl Follower {
             for delivery in std::mem::take(&mut self.out) {
                 outlet.send(delivery).await;
             }
+            self.seen.watch.filter(|_| outlet.ahead() == 0).into_iter().for_each(|watch| pulse.note(watch));
             match has_more {
                 Ok(true) => {}
                 Ok(false) if !waits => break,
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => _ = outlet.unless_stopped(tokio::time::sleep(POLL_PERIOD)).await,
             }
+        }
+        if let Some(open) = self.open.as_ref().filter(|_| waits && self.sketch.short_length.is_none()) {
+            self.lines.watched_ms = self.seen.watch.and_then(Watch::time_ms).or(self.lines.watched_ms);
+            let message = Message::new(Rows::default(), open.progress(self.input, &self.lines));
+            outlet.send(Delivery::Message(message)).await;
         }
         Ok(())
     }

@@ -203,3 +203,32 @@ fn a_short_file_that_begins_like_the_last_is_stored_or_leaves_a_gap() {
         assert_eq!(rig.rain(), format!("1 2 3 4 5 {expected}"));
     }
 }
+
+/// To the gauge, this is just an edit of the last row.
+#[test]
+#[should_panic(expected = "a new row is lost")]
+fn known_issue_a_row_that_takes_the_place_of_a_deleted_last_one_is_stored() {
+    let mut rig = Rig::new();
+    for rows in [counted(1..=99), counted((1..=98).chain([200]))] {
+        rig.write("rows", &rows);
+        rig.read(true);
+    }
+    assert!(rig.rain().ends_with(" 200"), "a new row is lost");
+}
+
+/// To the gauge, this is just a file that got both lines at the later time.
+#[test]
+#[should_panic(expected = "it is dated late")]
+fn known_issue_a_row_that_waits_in_a_file_is_not_dated_by_a_later_line() {
+    let mut rig = Rig::new();
+    rig.write("rows", "1\n");
+    let written_by = crate::now_ms();
+    std::thread::sleep(Duration::from_millis(2_100));
+    File::options().append(true).open(rig.path("rows")).unwrap().write_all(b"# no echo\n").unwrap();
+    rig.read(true);
+    let held = rig.spool.hand_out(1, false).unwrap();
+    assert!(
+        matches!(&held[0], Held::Reading { sample, .. } if sample.time_ms <= written_by),
+        "it is dated late"
+    );
+}
