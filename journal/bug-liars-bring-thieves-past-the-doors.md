@@ -32,6 +32,8 @@ Three things came up on paper before any run:
 - A restart logs the last minute again. A few kills just after a day's backlog would have barred an honest gauge, so each number is charged once. Arrears are kept in the books, or a restarted author would carry what its peers refuse.
 - Doors lend more than the pool gains when many gauges import at once. Those would have been cut to their own allowance after three days' worth. So a borrower's further arrears go to a common account, which is paid at the pool's rate.
 
+An independent test found that the new books made the old ones unreadable, so an upgrade granted a day anew. Arrears now follow the rest, and `books_from_before_there_were_arrears_are_read` checks it.
+
 Authors of earlier releases carry whatever they are offered, so all this begins with protocol 2.
 
 ## The tests

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::{fs, io, thread};
 
+use borsh::BorshDeserialize;
 use tidewatch_protocol::Books;
 
 const FILE: &str = "allowances";
@@ -35,11 +36,25 @@ fn read(path: &Path) -> Option<Books> {
     let bytes = fs::read(path).ok()?;
     let (_, body) =
         bytes.split_first_chunk().filter(|(hash, body)| blake3::hash(body).as_bytes() == *hash)?;
-    borsh::from_slice(body).ok()
+    // Earlier books end before the list of arrears.
+    Books::deserialize(&mut [body, &0u32.to_le_bytes()].concat().as_slice()).ok()
 }
 
 fn write(path: &Path, books: &Books) -> io::Result<()> {
     let (body, draft) = (borsh::to_vec(books)?, path.with_extension("part"));
     fs::write(&draft, [blake3::hash(&body).as_bytes(), &body[..]].concat())?;
     fs::rename(draft, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn books_from_before_there_were_arrears_are_read() {
+        let (file, reach) = (tempfile::NamedTempFile::new().unwrap(), ([1u8; 4], Some(20u32), 481u64));
+        let body = borsh::to_vec(&(1_800_000_000_000u64, vec![reach])).unwrap();
+        fs::write(&file, [blake3::hash(&body).as_bytes(), &body[..]].concat()).unwrap();
+        assert!(borsh::to_vec(&read(file.path()).unwrap()).unwrap().starts_with(&body));
+    }
 }

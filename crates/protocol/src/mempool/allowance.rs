@@ -41,9 +41,10 @@ pub(crate) struct Allowances {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     unix_ms: u64,
-    /// By id, each one's terms, the highest number that it had credit or trust for, and its arrears.
-    reaches: Vec<(Terms, u64, Owed)>,
-    owed_by_all: Owed,
+    /// By id, each one's terms and the highest number that it had credit or trust for.
+    reaches: Vec<(Terms, u64)>,
+    /// Each one's arrears, and then those of all together.
+    owed: Vec<Owed>,
 }
 
 /// The start of a gauge's key, and its allowance. A new one of either opens a new account.
@@ -99,13 +100,14 @@ impl Allowances {
     /// Trusts no gauge further than earlier books allow.
     pub(crate) fn recall(&mut self, books: &Books) {
         let drawn_at = *self.recalled_from.insert(Time::from_millis(books.unix_ms));
-        for ((account, &(terms, reach, owed)), id) in self.accounts.iter_mut().zip(&books.reaches).zip(0..) {
+        for ((account, &(terms, reach)), id) in self.accounts.iter_mut().zip(&books.reaches).zip(0..) {
             if terms == account.terms {
                 account.booked = Some((reach, drawn_at));
+                let owed = books.owed.get(id as usize).copied().unwrap_or_default();
                 self.arrears.recall(Some(SensorId(id)), owed, self.started_at);
             }
         }
-        self.arrears.recall(None, books.owed_by_all, self.started_at);
+        self.arrears.recall(None, books.owed.last().copied().unwrap_or_default(), self.started_at);
     }
 
     /// The books, if they are due. `last` gives a gauge's last number.
@@ -124,13 +126,13 @@ impl Allowances {
             let (last, credit) = (last(SensorId(id)), account.credit.at(now, SILENCE_MAX));
             let most = (credit + account.trust).min(account.credit.most(SILENCE_MAX));
             let trusted = last.saturating_add(most as u64).min(account.trusted_up_to(Some(clock)));
-            let owed = self.arrears.owed(Some(SensorId(id)), now);
-            (account.terms, trusted.max(last.saturating_add(credit as u64)), owed)
+            (account.terms, trusted.max(last.saturating_add(credit as u64)))
         };
+        let gauges = (0..self.accounts.len() as u32).map(|id| Some(SensorId(id)));
         Some(Books {
             unix_ms: clock.as_millis() as u64,
             reaches: self.accounts.iter().zip(0..).map(reach).collect(),
-            owed_by_all: self.arrears.owed(None, now),
+            owed: gauges.chain([None]).map(|gauge| self.arrears.owed(gauge, now)).collect(),
         })
     }
 
