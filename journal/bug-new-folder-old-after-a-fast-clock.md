@@ -19,7 +19,7 @@ If the node has ever run on this folder or a copy of it, the witness has its lin
 
 ## The test
 
-`a_new_folder_is_sound_after_a_start_with_a_fast_clock` was the expected failure, and is unchanged.
+`a_new_folder_is_sound_after_a_start_with_a_fast_clock` was the expected failure, and passed unchanged. It now makes its folder with `restore`, since one from `init` [must count as lost](bug-second-log-on-one-roster.md) if its node has voted.
 
 ## What is left
 

@@ -141,8 +141,8 @@ def audits() -> None:
     for node in 0, 1, 3:  # The same keys begin another log.
         shutil.rmtree(valley.dir / f"node-{node}/data")
         (valley.dir / f"node-{node}/node.key.stamp").unlink()
-        elsewhere = dict.fromkeys(["CACHE_DIRECTORY", "RUNTIME_DIRECTORY"], str(valley.dir / "elsewhere"))
-        valley.run("init", "--config", f"node-{node}/node.toml", check=True, env={**valley.env, **elsewhere})
+        valley.env |= dict.fromkeys(["CACHE_DIRECTORY", "RUNTIME_DIRECTORY"], str(valley.dir / "elsewhere"))
+        valley.run("init", "--config", f"node-{node}/node.toml", check=True)
     valley.start(0, 1, 3)
     valley.save([reading(0, 1, 0, (1, 0, 9))], [0, 1, 3])
     stop(0, 1, 3)

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use tidewatch_proof::Hash;
-use tidewatch_protocol::{Recovered, disown_journal};
+use tidewatch_protocol::{Log, Recovered, disown_journal};
 use tidewatch_store::Store;
 use tracing::warn;
 
@@ -44,6 +44,8 @@ pub(crate) struct Stamps {
 enum Doubt {
     #[error("is older than the one that this node last ran on, as {} shows", .0.display())]
     Older(PathBuf),
+    #[error("was made by `init`, though this node has voted before, as {} shows", .0.display())]
+    BegunAgain(PathBuf),
     #[error("has a journal that is older than its stamps")]
     Mixed,
     #[error("is a copy, or has been written over with one")]
@@ -90,7 +92,7 @@ impl Stamps {
         (store, recovered): (&mut Store, &mut Recovered),
         stopping: &Stopping,
     ) -> io::Result<bool> {
-        let doubt = self.outdated(store)?.or_else(|| self.displaced());
+        let doubt = self.outdated(store)?.or_else(|| self.displaced()).or_else(|| self.begun_again(store));
         if let Some(doubt) = doubt.filter(|_| *recovered != Recovered::Lost) {
             warn!(
                 "The data folder {doubt}. It may lack votes, so its journal counts as lost, and the node catches up before \
@@ -125,10 +127,20 @@ impl Stamps {
     /// lineage, since whoever made the folder could not see it, and is dated after the present, which the folder is not.
     fn is_misdated(&self, witness: &Stamp) -> bool {
         let own = self.pair.newer();
-        own.birth.is_none()
-            && own.serial == FIRST_SERIAL
+        self.is_unused()
             && own.lineage.is_some_and(|lineage| witness.lineage != Some(lineage))
             && (own.progress.life..witness.progress.life).contains(&now_ms())
+    }
+
+    /// `init` refuses a node that has voted, but may not see the witness. A restore's folder is not empty.
+    fn begun_again(&self, store: &Store) -> Option<Doubt> {
+        let is_first_journal = self.is_unused() && store.frontier().size() == 0;
+        self.witness_of_vote().filter(|_| is_first_journal).cloned().map(Doubt::BegunAgain)
+    }
+
+    /// Whether a command has made the folder, and no node has started on it.
+    fn is_unused(&self) -> bool {
+        self.pair.newer().birth.is_none() && self.pair.newer().serial == FIRST_SERIAL
     }
 
     fn displaced(&self) -> Option<Doubt> {

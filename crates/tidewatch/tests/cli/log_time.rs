@@ -199,18 +199,23 @@ fn an_alert_from_a_clock_that_is_years_behind_expires_by_a_log_time_that_it_prov
     assert!(!site.fail(verify, &forged.replace(&hex(entry), &hex(later.to_entry()))).contains("<expires>"));
 }
 
-/// A shell does not see the service's cache, whose stamp is dated later than the new folder. A restore is alike.
+/// A shell does not see the service's cache, whose stamp is dated later than the new folder.
 #[test]
 fn a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
-    let mut site = valley([86_400; 4], "20m");
+    let mut site = valley([86_400, 0, 0, 0], "20m");
     site.nodes[3] = None;
     site.submit(0, "level=1");
+    site.run("archive copy --once north", "");
     site.node(0).stop();
     site.nodes.fill_with(|| None);
     std::fs::remove_dir_all(site.path("node-0/data")).unwrap();
     std::fs::remove_file(site.path("node-0/node.key.stamp")).unwrap();
     let shell = site.machine().map(|(name, _)| (name, site.path("shell")));
-    assert!(site.command("init --config node-0/node.toml").envs(shell).status().unwrap().success());
+    crate::changes::follow_guide(&mut site, "A valley that has no authority", 0);
+    site.run("restore propose north", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let restored = site.command("restore node --config node-0/node.toml north").envs(shell).output();
+    assert!(restored.as_ref().is_ok_and(|it| it.status.success()), "{restored:?}");
     site.start_node(0);
     assert!(!site.wait_for_status(0, |_| true).protocol.journal_lost, "a new folder counts as old");
 }

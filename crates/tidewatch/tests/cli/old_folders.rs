@@ -236,3 +236,18 @@ fn trust_that_is_left_in_a_config_does_not_hide_the_next_loss() {
     saved.push(site.submit(0, "level=2"));
     site.wait_for_logs(&saved);
 }
+
+/// The package keeps the key's stamp on the data's disk, and a shell does not see the service's cache.
+#[test]
+fn a_first_journal_counts_as_lost_if_the_node_has_voted_before() {
+    let mut site = Site::laid_out();
+    start(&mut site, &[0, 1, 2]);
+    site.submit(0, "level=1");
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    shell(&site, 0, "rm -r data node.key.stamp");
+    let elsewhere = site.machine().map(|(name, _)| (name, site.path("shell")));
+    assert!(site.command("init --config node-0/node.toml").envs(elsewhere).status().unwrap().success());
+    site.start_node(0);
+    assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
+}
