@@ -47,7 +47,7 @@ About 70 bytes of memory and 12 in the books for each gauge, and a few additions
 
 ## What is left
 
-A thief can get four days ahead once, where a door alone allows one, and again if the nodes lose their books. After that it gets an eighth more than its allowance.
+A thief can get four days ahead once, where a door alone allows one, and again if the nodes lose their books. After that it gets an eighth more than its allowance. So at 10 readings a second the test above still fails, as `known_issue_stolen_keys_get_only_30_s_ahead_…`.
 An author that has lost its books, or was down during the theft, can be led to carry what the others refuse, and loses its lane.
 
 Gauges with no stated allowance may borrow 18,750 readings a second in a small valley, with or without a liar. That is what lets a gauge import years of history, and a thief's readings look the same.

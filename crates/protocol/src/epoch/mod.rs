@@ -426,6 +426,7 @@ impl Engine for Member {
                 self.poll.want(now, moment);
                 self.wake = now;
             }
+            (Input::Seal(_), _) if self.chain.closing().is_some() => {}
             (input, Some(Role::Seated(seat))) => seat.engine.handle(now, input),
             _ => {}
         }
@@ -471,6 +472,7 @@ impl Engine for Member {
         View {
             phase: self.phase(now, view.phase),
             in_force_at,
+            wants_seal_after: view.wants_seal_after.filter(|_| self.chain.closing().is_none()),
             is_stopped: view.is_stopped && self.is_stopping,
             ..view
         }

@@ -121,6 +121,23 @@ fn search(story: &Story) {
     assert!(has_skipped_fence && has_come_back, "the executions have become too shallow");
 }
 
+/// A restored node starts in the epoch that the restore has ended, and followers of the lost log have later seals of that.
+#[test]
+fn a_node_takes_no_clients_seal_in_an_epoch_that_it_knows_to_have_ended() {
+    for has_ended in [false, true] {
+        let story = Story::new(false);
+        let mut member = story.start(&Disk::default(), &Files::default(), (0, Time::ZERO));
+        if has_ended {
+            member.handle(Time::ZERO, Input::Follow(story.transition.clone()));
+        }
+        member.step(Time::ZERO, &mut Vec::new()).unwrap();
+        assert_eq!(member.view(Time::ZERO).wants_seal_after.is_none(), has_ended);
+        let head = tidewatch_proof::Head { round: CLOSED_IN + 50, size: 500, root: [7; 32] };
+        member.handle(Time::ZERO, Input::Seal(Valley::new([0; 32], 4, 1).unwrap().seal(head).into()));
+        assert_eq!(member.status(Time::ZERO).journal_lost, !has_ended);
+    }
+}
+
 impl Story {
     fn new(is_newcomer: bool) -> Self {
         let mut valley = Valley::new([0; 32], 4, 1).unwrap().with_authority(&[0; 32], 1, None).unwrap();

@@ -1,6 +1,6 @@
 //! Certificates and tickets that arrive, and what follows from them.
 
-use tidewatch_proof::{NodeId, Round, Seal};
+use tidewatch_proof::{NodeId, Round};
 
 use super::Machine;
 use crate::aggregation;
@@ -10,7 +10,7 @@ use crate::safety::wal::Record;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
 use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic, all_lanes};
-use crate::{Phase, Rejected, Time};
+use crate::{Rejected, Time};
 
 impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
@@ -166,25 +166,8 @@ impl Machine {
         Ok(())
     }
 
-    /// A seal that may be of a lost log must not cost sound nodes their journals.
-    pub(super) fn wants_shown_seal(&self) -> bool {
-        let has_losses = || {
-            let (.., lost) = self.rejoin.progress(&self.cx, &self.dag);
-            self.rejoin.phase() == Phase::Asking && (lost > 0 || !self.rejoin.is_sound())
-        };
-        self.rejoin.is_unconfirmed() && (!self.forks.may_repeat_lost_rounds || has_losses())
-    }
-
-    /// Takes a seal from outside the valley as if a peer had kept it.
-    pub(super) fn on_shown_seal(&mut self, seal: Seal) {
-        if self.wants_shown_seal() {
-            // One of another epoch is of no use here.
-            _ = self.on_certificate(self.cx.me, seal.into());
-        }
-    }
-
     /// Whether an aggregate claims a vote of this node's that its journal should hold and does not.
-    fn shows_forgotten_vote(&self, aggregate: &Aggregate) -> bool {
+    pub(super) fn shows_forgotten_vote(&self, aggregate: &Aggregate) -> bool {
         let round = aggregate.statement.topic().round();
         let is_forgotten = || match aggregate.statement {
             Statement::Slots { stage, ref choices, .. } => choices.iter().any(|&(lane, choice)| {

@@ -9,6 +9,7 @@ use std::io;
 use tidewatch_proof::{Head, NodeId, Round, Seal};
 
 use super::Machine;
+use super::shown::Shown;
 use crate::safety::wal::{Position, Record};
 use crate::sync::reads::{Comparison, is_foreign};
 use crate::tuning::{SEAL_SYNC_PACES, SEALS_MAX};
@@ -19,8 +20,7 @@ use crate::{Fork, Time};
 #[derive(Default)]
 pub(super) struct Forks {
     halt: Option<Halt>,
-    /// Whether clients may hold seals of these rounds from a log that a restore has given up.
-    pub(super) may_repeat_lost_rounds: bool,
+    pub(super) shown: Shown,
     /// The latest heads that need no second look. Most seals arrive several times.
     agreed: VecDeque<Head>,
     /// The record of the newest round that added entries to the log, and since when it has waited for a sync.

@@ -118,6 +118,17 @@ impl Restart {
         matches!(self.memory, Memory::Above(forgotten) if forgotten <= sealed)
     }
 
+    /// Whether its journal has been lost at any time since this round.
+    pub(crate) fn was_lost_after(&self, round: Round) -> bool {
+        !self.is_covered_by(round)
+    }
+
+    /// Stops speaking for the votes up to a sealed round. That costs nothing, and shows later starts that there was a loss.
+    pub(crate) fn admit_loss(&mut self, sealed: Round) {
+        assert!(self.is_covered_by(sealed), "it may only come to speak for less");
+        self.memory = Memory::Above(sealed);
+    }
+
     /// A node signs nothing until it has caught up.
     pub(crate) fn fence(&self, has_caught_up: bool) -> Fence {
         let Memory::Above(forgotten) = self.memory else { return Fence::default() };

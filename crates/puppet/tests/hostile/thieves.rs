@@ -1,4 +1,4 @@
-//! A liar that has the keys of ten gauges, each of which is allowed one reading an hour.
+//! A liar that has the keys of ten gauges.
 
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -17,7 +17,7 @@ const STOLEN: Range<u32> = 100..110;
 /// Has the liar `deliver` 16 further readings of each gauge in every round, for 20 s. Returns the most that any has logged,
 /// and which of the first authors have lost their lanes.
 fn steal(
-    protocol: u16,
+    (protocol, per_hour): (u16, u32),
     is_author: bool,
     deliver: fn(&mut Valley, &mut Band, Vec<Entry>),
 ) -> (u64, Vec<NodeId>, NodeId) {
@@ -27,7 +27,7 @@ fn steal(
     let mut v = Valley::new(params, vec![liar], 1);
     let roster = tidewatch_proof::Valley::with([1; 32], 4, params.sensors, |file| {
         file.protocol = protocol;
-        STOLEN.for_each(|sensor| file.sensors[sensor as usize].allowance = NonZeroU32::new(1));
+        STOLEN.for_each(|sensor| file.sensors[sensor as usize].allowance = NonZeroU32::new(per_hour));
     });
     let (roster, witness) = (Arc::new(roster.unwrap().roster), v.correct[0]);
     for machine in v.nodes.iter_mut().filter_map(|node| node.machine.as_mut()) {
@@ -67,14 +67,14 @@ fn offer(v: &mut Valley, _: &mut Band, loot: Vec<Entry>) {
 
 #[test]
 fn stolen_keys_keep_to_their_allowances_beside_a_lying_author() {
-    let (most, ousted, liar) = steal(Params::PROTOCOL, true, write);
+    let (most, ousted, liar) = steal((Params::PROTOCOL, 1), true, write);
     assert!((200..=500).contains(&most), "they have logged {most} readings each");
     assert_eq!(ousted, [liar]);
 }
 
 #[test]
 fn a_liars_offers_neither_pass_the_allowances_nor_cost_correct_authors_their_lanes() {
-    let (most, ousted, _) = steal(Params::PROTOCOL, false, offer);
+    let (most, ousted, _) = steal((Params::PROTOCOL, 1), false, offer);
     assert!((200..=280).contains(&most), "they have logged {most} readings each");
     assert_eq!(ousted, []);
 }
@@ -82,6 +82,14 @@ fn a_liars_offers_neither_pass_the_allowances_nor_cost_correct_authors_their_lan
 /// A correct author of an earlier release would look the same.
 #[test]
 fn under_protocol_1_no_author_is_ousted_for_what_it_carries() {
-    let (most, ousted, _) = steal(1, true, write);
+    let (most, ousted, _) = steal((1, 1), true, write);
     assert!(most > 500 && ousted.is_empty(), "{most}, {ousted:?}");
+}
+
+/// Nodes cannot agree on what a gauge has saved up, so they stop it only once it is days ahead.
+#[test]
+#[should_panic(expected = "beyond their allowances")]
+fn known_issue_stolen_keys_get_only_30_s_ahead_of_their_allowances_beside_a_lying_author() {
+    let (most, ..) = steal((Params::PROTOCOL, 36_000), true, write);
+    assert!(most <= 10 * (20 + 30), "they have logged {most} readings each, beyond their allowances");
 }
