@@ -25,6 +25,8 @@ struct Download {
     peer: NodeId,
     parts: Vec<Option<Vec<u8>>>,
     began_at: Time,
+    /// How long half of its parts took. A queue lengthens that, but loss only adds round trips for the last few.
+    half_took: Option<Time>,
     heard_at: Time,
     ask_at: Time,
 }
@@ -107,13 +109,17 @@ impl Downloads {
             download.heard_at = now;
             download.ask_at = now + retry;
         }
-        if download.parts.contains(&None) {
+        let lacking = download.parts.iter().filter(|part| part.is_none()).count();
+        if 2 * lacking <= download.parts.len() {
+            download.half_took.get_or_insert(took);
+        }
+        if lacking > 0 {
             return None;
         }
-        let parts = self.active.remove(at).parts;
+        let Download { parts, half_took, .. } = self.active.remove(at);
         if parts.len() > 1 {
             self.duration = blend(self.duration, took);
-            let is_quick = took < DOWNLOAD_TIME_USUAL + self.round_trip;
+            let is_quick = half_took < Some(DOWNLOAD_TIME_USUAL + self.round_trip);
             self.width = (if is_quick { self.width + 1 } else { self.width - 1 }).clamp(1, DOWNLOADS_MAX);
         }
         for overtaken in self.active.extract_if(.., |it| it.subject == part.subject) {
@@ -149,6 +155,7 @@ impl Downloads {
                 peer,
                 parts: Vec::new(),
                 began_at: now,
+                half_took: None,
                 heard_at: now,
                 ask_at: now,
             });
@@ -181,4 +188,69 @@ impl Download {
 /// A moving average that one dawdling peer can raise only a little.
 fn blend(usual: Time, sample: Time) -> Time {
     (usual * 3 + sample.min(usual * 2 + DOWNLOAD_HEDGE_MIN)) / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::Wire;
+    use crate::wire::envelope::Envelope;
+
+    #[derive(Default)]
+    struct Asks(Vec<(NodeId, Subject, u128)>);
+
+    impl Wire for Asks {
+        fn send(&mut self, to: NodeId, payload: &[u8]) {
+            if let Ok(Envelope::Letter(Letter::Ask(subject, wanted))) = Envelope::open(payload) {
+                self.0.push((to, subject, wanted));
+            }
+        }
+    }
+
+    /// The pieces that come in 10 s over a round trip of 140 ms that loses a fifth, and how many are asked for at once by
+    /// then. Each part takes so long on the node's link, which queues a quarter of a second.
+    fn download(part_takes: Time) -> (usize, usize) {
+        let (mut downloads, mut rng) = (Downloads::default(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let mut wanted = Vec::from_iter((0..1000).map(|start| Subject::Piece { start, size: 1000 }));
+        let (mut coming, mut free_at) = (VecDeque::new(), Time::ZERO);
+        for now in (0..10_000).step_by(5).map(Time::from_millis) {
+            let mut asks = Asks::default();
+            let mut post = Post { now, wake: Time::MAX, peers: 4, me: Some(NodeId(0)), wire: &mut asks };
+            downloads.step(&mut post, &wanted[..2 * DOWNLOADS_MAX], |_| (1..4).map(NodeId).collect());
+            asks.0.retain(|_| rng.random_bool(0.8));
+            for (peer, subject, bits) in asks.0 {
+                for index in (0..36).filter(|index| bits >> index & 1 == 1 && rng.random_bool(0.8)) {
+                    if free_at > now + Time::from_millis(400) {
+                        break;
+                    }
+                    free_at = free_at.max(now + Time::from_millis(140)) + part_takes;
+                    coming.push_back((free_at, peer, Part { subject, index, count: 36, bytes: vec![0] }));
+                }
+            }
+            while let Some((_, peer, part)) = coming.pop_front_if(|(at, ..)| *at <= now) {
+                let subject = part.subject;
+                if downloads.on_part(now, peer, part).is_some() {
+                    wanted.retain(|&it| it != subject);
+                }
+            }
+        }
+        (1000 - wanted.len(), downloads.width)
+    }
+
+    /// The repeats made each piece seem slow, so that only one was asked for at a time.
+    #[test]
+    fn loss_does_not_pass_for_a_full_link() {
+        let (pieces, _) = download(Time::from_micros(200));
+        assert!(pieces > 80, "{pieces}");
+    }
+
+    #[test]
+    fn a_radio_modem_is_asked_for_few_pieces_at_once() {
+        let (pieces, width) = download(Time::from_millis(10));
+        assert!(pieces >= 8 && width <= 5, "{pieces} pieces, {width} at once");
+    }
 }

@@ -36,7 +36,7 @@ pub(crate) const DOWNLOAD_COPIES_MAX: usize = 4;
 /// A peer is given up after this much time, though it is not silent.
 pub(crate) const DOWNLOAD_TIME_MAX: Duration = Duration::from_secs(20);
 
-/// More pieces are asked for at once while each takes less than this, up to a limit.
+/// More pieces are asked for at once while half of each comes within this and a round trip, up to a limit.
 pub(crate) const DOWNLOAD_TIME_USUAL: Duration = Duration::from_millis(300);
 pub(crate) const DOWNLOADS_MAX: usize = 64;
 
