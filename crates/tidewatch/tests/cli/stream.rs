@@ -29,7 +29,8 @@ impl Stream {
             let mut count = 0;
             while stopped.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
                 count += 1;
-                writeln!(pipe, "{count}").expect("the gauge reads it");
+                // A level of 999 would be set aside as a code for no value.
+                writeln!(pipe, "{}", count % 900).expect("the gauge reads it");
             }
             count
         });
