@@ -8,21 +8,17 @@ A gauge signs a correction whole, under the row's own date. Sums took any other 
 
 ## The fix
 
-Toward an alert, such a row counts once, with the greater of its values, if other rows have come in between. Under the newest date it may be either, so the old value counts as unsure, like a tip that may have been logged twice. This is part of version 5 of the rules.
-Toward `clear` both still count, so the other history, of a tip that was held back, gives `unknown`.
-
-Two existing tests shaped it. A clock that is set back goes over old dates at the speed of life, and its rain is new. And if the old value comes again after the other, both are tips.
+The lesser of the two values counts as unsure, like a tip that may have been logged twice. So the window's largest such row is left out toward an alert, and counts against `clear`. This is part of version 5 of the rules.
 Having the gauge sign the difference would have made the log's values false for every other reader.
 
-At first the new value replaced the old. A test of this fix corrected 8 mm to 0 and back, and lost a true alert, since the third reading looks like a copy of the first. It also corrected two rows in one download, of which the newest was still added.
+We first had each new value replace the old, and then had each row count with its greater value. A test of this fix lost true alerts to both: with 8 mm that were corrected to 0 and back, and with a clock that was set back onto the very dates of earlier rows.
+A missed alert is worse than a false one, so we took those forms out.
 
 ## What is left
 
-Rain that is corrected far down still counts toward an alert with its old value. And a clock that is set back onto the very dates of earlier rows, and uploads them at once, gives the log of corrections. A sum that needs both sets is `unknown`.
-
-Where several readings share one sixtieth of a window, the old value may be forgotten, and the largest there stands for it. That can only turn an alert into `unknown`.
-Of several corrections of the newest row in one window, only the largest is allowed for, and none just after a flood. They are the log of a coarse clock's tips.
+Several rows of one window are corrected, or a clock is set back and new rain gets their dates. The log is the same, and it raises the alert. So can one correction just after a flood, or one that is far down.
+That is `known_issue_several_corrected_rows_of_rain_count_once`.
 
 ## The test
 
-`corrected_rain_counts_once`, in `crates/rules/tests/cases/repeats.rs`.
+`a_corrected_row_of_rain_counts_once`, in `crates/rules/tests/cases/repeats.rs`.

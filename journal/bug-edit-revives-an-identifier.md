@@ -8,3 +8,4 @@ They now look whether a document has had that place. If so, they take the alert 
 A suffix for the identifier would have needed a new form of document, which `verify` could not derive.
 
 The test is `a_flood_after_an_edit_has_an_identifier_of_its_own_…`, in `cli/rule_changes.rs`.
+The new alert at first cited the old flood's figure, so `verify` called it false. `audit/edges/restarts.py` found that, and the test now verifies it.

@@ -7,6 +7,7 @@ import re
 import signal
 import time
 from collections.abc import Iterator
+from datetime import datetime
 from subprocess import Popen
 from typing import Any
 
@@ -78,6 +79,18 @@ def documents(valley: Valley, name: str, size: int) -> tuple[dict[str, str], dic
     return found, {
         rule: (s["high"], s["changes"]) for rule, s in json.loads(state.read_text())["rules"].items()
     }
+
+
+def is_of_orderly(document: str) -> bool:
+    return all(int(gauge) >= DISORDERLY for gauge in re.findall(r"gauge-(\d+)", document))
+
+
+def is_derivable(file: str, document: str) -> bool:
+    """It is not if it rests on the upgrade, on the first release's view of disorder, or on an unproved expiry."""
+    if ">rulesVersion<" not in document:
+        return "-each-" in file and is_of_orderly(document)
+    sent = datetime.fromisoformat(re.findall("<sent>(.*)</sent>", document)[0]).timestamp()
+    return ">from<" in document and time.time() - sent < 7 * 3600
 
 
 with Valley(DISORDERLY + ORDERLY, maker=EARLIER) as valley:
@@ -169,4 +182,10 @@ with Valley(DISORDERLY + ORDERLY, maker=EARLIER) as valley:
         verdict.returncode in (0, 3),
         "true-tools",
         f"exit code {verdict.returncode} after an upgrade: {verdict.stderr[-400:]}",
+    )
+    derivable = [f"upgraded/{file}" for file in sorted(found) if is_derivable(file, found[file])]
+    verdict = valley.run("verify", "--rules", "rules.toml", *derivable, timeout=200)
+    print(f"{len(derivable)} of the upgraded follower's {len(found)} documents must be verified")
+    valley.need(
+        verdict.returncode == 0, "true-tools", f"{verdict.stdout.count('UNVERIFIED')} of those are not"
     )

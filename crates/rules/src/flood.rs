@@ -38,8 +38,6 @@ pub(crate) struct Detector {
     tips: u32,
     in_a_row: u32,
     has_stepped_back: bool,
-    /// What was left out of the last reading, since it was taken for a correction.
-    replaced: i64,
     /// The log time at which a date last failed to follow the one before.
     muddled_at: Option<i64>,
     pub(crate) follows_gap: bool,
@@ -123,18 +121,8 @@ impl Detector {
         let last = before.map_or(sample, |it| it.sample);
         let may_be_copy = it.may_repeat || it.is_repeat() && sample.at != last.at;
         let is_held = may_be_copy && rule.take == Take::Sum && self.by_date.may_hold(sample);
-        // A row that comes again with other rain counts once, with the greater, unless a clock is going over its date again.
-        let (step, elapsed) = it.since(&before.unwrap_or(*it));
         let may_correct = it.may_correct && rule.take == Take::Sum && rule.version >= 5;
-        let is_live = elapsed > 0 && (step - elapsed).abs() <= LAG_MS && step > 0;
-        let replaced = std::mem::take(&mut self.replaced);
-        if may_correct && (it.class == Class::Stray || step != 0) && !is_live {
-            self.replaced = self.by_date.rain_at(sample.at).min(sample.value);
-            sample.value = sample.value.saturating_sub(self.replaced);
-        } else if it.is_repeat() && step == 0 {
-            // The old value still stands, so both are tips.
-            sample.value = sample.value.saturating_add(replaced);
-        }
+        let doubled = if may_correct { self.by_date.rain_at(sample.at).min(sample.value) } else { 0 };
         let dated = (!is_held).then(|| self.by_date.add(rule, sample));
         let turned = self.in_turn.add(rule, Sample { at: sample.at + self.shift, ..sample });
         for bucket in dated.into_iter().chain([turned]) {
@@ -143,10 +131,9 @@ impl Detector {
             if it.is_repeat() && (sample.at, sample.value) == (last.at, last.value) && rule.take == Take::Sum
             {
                 bucket.unsure = bucket.unsure.max(sample.value);
-            } else if may_correct && it.class != Class::Stray && step == 0 {
-                // It is a further tip, or a correction of the newest row.
-                bucket.unsure = bucket.unsure.max(last.value);
             }
+            // So may the largest row that has come again with other rain.
+            bucket.unsure = bucket.unsure.max(doubled);
         }
         self.follows_gap = false;
     }

@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 11);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 12);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -472,7 +472,8 @@ impl Watch {
             self.known.high.remove(&sensor);
         }
         let (gauge, is_new) = (self.subject(sensor), !self.known.high.contains_key(&sensor));
-        if is_new {
+        // A gauge's own alert has the figure of the reading that tips it, even if the gauge was taken over as high.
+        if is_new || gauge.is_some() && !self.known.raised.contains_key(&gauge) {
             self.known.begin_flood(sensor, vote);
         } else {
             self.known.note_crest(sensor, vote);

@@ -201,3 +201,12 @@ fn the_rain_of_a_gauge_that_slows_down_is_spread_over_its_pause() {
     let rows = [(0, 0.0), (1, 0.0), (2, 0.0), (3, 0.0), (21, 36.0)];
     assert_eq!(Log::new(&SUM.replace("1h", "5m")).live(0, &rows), ".....");
 }
+
+/// Each was made an hour earlier, by a clock that is an hour ahead. The log is that of a right clock on a quick link.
+#[test]
+#[should_panic(expected = "an hour old")]
+fn known_issue_low_readings_that_are_all_held_back_until_their_wrong_dates_are_not_clear() {
+    let log = &mut Log::new(LEVEL);
+    (3_600..=4_200).step_by(60).for_each(|second| arrive(log, second, second));
+    assert_eq!(log.state_at(4_200_000).answer, Unknown, "clear on a reading that is an hour old");
+}

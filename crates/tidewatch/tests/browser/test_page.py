@@ -248,7 +248,7 @@ def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood, view, least_shape
     """The work is judged. The times are only printed, since the machine may be small and busy."""
     flood.click(f"#to-{view}")
     flood.evaluate("frames_seen.clear()")
-    eventually(lambda: flood.wait_for_timeout(500) or flood.evaluate("frames_seen.size") >= 300)
+    eventually(lambda: flood.wait_for_timeout(500) or flood.evaluate("frames_seen.size") >= 600)
     frames = flood.evaluate("[...frames_seen.values()]")
     apart = [later["at"] - frame["at"] for frame, later in zip(frames, frames[1:])]
     painting = [frame["ms"] for frame in frames if frame["shapes"]]
@@ -256,4 +256,5 @@ def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood, view, least_shape
         cuts = statistics.quantiles(times, n=100, method="inclusive")
         print(f"{name}: p50 {cuts[49]:.1f} ms, p99 {cuts[98]:.1f} ms, worst {max(times):.1f} ms of {len(times)}")
     assert least_shapes < max(frame["shapes"] for frame in frames) < GAUGES
+    print("elements", flood.locator("*").count())
     assert flood.locator("*").count() < 500

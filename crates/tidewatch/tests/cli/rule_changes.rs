@@ -96,7 +96,7 @@ fn a_gauge_that_the_authority_renames_stops_no_follower_and_belies_no_document()
 fn follow_a_level(site: &Site, keys: &str) -> Program {
     let rule = "name = 'r'\nkind = 'level'\ngauges = { gauge-0 = 0 }\nsilent_after = '20m'";
     site.write("level.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}\n{keys}"));
-    site.spawn("follow --rules level.toml --bookmark place")
+    site.spawn("follow --rules level.toml --bookmark place --alerts alerts")
 }
 
 #[test]
@@ -125,5 +125,6 @@ fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_
     follower.stop();
     let mut follower = follow_a_level(&site, "above = 3\nclear = 2.5");
     follower.wait_for("the rules have read the log again");
-    follower.wait_for(&format!("-{}-r:", site.submit(0, "level=6")["index"]));
+    let alert = follower.wait_for(&format!("-{}-r:", site.submit(0, "level=6")["index"]));
+    site.run(&format!("verify --rules level.toml {}", file_of(&alert)), "");
 }
