@@ -32,3 +32,4 @@ A clock is an hour ahead, and a relay delays each reading by an hour, from the f
 `low_readings_that_are_held_back_until_their_wrong_dates_are_not_clear`, in `crates/rules/tests/cases/paces.rs`.
 Many older stories skip hours, and the new doubt made some pass for the wrong reason. Their harness therefore leaves it out.
 At first the limit was 21 minutes for every gauge, and a test of this fix held a quick one's reading for two. It now goes by the gauge's period, once that is known.
+A leap of log time counts as a silence, and when it was set right again the gauge stayed in doubt until the wrong time came round. `a_flood_outlasts_steps_of_log_time_…` caught that.

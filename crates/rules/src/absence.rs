@@ -21,6 +21,8 @@ impl Absence {
     /// Takes a new reading's date and log time.
     pub(crate) fn take(&mut self, date: i64, logged: i64, due_ms: i64) {
         self.due_ms = due_ms;
+        // Log time may have been set back since.
+        self.ended = self.ended.min(Some(logged));
         self.ended.take_if(|then| logged.min(date) > *then);
         self.logged_by(logged);
     }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::history::{Class, Judged};
 use crate::window::{Sample, Series, Window};
-use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
+use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest and for
 /// that of a late reading, and at most for one on either side of a late reading too.
@@ -114,15 +114,15 @@ impl Detector {
     }
 
     fn add(&mut self, rule: &Rule, it: &Judged, is_wary: bool) {
-        let (mut sample, before) = (it.sample, self.last.replace(*it));
+        let (sample, before) = (it.sample, self.last.replace(*it));
         if let Some(before) = &before {
             self.turn(rule, before, it, is_wary);
         }
         let last = before.map_or(sample, |it| it.sample);
         let may_be_copy = it.may_repeat || it.is_repeat() && sample.at != last.at;
         let is_held = may_be_copy && rule.take == Take::Sum && self.by_date.may_hold(sample);
-        let may_correct = it.may_correct && rule.take == Take::Sum && rule.version >= 5;
-        let doubled = if may_correct { self.by_date.rain_at(sample.at).min(sample.value) } else { 0 };
+        let may_correct = |it: Judged| it.may_correct && rule.take == Take::Sum && rule.version >= 5;
+        let doubled = if may_correct(*it) { self.by_date.rain_at(sample.at).min(sample.value) } else { 0 };
         let dated = (!is_held).then(|| self.by_date.add(rule, sample));
         let turned = self.in_turn.add(rule, Sample { at: sample.at + self.shift, ..sample });
         for bucket in dated.into_iter().chain([turned]) {
@@ -131,8 +131,11 @@ impl Detector {
             if it.is_repeat() && (sample.at, sample.value) == (last.at, last.value) && rule.take == Take::Sum
             {
                 bucket.unsure = bucket.unsure.max(sample.value);
+            } else if it.is_repeat() && sample.at == last.at && before.is_some_and(may_correct) {
+                // The old value still stands, so both are tips.
+                bucket.unsure = 0;
             }
-            // So may the largest row that has come again with other rain.
+            // The largest row that has come again with other rain may be a correction.
             bucket.unsure = bucket.unsure.max(doubled);
         }
         self.follows_gap = false;

@@ -256,5 +256,4 @@ def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood, view, least_shape
         cuts = statistics.quantiles(times, n=100, method="inclusive")
         print(f"{name}: p50 {cuts[49]:.1f} ms, p99 {cuts[98]:.1f} ms, worst {max(times):.1f} ms of {len(times)}")
     assert least_shapes < max(frame["shapes"] for frame in frames) < GAUGES
-    print("elements", flood.locator("*").count())
-    assert flood.locator("*").count() < 500
+    assert flood.locator("*").count() < 400
