@@ -12,3 +12,16 @@ It works unless a gauge is told to [make packs](packs.md). For those, these were
 | Exports refuse a pack unless they are told of it | Any one gauge could then stop them all |
 
 Each also breaks the programs that follow today's manual. `known_issue_a_program_that_rounds_the_index_keeps_every_packed_reading` shows what is left.
+
+## A second attempt
+
+We gave 94 readings, with two packs among them, to four one-line programs that drop repeats. The figures are the readings that each kept.
+
+| Form of a packed index | Python, by `int` | JavaScript, by `parseInt` | Python, by `>` | JavaScript, by `>` |
+|---|--:|--:|--:|--:|
+| `99.07`, as now | 4 | 4 | 94 | 94 |
+| `"99.07"` | an error | 4 | an error | 48 |
+| A whole number above 2^52 | 94 | 94 | 93 | 93 |
+
+The last form loses every unpacked reading after the first pack. No form can serve all four: there are not 46 whole numbers between 99 and 100, and rounding a number never fails. The exporter cannot tell which program reads it.
+Only a refusal would be loud for all, and that breaks the promise that every entry is exported. So the safe default is still that gauges make no packs.

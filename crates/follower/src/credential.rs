@@ -95,3 +95,10 @@ impl fmt::Display for FollowerKey {
         out.write_str(&hex::encode(self.0.as_bytes()))
     }
 }
+
+#[test]
+#[should_panic(expected = "believed")]
+fn known_issue_a_gate_that_holds_the_secret_cannot_speak_for_its_follower() {
+    let of_each_gate = Secret::new(&[7; 32]).unwrap();
+    assert!(of_each_gate.check(&of_each_gate.seal("{\"made\":\"up\"")).is_err(), "it is believed");
+}

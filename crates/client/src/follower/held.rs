@@ -146,6 +146,18 @@ mod tests {
         );
     }
 
+    /// A light follower has skipped the lost log's mark at that index, and the restored log has no later time yet.
+    #[test]
+    #[should_panic(expected = "it counts")]
+    fn known_issue_a_proof_from_another_log_is_refused_among_marks_that_were_skipped() {
+        let mark = |round, previous| Mark { round, previous: Some(previous), ..Mark::default() };
+        let (mut held, mut proofs) = (Held::default(), Proofs::default());
+        held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
+        held.pass(Duration::from_secs(5), [(99, &mark(20, 90).to_entry())].into_iter());
+        proofs.add(Duration::from_secs(4), 50, mark(9, 40));
+        assert!(held.is_contradicted(&proofs), "it counts");
+    }
+
     #[test]
     fn a_closing_cuts_off_only_a_longer_head_of_its_own_epoch() {
         let mut valley = Valley::new([0; 32], 4, 1).unwrap().with_authority(&[0; 32], 1, None).unwrap();
