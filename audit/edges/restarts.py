@@ -86,7 +86,7 @@ def is_of_orderly(document: str) -> bool:
 
 
 def is_derivable(file: str, document: str) -> bool:
-    """It is not if it rests on the upgrade, on the first release's view of disorder, or on an unproved expiry."""
+    """It is not if it rests on the upgrade, on 0.1.0's view of disorder, or on an unproved expiry."""
     if ">rulesVersion<" not in document:
         return "-each-" in file and is_of_orderly(document)
     sent = datetime.fromisoformat(re.findall("<sent>(.*)</sent>", document)[0]).timestamp()
