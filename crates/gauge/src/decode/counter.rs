@@ -8,7 +8,7 @@ use super::declaration::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
-/// Rows that leapt so far ahead of the clock had wrong dates, if a later total comes with a date that they passed over.
+/// A pause that ends so far ahead of the clock may be a wrong date.
 const CLOCKS_APART_MS_MAX: u64 = 120_000;
 /// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.
 const LEAP_MM: u8 = 50;
@@ -71,8 +71,7 @@ impl Counter {
         let present_ms = now_ms + CLOCKS_APART_MS_MAX;
         let leap =
             pause.filter(|[(since_ms, _), (until_ms, _)]| (*since_ms..*until_ms).contains(&present_ms));
-        let was_misdated = is_astray && leap.is_some() && time_ms <= present_ms;
-        if time_ms > last_ms || was_misdated || (time_ms..last_ms).contains(&horizon_ms) {
+        if time_ms > last_ms || (time_ms..last_ms).contains(&horizon_ms) {
             *pause = leap.filter(|_| time_ms > last_ms).or(Some([self.last_row(), (time_ms, total)]));
             self.counted_ms = (first_ms.min(time_ms), time_ms);
             return Ok(true);
@@ -82,7 +81,7 @@ impl Counter {
         }
         if is_astray {
             return Err(
-                "it is dated between the counter's last two rows, and its total is not between theirs".into(),
+                "it is dated between two of the counter's rows, and its total is not between theirs".into()
             );
         }
         Ok(false)

@@ -13,7 +13,7 @@ use super::only::Matches;
 use super::oversize::Oversize;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
-use super::table::{Shape, Table, Titles};
+use super::table::{Table, Titles};
 use super::time::Trend;
 use super::{Record, digest};
 use crate::encode;
@@ -60,7 +60,6 @@ pub(super) struct Added {
     /// How far a JSON document has come that was refused at its fault.
     pub(super) broken: Option<Oversize>,
     pub(super) opening: Opening,
-    pub(super) shape: Shape,
     /// What one step of each counter was worth.
     pub(super) counted_in: BTreeMap<Kind, f32>,
     /// The skipped lines at whose places an earlier input had words, one bit for each.
@@ -99,7 +98,6 @@ impl State {
         self.added.section = Section::default();
         self.added.titles.begin_input();
         self.added.broken = None;
-        self.added.shape = Shape::default();
         self.added.matches.begin();
         self.added.commands = Commands::default();
         self.exchange = Exchange::default();

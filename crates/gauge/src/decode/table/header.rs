@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 
 use super::cells::{split, width};
-use super::{Columns, Header, Shape, Stage};
+use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::time::Trend;
 use crate::decode::unit::{Unit, stated_in};
@@ -98,7 +98,6 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     pass.state.trend = Trend::default();
     pass.state.added.titles.begin_table();
     pass.state.added.wider_comment = 0;
-    pass.state.added.shape = Shape::default();
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {

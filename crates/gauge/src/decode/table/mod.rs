@@ -3,7 +3,6 @@
 mod cells;
 mod columns;
 mod header;
-mod shape;
 mod titles;
 
 use std::borrow::Cow;
@@ -15,7 +14,6 @@ use tidewatch_proof::Kind;
 use self::cells::{split, width};
 pub use self::columns::Columns;
 pub(super) use self::header::read_comment;
-pub(super) use self::shape::Shape;
 pub(super) use self::titles::Titles;
 use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, Origin};
@@ -130,14 +128,6 @@ fn read_row(
         (Err(why), _) => return Err(why),
     }
     check_growth(pass, &columns, cells)?;
-    if let ([cell], None, None) = (cells, &declaration.columns, pass.record.topic)
-        && declaration.fields.is_empty()
-    {
-        match number(cell) {
-            Some(_) => pass.state.added.shape.check(cell)?,
-            None => pass.state.added.shape.is_under_word |= header::is_word(cell),
-        }
-    }
     if cells.len() == pass.state.added.wider_comment as usize && columns.width < Some(cells.len() as u32) {
         return Err("it is as wide as a comment before it, which may be another header".into());
     }

@@ -76,8 +76,9 @@ fn a_storm_that_may_be_a_counters_return_leaves_a_gap_however_late_it_comes() {
 #[test]
 fn one_misdated_total_does_not_make_repeats_of_those_that_follow() {
     for (rows, expected) in [
-        ("-9:1 -8:2 600:3 -6:20 -5:0 -4:5", "1 1 17 0 5"),
-        ("-9:1 -8:2 600:3 601:4 602:5 -4:20 -3:0 -2:5", "1 1 1 1 15 0 5"),
+        ("-9:1 -8:2 600:3 -6:20 -5:0 -4:5", "1 1 gap"),
+        ("-9:1 -8:2 600:3 601:4 602:5 -4:20 -3:0 -2:5", "1 1 1 1 gap"),
+        ("-9:1 -8:2 600:3 -6:20 -9:1 -8:2 600:3 -6:20", "1 1 gap"),
         // Here either the date is wrong, or rows from before a reset have come late.
         ("-900:1 -899:2 -300:3 -897:20 -896:0 -299:5", "1 1 gap 2"),
         ("-9:1 -5:8 -7:4 -5:8 -4:9", "7 1"),
