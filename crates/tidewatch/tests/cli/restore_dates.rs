@@ -14,6 +14,7 @@ fn a_valley_whose_clocks_were_ahead_is_restored_at_the_true_date() {
     site.shell("rm -r node-?/data");
     let refusal = site.fail("restore propose north", "");
     let advice = refusal.split('`').nth(1).expect("it names a way on");
+    assert_eq!(advice, "--date now", "a second try would repeat the date");
     site.run(&format!("restore propose north {advice}"), "");
     site.run("roster sign --key holder-0.key --yes", "");
     for node in 0..3 {

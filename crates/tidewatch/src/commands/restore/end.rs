@@ -64,7 +64,7 @@ impl End {
         ensure!(
             given.is_some() || logged <= u64::from(date) + LOG_TIME_AHEAD_S_MAX,
             "this machine's clock says {own}, and the archive reaches to {reached}: set the clock. If it is right, and the \
-             nodes' clocks were ahead, give `--date {own}`"
+             nodes' clocks were ahead, give `--date now`"
         );
         Ok(date)
     }

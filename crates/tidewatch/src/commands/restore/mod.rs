@@ -58,8 +58,8 @@ enum Step {
         /// The valley's roster, which is brought up to the archive's
         #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
         roster: PathBuf,
-        /// The restore's date, such as 2027-01-07T18:00:00Z, if this machine's clock or the nodes' were wrong
-        #[arg(long, value_name = "TIME")]
+        /// The restore's date, if the nodes' clocks were ahead: `now`, or a time that no earlier try has had
+        #[arg(long, value_name = "TIME", value_parser = parse_date)]
         date: Option<Timestamp>,
     },
     /// Fill a node's empty data folder from the archive, and print its vote for the end of the epoch
@@ -99,6 +99,10 @@ impl Args {
             Step::Seal { votes, roster } => seal(&votes, &roster),
         }
     }
+}
+
+fn parse_date(text: &str) -> Result<Timestamp, jiff::Error> {
+    if text == "now" { Ok(Timestamp::now()) } else { text.parse() }
 }
 
 async fn propose(
