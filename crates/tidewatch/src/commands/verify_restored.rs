@@ -35,14 +35,15 @@ impl MaybeLost {
 
     /// Fails if one is no part of the present log. Returns whether the nodes have answered.
     pub(super) async fn compare(&self, reader: &Reader) -> anyhow::Result<bool> {
-        let Ok(Ok(newest)) = timeout(ANSWER_TIME_MAX, reader.newest()).await else { return Ok(false) };
-        let is_kept = async |&(size, root): &(u64, Hash)| match size <= newest.size {
-            true => reader.root_at(size).await.map(|own| own == root),
-            false => Ok(false),
+        // With no quorum, one node can still prove the root at any size that it has.
+        let newest = timeout(ANSWER_TIME_MAX, reader.newest()).await.ok().and_then(Result::ok);
+        let is_kept = async |&(size, root): &(u64, Hash)| match newest.is_none_or(|it| size <= it.size) {
+            true => Some(timeout(ANSWER_TIME_MAX, reader.root_at(size)).await.ok()?.ok()? == root),
+            false => Some(false),
         };
         let mut answers = stream::iter(&self.0).map(is_kept).buffer_unordered(HEADS_AT_ONCE);
         while let Some(answer) = answers.next().await {
-            let Ok(is_kept) = answer else { return Ok(false) };
+            let Some(is_kept) = answer else { return Ok(false) };
             ensure!(is_kept, "its seal is of a log that was lost in a restore");
         }
         Ok(true)

@@ -35,12 +35,13 @@ fn a_receipt_that_a_restore_with_no_date_has_lost_is_refused_where_nodes_answer(
         log.log(&[(SensorId(1), 1, level)]);
         serde_json::to_string(&log.receipt(log.size() - 2)).expect("it is JSON")
     };
-    let (guided, _, [lost, kept]) = Guided::with_history(|log| {
+    let (mut guided, _, [lost, kept]) = Guided::with_history(|log| {
         let lost = change_and_log(&mut MadeUpLog::new(log.valley.clone(), log.seconds), 999);
         let kept = change_and_log(log, 11);
         log.grow_to(1000, 1..7);
         [lost, kept]
     });
+    guided.site.nodes[2..].fill_with(|| None);
     let refusal = || {
         let output = guided.site.output("verify", &lost);
         let said = String::from_utf8_lossy(&output.stderr).into_owned();
