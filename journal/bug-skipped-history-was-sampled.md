@@ -34,3 +34,5 @@ A week of 4,000 gauges that report every five minutes then takes over two minute
 
 `drops::a_blank_node_skips_only_what_an_archive_has_served_it` was an expected failure. `a_blank_node_fetches_from_its_peers_what_an_archive_withholds` shows that a failed check lets the fetch go on.
 In a trial with 330,000 entries, of which the peers had dropped over 262,144, a slowed archive served 154 pieces in 44 s, where the whole log has 648. The node said only "Catching up: 0%" meanwhile, so its status and its log now tell how far the check has come.
+
+At first the peers' floor was rounded down to 262,144. An independent test showed that rot below the true floor then shut out empty nodes, and saved no copy. The floor is now exact, and the test asks for each piece from there on.

@@ -183,8 +183,12 @@ fn a_blank_node_skips_only_what_an_archive_has_served_it() {
     archives.lies.lock().unwrap().clear();
     site.start_node(3);
     site.wait_for_status(3, |it| it.status.serving);
-    let served = 512 * BTreeSet::from_iter(&*archives.lies.lock().unwrap()).len() as u64;
-    assert!(served >= floor(site, 3), "entries were skipped unchecked");
+    let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
+    let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
+    let mut floors = [0, 1, 2].map(|node| floor(site, node));
+    floors.sort_unstable();
+    let mut still_held = floors[1] / 512..floor(site, 3) / 512;
+    assert!(still_held.all(|it| served.contains(&it)), "entries were skipped unchecked");
 }
 
 #[test]

@@ -6,20 +6,13 @@ use futures_util::{StreamExt, future, stream};
 use rand::seq::SliceRandom;
 use tidewatch_client::Http;
 use tidewatch_proof::{NodeId, Roster};
-use tidewatch_protocol::PIECE_ENTRIES;
 use tokio::time::timeout;
 
-use super::checks::STRETCH_PIECES;
-
-const STRETCH_ENTRIES: u64 = STRETCH_PIECES * PIECE_ENTRIES;
 const ASKED_AT_ONCE: usize = 32;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// The whole stretches among the first `size` entries that some correct node has dropped. It is 0 if too few answer.
-pub(super) async fn peers_floor(roster: &Roster, size: u64) -> u64 {
-    if size < STRETCH_ENTRIES {
-        return 0;
-    }
+/// The entries that some correct node has dropped. It is 0 if too few answer.
+pub(super) async fn peers_floor(roster: &Roster) -> u64 {
     let (params, mut nodes) = (roster.params(), Vec::from_iter(roster.nodes()));
     nodes.shuffle(&mut rand::rng());
     let ask = async |node| {
@@ -32,7 +25,7 @@ pub(super) async fn peers_floor(roster: &Roster, size: u64) -> u64 {
 
 fn vouched(mut floors: Vec<u64>, liars: usize) -> u64 {
     floors.sort_unstable();
-    floors.into_iter().nth_back(liars).map_or(0, |floor| floor - floor % STRETCH_ENTRIES)
+    floors.into_iter().nth_back(liars).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -41,9 +34,9 @@ mod tests {
 
     #[test]
     fn a_liar_can_neither_spare_a_node_its_check_nor_prolong_it() {
-        let floor = 3 * STRETCH_ENTRIES;
+        let floor = 4096;
         assert_eq!(vouched(vec![0, u64::MAX], 1), 0);
-        assert_eq!(vouched(vec![0, u64::MAX, floor + 512, 512], 1), floor);
+        assert_eq!(vouched(vec![0, u64::MAX, floor, 512], 1), floor);
         assert_eq!(vouched(vec![0, 0, floor, floor], 1), floor);
     }
 }

@@ -159,7 +159,7 @@ impl Keeper {
         self.api.log.hold_back(true);
         let from = match skipping_from {
             Some(from @ 1..) => from,
-            _ => peers_floor(roster, size).await,
+            _ => peers_floor(roster).await,
         };
         let Outcome { passed, under_way } =
             self.check(looks, self.api.log.floor()..own, from, &prefix.tree, |_| true).await;
