@@ -24,3 +24,8 @@ A restore is the safe way past such a seal: the authority closes the epoch, and 
 
 `a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone` takes four real nodes through the stop and the restore, and finds the lost reading logged again.
 It replaces the expected failure, which demanded that the trusted node go on by itself. That would be the fork of the first row.
+
+## What the first version got wrong
+
+An independent test copied a node that had been killed. The copy ended at the last checkpoint with no warning, and the restore voided 12 of 128 saved readings that the journal held.
+The command now refuses if the journal shows a longer log, until the node has been started and stopped cleanly. `a_killed_nodes_log_is_copied_only_with_what_its_journal_holds` checks that.

@@ -41,7 +41,9 @@ pub use machine::Machine;
 pub use mempool::allowance::Books;
 pub use peers::schedule;
 pub use safety::order;
-pub use safety::salvage::{disown_journal, is_journal_lost, is_vote, journal_seals, salvage_journal};
+pub use safety::salvage::{
+    disown_journal, is_journal_lost, is_vote, journal_seals, logged_size, salvage_journal,
+};
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;
 pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};

@@ -5,7 +5,7 @@ use std::io;
 use tidewatch_proof::{Round, Seal};
 
 use crate::safety::wal::{Memory, Record};
-use crate::wire::vote::Certificate;
+use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Journal, Recovered};
 
 /// Has a journal that its host has found to be old count as lost, from this start on. Its records stay, since they may
@@ -52,6 +52,19 @@ pub fn is_journal_lost(recovered: &Recovered) -> bool {
     let memory =
         |record: &Vec<u8>| if let Ok(Record::Memory(it)) = Record::decode(record) { Some(it) } else { None };
     records.iter().rev().find_map(memory) == Some(Memory::Lost)
+}
+
+/// How long the log had grown, as far as the journal shows. After a kill that is more than its checkpoint holds.
+pub fn logged_size(records: &[Vec<u8>]) -> u64 {
+    let (mut kept, mut heads) = (0, Vec::new());
+    for record in records {
+        match Record::decode(record) {
+            Ok(Record::Kept(round, _)) => kept = round.max(kept),
+            Ok(Record::Certificate(Aggregate { statement: Statement::Seal(head), .. })) => heads.push(head),
+            _ => {}
+        }
+    }
+    heads.iter().filter(|head| head.round <= kept).map(|head| head.size).max().unwrap_or(0)
 }
 
 /// Whether a record is a vote, which the node must never contradict. The length spares it decoding a vertex.

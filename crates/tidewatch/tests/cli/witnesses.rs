@@ -97,3 +97,23 @@ fn a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone() {
     let numbers = logged[1..].iter().flat_map(|(_, entry)| entry.readings()).map(|reading| reading.number);
     assert_eq!(Vec::from_iter(numbers), [1, 2], "the gauge logs its lost reading again");
 }
+
+#[test]
+fn a_killed_nodes_log_is_copied_only_with_what_its_journal_holds() {
+    const COPY: &str = "archive copy --once --from-node node-0/node.toml north";
+    let mut site = Site::laid_out();
+    (0..3).for_each(|node| site.start_node(node));
+    site.submit(0, "level=9.9");
+    site.wait_for_status(0, |it| it.status.log_size > site.index(0));
+    // Its vote for this one takes the first one's seal to its disk.
+    site.submit(1, "level=1");
+    site.nodes.fill_with(|| None);
+    if !site.output(COPY, "").status.success() {
+        assert!(site.fail(COPY, "").contains("not stopped cleanly"));
+        site.start_node(0);
+        site.node(0).wait_for("has started");
+        site.node(0).stop();
+        site.run(COPY, "");
+    }
+    assert!(site.run("archive export north", "").contains("level=9.9"));
+}

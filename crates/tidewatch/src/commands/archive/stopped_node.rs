@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tidewatch_archive::{Error, Result, Source};
 use tidewatch_node::Node;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Prefix, Roster, Seal};
+use tidewatch_protocol::{Recovered, logged_size};
 use tidewatch_store::{Owner, Store};
 
 pub(super) struct StoppedNode {
@@ -20,7 +21,13 @@ pub(super) struct StoppedNode {
 impl StoppedNode {
     pub(super) fn open(config: &Path, roster: Arc<Roster>) -> anyhow::Result<Self> {
         let node = Node::load(config)?;
-        let (store, _) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
+        ensure!(node.config.data.is_dir(), "its node has no data folder");
+        let (store, recovered) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
+        ensure!(
+            matches!(&recovered, Recovered::Sound(records) if logged_size(records) <= store.reader().size()),
+            "its node was not stopped cleanly, so its newest readings may be only in its journal. Start it, stop it with \
+             SIGTERM once it has started, and copy again"
+        );
         let seal = store.reader().seal().context("its log is empty")?;
         seal.verify(&roster).context("its newest seal does not verify under this roster")?;
         Ok(Self { store, roster, seal })
