@@ -19,7 +19,7 @@ After a trial, the data folders were deleted and `init --config` was run again. 
 | **`init` refuses if one of the node's stamps outside its folder shows a vote** | Chosen. Those stamps name the network, so a roster that is assembled again passes |
 
 An independent test then showed that `init` can miss those stamps: the package keeps one on the data's disk, and a shell does not see the service's cache. So the node looks again at its first start, and takes such a journal as lost.
-`a_first_journal_counts_as_lost_if_the_node_has_voted_before` failed without that.
+`a_first_journal_counts_as_lost_if_the_node_has_voted_before` failed without that. A later test got round it with `accept-move`, which now leaves such a folder unused.
 
 ## What it costs, and what is left
 

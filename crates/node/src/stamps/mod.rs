@@ -82,7 +82,11 @@ impl Stamps {
             )));
         }
         // The life stays, so that a witness which only the service can reach still has its say.
-        self.renew(self.pair.newer(), true)
+        let (stamp, is_unused) = (self.pair.newer(), self.is_unused());
+        if is_unused {
+            self.pair.count_anew();
+        }
+        self.renew(stamp, !is_unused)
     }
 
     /// Gives up the journal if the folder is in doubt, and stamps it from now on. Returns whether `trust_lost_journal` holds.

@@ -48,6 +48,11 @@ impl Pair {
         self.newer().birth.is_some_and(|birth| Some(birth) != self.slots[1].birth)
     }
 
+    /// Has the next stamps count as the folder's first.
+    pub(super) fn count_anew(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.stamp = None);
+    }
+
     /// Replaces the older durably. A stamp that is not bound to its file holds in any copy too.
     pub(super) fn renew(&mut self, stamp: Stamp, is_bound: bool) -> io::Result<()> {
         let (serial, slot) = (self.newer().serial + 1, &mut self.slots[0]);

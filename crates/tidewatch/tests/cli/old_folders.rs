@@ -240,6 +240,11 @@ fn trust_that_is_left_in_a_config_does_not_hide_the_next_loss() {
 /// The package keeps the key's stamp on the data's disk, and a shell does not see the service's cache.
 #[test]
 fn a_first_journal_counts_as_lost_if_the_node_has_voted_before() {
+    begin_again_by(&["init"]);
+    begin_again_by(&["init", "accept-move"]);
+}
+
+fn begin_again_by(commands: &[&str]) {
     let mut site = Site::laid_out();
     start(&mut site, &[0, 1, 2]);
     site.submit(0, "level=1");
@@ -247,7 +252,10 @@ fn a_first_journal_counts_as_lost_if_the_node_has_voted_before() {
     site.nodes.fill_with(|| None);
     shell(&site, 0, "rm -r data node.key.stamp");
     let elsewhere = site.machine().map(|(name, _)| (name, site.path("shell")));
-    assert!(site.command("init --config node-0/node.toml").envs(elsewhere).status().unwrap().success());
+    for command in commands {
+        let mut command = site.command(&format!("{command} --config node-0/node.toml"));
+        assert!(command.envs(elsewhere.clone()).status().unwrap().success());
+    }
     site.start_node(0);
     assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
 }
