@@ -36,7 +36,7 @@ An independent test of it found three faults, and our own tests a fourth.
 - **It could stop a sound valley.** After a restore with no date, the lost log can have the present one's rounds. A follower of that log showed its seal at a later restart, and three nodes gave up their journals.
   Such a valley's nodes now ask for no seal, and take one only among lost journals, as before. `a_clients_seal_costs_a_node_its_journal_unless_it_may_be_of_a_lost_log` failed without that.
 - **The same happened after the way out of lost journals,** if a gauge with a lost seal was idle then. The cause of both is that any shown seal was taken in and passed on, though it may be of a log that was given up.
-  Now a node takes one in only if the valley already waits for an operator, or if it bears a vote that the node lacks though it has lost no journal in this epoch. A trusted node notes its loss for that.
+  Now a node takes one in only if the valley already waits for an operator, or if it bears a vote that the node lacks though it has lost no journal in this epoch. A trusted node notes its loss for that. Earlier releases did not, as a later test showed, so this needs protocol 2.
   `after_the_way_out_a_clients_lost_seal_stops_no_node` failed before. The price is that a client must reach one of the nodes that were put back, and not just any.
 - **A restored node took a lost seal in the moment before it left the old epoch.** Its peers' messages were shut out there, and clients' seals were not. `a_node_takes_no_clients_seal_in_an_epoch_that_it_knows_to_have_ended` failed before.
 - **A client kept silent if the roster had changed since the images.** It now shows the seal that closed the node's epoch. `witnesses.rs` has that case too.

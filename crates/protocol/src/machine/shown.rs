@@ -22,7 +22,9 @@ impl Machine {
         if self.rejoin.needs_way_out(&self.cx, &self.dag) {
             return Some(self.dag.sealed());
         }
-        let remembers_all = !self.forks.shown.may_repeat_lost_rounds
+        // The releases that spoke only protocol 1 kept no note of having been trusted.
+        let remembers_all = self.cx.params.protocol >= 2
+            && !self.forks.shown.may_repeat_lost_rounds
             && !self.rejoin.restart().was_lost_after(self.cx.params.base());
         (remembers_all && self.rejoin.is_unconfirmed())
             .then(|| self.dag.sealed().max(self.forks.shown.harmless))

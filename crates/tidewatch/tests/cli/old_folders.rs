@@ -254,7 +254,7 @@ fn begin_again_by(commands: &[&str]) {
     let elsewhere = site.machine().map(|(name, _)| (name, site.path("shell")));
     for command in commands {
         let mut command = site.command(&format!("{command} --config node-0/node.toml"));
-        assert!(command.envs(elsewhere.clone()).status().unwrap().success());
+        assert!(command.envs(elsewhere.clone()).status().is_ok_and(|it| it.success()));
     }
     site.start_node(0);
     assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
