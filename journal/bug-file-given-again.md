@@ -19,3 +19,4 @@ They could still be new, so it says so and signs a gap for rain. `--growing` say
 
 **A fault of the fix.** An independent test added a field and changed `rain.scale` together, and all the old rain was signed again as corrections, which a sum adds up.
 A file that is read again unchanged now gives no rain for a time that has some. `a_dated_file_that_is_read_again_under_another_scale_doubles_no_rain` failed before.
+That mend also took the rain of rows which the file had gained, as a further test showed. It now ends at the old place, and `rows_that_a_file_has_gained_keep_their_rain_under_a_new_declaration` failed before.

@@ -28,7 +28,7 @@ pub(super) struct OpenFile {
     pub(super) file: File,
     pub(super) place: FilePlace,
     /// It is not read past this.
-    end: u64,
+    pub(super) end: u64,
     windows: [Vec<u8>; 2],
     /// What the last read found behind the last whole record.
     pub(super) rest: Vec<u8>,

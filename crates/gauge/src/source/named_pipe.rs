@@ -51,7 +51,7 @@ impl NamedPipe {
         });
         let watch = self.watch.replace(Watch::now());
         if let Some(mut pipe) = found.await.map_err(about(&self.path))? {
-            pipe.watch = watch;
+            (pipe.watch, pipe.is_followed) = (watch, true);
             open.push(pipe);
         }
         if open.len() > PIPES_MAX && !open[0].is_ready() {

@@ -44,7 +44,7 @@ pub(super) async fn read_once(
         };
         let mut resumed = Lines::at(declaration, cursor, &saved);
         match holds(&file, place, &resumed, is_named)? {
-            held @ (Holds::No | Holds::ToReadAgain) => afresh(file, lines, held),
+            held @ (Holds::No | Holds::ToReadAgain(_)) => afresh(file, lines, held),
             holds => Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds)),
         }
     })
@@ -57,11 +57,19 @@ pub(super) async fn read_once(
     if lines.line.count > 0 {
         outlet.tell(Notice::Resumed(lines.line.count)).await;
     }
+    // So that no read has both old rows and new ones.
+    if let Holds::ToReadAgain(end) = held {
+        open.end = end;
+    }
     while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
+        let is_read_again = matches!(held, Holds::ToReadAgain(end) if open.place.position < end);
         let step;
         (step, open, lines) = blocking(move || {
             let step = open.next(&mut lines).and_then(|next| match next {
                 Next::Rows(rows) => Ok((rows, false)),
+                Next::End if std::mem::replace(&mut open.end, u64::MAX) != u64::MAX => {
+                    Ok((Rows::default(), false))
+                }
                 Next::End => Ok((open.finish(&mut lines)?, true)),
                 Next::Changed => Err(io::Error::other("the file was written anew while it was being read")),
             });
@@ -69,7 +77,7 @@ pub(super) async fn read_once(
         })
         .await;
         let (mut rows, has_ended) = step?;
-        rows.is_read_again = held == Holds::ToReadAgain;
+        rows.is_read_again = is_read_again;
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
         if has_ended {
             // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
@@ -93,8 +101,8 @@ enum Holds {
     Surely,
     /// They may also be new ones, which look just alike.
     Likely,
-    /// They are the same, but may give more now.
-    ToReadAgain,
+    /// They are the same up to this offset, but may give more now.
+    ToReadAgain(u64),
     No,
 }
 
@@ -116,7 +124,7 @@ fn holds(mut file: &File, place: &FilePlace, lines: &Lines, is_named: bool) -> i
     } else if is_named && place.has_undated && !Glance::up_to(place.position, file, lines)?.are_equal() {
         Holds::Likely
     } else if lines.is_declared_anew {
-        Holds::ToReadAgain
+        Holds::ToReadAgain(place.position)
     } else {
         Holds::No
     })

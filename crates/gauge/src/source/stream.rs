@@ -40,6 +40,8 @@ pub(super) struct Stream {
     /// What lies before its next byte.
     pub(super) joint: Joint,
     opened_at: Instant,
+    /// Whether it is a named pipe that outlasts its writers, and so keeps its watch from start to start.
+    pub(super) is_followed: bool,
     /// `None` until the spool has been asked.
     pub(super) watch: Option<Watch>,
     /// So many of its next bytes came while nobody looked.
@@ -73,6 +75,7 @@ impl Stream {
             is_port,
             joint,
             opened_at: Instant::now(),
+            is_followed: false,
             watch: None,
             waiting: None,
         })
@@ -106,7 +109,7 @@ impl Stream {
 
     /// A named pipe's writer waits with its row until a reader has come, and only then writes.
     fn may_free_writer(&self) -> bool {
-        self.joint == Joint::PipeOpened && self.opened_at.elapsed() < WRITER_PATIENCE
+        self.is_followed && self.joint == Joint::PipeOpened && self.opened_at.elapsed() < WRITER_PATIENCE
     }
 
     /// The arrival of the next read, and how many bytes may share it.
