@@ -12,8 +12,7 @@ The first state that names the gate's nonce dates the question by the follower's
 
 We first meant to have the follower name a nonce only once it had a newer view. That would have delayed alerts too, and gates of earlier releases give up after 3 s.
 
-Under a long `--stale-after`, the wait would have dropped every relay. So a follower with rules, a broker and a secret works at the default pace, and only its view may be older.
-At first it merely drew its next nonce early while gates asked. A test of this fix paused one node, and the follower's long patience with that held the gate for 13 s.
+Under a long `--stale-after`, the wait would have dropped every relay. So while gates ask, such a follower proves a view every 2 s.
 
 ## What it costs
 

@@ -15,3 +15,5 @@ A review had proposed to hold documents back. But a follower cannot tell a past 
 ## The test
 
 `a_follower_that_lost_its_cache_has_the_alert_of_the_others_once_the_past_is_no_longer_held_back`, in `cli/light_followers.rs`. The expected failure had withheld the past for ever, which no program can make up for.
+
+A test of this fix had the flood end before the past came. The added alert then followed its own all-clear, and stood. Such an alert is now left out, which only that test's script has checked.

@@ -8,8 +8,8 @@ The valley sealed a round only when the follower asked, every 12 s. Its log was 
 
 ## The fix
 
-A follower with a rule on silence now works at the default pace, whatever its `--stale-after`. Log time then skips no step unless the valley is down.
-We first only brought its draws forward, to leave it its patience for slow links. But then one node that hung let the valley rest again.
+A follower with a rule on silence now proves a view every 2 s, whatever its `--stale-after`. Log time then skips no step unless the valley is down.
+It only brings a draw forward once the last is proved, and a light follower keeps to its budget of bytes. To shorten all of its periods would have taken its patience from a slow link.
 
 ## What it costs
 
@@ -18,3 +18,8 @@ Such a follower uses about as many bytes as one with the default `--stale-after`
 ## The test
 
 `a_long_stale_after_holds_up_neither_a_gate_at_a_broker_nor_an_alert_of_silence`, in `cli/gates.rs`. It replaces an expected failure that gave the rules the log of a string of outages.
+
+## What is left
+
+One node that hangs still holds such a follower for a fifth of its `--stale-after`, which delays these alerts and `clear` over MQTT. We tried running it at the default pace altogether. A test of that was never fresh at 2.4 kbit/s, so we went back.
+That is `known_issue_a_follower_in_a_hurry_soon_passes_over_a_node_that_hangs`.

@@ -15,6 +15,8 @@ pub(crate) const HELPERS: usize = 2;
 /// The same once the view is so old that a resting valley may have only one more round for it. If a third of a large valley lie, all
 /// of so many do once in 6,561 draws.
 pub(crate) const HELPERS_MAX: usize = 8;
+/// The time between the draws of a follower in a hurry. That is about a resting valley's round.
+pub(crate) const HURRIED: Duration = Duration::from_secs(2);
 /// The proofs that are remembered. They reach back past the round that a mark's time names.
 const PROOFS_MAX: usize = 128;
 
@@ -69,6 +71,13 @@ impl Freshness {
     /// Takes the number of nodes in the present roster.
     pub fn set_size(&mut self, nodes: usize) {
         resize(&mut self.nodes, nodes);
+    }
+
+    /// Brings the next draw forward, unless the last is still unproved.
+    pub(crate) fn draw_soon(&mut self) {
+        if let Some(at) = self.proved_at().filter(|at| Some(*at) == self.drawn_at) {
+            self.draw_at = self.draw_at.min(at + HURRIED);
+        }
     }
 
     /// When to poll next.
@@ -244,6 +253,15 @@ mod tests {
                 ages.iter().max()
             );
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits")]
+    fn known_issue_a_follower_in_a_hurry_soon_passes_over_a_node_that_hangs() {
+        let mut freshness = Freshness::new((0..4).map(NodeId).collect(), Duration::from_secs(60));
+        freshness.poll(Duration::ZERO);
+        freshness.draw_soon();
+        assert!(freshness.deadline() < Duration::from_secs(5), "it waits for as long as on a slow link");
     }
 
     #[test]

@@ -228,7 +228,13 @@ impl Gauge {
     fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
         let before = self.pace;
         self.pace.take(rule, it.sample.at, it.logged);
-        self.absence.take(it.sample.at, it.logged, rule.due_ms(sensor, it.sample.index, &self.pace));
+        // A logger can upload less often than its period, which is then no silence.
+        let habit_ms = self.pace.pause_ms().unwrap_or(0).min(rule.silent_after_ms);
+        self.absence.take(
+            it.sample.at,
+            it.logged,
+            rule.due_ms(sensor, it.sample.index, &self.pace).max(habit_ms),
+        );
         let step = self.calm.newest_date().map_or(0, |last| it.sample.at - last);
         // No pause may vouch for itself. The first two are judged at the third reading, by the shorter.
         let is_hole = rule

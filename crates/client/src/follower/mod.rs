@@ -102,13 +102,6 @@ impl Follower {
         self
     }
 
-    /// Lets its view become this old, while it draws nonces and leaves nodes as promptly as its options say.
-    #[must_use]
-    pub fn fresh_up_to(mut self, age: Duration) -> Self {
-        self.view.stale_after = age;
-        self
-    }
-
     /// Sets how closely a light follower sees log time move. Any other sees every mark.
     #[must_use]
     pub fn in_steps(mut self, steps: Steps) -> Self {
@@ -167,6 +160,15 @@ impl Follower {
     /// has elapsed since this moment.
     pub fn drawn_before(&self, round: Round) -> Option<Instant> {
         self.feed.look(|it| it.proofs.drawn_before(round)).map(|at| self.view.started + at)
+    }
+
+    /// Draws the next nonce about as soon as it would by default, however old its view may become.
+    pub fn hurry(&mut self) {
+        match &mut self.feed {
+            _ if self.view.stale_after <= FollowOptions::default().stale_after => {}
+            Feed::Whole(whole) => whole.draw_soon(),
+            Feed::Light(light) => light.draw_soon(),
+        }
     }
 
     /// Waits for the next event. Nothing is lost if the wait is cancelled.

@@ -105,6 +105,10 @@ impl Whole {
         self.ask(Duration::ZERO);
     }
 
+    pub(super) fn draw_soon(&self) {
+        self.reports.borrow().hurry.notify_one();
+    }
+
     pub(super) fn look<T>(&self, look: impl FnOnce(&Standing) -> T) -> T {
         let (report, &Self { next, sealed_size, ref held, .. }) = (self.reports.borrow(), self);
         let (proofs, failures, is_slow) = (&report.freshness.proofs, &report.failures, self.paging.is_slow());

@@ -1,6 +1,6 @@
 //! The rules at the log's head.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidewatch_proof::{Cursor, LogTime};
 use tidewatch_rules::{Alert, Rule, Take, Watch};
@@ -111,7 +111,10 @@ impl Watches {
             // A silence shares its place with the all-clear before it, under another identifier.
             let (name, is_silence) = (watch.rule().name.clone(), watch.rule().take == Take::Silence);
             let is_used = |alert: &Alert| !is_silence && outbox.has_used(&name, alert);
-            since_start.retain(|_| !is_silence);
+            // An alert whose all-clear has gone out under the stand-in's name would never end.
+            let ended = since_start.iter().chain(last.values()).filter(|it| is_used(it));
+            let ended = BTreeSet::from_iter(ended.flat_map(|it| &it.clears).map(|at| at.place()));
+            since_start.retain(|it| !is_silence && !ended.contains(&it.at.place()));
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let mut told = stand_in.standing();

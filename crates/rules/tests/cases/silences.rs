@@ -186,3 +186,12 @@ fn rain_that_comes_less_often_than_its_stations_period_has_its_all_clears() {
     let storms = Vec::from_iter((0..200).step_by(5).map(|at| (at, if at % 100 == 20 { 40.0 } else { 0.0 })));
     assert_eq!(log.live(0, &storms).replace('.', ""), "!o!o");
 }
+
+#[test]
+fn a_logger_that_uploads_less_often_than_its_period_is_clear_after_each_upload() {
+    let log = &mut paced(LEVEL);
+    for second in (10..=600_u64).step_by(10) {
+        log.at_second(second.next_multiple_of(200)).read(0, second, "level=1");
+    }
+    assert_eq!(log.state_at(600_000).answer, Clear);
+}

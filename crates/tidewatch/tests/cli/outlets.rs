@@ -190,3 +190,14 @@ fn a_follower_whose_notices_nobody_reads_serves_its_gate() {
     let _follower = append_to_log(&site, fill, "--rules rules.toml --state state");
     wait_for_answer(&site, FORD, ALERT, "");
 }
+
+#[test]
+#[should_panic(expected = "reworded")]
+fn known_issue_a_document_that_the_broker_refused_keeps_its_wording_through_an_edit() {
+    let site = Site::start();
+    let (broker, _siren, mut follower) = refuse_an_alert(&site);
+    follower.stop();
+    site.write("rules.toml", &site.read("rules.toml").replace("The ford is under water", "Evacuate"));
+    let follow = format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address);
+    assert!(!site.spawn(&follow).wait_for("-ford-high:").contains("Evacuate"), "it is reworded");
+}

@@ -57,6 +57,10 @@ impl Driver {
         self.light.owed = size;
     }
 
+    pub(in crate::follower) fn draw_soon(&mut self) {
+        self.light.thrift.draw_soon();
+    }
+
     pub(in crate::follower) fn cursor(&self) -> Option<&Cursor> {
         self.light.course.cursor.as_ref()
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::freshness::{HELPERS, HELPERS_MAX, PERIODS, in_step};
+use crate::freshness::{HELPERS, HELPERS_MAX, HURRIED, PERIODS, in_step};
 
 /// What it may spend, both ways. That is 16.8 kbit/s.
 const BYTES_PER_S: u32 = 2_100;
@@ -87,6 +87,14 @@ impl Thrift {
     pub(super) fn hurry(&mut self) {
         if self.unproved > 0 {
             self.draw_at = self.draw_at.min(self.drawn_at + self.usual.max(self.period / 4 * self.unproved));
+        }
+    }
+
+    /// Brings the next draw forward as far as its bytes allow, unless the last is still unproved.
+    pub(super) fn draw_soon(&mut self) {
+        if self.unproved == 0 {
+            let soonest = (self.drawn_at + HURRIED).max(self.paid_at.saturating_sub(BALANCE_MAX));
+            self.draw_at = self.draw_at.min(soonest);
         }
     }
 
