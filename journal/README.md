@@ -321,92 +321,184 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 ### Found after `197bc41e`
 
+- [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
 - [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
 - [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
 - [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
+- [`apply` confirmed a revocation that a restore had undone](bug-apply-confirms-an-undone-change.md)
 - [`apply` denied a change that was in force, and failed one that came into force later](bug-apply-misreports.md)
 - [`apply` never succeeded where all nodes had `[operators]`](bug-apply-under-an-operators-listener.md)
 - [An archive that reached past a restore could not be opened](bug-archive-reaches-past-a-restore.md)
+- [An archive passed 128 MB under mixed crowds](bug-archive-under-mixed-crowds.md)
 - [An archive's checks read the page cache](bug-archives-read-the-cache.md)
+- [`audit` passed an edited receipt, and `export` an emptied archive](bug-audit-and-export-pass-too-much.md)
 - [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
 - [One unreadable sector stopped a node at every start](bug-bad-sector-stops-a-node.md)
 - [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
 - [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
 - [`10M` was ten months](bug-capital-m-is-months.md)
 - [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
+- [A signed change of the roster never expired](bug-changes-never-expire.md)
+- [A gate said `clear` while its agreement's alert had no all-clear](bug-clear-while-an-agreement-stands.md)
+- [Nodes that were put back forked the log beside clients that knew better](bug-clients-seals-were-not-heard.md)
 - [CoAP gave strangers a private log's readings](bug-coap-gives-a-private-log-away.md)
 - [An archive of another log said that it was level](bug-copier-of-another-log-says-level.md)
+- [Corrected rain was added to the old value](bug-corrected-rain-is-added-up.md)
+- [A counter's rain was signed again after another input had filled a hole](bug-counter-doubled-after-a-backfill.md)
 - [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
+- [A crash and an edit left an alert with no end](bug-crash-and-edit-orphan-an-alert.md)
+- [A download that broke off behind a dry row had half a value signed](bug-cut-row-behind-a-zero.md)
 - [The way out of lost journals dropped readings that a disk still held](bug-damaged-journal-drops-readings.md)
 - [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
+- [In an upgraded valley, an empty node could not rejoin once history was dropped](bug-drop-before-the-first-mark.md)
+- [A gauge that drowned before its third reading stayed `clear` for 20 minutes](bug-drowned-before-its-pace.md)
 - [Drowned gauges stayed `clear` for 20 minutes](bug-drowned-gauges-stay-clear.md)
 - [An edit of a rule forgot a gauge that had drowned while high](bug-edit-forgets-a-drowned-gauge.md)
+- [After an edit, a flood had no document](bug-edit-revives-an-identifier.md)
+- [`verify` passed a late alert that was edited to have expired](bug-edited-expiry-passes-offline.md)
+- [Rows without times were logged again after an edit, or a download that was slow or broke off](bug-edits-and-broken-downloads-double-rows.md)
+- [A file of equal tips got a gap at each rotation or download, and dated tips were doubled](bug-equal-tips-get-needless-gaps.md)
 - [Equal tips of a bucket were logged as one, in silence](bug-equal-tips-logged-as-one.md)
 - [An export lost an entry after a full disk](bug-export-after-half-a-line.md)
+- [A full disk or an unread pipe stopped a gate's state](bug-export-stops-the-state.md)
+- [Two reads that failed at a start were taken for missing data](bug-failed-reads-cost-a-journal.md)
 - [Faults added up in a spool through a long outage](bug-faults-add-up-in-a-waiting-spool.md)
+- [A file that was given again had its rows doubled, or gave nothing to a new declaration](bug-file-given-again.md)
 - [A file in another encoding vanished without a word](bug-file-in-another-encoding-vanishes.md)
 - [Firmware told no node of a flood that began during an outage](bug-firmware-hides-a-flood-in-an-outage.md)
+- [`verify` leaves some documents of 0.1.0 `UNVERIFIED`](bug-first-releases-documents-unverified.md)
+- [The first tip that was taken for a repeat left no gap](bug-first-twin-left-no-gap.md)
 - [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
+- [Five more inputs gave false values with exit code 0](bug-five-more-false-values.md)
+- [Some floods give `unknown` and no alert](bug-flood-gives-only-unknown.md)
+- [A flood from many addresses shrank the share of followers](bug-floods-shrink-readers-share.md)
 - [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
 - [Following a file lost or doubled rows in nine ways](bug-following-loses-and-doubles-rows.md)
+- [Forgeries kept a valley from resting, and were answered late](bug-forgeries-end-every-rest.md)
 - [A fork was reported as a disk that cannot be written](bug-fork-blamed-on-the-disk.md)
+- [Four liars could withhold an unsaved alert](bug-four-liars-hide-an-unsaved-flood.md)
+- [A follower was fresh under a roster that was not the log's](bug-fresh-under-another-roster.md)
+- [A broker's full queue left no gap if it was short, or if the gauge was restarted](bug-full-queue-unseen.md)
+- [A gate over MQTT said `clear` after it was paused with its follower](bug-gate-paused-with-its-follower.md)
+- [Each gate could say `clear` to the others](bug-gate-speaks-for-its-follower.md)
 - [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
 - [A gauge stalled after a restore, for a minute or for good](bug-gauge-stalls-after-a-restore.md)
+- [On a private log, a gauge with no token waited for ever if all its input was saved already](bug-gauge-without-a-token-never-ends.md)
+- [Half a row was signed at the start of a pipe, or joined to the next writer's](bug-half-rows-in-pipes.md)
 - [The demo's test of a hangup failed under `nohup`](bug-hangup-test-under-nohup.md)
+- [A low reading that was held back until its wrong date gave `clear`](bug-held-back-low-reading.md)
 - [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
 - ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
+- [One hung archive held up every old receipt](bug-hung-archive-holds-receipts.md)
 - [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
+- [Retained messages were dropped if a broker stopped speaking MQTT 5 as its gauge was upgraded](bug-inherited-session-drops-retained-messages.md)
 - [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
 - [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
+- [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
 - [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
+- [A node that had missed a change of the roster fetched one piece at a time](bug-learner-takes-loss-for-a-queue.md)
+- [A liar kept a follower fresh on a lost log](bug-liar-feeds-a-lost-log.md)
+- [With a liar's help, stolen gauge keys passed their allowances without end](bug-liars-bring-thieves-past-the-doors.md)
 - [Liars and laggards could set log time back while every clock was right](bug-liars-set-log-time-back.md)
+- [A light follower could not get past a long import in a large valley](bug-light-follower-stuck-at-an-import.md)
+- [`--logged-by` listed a reading that was measured later](bug-logged-by-claims-too-much.md)
+- [A follower that had lost its cache lacked the alert that the others had](bug-lost-cache-skips-an-alert.md)
 - [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
 - [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
+- [Rows that a restore had lost stayed lost, if their numbers were used again or their spool was old](bug-lost-rows-hidden-after-a-restore.md)
 - [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
+- [A node's memory in an overload, and under very large allowances](bug-memory-in-an-overload.md)
+- [A known miss could grow without failing any test](bug-misses-without-ceilings.md)
+- [Missing readings left a window whole](bug-missing-readings-leave-a-window-whole.md)
 - [Mistyped addresses passed `apply`, and stopped the valley](bug-mistyped-addresses-stop-the-valley.md)
 - [A mistyped `only` dropped every row, and a garbled label its rain](bug-mistyped-only.md)
 - [A roster that mixed IPv4 and IPv6 passed its check](bug-mixed-address-families.md)
 - [An MQTT gauge dropped rows after it fell back to 3.1.1](bug-mqtt-fallback-drops-rows.md)
 - [A name made alerts ill-formed](bug-name-breaks-alert-xml.md)
 - [A followed named pipe that was made anew was never read](bug-named-pipe-made-anew.md)
+- [After a start with a fast clock, a new folder counted as old](bug-new-folder-old-after-a-fast-clock.md)
 - [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
+- [A dropped backlog had no proofs of time](bug-no-time-proof-in-a-dropped-backlog.md)
+- [A valley that knew of a lost reading could never go on without an archive](bug-no-way-on-without-an-archive.md)
+- [A node ended at a snapshot if its program had been replaced](bug-node-ends-once-its-program-is-replaced.md)
+- [A lying node could use its readers' tokens at other nodes](bug-nodes-learn-tokens.md)
+- [A node refused readings as `not_ready` just after it had shown a current log](bug-not-ready-after-a-proof.md)
 - [Three habits of the storage library broke archives](bug-object-store-defaults.md)
 - [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
+- [A crashed broker's old queue was logged twice, if the gauge had been restarted too](bug-old-queue-doubled-after-a-restart.md)
+- [A gauge with `--pack` stopped saving soon after a restore](bug-packing-gauge-stops-after-a-restore.md)
+- [With 4,000 gauges the page showed `unknown` for an alert](bug-page-outgrows-its-memory.md)
+- [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
+- [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
+- [Four more inputs lost or invented rain](bug-rain-lost-with-no-gap-in-decoding.md)
 - [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
 - [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
 - [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
 - [Damage to a recent segment went unseen until the restore](bug-recent-segments-rot-unseen.md)
+- [A document that the broker refused was forgotten at a restart](bug-refused-document-is-forgotten.md)
 - [A document that was refused once was never sent again](bug-refused-documents.md)
 - [Firmware that got a new key while readings waited logged nothing more](bug-rekeyed-firmware-logs-nothing.md)
 - [A rekeyed gauge was left out of its config until the next start](bug-rekeyed-gauge-left-out-of-a-config.md)
 - [Renaming a gauge stopped followers, and made true alerts false](bug-rename-stops-rules.md)
+- [Datagrams can be replayed, and read by whoever steals a key later](bug-replayed-datagrams.md)
 - [A line of a broken JSON document was signed as a row](bug-rest-of-a-broken-document.md)
 - [A restore dropped saved readings that its archive held](bug-restore-drops-half-a-round.md)
+- [A restore from a backup skipped history that no listed archive held](bug-restore-from-a-backup-skips-history.md)
 - [A restore overlooked a running node that held more](bug-restore-overlooks-a-running-node.md)
+- [A restore voided readings that its second archive held](bug-restore-passes-over-a-longer-archive.md)
+- [`restore propose` refused a right clock](bug-restore-refuses-a-right-clock.md)
 - [Retired nodes' keys could forge what `verify` passed](bug-retired-keys-forge-evidence.md)
 - [Revoked certificates still read](bug-revoked-certificates-still-read.md)
 - [A revoked gauge raised an alert of silence](bug-revoked-gauge-is-silent.md)
 - [Root's `tail` took a roster from its service](bug-roster-loses-its-owner.md)
 - [Rosters that differed were one network](bug-rosters-that-differ-are-one-network.md)
 - [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
+- [Two kinds of rot in an archive showed only at the restore](bug-rot-that-no-archive-checked.md)
+- [A whole file was lost in silence if its rotated name had no known form](bug-rotated-names-of-no-known-form.md)
 - [Synced votes could vanish from a journal that passed for sound](bug-rotten-last-batch.md)
+- [A low row from a clock that was ahead passed for a new one, once it had waited until its date](bug-rows-held-until-their-date.md)
 - [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
+- [Three inputs were read by a context that no longer held](bug-rows-that-lost-their-context.md)
+- [An old row passed for a new one if it had waited in a pipe, at a broker or in a rotated file](bug-rows-that-waited-unwatched.md)
+- [CoAP called saved entries forgeries, and gave two false 4.04s](bug-saved-entry-is-a-forgery-over-coap.md)
 - [The scrub read the page cache, and never saw rot](bug-scrub-reads-the-cache.md)
 - [A retried SDI-12 reply turned a battery's volts into the level](bug-sdi12-retry-moves-values.md)
+- [A second level took the place of a first that had failed](bug-second-level-takes-the-firsts-place.md)
+- [A wiped valley could begin anew on the same roster](bug-second-log-on-one-roster.md)
 - [A second flood that was not saved had no document](bug-second-unsaved-flood.md)
 - [A short outage of the valley raised alerts of silence](bug-short-outage-is-silence.md)
+- [An alert of silence was late in a resting valley](bug-silence-is-late-at-rest.md)
+- [A node that started empty only sampled the history that it skipped](bug-skipped-history-was-sampled.md)
+- [After the guide's recipe for skipped rows, rain was signed as a level](bug-skipped-rows-recipe-wipes-the-header.md)
+- [A quorum never resumed if it needed a node that had slept through a change](bug-sleeper-is-not-told-after-a-blackout.md)
+- [A slow gauge was refused after a restart, though it kept to its allowance](bug-slow-gauge-refused-after-a-start.md)
 - [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
 - [A liar could slow every document](bug-slow-receipts-delay-documents.md)
 - [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
 - [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
 - [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
 - [`submit` denied readings that were saved, and Python rounded a value](bug-submit-denies-a-saved-reading.md)
+- [A test's logger counted up to a failure code on a slow machine](bug-test-logger-counts-to-a-failure-code.md)
 - [A time's own zone was ignored, and `115` was 11:05](bug-times-own-zone-ignored.md)
+- [A bucket's tips made its station `silent`](bug-tips-make-a-level-silent.md)
+- [`verify` called a follower's own all-clear false after an edit](bug-true-all-clear-is-called-false.md)
+- [Trusted nodes forked from an archive whose copier was stopped](bug-trust-forks-from-a-stopped-archive.md)
 - [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
 - [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
+- [Of two CAs with one name, only the first let its clients read](bug-two-cas-of-one-name.md)
+- [After a restore by an earlier release, lost receipts still verified](bug-undated-restores.md)
 - [Feet, psi and per cent were signed as metres](bug-units-that-were-not-checked.md)
+- [Rows under an unknown word were read by the header before it](bug-unknown-header-of-one-word.md)
+- [An export lost an entry at a kill, if the follower might not read its file](bug-unreadable-export-loses-an-entry.md)
+- [First rosters of an earlier release could differ unseen](bug-unsalted-rosters-differ-unseen.md)
+- [A gate with `--unsealed` said `alert` with the river low](bug-unsaved-alert-for-a-past-flood.md)
+- [An unsaved alert outlived its threshold](bug-unsaved-alert-outlives-an-edit.md)
 - [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
 - [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
+- [Two wrong dates kept a drowned gauge `clear`](bug-wrong-dates-teach-a-pace.md)
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
 - [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
+- [What the second batch of fixes costs](cost-of-the-second-fixes.md)
+- [Tests of the protocol that had been loosened](loosened-tests-of-the-protocol.md)
+- [Three unexplained events, tried again](three-unexplained-events.md)
