@@ -11,3 +11,5 @@ An independent test of the operator's tools found both.
 A checksum would have been simpler, but archives in the field have none. The cost falls only on a log that began under 0.1.0: `audit` reads that part twice, and a copier that starts before its archive has a mark reads it once.
 
 The last two tests of `archive/tests/archives.rs` failed before the change.
+
+An independent test found that a copier mends no roster after its restart until it has stored a segment, which a rotten change then prevents. That is still open.

@@ -265,3 +265,19 @@ async fn rot_in_a_snapshot_that_no_mark_proves_is_found_and_goes_no_further() {
     let flaw = copier.archive().check_unmarked().await.unwrap_err();
     assert!(flaw.to_string().contains("000000000.seg"), "{flaw}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is still rotten")]
+async fn known_issue_a_copier_that_has_restarted_writes_a_rotten_change_anew() {
+    let (folder, mut log) = (TempDir::new().unwrap(), log());
+    revoke_the_last(&mut log);
+    copy(&mut copier(folder.path(), &log, SEGMENT).await.unwrap(), &log, log.size()).await.unwrap();
+    let path = folder.path().join("changes/00000001.json");
+    fs::write(&path, "rot").unwrap();
+    let archive = Archive::open(&Place::Folder(folder.path().into()), log.roster()).await.unwrap();
+    let mut copier = Copier::resume(archive).await.unwrap();
+    for _ in 0..3 {
+        copier.check_recent(&log).await.unwrap();
+    }
+    assert_ne!(fs::read_to_string(path).unwrap(), "rot", "it is still rotten");
+}
