@@ -501,4 +501,5 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
 - [What the second batch of fixes costs](cost-of-the-second-fixes.md)
 - [Tests of the protocol that had been loosened](loosened-tests-of-the-protocol.md)
+- [Three cures for late readings, which are not in the product yet](three-cures-on-trial.md)
 - [Three unexplained events, tried again](three-unexplained-events.md)
