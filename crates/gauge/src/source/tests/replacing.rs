@@ -232,3 +232,16 @@ fn known_issue_a_row_that_waits_in_a_file_is_not_dated_by_a_later_line() {
         "it is dated late"
     );
 }
+
+/// The same files come from a download that has gained one tip.
+#[test]
+#[should_panic(expected = "a tip is lost with no gap")]
+fn known_issue_new_equal_tips_that_are_renamed_over_the_last_are_logged_or_leave_a_gap() {
+    let mut rig = Rig::new();
+    rig.write("rows", &tips(1));
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    rig.download(&tips(2));
+    rig.catch_up(&mut follower);
+    assert_ne!(rig.rain(), "1 1", "a tip is lost with no gap");
+}
