@@ -55,3 +55,5 @@ An independent test found three faults. Each has a test in `cli/gauge_dates.rs` 
 It also showed what is left: any later line in a file, even a comment, moves the date of the rows that wait before it. To date those at the last look instead would make every row of a file that is read once an hour look an hour old.
 
 A further test showed that the mend for a waiting writer dated every row at its pipe's making, if that is read to its end and so keeps no watch. It is undone there, and holds only for `--follow`.
+
+CI once saw a row dated after its file. By the code, the step to the first row and the rounding between two clocks could add 3 ms, so a file's time is now taken as that much earlier.

@@ -54,7 +54,11 @@ impl Watch {
 
     /// From a file's time, in seconds and nanoseconds.
     pub(crate) fn of_file((seconds, nanoseconds): (i64, i64)) -> Self {
-        Self::aged(Some(read(ClockId::Realtime).saturating_sub(millis(seconds, nanoseconds))))
+        // The clocks are read in this order so that a pause between them errs towards the past. Rounding each of them,
+        // and the step to the first row, can add 3 ms.
+        let since_boot = read(ClockId::Boottime);
+        let age_ms = read(ClockId::Realtime).saturating_sub(millis(seconds, nanoseconds)).max(0);
+        Self { seen: Some(since_boot - age_ms.saturating_add(3)), is_running: false }
     }
 
     fn aged(age_ms: Option<i64>) -> Self {

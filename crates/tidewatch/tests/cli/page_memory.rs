@@ -1,9 +1,10 @@
 //! The page's rules keep to the node's memory limit.
 
+use std::time::{Duration, Instant};
+
 use serde_json::Value;
 use tidewatch_proof::SensorId;
 
-use crate::harness::eventually;
 use crate::retention::Guided;
 
 /// Many rules over few gauges stand in for a few over a whole valley.
@@ -22,14 +23,22 @@ fn river_under(count: usize) -> Value {
     site.write("node-0/node.toml", &format!("rules = '../rules.toml'\n{config}"));
     site.start_node(0);
     site.wait_until_serving();
-    eventually(
-        || "the rules to have read back".into(),
-        || {
-            Some(site.get(0, "/page/river.json")).filter(|river| {
-                river["is_reading_back"] == false && !river["fault"].to_string().contains("behind")
-            })
-        },
-    )
+    // This is minutes of work on full processors, and the node may say 503 meanwhile.
+    let (url, began) = (format!("http://{}/page/river.json", site.address(0)), Instant::now());
+    loop {
+        match ureq::get(&url).call() {
+            Err(ureq::Error::StatusCode(503)) => {}
+            answer => {
+                let body = answer.expect("an answer").into_body().into_reader();
+                let river: Value = serde_json::from_reader(body).expect("JSON");
+                if river["is_reading_back"] == false && !river["fault"].to_string().contains("behind") {
+                    return river;
+                }
+            }
+        }
+        assert!(began.elapsed() < Duration::from_secs(600), "the rules have not read back");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 #[test]
