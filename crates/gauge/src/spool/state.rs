@@ -10,7 +10,7 @@
 //!
 //! What changes with each reading is in the head, so that a reading which comes alone writes no other page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::blob::{Blob, PADDING, Walk};
 use super::given::Given;
+use super::is_full;
 use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
 use super::misdated::Misdated;
 use super::packs::Packs;
@@ -135,18 +136,29 @@ impl State {
         self.hot.queue.numbered.iter().for_each(|&run| self.hot.given.note(run));
         self.forget_packs();
 
-        let mut root = encode(&Root::Inline(&self.hot));
+        let root = encode(&Root::Inline(&self.hot));
         let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;
         let was_paged = borsh::object_length(&Root::Inline(&last.hot))? > ROOT_BYTES;
-        // A page or two too many are not worth writing the index for.
-        if is_crowded || self.spare_pages() > SPARE_PAGES_MAX + 2 {
+        if is_crowded || was_paged || self.cold != last.cold {
+            return self.save_with_pages(mirror, slack, is_crowded);
+        }
+        if self.has_excess_pages() || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot.queue, mirror))
+        {
+            match self.clone().save_with_pages(mirror, slack, false) {
+                // Tidying can wait. The numbers that drain a full disk cannot, and the head alone takes no room.
+                Err(error) if is_full(&error) => {}
+                saved => return saved,
+            }
+        }
+        mirror.commit(&root, None, slack).map(|()| self)
+    }
+
+    /// Writes the index too, and the newest rows if the head `is_crowded`.
+    fn save_with_pages(mut self, mirror: &mut Mirror, slack: u32, is_crowded: bool) -> io::Result<Self> {
+        if is_crowded || self.has_excess_pages() {
             self.limit_spare_pages((mirror.pages_possible()? / 8).min(SPARE_PAGES_MAX as u64) as usize);
         }
-        let is_outlying = |leaf: &Leaf| mirror.is_outlying(leaf.link) && is_spare(leaf, &self.hot.queue);
-        let moves_pages = self.cold.leaves.iter().any(is_outlying);
-        if !is_crowded && !was_paged && !moves_pages && self.cold == last.cold {
-            return mirror.commit(&root, None, slack).map(|()| self);
-        }
+        let is_outlying = |leaf: &Leaf| is_stray(leaf, &self.hot.queue, mirror);
         let mut draft = mirror.draft();
         for leaf in Arc::make_mut(&mut self.cold).leaves.iter_mut().filter(|leaf| is_outlying(leaf)) {
             leaf.link = draft.move_down(leaf.link);
@@ -155,19 +167,25 @@ impl State {
             self.page_tail(mirror, &mut draft);
         }
         self.put_cold(&mut draft);
-        root = encode(&Root::Inline(&self.hot));
+        let mut root = encode(&Root::Inline(&self.hot));
         if root.len() > ROOT_BYTES {
             root = encode(&Root::<Hot>::Paged(Blob::put(&mut draft, &self.hot)));
         }
         let pages = draft.pages;
         // A commit that makes room writes the index anew, and a page or two of rows.
-        let index_pages = pages.count().saturating_sub(self.cold.leaves.len()) as u32;
+        let row_pages = BTreeSet::from_iter(self.cold.leaves.iter().map(|leaf| leaf.link.checksum)).len();
+        let index_pages = pages.count().saturating_sub(row_pages) as u32;
         mirror.commit(&root, Some(pages), slack.min(index_pages + 2)).map(|()| self)
     }
 
     /// How many pages are kept only against a restore.
     fn spare_pages(&self) -> usize {
         self.cold.leaves.iter().filter(|leaf| is_spare(leaf, &self.hot.queue)).count()
+    }
+
+    /// A page or two too many are not worth writing the index for.
+    fn has_excess_pages(&self) -> bool {
+        self.spare_pages() > SPARE_PAGES_MAX + 2
     }
 
     /// Lets go of all but the newest so many of those.
@@ -242,6 +260,11 @@ impl State {
         let parts = Vec::from_iter(parts.map(|part| Blob::put(draft, &part)));
         self.hot.cold = Some(Blob::put(draft, &(&self.cold.cursors, parts)));
     }
+}
+
+/// Whether it is a spare page that keeps the files from shrinking.
+fn is_stray(leaf: &Leaf, queue: &Queue, mirror: &Mirror) -> bool {
+    mirror.is_outlying(leaf.link) && is_spare(leaf, queue)
 }
 
 fn is_spare(leaf: &Leaf, queue: &Queue) -> bool {

@@ -1,5 +1,6 @@
 mod faults;
 mod misdated;
+mod quota;
 mod repeats;
 mod restores;
 mod room;
