@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from collections.abc import Iterable
 from itertools import islice
 from pathlib import Path
 
@@ -27,8 +28,23 @@ def stop(nodes: Nodes) -> None:
         node.wait()
 
 
-def start(nodes: Nodes) -> None:
-    nodes[:] = [subprocess.Popen(["tidewatch", "node", "-c", f"node-{it}/node.toml"]) for it in range(NODES)]
+def start(nodes: Nodes, which: Iterable[int] = range(NODES)) -> None:
+    nodes.extend(subprocess.Popen(["tidewatch", "node", "-c", f"node-{it}/node.toml"]) for it in which)
+
+
+def back_up() -> None:
+    for node in range(NODES):
+        shutil.copytree(f"node-{node}/data", f"backup-{node}")
+
+
+def put_back(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Puts the backups where the data folders were. No stamp shows whole machines that were put back."""
+    for node in range(NODES):
+        shutil.move(f"backup-{node}", f"node-{node}/data")
+    for stamp in list(Path().glob("node-*/**/*stamp*")):
+        stamp.unlink()
+    for folder in "CACHE_DIRECTORY", "RUNTIME_DIRECTORY":
+        monkeypatch.setenv(folder, str(Path("machine").absolute()))
 
 
 def restore() -> None:
@@ -70,8 +86,7 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     report(0, 1)
     tidewatch("archive copy --once archive")
     stop(nodes)
-    for node in range(NODES):
-        shutil.copytree(f"node-{node}/data", f"backup-{node}")
+    back_up()
     start(nodes)
     report(1, 150)
     logs = [Client(Roster.load("roster.toml"), patience=3).follow() for _ in range(2)]
@@ -85,13 +100,7 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     if source == "archive":
         restore()
     else:
-        for node in range(NODES):
-            shutil.move(f"backup-{node}", f"node-{node}/data")
-        # No stamp shows whole machines that were put back.
-        for stamp in list(Path().glob("node-*/**/*stamp*")):
-            stamp.unlink()
-        for folder in "CACHE_DIRECTORY", "RUNTIME_DIRECTORY":
-            monkeypatch.setenv(folder, str(Path("machine").absolute()))
+        put_back(monkeypatch)
     start(nodes)
     for follower in views, logs[0]:
         with pytest.raises(Forked):

@@ -65,6 +65,7 @@ class Seal:
         )
         advice = ", which may be out of date" if epoch_of(self.round) > roster.epoch else ""
         require(is_signed, f"the seal is not signed by a quorum of this roster{advice}")
+        roster.note_verified(self)
 
 
 @dataclass(frozen=True)

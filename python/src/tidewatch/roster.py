@@ -6,7 +6,7 @@ import tomllib
 from bisect import bisect_left
 from collections.abc import Iterable
 from pathlib import Path
-from threading import Lock
+from threading import RLock
 from typing import Any, Self
 
 from nacl.signing import SigningKey
@@ -28,7 +28,8 @@ class Roster:
 
     def __init__(self, toml: str) -> None:
         self._closings: list[MarkReceipt] = []
-        self._changing = Lock()
+        self._newest: Seal | None = None
+        self._changing = RLock()
         with decoding("roster"):
             file = tomllib.loads(toml)
             require(file["epoch"] == 1, f"its epoch is {file['epoch']}, and a file must begin with epoch 1")
@@ -118,6 +119,18 @@ class Roster:
             fits = seal.size < closing.seal.size if seal.round < closing.entry.round else is_same
             require(fits, "the seal contradicts the end of its epoch")
         return self._editions[epoch - 1]
+
+    def note_verified(self, seal: Seal) -> None:
+        """Keeps the newest seal, against nodes that forget it."""
+        with self._changing:
+            if not self._newest or seal.round > self._newest.round:
+                self._newest = seal
+
+    def seal_after(self, sealed: int) -> Seal | None:
+        """The newest verified seal of this round's epoch, if it is of a later round."""
+        epoch = epoch_of(sealed)
+        seal = self._closings[epoch - 1].seal if 1 <= epoch <= len(self._closings) else self._newest
+        return seal if seal and seal.round > sealed and epoch_of(seal.round) == epoch else None
 
     def require_named(self, mark: Mark) -> None:
         """Raises `Invalid` if a mark of the present log names another roster for one of this one's epochs."""
