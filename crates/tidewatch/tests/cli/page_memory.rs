@@ -1,10 +1,9 @@
 //! The page's rules keep to the node's memory limit.
 
-use std::time::{Duration, Instant};
-
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewatch_proof::SensorId;
 
+use crate::harness::eventually;
 use crate::retention::Guided;
 
 /// Many rules over few gauges stand in for a few over a whole valley.
@@ -13,6 +12,8 @@ fn river_under(count: usize) -> Value {
         log.seconds += 10 * 86_400 - 15_100;
         log.log(&[(SensorId(0), 1_000 * log.seconds, 9_000)]);
         log.grow_to(120_000, 1..8);
+        log.seconds += 1;
+        log.log(&[(SensorId(7), 1_000 * log.seconds, 9_000)]);
     });
     let site = &mut guided.site;
     let rule = |name, rest| format!("[[rule]]\nname = 'r{name}'\nkind = 'level'\nabove = 3\n{rest}\n");
@@ -23,22 +24,14 @@ fn river_under(count: usize) -> Value {
     site.write("node-0/node.toml", &format!("rules = '../rules.toml'\n{config}"));
     site.start_node(0);
     site.wait_until_serving();
-    // This is minutes of work on full processors, and the node may say 503 meanwhile.
-    let (url, began) = (format!("http://{}/page/river.json", site.address(0)), Instant::now());
-    loop {
-        match ureq::get(&url).call() {
-            Err(ureq::Error::StatusCode(503)) => {}
-            answer => {
-                let body = answer.expect("an answer").into_body().into_reader();
-                let river: Value = serde_json::from_reader(body).expect("JSON");
-                if river["is_reading_back"] == false && !river["fault"].to_string().contains("behind") {
-                    return river;
-                }
-            }
-        }
-        assert!(began.elapsed() < Duration::from_secs(600), "the rules have not read back");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    eventually(
+        || "the rules to have read back".into(),
+        || {
+            Some(site.get(0, "/page/river.json")).filter(|river| {
+                river["is_reading_back"] == false && !river["fault"].to_string().contains("behind")
+            })
+        },
+    )
 }
 
 #[test]
@@ -52,4 +45,9 @@ fn rules_that_outgrow_it_even_so_say_so_and_keep_their_alerts() {
     let river = river_under(400);
     assert!(river["fault"].as_str().is_some_and(|fault| fault.contains("memory_mb")), "{}", river["fault"]);
     assert_eq!(river["rules"][0]["answer"], "alert");
+    assert_eq!(
+        river["rules"][0]["high"],
+        json!([0, 7]),
+        "one flood is old, and the other is the newest entry"
+    );
 }

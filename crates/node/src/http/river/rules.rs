@@ -4,12 +4,12 @@
 //! No flood may wait for that, so a run from near the log's end answers meanwhile. As for a follower that starts late,
 //! what a run has not read leaves a rule `unknown`, and never `clear`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tidewatch_proof::{Kind, LogTime, Payload, Roster, SensorId};
-use tidewatch_rules::dating::Dater;
+use tidewatch_rules::dating::{Dater, Stretch};
 use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watch};
 use tidewatch_store::newest::{Newest, Row};
 use tidewatch_store::{ReadError, Reader};
@@ -18,8 +18,10 @@ use crate::heap;
 
 /// How far from the log's end the first run begins.
 const NEAR_ENTRIES: u64 = 16_000;
-/// A run begins no further page after this.
+/// A run's step ends after this, since requests wait for it.
 const STEP_TIME: Duration = Duration::from_millis(200);
+/// But it first gives its rules so many entries in all, so that a thread which has been held up still gets on.
+const STEP_WORK_MIN: usize = 1 << 14;
 /// What the survey may hold even if the rest of the node leaves it nothing.
 const ROOM_BYTES_MIN: usize = 12 << 20;
 /// The buckets to a window that the rules fall back on, one after another, while they run out of memory.
@@ -53,6 +55,9 @@ struct Run {
     /// The rules, by their places, and the gauges of which each was given a reading from before the start.
     seeded: BTreeSet<(usize, SensorId)>,
     dater: Dater,
+    /// What has been read, and how many of the rules have taken the first of it.
+    unseen: VecDeque<Stretch>,
+    seen_by: usize,
     watches: Vec<Watch>,
     time: LogTime,
 }
@@ -70,10 +75,6 @@ impl Lookout {
         }
         self.fault =
             self.load(log, newest, roster).err().map(|why| format!("The rules cannot be run: {why}"));
-        if self.outgrown_at.is_some() {
-            let why = "The rules need more memory than `limits.memory_mb` leaves them, so they see only the newest readings.";
-            self.fault.get_or_insert(why.into());
-        }
         for run in self.current.iter_mut().chain(&mut self.deeper) {
             run.watches.iter_mut().for_each(|watch| watch.follow(roster));
         }
@@ -81,6 +82,10 @@ impl Lookout {
             && run.step(log) != Ok(true)
         {
             self.fault.get_or_insert("The rules are behind the log, or cannot read it.".into());
+        }
+        if self.outgrown_at.is_some() {
+            let why = "The rules need more memory than `limits.memory_mb` leaves them, so they see only the newest readings.";
+            self.fault.get_or_insert(why.into());
         }
     }
 
@@ -106,12 +111,13 @@ impl Lookout {
         if self.is_short() {
             return false;
         }
-        let steps = [&mut self.current, &mut self.deeper].map(|run| run.as_mut().map(|run| run.step(log)));
-        if steps[1] == Some(Ok(true)) {
+        let near = self.current.as_mut().map(|run| run.step(log));
+        let deep = self.deeper.as_mut().filter(|_| near != Some(Ok(false))).map(|run| run.step(log));
+        if deep == Some(Ok(true)) {
             self.current = self.deeper.take();
         }
         self.deeper.take_if(|run| run.dater.end() < log.floor());
-        steps.contains(&Some(Ok(false)))
+        [near, deep].contains(&Some(Ok(false)))
     }
 
     /// The level, and the other kinds that the rules are about.
@@ -167,7 +173,9 @@ impl Lookout {
 
     fn begin(&mut self, log: &Reader, newest: &Newest, rules: &Rules) -> Result<(), ReadError> {
         let reach_ms = rules.rules.iter().map(|rule| rule.look_back_ms().unsigned_abs()).max().unwrap_or(0);
-        let near = newest.size().saturating_sub(NEAR_ENTRIES).max(log.floor());
+        // A run that outgrows its room on the way would never come to the newest readings.
+        let back = if self.outgrown_at.is_some() { 0 } else { NEAR_ENTRIES };
+        let near = newest.size().saturating_sub(back).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
         self.deeper = (far < near && self.outgrown_at.is_none()).then(|| Run::new(newest, rules, far));
         self.current = Some(Run::new(newest, rules, near));
@@ -193,7 +201,8 @@ impl Run {
                 });
             }
         }
-        Self { start, is_spent: false, seeded, dater: Dater::new(start), watches, time: LogTime::NONE }
+        let (dater, unseen) = (Dater::new(start), VecDeque::new());
+        Self { start, is_spent: false, seeded, dater, unseen, seen_by: 0, watches, time: LogTime::NONE }
     }
 
     /// Whether the search has since found such a reading.
@@ -205,16 +214,30 @@ impl Run {
 
     /// Reads for a moment, and tells whether it has reached the log's end.
     fn step(&mut self, log: &Reader) -> Result<bool, ReadError> {
-        let (began, size) = (Instant::now(), log.size());
-        while self.dater.end() < size && began.elapsed() < STEP_TIME {
-            let entries = log.range(self.dater.end()..size)?.entries;
-            let ends_round = self.dater.end() + entries.len() as u64 == size;
-            for stretch in self.dater.push(entries, ends_round) {
-                self.watches.iter_mut().for_each(|watch| drop(stretch.run(watch, 0)));
-                self.time = stretch.time;
+        let (began, size, mut work) = (Instant::now(), log.size(), 0);
+        while self.dater.end() < size || !self.unseen.is_empty() {
+            if work >= STEP_WORK_MIN && began.elapsed() >= STEP_TIME {
+                return Ok(false);
+            }
+            match (self.unseen.front(), self.watches.get_mut(self.seen_by)) {
+                (Some(stretch), Some(watch)) => {
+                    stretch.run(watch, 0);
+                    self.seen_by += 1;
+                    work += stretch.entries.len();
+                }
+                (Some(stretch), None) => {
+                    (self.time, self.seen_by) = (stretch.time, 0);
+                    self.unseen.pop_front();
+                }
+                (None, _) => {
+                    let entries = log.range(self.dater.end()..size)?.entries;
+                    let ends_round = self.dater.end() + entries.len() as u64 == size;
+                    work += entries.len();
+                    self.unseen = self.dater.push(entries, ends_round).into();
+                }
             }
         }
-        Ok(self.dater.end() >= size)
+        Ok(true)
     }
 }
 
