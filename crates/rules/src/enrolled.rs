@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidewatch_proof::{Roster, SensorId, Steps};
 
 use crate::gauge::millis;
-use crate::pace::Pace;
+use crate::pace::{Habit, Pace};
 use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
@@ -95,7 +95,7 @@ impl Rule {
     }
 
     /// How long after a reading the next is missing. It is the most that the rule allows, until the gauge's period is known.
-    pub(crate) fn due_ms(&self, sensor: SensorId, index: u64, pace: &Pace) -> i64 {
+    pub(crate) fn due_ms(&self, sensor: SensorId, index: u64, pace: &dyn Habit) -> i64 {
         let paced =
             self.period_ms(sensor, index).or(pace.pause_ms()).and(self.paced_ms(sensor, index, pace, 2));
         // A station can give this kind less often than the one that its period is for.
@@ -103,14 +103,20 @@ impl Rule {
     }
 
     /// Whether a gauge's period shows that readings are missing from such a step. It is `None` until that is known.
-    pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64) -> Option<bool> {
+    pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &dyn Habit, step: i64) -> Option<bool> {
         let is_known =
             !self.is_paced_by_gauges || self.period_ms(sensor, index).or(pace.pause_ms()).is_some();
         is_known.then(|| self.is_paced_by_gauges && step > self.due_ms(sensor, index, pace))
     }
 
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.
-    pub(crate) fn paced_ms(&self, sensor: SensorId, index: u64, pace: &Pace, missed: i64) -> Option<i64> {
+    pub(crate) fn paced_ms(
+        &self,
+        sensor: SensorId,
+        index: u64,
+        pace: &dyn Habit,
+        missed: i64,
+    ) -> Option<i64> {
         let period = self.period_ms(sensor, index).or_else(|| pace.pause_ms());
         let unpaced = (self.version >= 5).then_some(UNPACED_MS);
         period.map(|ms| missed * ms + GRACE_MS).or(unpaced).filter(|_| self.is_paced_by_gauges)

@@ -28,6 +28,9 @@ pub struct Rules {
     /// The rules, in the file's order.
     #[serde(rename = "rule")]
     pub rules: Vec<Rule>,
+    /// The file itself.
+    #[serde(skip)]
+    pub text: String,
 }
 
 /// One condition, and the words to raise it with.
@@ -170,7 +173,7 @@ impl Rules {
             let checked = if is_new { rule.check(roster) } else { Err("another rule has this name".into()) };
             checked.map_err(|why| RulesError(format!("rule `{}`: {why}", rule.name)))?;
         }
-        Ok(file)
+        Ok(Self { text: text.into(), ..file })
     }
 }
 

@@ -9,7 +9,7 @@ use crate::ebb::Ebb;
 use crate::enrolled::NEWEST;
 use crate::flood::Detector;
 use crate::history::{Class, History, Judged};
-use crate::pace::Pace;
+use crate::pace::{Habit, Pace, Sampling};
 use crate::window::{BUCKETS, Sample};
 use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
 
@@ -37,6 +37,7 @@ pub(crate) struct Gauge {
     logged: LogTime,
     life: Life,
     pace: Pace,
+    sampling: Sampling,
     absence: Absence,
     company: Company,
     resent: Resent,
@@ -205,7 +206,7 @@ impl Gauge {
                 if era == now.era() && ms - at <= rule.life_ms(sensor, NEWEST, &self.pace) =>
             {
                 let may_have_hole =
-                    rule.window_ms > 0 && rule.is_hole(sensor, NEWEST, &self.pace, 0).is_none();
+                    rule.window_ms > 0 && rule.is_hole(sensor, NEWEST, &self.sampling, 0).is_none();
                 (!self.calm.is_low_at(rule, at) || may_have_hole || ms < self.resent.until())
                     .then_some("has too few readings in order to show that it is low")
                     .or(self
@@ -226,8 +227,14 @@ impl Gauge {
 
     /// Takes a new reading. If its gauge's period shows that others are missing before it, windows and holds begin anew.
     fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
-        let before = self.pace;
+        let (heard, sampled) = (self.pace, self.sampling);
         self.pace.take(rule, it.sample.at, it.logged);
+        let (before, after): (&dyn Habit, &dyn Habit) = if it.class == Class::Sound && rule.version >= 6 {
+            self.sampling.take(it.sample.at);
+            (&sampled, &self.sampling)
+        } else {
+            (&heard, &self.pace)
+        };
         // A logger can upload less often than its period, which is then no silence.
         let habit_ms = self.pace.pause_ms().unwrap_or(0).min(rule.silent_after_ms);
         self.absence.take(
@@ -238,8 +245,8 @@ impl Gauge {
         let step = self.calm.newest_date().map_or(0, |last| it.sample.at - last);
         // No pause may vouch for itself. The first two are judged at the third reading, by the shorter.
         let is_hole = rule
-            .is_hole(sensor, it.sample.index, &before, step)
-            .or_else(|| rule.is_hole(sensor, it.sample.index, &self.pace, step.max(before.last_pause_ms())));
+            .is_hole(sensor, it.sample.index, before, step)
+            .or_else(|| rule.is_hole(sensor, it.sample.index, after, step.max(heard.last_pause_ms())));
         if is_hole == Some(true) && rule.version >= 5 {
             self.calm.skip(rule, it.logged);
             self.ebb.break_off();

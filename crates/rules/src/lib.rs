@@ -38,7 +38,7 @@ pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 /// The earliest whose documents can be [derived again](Rule::as_of).
 pub const VERSION_MIN: u32 = 3;
 

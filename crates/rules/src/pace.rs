@@ -13,6 +13,25 @@ const ARRIVALS: usize = 16;
 /// Two readings may be a fitter's trial.
 const READINGS_MIN: u8 = 3;
 
+/// What a gauge's recent pauses show.
+pub(crate) trait Habit {
+    /// The longest that it has made twice.
+    fn pause_ms(&self) -> Option<i64>;
+
+    /// The middle one by dates, or 0 until it has shown its pace.
+    fn usual_ms(&self) -> i64;
+}
+
+/// How often a gauge takes a reading, however it uploads them.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Sampling {
+    last_date: Option<i64>,
+    /// Newest first. Of those that end in one period of log time only the longest is kept, so that no burst pushes the others out.
+    steps_ms: [u32; ARRIVALS],
+    count: u8,
+}
+
+/// How often it is heard from.
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pace {
     readings: u8,
@@ -56,7 +75,6 @@ impl Pace {
             self.arrivals[0] = Arrival::default();
             self.count = (self.count + 1).min(ARRIVALS as u8);
         }
-        let bounded = |ms: i64| ms.clamp(0, u32::MAX.into()) as u32;
         let waited = logged - last_logged - LogTime::PERIOD.as_millis() as i64;
         let pauses = [date - last_date, if is_first { date - last_date } else { waited }];
         let pauses_ms = [0, 1].map(|which| bounded(pauses[which]).max(self.arrivals[0].pauses_ms[which]));
@@ -66,23 +84,6 @@ impl Pace {
     /// The last reading's log time.
     pub(crate) fn heard_at(&self) -> i64 {
         self.last.1
-    }
-
-    /// The longest pause that it has lately made twice. One outage can show in both of its times, so each is counted apart.
-    pub(crate) fn pause_ms(&self) -> Option<i64> {
-        let second_longest = |which: usize| {
-            let pauses = &mut self.arrivals.map(|it| it.pauses_ms[which])[..self.count.into()];
-            pauses.sort_unstable();
-            pauses[pauses.len().saturating_sub(2)]
-        };
-        (self.readings >= READINGS_MIN).then(|| second_longest(0).max(second_longest(1)).into())
-    }
-
-    /// The middle one of its pauses by dates, or 0 until it has shown its pace.
-    pub(crate) fn usual_ms(&self) -> i64 {
-        let pauses = &mut self.arrivals.map(|it| it.pauses_ms[0])[..self.count.into()];
-        pauses.sort_unstable();
-        if self.readings >= READINGS_MIN { pauses[(pauses.len() - 1) / 2].into() } else { 0 }
     }
 
     /// The longest between the dates of its last arrival.
@@ -95,4 +96,61 @@ impl Pace {
         let least = self.arrivals[..self.count.into()].iter().map(|it| it.lag_ms).min();
         least.map_or((self.last.1 - self.last.0).max(0), i64::from)
     }
+}
+
+impl Habit for Pace {
+    /// One outage can show in both of its times, so each is counted apart.
+    fn pause_ms(&self) -> Option<i64> {
+        let by = |which: usize| {
+            second_longest(&mut self.arrivals.map(|it| it.pauses_ms[which])[..self.count.into()])
+        };
+        (self.readings >= READINGS_MIN).then(|| by(0).max(by(1)))
+    }
+
+    fn usual_ms(&self) -> i64 {
+        let pauses = &mut self.arrivals.map(|it| it.pauses_ms[0])[..self.count.into()];
+        if self.readings >= READINGS_MIN { middle(pauses) } else { 0 }
+    }
+}
+
+impl Sampling {
+    /// Takes a sound reading's date.
+    pub(crate) fn take(&mut self, date: i64) {
+        let Some(last) = self.last_date.replace(date) else { return };
+        let period = LogTime::PERIOD.as_millis() as i64;
+        if date / period != last / period || !self.is_shown() {
+            self.steps_ms.rotate_right(1);
+            self.steps_ms[0] = 0;
+            self.count = (self.count + 1).min(ARRIVALS as u8);
+        }
+        self.steps_ms[0] = self.steps_ms[0].max(bounded(date - last));
+    }
+
+    fn is_shown(&self) -> bool {
+        self.count + 1 >= READINGS_MIN
+    }
+}
+
+impl Habit for Sampling {
+    fn pause_ms(&self) -> Option<i64> {
+        self.is_shown().then(|| second_longest(&mut { self.steps_ms }[..self.count.into()]))
+    }
+
+    fn usual_ms(&self) -> i64 {
+        if self.is_shown() { middle(&mut { self.steps_ms }[..self.count.into()]) } else { 0 }
+    }
+}
+
+fn bounded(ms: i64) -> u32 {
+    ms.clamp(0, u32::MAX.into()) as u32
+}
+
+fn second_longest(pauses: &mut [u32]) -> i64 {
+    pauses.sort_unstable();
+    pauses[pauses.len().saturating_sub(2)].into()
+}
+
+fn middle(pauses: &mut [u32]) -> i64 {
+    pauses.sort_unstable();
+    pauses[(pauses.len() - 1) / 2].into()
 }

@@ -16,7 +16,7 @@ pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 12);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 13);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]

@@ -10,3 +10,4 @@ mod plain;
 mod repeats;
 mod silences;
 mod unsealed;
+mod uploads;

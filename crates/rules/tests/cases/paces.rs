@@ -210,14 +210,3 @@ fn known_issue_low_readings_that_are_all_held_back_until_their_wrong_dates_are_n
     (3_600..=4_200).step_by(60).for_each(|second| arrive(log, second, second));
     assert_eq!(log.state_at(4_200_000).answer, Unknown, "clear on a reading that is an hour old");
 }
-
-#[test]
-#[should_panic(expected = "nine readings are missing")]
-fn known_issue_the_holes_of_two_uploads_do_not_vouch_for_a_third() {
-    let mut log = Log::new(&SUM.replace("1h", "15m"));
-    for (upload, minutes) in (60..).zip([0..1, 1..21, 21..41, 41..61]) {
-        let rows = minutes.filter(|it| !(9..18).contains(&(it % 20))).map(|it| (it, 0.0));
-        log.at_minute(upload).minutes(&Vec::from_iter(rows));
-    }
-    assert_eq!(log.answer(), Unknown, "nine readings are missing");
-}

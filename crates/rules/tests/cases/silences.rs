@@ -12,7 +12,7 @@ use crate::log::*;
 const SILENCE: &str = "kind = 'level'; take = 'silence'; above = 3";
 
 /// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period.
-fn paced(keys: &str) -> Log {
+pub(crate) fn paced(keys: &str) -> Log {
     Log::in_valley(&paced_valley(), keys)
 }
 
