@@ -19,7 +19,4 @@ Such a follower uses about as many bytes as one with the default `--stale-after`
 
 `a_long_stale_after_holds_up_neither_a_gate_at_a_broker_nor_an_alert_of_silence`, in `cli/gates.rs`. It replaces an expected failure that gave the rules the log of a string of outages.
 
-## What is left
-
-One node that hangs still holds such a follower for a fifth of its `--stale-after`, which delays these alerts and `clear` over MQTT. We tried running it at the default pace altogether. A test of that was never fresh at 2.4 kbit/s, so we went back.
-That is `known_issue_a_follower_in_a_hurry_soon_passes_over_a_node_that_hangs`.
+A node that hangs needed [a further fix](bug-hung-node-holds-a-patient-follower.md).

@@ -15,8 +15,8 @@ pub(crate) const HELPERS: usize = 2;
 /// The same once the view is so old that a resting valley may have only one more round for it. If a third of a large valley lie, all
 /// of so many do once in 6,561 draws.
 pub(crate) const HELPERS_MAX: usize = 8;
-/// The time between the draws of a follower in a hurry. That is about a resting valley's round.
-pub(crate) const HURRIED: Duration = Duration::from_secs(2);
+/// The period of a follower in a hurry, as far as its link allows. It is the default one.
+pub(crate) const HURRIED: Duration = Duration::from_secs(1);
 /// The proofs that are remembered. They reach back past the round that a mark's time names.
 const PROOFS_MAX: usize = 128;
 
@@ -28,6 +28,9 @@ pub struct Freshness {
     /// When the last nonce was drawn, and when the next is.
     drawn_at: Option<Duration>,
     draw_at: Duration,
+    /// The draws since the last proof, and what that took.
+    unproved: u32,
+    usual: Duration,
     pub(crate) proofs: Proofs,
     /// Of the nodes that have brought the newest proof, the one that was asked first.
     bringer: Option<Draw>,
@@ -63,6 +66,8 @@ impl Freshness {
             nodes: nodes.into(),
             drawn_at: None,
             draw_at: Duration::ZERO,
+            unproved: 0,
+            usual: 3 * HURRIED,
             proofs: Proofs::default(),
             bringer: None,
         }
@@ -73,11 +78,10 @@ impl Freshness {
         resize(&mut self.nodes, nodes);
     }
 
-    /// Brings the next draw forward, unless the last is still unproved.
+    /// Brings the next draw forward.
     pub(crate) fn draw_soon(&mut self) {
-        if let Some(at) = self.proved_at().filter(|at| Some(*at) == self.drawn_at) {
-            self.draw_at = self.draw_at.min(at + HURRIED);
-        }
+        self.draw_at =
+            self.draw_at.min(in_a_hurry(self.drawn_at.unwrap_or_default(), self.usual, self.unproved));
     }
 
     /// When to poll next.
@@ -105,6 +109,7 @@ impl Freshness {
         };
         let pause = if is_fresh_past(3 * self.period) { self.period / 2 } else { self.period };
         self.drawn_at = Some(now);
+        self.unproved = self.unproved.saturating_add(1);
         let last_chance = proved_at.map(|at| at + 3 * self.period).filter(|&at| at > now);
         self.draw_at = last_chance.unwrap_or(Duration::MAX).min(now + pause);
 
@@ -119,6 +124,8 @@ impl Freshness {
     pub fn proved(&mut self, now: Duration, draw: Draw, proof: &FreshProof) {
         if proof.mark.entry.mark().is_some_and(|mark| self.proofs.add(draw.at, proof.mark.index, mark)) {
             self.bringer = Some(draw);
+            (self.unproved, self.usual) =
+                (u32::from(Some(draw.at) < self.drawn_at), now.saturating_sub(draw.at));
             let earliest = self.drawn_at.unwrap_or_default() + self.period / 2;
             self.draw_at = in_step(now, draw.at, self.period).max(earliest);
         } else if self.bringer.is_some_and(|first| first.at == draw.at && draw.rank < first.rank) {
@@ -181,6 +188,16 @@ impl Proofs {
 /// their views are as young as they can be.
 pub(crate) fn in_step(now: Duration, drawn_at: Duration, period: Duration) -> Duration {
     (now + period * 9 / 8).min(drawn_at + 3 * period)
+}
+
+/// When a follower in a hurry draws next, if so many draws are `unproved`, and the last proof took `usual`.
+///
+/// Further requests would choke a slow link. So it asks again only when a proof is well past its usual time, and ever more seldom.
+pub(crate) fn in_a_hurry(drawn_at: Duration, usual: Duration, unproved: u32) -> Duration {
+    match unproved.checked_sub(1) {
+        None => in_step(drawn_at + usual, drawn_at, HURRIED),
+        Some(earlier) => drawn_at + HURRIED.max(usual * 3 / 2) * (1 << earlier.min(16)),
+    }
 }
 
 /// Fits an order of the nodes to a roster of this size.
@@ -256,8 +273,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it waits")]
-    fn known_issue_a_follower_in_a_hurry_soon_passes_over_a_node_that_hangs() {
+    fn a_follower_in_a_hurry_soon_passes_over_a_node_that_hangs() {
         let mut freshness = Freshness::new((0..4).map(NodeId).collect(), Duration::from_secs(60));
         freshness.poll(Duration::ZERO);
         freshness.draw_soon();

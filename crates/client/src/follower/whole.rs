@@ -17,7 +17,7 @@ use super::prover::{self, Report};
 use super::view::Standing;
 use super::{Event, FollowOptions};
 use crate::api::Page;
-use crate::freshness::PERIODS;
+use crate::freshness::{HURRIED, PERIODS};
 use crate::{HttpError, Reader};
 
 /// A node's time to deliver doubles when this many in a row have lagged, in case our own link is slow.
@@ -39,6 +39,8 @@ pub(super) struct Whole {
     failures: u32,
     lags: u32,
     paging: Paging,
+    /// Whether its next page may be a whole one.
+    is_catching_up: bool,
     reports: watch::Receiver<Report>,
     /// The newest head in any proof, and when the newest nonce that has a proof was drawn.
     newest: Option<Head>,
@@ -78,7 +80,7 @@ enum Request {
 impl Whole {
     pub(super) fn new(reader: Reader, options: FollowOptions, started: Instant) -> Self {
         let reports = prover::spawn(reader.clone(), started, options.stale_after);
-        let mut ticks = interval(options.stale_after / PERIODS / 10);
+        let mut ticks = interval(HURRIED.min(options.stale_after / PERIODS) / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             source: Source::new(0),
@@ -88,6 +90,7 @@ impl Whole {
             failures: 0,
             lags: 0,
             paging: Paging::default(),
+            is_catching_up: true,
             reports,
             newest: None,
             proved_at: None,
@@ -105,8 +108,16 @@ impl Whole {
         self.ask(Duration::ZERO);
     }
 
-    pub(super) fn draw_soon(&self) {
+    /// Unless it is catching up, its node gets less time for the newest proof's entries too. That doubles with each that lags.
+    pub(super) fn draw_soon(&mut self) {
         self.reports.borrow().hurry.notify_one();
+        if let Some(((owed, by), newest)) = self.source.owes.zip(self.newest)
+            && let Some(round_trip) = self.paging.round_trip.filter(|_| !self.is_catching_up)
+        {
+            let grace = HURRIED * (1 << self.lags.min(16)) + round_trip;
+            let soon = Instant::now().max(self.source.asked_at) + grace.min(self.grace());
+            self.source.owes = Some(if self.has_shown(owed) { (newest, soon) } else { (owed, by.min(soon)) });
+        }
     }
 
     pub(super) fn look<T>(&self, look: impl FnOnce(&Standing) -> T) -> T {
@@ -186,6 +197,7 @@ impl Whole {
     /// Sizes the next page by the time that the last one took, and asks for it.
     fn ask_for_more(&mut self, was_whole: bool) {
         let period = self.period();
+        self.is_catching_up = was_whole;
         self.paging.resize(self.source.asked_at.elapsed(), period, was_whole);
         if was_whole || self.source.owes.is_none_or(|(owed, _)| self.has_shown(owed)) {
             (self.source.owes, self.failures, self.lags) = (None, 0, 0);
@@ -277,7 +289,7 @@ impl Whole {
         self.source =
             Source { request, asked_at, pages: pages.try_flatten_stream().boxed(), owes, ..self.source };
         if can_stream {
-            self.paging.slow = 0;
+            (self.paging.slow, self.is_catching_up) = (0, false);
         }
     }
 

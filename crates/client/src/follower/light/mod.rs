@@ -312,7 +312,7 @@ impl Light {
         } else if is_news && self.served_at <= ask.at && self.turn.is_none() {
             // After a slow round all answers come together.
             self.helper = Some(ask.to);
-            self.read_at = now + self.period / 5;
+            self.read_at = now + self.thrift.leeway();
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::freshness::{HELPERS, HELPERS_MAX, HURRIED, PERIODS, in_step};
+use crate::freshness::{HELPERS, HELPERS_MAX, HURRIED, PERIODS, in_a_hurry, in_step};
 
 /// What it may spend, both ways. That is 16.8 kbit/s.
 const BYTES_PER_S: u32 = 2_100;
@@ -90,12 +90,17 @@ impl Thrift {
         }
     }
 
-    /// Brings the next draw forward as far as its bytes allow, unless the last is still unproved.
+    /// Brings the next draw forward as far as its bytes allow, once a proof has shown how quick its link is.
     pub(super) fn draw_soon(&mut self) {
-        if self.unproved == 0 {
-            let soonest = (self.drawn_at + HURRIED).max(self.paid_at.saturating_sub(BALANCE_MAX));
-            self.draw_at = self.draw_at.min(soonest);
+        if !self.usual.is_zero() {
+            let soonest = in_a_hurry(self.drawn_at, self.usual, self.unproved);
+            self.draw_at = self.draw_at.min(soonest.max(self.paid_at.saturating_sub(BALANCE_MAX)));
         }
+    }
+
+    /// How long its own node's proof may come after a helper's.
+    pub(super) fn leeway(&self) -> Duration {
+        (self.period / 5).min(self.usual.max(HURRIED / 5))
     }
 
     pub(super) fn spend(&mut self, now: Duration, bytes: usize) -> Duration {
