@@ -8,4 +8,4 @@ To keep the documents themselves would have written up to 170 kB for each, every
 
 The test is `a_document_that_the_broker_refused_is_sent_after_a_restart`, in `cli/outlets.rs`. It still failed after the fix, until it waited for its subscriber to be back at the restarted broker.
 
-If its rule's wording is edited at that restart, it is sent and filed with the new wording, like any document that still waits. That is open: `known_issue_a_document_that_the_broker_refused_keeps_its_wording_through_an_edit`.
+An edit of its rule at that restart needed [a further fix](bug-waiting-document-is-reworded.md).

@@ -77,6 +77,10 @@ impl Outbox {
         }
     }
 
+    pub(super) fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.subjects.values().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
+    }
+
     /// Whether a document has had this one's place, and so its identifier.
     pub(super) fn has_used(&self, rule: &str, alert: &Alert) -> bool {
         self.subjects.get(&(rule.into(), alert.gauge)).is_some_and(|it| {

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
+use crate::alerts::file_of;
 use crate::gates::{ALERT, FORD, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -192,12 +193,17 @@ fn a_follower_whose_notices_nobody_reads_serves_its_gate() {
 }
 
 #[test]
-#[should_panic(expected = "reworded")]
-fn known_issue_a_document_that_the_broker_refused_keeps_its_wording_through_an_edit() {
+fn a_document_that_the_broker_refused_keeps_its_wording_through_edits() {
     let site = Site::start();
     let (broker, _siren, mut follower) = refuse_an_alert(&site);
-    follower.stop();
-    site.write("rules.toml", &site.read("rules.toml").replace("The ford is under water", "Evacuate"));
-    let follow = format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address);
-    assert!(!site.spawn(&follow).wait_for("-ford-high:").contains("Evacuate"), "it is reworded");
+    for headline in ["Evacuate", "Run"] {
+        follower.stop();
+        site.write("edited.toml", &site.read("rules.toml").replace("The ford is under water", headline));
+        let outlets = format!("--alerts alerts --mqtt {}", broker.address);
+        follower = site.spawn(&format!("follow --rules edited.toml --bookmark place {outlets}"));
+        let alert = follower.wait_for("-ford-high:");
+        assert!(!alert.contains(headline), "it is reworded");
+        site.run(&format!("verify --rules rules.toml {}", file_of(&alert)), "");
+        follower.wait_for("the broker gets no document");
+    }
 }
