@@ -15,7 +15,7 @@ We could not call the one of version 3 false, since the last release wrote those
 
 ## What it costs
 
-One more request and about 1 kB for each document. True documents of earlier releases need the nodes after a tenth of their life, and those of late readings are `UNVERIFIED` for three days.
+One more request and about 1 kB for each document. True documents of earlier releases need the nodes after a tenth of their life, and those of late readings are `UNVERIFIED` for three days. [A later fix](bug-true-late-alerts-unverified.md) confines that to protocol 2.
 
 ## The tests
 

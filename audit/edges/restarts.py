@@ -7,7 +7,6 @@ import re
 import signal
 import time
 from collections.abc import Iterator
-from datetime import datetime
 from subprocess import Popen
 from typing import Any
 
@@ -86,11 +85,10 @@ def is_of_orderly(document: str) -> bool:
 
 
 def is_derivable(file: str, document: str) -> bool:
-    """It is not if it rests on the upgrade, on 0.1.0's view of disorder, or on an unproved expiry."""
+    """It is not if it rests on the upgrade, or on 0.1.0's view of disorder."""
     if ">rulesVersion<" not in document:
         return "-each-" in file and is_of_orderly(document)
-    sent = datetime.fromisoformat(re.findall("<sent>(.*)</sent>", document)[0]).timestamp()
-    return ">from<" in document and time.time() - sent < 7 * 3600
+    return ">from<" in document
 
 
 with Valley(DISORDERLY + ORDERLY, maker=EARLIER) as valley:

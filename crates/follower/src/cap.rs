@@ -217,6 +217,13 @@ impl Received {
             && rules.rules.iter().any(|it| it.name == *rule && is_late(it, *at, now_ms))
     }
 
+    /// Whether it has the form of the last release that counted every expiry from the reading's date, and a seal from a valley
+    /// which that release could still run. Such an expiry is then its true one, however late the reading was.
+    pub fn expires_by_date(&self, roster: &Roster) -> bool {
+        let epoch = self.receipts.first().map(|it| roster.epoch_of_seal(it.seal.head.round));
+        !self.claim.is_since(LATE_MARKED_SINCE) && epoch.is_some_and(|it| roster.protocol_in(it) == 1)
+    }
+
     /// Takes the proof that such a document lacks, and returns whether its expiry can then be judged. An earlier release
     /// wrote the very document that a forger would make of a late reading's, to have it expire before its time.
     pub fn date_by(&mut self, proof: TimeProof, rules: &Rules, now_ms: u64) -> bool {

@@ -34,6 +34,11 @@ impl Roster {
         self.edition(mark.next_epoch()).is_some_and(|edition| edition.hash == mark.roster)
     }
 
+    /// The protocol of an earlier epoch, or else of this roster's.
+    pub fn protocol_in(&self, epoch: u32) -> u16 {
+        self.past.epoch(epoch).map_or(self.params(), |ended| ended.params).protocol
+    }
+
     /// The edition of this roster's epoch, or of an earlier one.
     pub fn edition(&self, epoch: u32) -> Option<Edition<'_>> {
         let (params, vote_keys, authority) = match self.past.epoch(epoch) {

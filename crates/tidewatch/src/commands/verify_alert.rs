@@ -48,7 +48,7 @@ pub(super) async fn recheck(
     let mut deadline = Instant::now() + MARK_PATIENCE;
     for Alert { name, received, checked, is_expiry_in_doubt } in alerts {
         let now_ms = Clocks::now().time_ms;
-        *is_expiry_in_doubt = received.may_lack_its_mark(rules, now_ms);
+        *is_expiry_in_doubt = received.may_lack_its_mark(rules, now_ms) && !received.expires_by_date(roster);
         if let (Ok(reader), true) = (&reader, *is_expiry_in_doubt)
             && let Ok(Ok(proof)) = timeout_at(deadline, reader.time_proof(received.claim.at.index)).await
         {

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidewatch_proof::Roster;
 use tidewatch_rules::VERSION;
 
 use crate::bookmarks::log_levels;
@@ -183,8 +184,7 @@ fn a_follower_removes_the_drafts_that_no_other_is_writing() {
 }
 
 /// The exit codes, by the version that it names, for the alert of a late reading, which has lost its mark and has the expiry of a timely one.
-fn verdicts_on_an_early_expiry(options: &str) -> [Option<i32>; 3] {
-    let site = Site::start();
+fn verdicts_on_an_early_expiry(site: Site, options: &str) -> [Option<i32>; 3] {
     let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
     // No gate is clear until the log has a time.
     (1..=3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
@@ -209,10 +209,21 @@ fn verdicts_on_an_early_expiry(options: &str) -> [Option<i32>; 3] {
 /// Version 3 gave that very document.
 #[test]
 fn an_alert_that_is_edited_to_have_expired_is_false() {
-    assert_eq!(verdicts_on_an_early_expiry(""), [1, 1, 3].map(Some));
+    assert_eq!(verdicts_on_an_early_expiry(Site::start(), ""), [1, 1, 3].map(Some));
 }
 
 #[test]
 fn an_alert_that_is_edited_to_have_expired_is_not_verified_offline() {
-    assert_eq!(verdicts_on_an_early_expiry(" --offline"), [1, 3, 3].map(Some));
+    assert_eq!(verdicts_on_an_early_expiry(Site::start(), " --offline"), [1, 3, 3].map(Some));
+}
+
+#[test]
+fn the_alert_that_version_3_gave_for_a_late_reading_is_verified_in_a_valley_of_its_time() {
+    for (options, verdicts) in [("", [1, 1, 0]), (" --offline", [1, 3, 0])] {
+        let mut site = Site::laid_out();
+        site.write("roster.toml", &site.read("roster.toml").replace("protocol = 2", "protocol = 1"));
+        site.valley.roster = Roster::from_toml(&site.read("roster.toml")).unwrap();
+        site.start_all();
+        assert_eq!(verdicts_on_an_early_expiry(site, options), verdicts.map(Some));
+    }
 }
