@@ -52,7 +52,7 @@ An independent test found three faults. Each has a test in `cli/gauge_dates.rs` 
 - All rows of one read had one date, and the rules take rain of one date for copies or corrections. Each row of rain now gets its own millisecond, up to 30 s ahead.
 - A writer that waits for a named pipe to be opened writes its old row just after that. So the pipe's time is not believed in the first 2 s.
 
-It also showed what is left: any later line in a file, even a comment, moves the date of the rows that wait before it. To date those at the last look instead would make every row of a file that is read once an hour look an hour old.
+It also showed what is left: any later line in a file, even a comment, moves the date of the rows that wait before it. To date those at the last look instead would make every row of a file that is read once an hour look an hour old. That [was mended later](bug-rows-dated-by-a-later-line.md).
 
 A further test showed that the mend for a waiting writer dated every row at its pipe's making, if that is read to its end and so keeps no watch. It is undone there, and holds only for `--follow`.
 

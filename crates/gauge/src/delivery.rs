@@ -7,6 +7,7 @@ use tidewatch_proof::Kind;
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
 use crate::source::Lead;
+use crate::watch::Fit;
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -52,8 +53,10 @@ pub(crate) struct Rows {
     pub(crate) skipped: Vec<Notice>,
     /// What was skipped, as lines for the spool's file of them.
     pub(crate) kept: String,
-    /// Whether those without a time have the earliest at which they can have come.
-    pub(crate) may_be_newer: bool,
+    /// So many of the first may have come long after their dates, if they have no times.
+    pub(crate) early: usize,
+    /// Whether some may have come long before their dates.
+    pub(crate) may_be_older: bool,
     /// Whether another declaration has read their bytes. Any rain that it gave stands, or both would add up.
     pub(crate) is_read_again: bool,
 }
@@ -161,7 +164,17 @@ impl Rows {
         self.rows.extend(more.rows);
         self.skipped.extend(more.skipped);
         self.kept += &more.kept;
-        self.may_be_newer |= more.may_be_newer;
+        self.early = if more.early > 0 { before + more.early } else { self.early };
+        self.may_be_older |= more.may_be_older;
+    }
+
+    /// Notes how well the rows from this place on are dated, where they have no times.
+    pub(crate) fn note_fit(&mut self, from: usize, fit: Fit) {
+        match fit {
+            Fit::Exact | Fit::Near => {}
+            Fit::Early => self.early = self.rows.len(),
+            Fit::Unknown => self.may_be_older |= self.rows[from..].iter().any(|row| !row.is_dated),
+        }
     }
 
     /// Each row, and each loss in its place among them.

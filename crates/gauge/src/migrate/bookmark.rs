@@ -11,6 +11,7 @@ use crate::decode::{BadInput, Declaration};
 use crate::delivery::{Message, Rows};
 use crate::now_ms;
 use crate::source::{Doubt, FilePlace, Identity, Line, Lines, Place, boot, input_id};
+use crate::watch::Arrival;
 
 /// At a stop with no room, so many reads behind the pending one were copied, under the keys that follow its own.
 const COPIES_MAX: u64 = 4096;
@@ -101,7 +102,7 @@ impl Bookmark {
                 } else {
                     begun.extend(held);
                     let time_ms = self.pending.as_ref().and_then(|it| it.time_ms).unwrap_or_else(now_ms);
-                    begun.drain(..lines.read(&begun.clone(), false, time_ms, &mut rows));
+                    begun.drain(..lines.read(&begun.clone(), false, Arrival::at(time_ms), &mut rows));
                 }
                 if self.stream.starts_with('/') {
                     lines.line.rows_stored = 0;

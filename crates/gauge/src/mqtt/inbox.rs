@@ -13,7 +13,7 @@ use super::retention::Retention;
 use crate::decode::{Decoder, Lost, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
 use crate::pulse::Pulse;
-use crate::watch::{Arrival, Watch};
+use crate::watch::{Arrival, Fit, Watch};
 use crate::{BadInput, Declaration, Notice};
 
 /// So many bytes of what is set aside weigh as much as a row.
@@ -109,7 +109,7 @@ impl Inbox {
         let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
         let was_live = !self.queue.is_draining();
         self.arrival = self.queue.hear_message(message.id.is_some());
-        if was_live && self.arrival.is_earliest {
+        if was_live && self.arrival.fit != Fit::Exact {
             self.note_absence().await;
         }
         let origin = message.id.map(|id| Origin { id, digest, is_repeat: message.is_repeat });
@@ -130,7 +130,7 @@ impl Inbox {
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.insert(0, Lost { after: 0, time_ms: None, is_step: true });
         }
-        rows.may_be_newer = self.arrival.is_earliest;
+        rows.note_fit(0, self.arrival.fit);
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
         self.note_habits(message, topic, &rows);
@@ -210,7 +210,7 @@ impl Inbox {
     }
 
     fn note_watch(&mut self) {
-        let given = self.arrival.is_earliest.then_some(self.arrival.time_ms);
+        let given = (self.arrival.fit != Fit::Exact).then_some(self.arrival.time_ms);
         self.habits.watched_ms = self.queue.watch.time_ms().max(given);
     }
 

@@ -37,7 +37,7 @@ impl Queue {
     pub(super) fn hear_message(&mut self, needs_acknowledgement: bool) -> Arrival {
         self.taken += u64::from(needs_acknowledgement);
         self.keep_watch();
-        self.arrival.as_mut().map_or_else(Arrival::now, Arrival::next)
+        self.arrival.as_mut().map_or_else(Arrival::now, |arrival| arrival.next(false))
     }
 
     /// Notes an acknowledgement, and tells whether a ping is to follow it.

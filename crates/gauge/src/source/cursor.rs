@@ -1,4 +1,4 @@
-//! Where a gauge is in an input. It is stored as a version and then in Borsh, so any change here needs a new version.
+//! Where a gauge is in an input. It is stored as a version and then in Borsh, so any change but a new last field needs a new version.
 
 use std::fs::{self, Metadata};
 use std::io::Read;
@@ -12,6 +12,7 @@ use super::lines::Line;
 use super::sketch::Sketch;
 use super::tips::Tips;
 use crate::delivery::{Progress, Saved};
+use crate::watch::Arrival;
 use crate::{digest, encode};
 
 /// A cursor of an earlier version lacks the last fields, and reads as if they were empty.
@@ -31,6 +32,8 @@ pub(crate) struct Cursor {
     /// What comes behind the place was not there before this time.
     pub(crate) watched_ms: Option<u64>,
     pub(crate) sketch: Sketch,
+    /// How much of the next record has been seen, and when the last of that came.
+    pub(crate) begun: Option<(u32, Arrival)>,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -75,21 +75,27 @@ impl OpenFile {
     pub(super) fn date_waiting_rows(&mut self, watch: Watch, own: Option<&Metadata>) -> io::Result<()> {
         let found = self.file.metadata()?;
         let born = |file: &Metadata| Identity::of(file).birth();
-        // A download may keep the time of a logger whose clock is wrong, and a rotation's copy has that of the rotation.
-        let written = match own {
-            Some(own) if own.ino() == found.ino() => Some(modified(&found)).max(born(own)),
-            Some(own) if born(own) < born(&found) && born(&found) <= Some(modified(&found)) => None,
-            _ => Some(modified(&found)),
+        // A rotation's copy has the times of the rotation.
+        let is_copy = own.is_some_and(|own| {
+            own.ino() != found.ino() && born(own) < born(&found) && born(&found) <= Some(modified(&found))
+        });
+        let (made, written) = (born(&found).map(Watch::of_file), Watch::of_file(modified(&found)));
+        let lapse = match watch.lapse() {
+            lapse @ Some(_) if is_copy => lapse,
+            _ => watch.or(made.unwrap_or_default()).lapse_until(written),
         };
-        let lapse = watch.lapse_of(written.map(Watch::of_file).unwrap_or_default(), true);
-        self.waited = lapse.map(|mut arrival| (found.len(), arrival.next()));
+        self.waited = lapse.map(|arrival| (found.len(), arrival));
         Ok(())
     }
 
-    /// That of the next so many bytes.
-    fn arrival(&self, length: usize) -> Arrival {
-        let waited = self.waited.filter(|(end, _)| self.place.position + length as u64 <= *end);
-        waited.map_or_else(Arrival::now, |(_, arrival)| arrival)
+    /// Cuts the next bytes down to those that came together, and gives their arrival.
+    fn arrival(&mut self, bytes: &mut Vec<u8>) -> Arrival {
+        let position = self.place.position;
+        let Some((end, arrival)) = self.waited.as_mut().filter(|it| it.0 > position) else {
+            return Arrival::now();
+        };
+        bytes.truncate((*end - position).try_into().unwrap_or(usize::MAX));
+        arrival.next(position + bytes.len() as u64 == *end)
     }
 
     /// Goes on at a cursor of an earlier start, which may have had another declaration.
@@ -124,7 +130,7 @@ impl OpenFile {
                 return Ok(Next::Changed);
             }
             bytes.truncate(self.written_part(&bytes)?);
-            let arrival = self.arrival(bytes.len());
+            let (found, arrival) = (bytes.len(), self.arrival(&mut bytes));
             let length = match bytes.iter().take_while(|&&byte| byte == 0).count() {
                 hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
                 // A file that was emptied under its logger begins with zeros, and one with spare room ends with them.
@@ -136,16 +142,18 @@ impl OpenFile {
                     rows.losses.extend(is_inner.then_some(lost));
                     hole
                 }
-                _ => lines.read(&bytes, false, arrival.time_ms, &mut rows),
+                _ => lines.read(&bytes, false, arrival, &mut rows),
             };
             if length > 0 {
-                (lines.watched_ms, rows.may_be_newer) = (Some(arrival.time_ms), arrival.is_earliest);
+                lines.watched_ms = Some(arrival.last().time_ms);
                 self.rest = bytes.split_off(length);
                 self.advance(&bytes, &rows);
                 self.place.lacks_newline = false;
                 return Ok(Next::Rows(rows));
+            } else if bytes.len() < found {
+                self.waited = None;
             } else if bytes.len() < wanted {
-                self.waited.take_if(|(end, _)| *end != self.place.position + bytes.len() as u64);
+                self.waited = None;
                 self.rest = bytes;
                 return Ok(Next::End);
             }
@@ -190,7 +198,7 @@ impl OpenFile {
     pub(super) fn leave(&mut self, lines: &mut Lines, is_whole: bool) -> Rows {
         let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
         if is_whole {
-            lines.record(&last, self.arrival(last.len()).time_ms, &mut rows);
+            lines.record(&last, Arrival::now(), &mut rows);
             self.advance(&last, &rows);
         } else {
             lines.cut_short(&last, now_ms(), &mut rows);
@@ -246,12 +254,12 @@ impl OpenFile {
 
 /// Reads the end of a file, and tells whether all of it could be taken.
 pub(super) fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
-    let last = &bytes[lines.read(bytes, true, now_ms(), rows)..];
+    let last = &bytes[lines.read(bytes, true, Arrival::now(), rows)..];
     let is_whole = last.is_empty() || lines.looks_whole(last);
     if !is_whole {
         lines.cut_short(last, now_ms(), rows);
     } else if !last.is_empty() {
-        lines.record(last, now_ms(), rows);
+        lines.record(last, Arrival::now(), rows);
     }
     lines.end(rows);
     is_whole

@@ -11,6 +11,7 @@ use super::lines::Lines;
 use crate::decode::{LINE_BYTES_MAX, Row};
 use crate::delivery::Rows;
 use crate::now_ms;
+use crate::watch::Arrival;
 
 pub(super) struct Glance {
     rows: Vec<Row>,
@@ -31,7 +32,7 @@ impl Glance {
         let (mut lines, mut rows, time_ms) = (lines.clone(), Rows::default(), now_ms());
         bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 2));
         lines.begin();
-        lines.read(&bytes, false, time_ms, &mut rows);
+        lines.read(&bytes, false, Arrival::at(time_ms), &mut rows);
         Self { rows: rows.rows, time_ms }
     }
 

@@ -17,7 +17,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use super::cursor::{boot, input_id};
 use crate::annex::Annex;
-use crate::watch::Arrival;
+use crate::watch::{Arrival, Fit};
 use crate::{digest, encode, insist};
 
 const FILE: &str = "intake";
@@ -27,8 +27,9 @@ const PAGE_BYTES: usize = 4096;
 /// The longest read that shares one page with its label and the blanks behind it.
 pub(super) const PAGE_READ_BYTES: usize = PAGE_BYTES - 2 * LABEL_BYTES;
 const MAGIC: [u8; 4] = *b"twi1";
-/// A flag in the byte of a label's joint.
-const EARLIEST: u8 = 0x80;
+/// Flags in the byte of a label's joint: its rows may be dated early, and the time of its last byte follows.
+const EARLY: u8 = 0x80;
+const HAS_LAST: u8 = 0x40;
 /// What stands where a read is about to go. No text in UTF-8 has it, so after a kill it shows where the read ended.
 const BLANK: u8 = 0xff;
 /// What is taken in advance. Half of it is kept for what a pipe holds at a stop.
@@ -58,16 +59,28 @@ pub(super) struct About {
 
 impl BorshSerialize for About {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = self.joint as u8 | if self.arrival.is_earliest { EARLIEST } else { 0 };
-        (self.serial, self.input, self.declaration, self.arrival.time_ms, flags).serialize(writer)
+        let Arrival { time_ms, fit, last_after_ms } = self.arrival;
+        let flags = self.joint as u8
+            | if fit == Fit::Early { EARLY } else { 0 }
+            | last_after_ms.map_or(0, |_| HAS_LAST);
+        (self.serial, self.input, self.declaration, time_ms, flags).serialize(writer)?;
+        last_after_ms.map_or(Ok(()), |after_ms| after_ms.serialize(writer))
     }
 }
 
 impl BorshDeserialize for About {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (serial, input, declaration, time_ms, flags) = <(_, _, _, _, u8)>::deserialize_reader(reader)?;
-        let arrival = Arrival { time_ms, is_earliest: flags & EARLIEST != 0 };
-        Ok(Self { serial, input, declaration, arrival, joint: borsh::from_slice(&[flags & !EARLIEST])? })
+        let last_after_ms = (flags & HAS_LAST != 0).then(|| u32::deserialize_reader(reader)).transpose()?;
+        let arrival =
+            Arrival { time_ms, fit: if flags & EARLY == 0 { Fit::Near } else { Fit::Early }, last_after_ms };
+        Ok(Self {
+            serial,
+            input,
+            declaration,
+            arrival,
+            joint: borsh::from_slice(&[flags & !(EARLY | HAS_LAST)])?,
+        })
     }
 }
 

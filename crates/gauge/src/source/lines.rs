@@ -9,6 +9,7 @@ use crate::decode::{
     BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Oversize, Record, SetAside,
 };
 use crate::delivery::{Rows, Saved};
+use crate::watch::Arrival;
 
 #[derive(Clone)]
 pub(crate) struct Lines {
@@ -28,6 +29,7 @@ pub(crate) struct Lines {
     has_lost_count: bool,
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
+    begun: Option<(u32, Arrival)>,
 }
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
@@ -77,6 +79,7 @@ impl Lines {
             refused_ms: 0,
             tips: Tips::default(),
             watched_ms: None,
+            begun: None,
             is_after_zero: false,
             wet_ending: None,
             has_lost_count: false,
@@ -93,7 +96,7 @@ impl Lines {
     pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
         let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
         lines.has_lost_count = !lines.decoder.take_over_counters(&saved.decoders(), crate::now_ms());
-        Self { tips: cursor.tips.clone(), watched_ms: cursor.watched_ms, ..lines }
+        Self { tips: cursor.tips.clone(), watched_ms: cursor.watched_ms, begun: cursor.begun, ..lines }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -104,6 +107,7 @@ impl Lines {
             tips: self.tips.clone(),
             watched_ms: self.watched_ms,
             sketch: Sketch::default(),
+            begun: self.begun,
         }
     }
 
@@ -113,17 +117,24 @@ impl Lines {
         self.is_declared_anew = false;
         self.line = Line::default();
         self.tips = Tips::default();
+        self.begun = None;
     }
 
     /// Decodes the whole records that `bytes` begins with, and gives their length.
-    pub(crate) fn read(&mut self, bytes: &[u8], has_ended: bool, now_ms: u64, rows: &mut Rows) -> usize {
-        let mut rest = bytes;
+    pub(crate) fn read(&mut self, bytes: &[u8], has_ended: bool, arrival: Arrival, rows: &mut Rows) -> usize {
+        let (mut rest, now_ms) = (bytes, arrival.time_ms);
         loop {
             rest = &rest[self.pass_document(rest, now_ms, rows)..];
+            self.begun.take_if(|_| rest.len() < bytes.len());
             let length = match self.decoder.frame(rest, has_ended) {
-                Frame::Incomplete => return bytes.len() - rest.len(),
+                Frame::Incomplete => {
+                    self.begun = (!rest.is_empty())
+                        .then(|| (rest.len() as u32, self.arrival_of(rest, arrival.last())));
+                    return bytes.len() - rest.len();
+                }
                 Frame::Record(length) => {
-                    self.record(&rest[..length], now_ms, rows);
+                    let arrival = if length == rest.len() { arrival.last() } else { arrival };
+                    self.record(&rest[..length], arrival, rows);
                     length
                 }
                 Frame::TooLong => {
@@ -180,7 +191,16 @@ impl Lines {
         rows.add(|| "a part of the input".into(), self.decoder.end());
     }
 
-    pub(super) fn record(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) {
+    /// That of the next record. Some loggers write its newline only together with the line that follows.
+    fn arrival_of(&self, record: &[u8], of_end: Arrival) -> Arrival {
+        let was_whole = |length| record.iter().skip(length).all(|byte| b"\r\n\0".contains(byte));
+        self.begun.filter(|it| was_whole(it.0 as usize)).map_or(of_end, |it| it.1)
+    }
+
+    pub(super) fn record(&mut self, bytes: &[u8], arrival: Arrival, rows: &mut Rows) {
+        let (Arrival { time_ms: now_ms, fit, .. }, first) =
+            (self.arrival_of(bytes, arrival), rows.rows.len());
+        self.begun = None;
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, is_step: true });
         }
@@ -206,6 +226,7 @@ impl Lines {
                 tips.iter().for_each(|tip| rows.add(|| self.place(), Tips::set_aside(tip, now_ms)));
             }
         }
+        rows.note_fit(first, fit);
         self.count_lines(bytes);
     }
 

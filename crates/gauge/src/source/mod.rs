@@ -127,6 +127,10 @@ impl Source {
             Self::Follow(path) if kind.is_some_and(|kind| kind.is_char_device()) => {
                 Self::Port { path, baud: None }
             }
+            Self::File { path, .. } if kind.is_some_and(|kind| kind.is_fifo()) => {
+                let pipe = blocking(move || named_pipe::open(&path).map_err(about(&path))).await?;
+                return pump.read_to_end(vec![pipe], None).await;
+            }
             Self::File { path, is_growing } if !is_growing || !kind.is_some_and(|kind| kind.is_file()) => {
                 Self::Open(blocking(move || File::open(&path).map_err(about(&path))).await?)
             }

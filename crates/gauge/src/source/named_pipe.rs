@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
+use rustix::pipe::{SpliceFlags, tee};
 use tokio::time::Instant;
 
 use super::about;
@@ -43,15 +44,15 @@ impl NamedPipe {
             } else if known.iter().any(|pipe| pipe.metadata().is_ok_and(is_found)) {
                 return Ok(None);
             }
-            match open_now(&path) {
+            match self::open(&path) {
                 // A new one may not have its owner yet.
                 Err(_) if !known.is_empty() => Ok(None),
-                opened => Stream::new(opened?).map(Some),
+                opened => opened.map(Some),
             }
         });
         let watch = self.watch.replace(Watch::now());
         if let Some(mut pipe) = found.await.map_err(about(&self.path))? {
-            (pipe.watch, pipe.is_followed) = (watch, true);
+            pipe.watch = pipe.watch.or(watch);
             open.push(pipe);
         }
         if open.len() > PIPES_MAX && !open[0].is_ready() {
@@ -62,12 +63,22 @@ impl NamedPipe {
     }
 }
 
+/// Opens a pipe without waiting for a writer, and sees whether one has been waiting for it.
+pub(super) fn open(path: &Path) -> io::Result<Stream> {
+    let (had_reader, (_out, scratch), now) = (has_reader(path), io::pipe()?, Watch::now());
+    let mut pipe = Stream::new(open_now(path)?)?;
+    // This takes nothing, and gives 0 only if the pipe has neither bytes nor a writer.
+    let is_unused = tee(&pipe.input, scratch, 1, SpliceFlags::NONBLOCK) == Ok(0);
+    (pipe.watch, pipe.freed_at) = (is_unused.then_some(now), (!is_unused && !had_reader).then(Watch::now));
+    Ok(pipe)
+}
+
 /// Opens a pipe anew if it is empty and its last writer has gone, who may have died in the middle of a row.
 pub(super) fn outlast_writers(pipe: &mut Stream) -> io::Result<()> {
     if pipe.is_ready() && pipe.queued_bytes() == 0 {
         let same = Stream::new(open_now(Path::new(&format!("/proc/self/fd/{}", pipe.input.as_raw_fd())))?)?;
-        let id = std::mem::replace(pipe, same).id;
-        (pipe.id, pipe.watch) = (id, Some(Watch::now()));
+        let old = std::mem::replace(pipe, same);
+        (pipe.id, pipe.watch, pipe.freed_at) = (old.id, old.watch, old.freed_at);
     }
     Ok(())
 }

@@ -157,7 +157,8 @@ impl Pump {
                     pulse.get_or_insert_with(|| Pulse::of(self.reads.saved.spool, stream.id)).note(watch);
                 }
             }
-            let look_at = named.as_ref().map_or_else(|| Instant::now() + LOOK_PERIOD, |named| named.look_at);
+            let period = streams.first().map_or(LOOK_PERIOD, Stream::look_period);
+            let look_at = named.as_ref().map_or_else(|| Instant::now() + period, |named| named.look_at);
             let Some(ready) = outlet.unless_stopped(self.wait_for(&mut streams, look_at)).await else {
                 break;
             };
@@ -170,7 +171,10 @@ impl Pump {
             let length =
                 if outlet.ahead() < AHEAD_MAX { self.read(stream, cannot_wait).await } else { Ok(None) };
             match length {
-                Ok(Some(0)) => return Ok(()),
+                Ok(Some(0)) => {
+                    self.end_watch(stream, Watch::now()).await;
+                    return Ok(());
+                }
                 Ok(Some(_)) if named.is_some() => outlast_writers(stream)?,
                 Ok(Some(_)) => {}
                 Ok(None) if stream.is_port => self.drop_bytes(stream)?,
@@ -190,11 +194,17 @@ impl Pump {
             let now = Watch::now();
             if stream.queued_bytes() > 0 {
                 self.has_left_bytes = true;
-            } else if let Some(message) = self.reads.end_watch(stream.id, now) {
-                self.outlet.send(Delivery::Message(message)).await;
+            } else if !stream.may_be_held(now) {
+                self.end_watch(stream, now).await;
             }
         }
         Ok(())
+    }
+
+    async fn end_watch(&self, stream: &Stream, watch: Watch) {
+        if let Some(message) = self.reads.end_watch(stream.id, stream.is_named_pipe, watch) {
+            self.outlet.send(Delivery::Message(message)).await;
+        }
     }
 
     /// Reads that are long in being stored are synced meanwhile. This must not be cancelled.
@@ -243,11 +253,11 @@ impl Pump {
         serial: u64,
     ) -> Option<io::Result<Read>> {
         stream.watch.get_or_insert_with(|| self.reads.watch_of(stream.id));
-        let (input, asked, (arrival, length_max)) =
-            (stream.input.clone(), Watch::now(), stream.next_arrival());
+        let (input, asked, (arrival, length)) =
+            (stream.input.clone(), Watch::now(), stream.next_arrival(length));
         let about = About { serial, ..self.reads.next(stream.id, stream.joint, arrival) };
         let fill = move |intake: &mut Intake| {
-            let slot = intake.slot(length.min(length_max), cannot_wait)?;
+            let slot = intake.slot(length, cannot_wait)?;
             Some(intake.fill(slot, &input, about))
         };
         Some(self.with_intake(fill).await?.inspect(|read| stream.note_read(read.bytes.len(), asked)))

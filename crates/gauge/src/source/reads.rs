@@ -1,7 +1,7 @@
 //! Turns the reads of pipes, sockets and ports into messages. A read that is found in the intake after a kill goes the
 //! same way as a fresh one, and so gives the same rows.
 
-use super::cursor::{Cursor, Place};
+use super::cursor::{Cursor, Place, input_id};
 use super::intake::{About, Joint, Read};
 use super::lead::Lead;
 use super::lines::{Doubt, Lines};
@@ -51,14 +51,19 @@ impl Reads {
 
     /// When the last gauge saw this input hold nothing more.
     pub(super) fn watch_of(&self, input: u64) -> Watch {
-        let stored = Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms);
-        Watch::resume(stored.max(Pulse::last_ms(self.saved.spool, input)))
+        let stored = |input| Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms);
+        Watch::resume(
+            stored(input).max(stored(watch_key(input))).max(Pulse::last_ms(self.saved.spool, input)),
+        )
     }
 
-    /// Notes that for the next gauge.
-    pub(super) fn end_watch(&self, input: u64, watch: Watch) -> Option<Message> {
-        let cursor = Cursor { watched_ms: watch.time_ms(), ..Cursor::of(input, &self.saved)? };
-        Some(Message::new(Rows::default(), Progress { decoder: None, ..cursor.progress(input) }))
+    /// Notes that for the next gauge. A named pipe keeps its watch even while it has no cursor.
+    pub(super) fn end_watch(&self, input: u64, is_named: bool, watch: Watch) -> Option<Message> {
+        let blank = || Lines::after(self.declaration.clone(), &self.saved).cursor(Place::Stream(Vec::new()));
+        let own = Cursor::of(input, &self.saved).map(|cursor| (input, cursor));
+        let (key, cursor) = own.or_else(|| is_named.then(|| (watch_key(input), blank())))?;
+        let progress = Cursor { watched_ms: watch.time_ms(), ..cursor }.progress(key);
+        Some(Message::new(Rows::default(), Progress { decoder: None, ..progress }))
     }
 
     /// How much of an unfinished record has come.
@@ -81,7 +86,7 @@ impl Reads {
     pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
         lines.is_only_copy = true;
-        (lines.watched_ms, rows.may_be_newer) = (Some(about.arrival.time_ms), about.arrival.is_earliest);
+        lines.watched_ms = Some(about.arrival.last().time_ms);
         if about.serial > self.saved.reads {
             self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);
         }
@@ -109,7 +114,7 @@ impl Reads {
             if is_first && self.saved.lead.may_be_tail(&begun) {
                 lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
             }
-            let length = lines.read(&begun, has_ended, about.arrival.time_ms, &mut rows);
+            let length = lines.read(&begun, has_ended, about.arrival, &mut rows);
             // A logger that ends its pipe after each row never begins in the middle of one.
             if is_first && length > 0 {
                 self.saved.lead = Lead::default();
@@ -152,4 +157,8 @@ impl Reads {
         }
         (lines, Vec::new())
     }
+}
+
+fn watch_key(input: u64) -> u64 {
+    input_id(&format!("the watch of {input}"))
 }

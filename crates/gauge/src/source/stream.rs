@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::ioctl_fionread;
+use rustix::pipe::fcntl_getpipe_size;
 use rustix::termios::{ControlModes, OptionalActions, isatty, tcgetattr, tcgetsid, tcsetattr};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -19,12 +20,12 @@ use tokio::time::Instant;
 use super::cursor::{Identity, boot, input_id, modified};
 use super::intake::Joint;
 use super::name_of;
-use crate::watch::{Arrival, Watch};
+use crate::watch::{Arrival, LOOK_PERIOD, Watch};
 
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
-/// How long a writer that has waited for a named pipe to be opened may take to write.
+/// How long a writer that has waited for a reader, or for room, may take to write what it had in hand.
 const WRITER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Stream {
@@ -40,8 +41,9 @@ pub(super) struct Stream {
     /// What lies before its next byte.
     pub(super) joint: Joint,
     opened_at: Instant,
-    /// Whether it is a named pipe that outlasts its writers, and so keeps its watch from start to start.
-    pub(super) is_followed: bool,
+    pub(super) is_named_pipe: bool,
+    /// When a writer may have been let go on, whose rows are then of any time since the last look.
+    pub(super) freed_at: Option<Watch>,
     /// `None` until the spool has been asked.
     pub(super) watch: Option<Watch>,
     /// So many of its next bytes came while nobody looked.
@@ -53,6 +55,7 @@ impl Stream {
         let (path, kind) = (name_of(&input), input.metadata()?.file_type());
         let is_device = !kind.is_fifo() && !kind.is_socket();
         let is_pseudo = path.as_ref().is_some_and(|path| path.starts_with("/dev/pts"));
+        let is_named_pipe = kind.is_fifo() && path.as_ref().is_some_and(|path| path.is_absolute());
         let opened = if is_device { Joint::PortOpened } else { Joint::PipeOpened };
         let (id, joint) = match path {
             // Somebody is typing, and expects each run to begin afresh.
@@ -75,7 +78,8 @@ impl Stream {
             is_port,
             joint,
             opened_at: Instant::now(),
-            is_followed: false,
+            is_named_pipe,
+            freed_at: is_named_pipe.then(|| Watch::of_process().unwrap_or_else(Watch::now)),
             watch: None,
             waiting: None,
         })
@@ -100,46 +104,61 @@ impl Stream {
     /// Gives the watch, if the stream is seen to hold nothing.
     pub(super) fn keep_watch(&mut self) -> Option<Watch> {
         let now = Watch::now();
-        if self.is_ready() || self.may_free_writer() {
+        if self.is_ready() || self.may_be_held(now) {
             return None;
         }
         (self.watch, self.waiting) = (Some(now), None);
         self.watch
     }
 
-    /// A named pipe's writer waits with its row until a reader has come, and only then writes.
-    fn may_free_writer(&self) -> bool {
-        self.is_followed && self.joint == Joint::PipeOpened && self.opened_at.elapsed() < WRITER_PATIENCE
+    /// Whether what is written at this time may have waited in its writer.
+    pub(super) fn may_be_held(&self, written: Watch) -> bool {
+        self.freed_at.is_some_and(|freed_at| written.since(freed_at) < WRITER_PATIENCE)
     }
 
-    /// The arrival of the next read, and how many bytes may share it.
-    pub(super) fn next_arrival(&mut self) -> (Arrival, usize) {
+    /// How soon it wants its next look.
+    pub(super) fn look_period(&self) -> Duration {
+        if self.watch.is_some_and(Watch::is_kept) { LOOK_PERIOD } else { WRITER_PATIENCE / 8 }
+    }
+
+    /// The arrival of the next read of up to `length` bytes, and how many may share it.
+    pub(super) fn next_arrival(&mut self, length: usize) -> (Arrival, usize) {
         let watch = self.watch.unwrap_or_default();
         if !watch.is_kept() {
-            // A named pipe has the time of its last write. Any other may keep that of its making.
-            let (bytes, pipe) = (self.queued_bytes(), self.input.metadata().ok());
-            let written = pipe.filter(|it| it.file_type().is_fifo()).and_then(|pipe| {
-                let written = Some(Watch::of_file(modified(&pipe)));
-                let born = Identity::of(&pipe).birth().map(|born| (Watch::of_file(born), false));
-                written
-                    .filter(|it| it.lapse().is_some() || !self.may_free_writer())
-                    .map(|it| (it, true))
-                    .or(born)
-            });
-            let is_named = name_of(&self.input).is_some_and(|name| name.is_absolute());
-            let (written, is_last_write) = written.unwrap_or_default();
-            let lapse = self.waiting.map(|it| it.1).or(watch.lapse_of(written, is_named && is_last_write));
+            let watch = self.waiting.map_or(watch, |(_, arrival)| Watch::resume(Some(arrival.time_ms)));
+            // In this order, a write in between can only have its row dated early.
+            let (lapse, bytes) = (self.lapse(watch), self.queued_bytes());
             self.waiting = lapse.map(|arrival| (bytes, arrival));
+            // Long writes can leave half of each page empty.
+            if fcntl_getpipe_size(&self.input).is_ok_and(|size| bytes >= size / 2) {
+                self.freed_at = Some(Watch::now());
+            }
         }
         match &mut self.waiting {
-            Some((bytes @ 1.., arrival)) => (arrival.next(), *bytes),
-            _ => (Arrival::now(), usize::MAX),
+            Some((bytes @ 1.., arrival)) => (arrival.next(length >= *bytes), length.min(*bytes)),
+            _ => (Arrival::now(), length),
+        }
+    }
+
+    /// Only a named pipe is sure to have the time of its last write. Any pipe has that of its making or of a read.
+    fn lapse(&self, watch: Watch) -> Option<Arrival> {
+        let Some(pipe) = self.input.metadata().ok().filter(|it| it.file_type().is_fifo()) else {
+            return watch.lapse();
+        };
+        let made = Identity::of(&pipe).birth().map(Watch::of_file).unwrap_or_default();
+        let watch = watch.max(made).or(Watch::of_file((pipe.atime(), pipe.atime_nsec())));
+        let written = Watch::of_file(modified(&pipe));
+        if self.is_named_pipe && !self.may_be_held(written) {
+            watch.lapse_until(written)
+        } else {
+            watch.lapse()
         }
     }
 
     /// Notes a read of so many bytes, for which [`Self::next_arrival`] was `asked` at that time.
     pub(super) fn note_read(&mut self, length: usize, asked: Watch) {
-        self.watch = Some(asked);
+        let held = self.waiting.filter(|_| self.may_be_held(asked));
+        self.watch = Some(held.map_or(asked, |(_, arrival)| Watch::resume(Some(arrival.last().time_ms))));
         self.waiting =
             self.waiting.filter(|it| it.0 > length).map(|(bytes, arrival)| (bytes - length, arrival));
     }

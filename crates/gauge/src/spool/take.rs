@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
-use super::misdated::{EARLY_RAIN, spread};
+use super::misdated::{EARLY_RAIN, UNKNOWN_AGE, spread};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
@@ -63,8 +63,9 @@ impl Spool {
             if message.has_gap {
                 next.push_gap();
             }
+            let mut early = 0..message.rows.early;
             for item in message.rows.with_losses() {
-                if item.is_ok_and(|row| next.close_early_rain(row, message.rows.may_be_newer)) {
+                if item.is_ok_and(|row| next.close_early_rain(row, early.next().is_some())) {
                     notices.push(EARLY_RAIN);
                 }
                 let verdict = item.map(|row| {
@@ -92,6 +93,10 @@ impl Spool {
                     Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
                     Verdict::Unsure(row) => notices.push(refuse_as_unsure(&row.sample, &mut refused)),
                 }
+            }
+            if message.rows.may_be_older {
+                next.push_gap();
+                notices.push(UNKNOWN_AGE);
             }
         }
         let left_out = self.queue_refused(&mut next, refused.as_bytes())?;

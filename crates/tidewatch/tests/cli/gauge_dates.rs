@@ -29,6 +29,17 @@ fn wait(span: Duration) -> u64 {
 }
 
 #[test]
+fn a_row_without_a_time_that_waits_for_10_ms_while_no_gauge_runs_is_not_dated_late() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    logger.write_all(b"1\n").unwrap();
+    let written_by = now_ms();
+    sleep(Duration::from_millis(10));
+    let _gauge = Program::spawn_on(&mut site.command(GAUGE), pipe);
+    assert!(last_reading(&site, 1).time_ms <= written_by, "it has the time at which it was read");
+}
+
+#[test]
 fn a_row_without_a_time_that_waits_in_a_pipe_is_not_dated_late() {
     let site = Site::start();
     let (pipe, mut logger) = io::pipe().unwrap();
@@ -139,7 +150,29 @@ fn a_row_whose_writer_has_waited_for_a_named_pipes_reader_is_not_dated_late() {
         std::thread::spawn(move || fs::write(path, "1\n"));
         let written_by = wait(WAITS.0);
         let mut gauge = site.spawn(&format!("{GAUGE} --follow rows"));
-        assert!(last_reading(&site, number).time_ms <= written_by || number == 1);
+        assert!(last_reading(&site, number).time_ms <= written_by);
         gauge.stop();
     }
+}
+
+#[test]
+fn a_named_pipe_on_standard_input_has_its_row_dated_by_which_side_has_waited() {
+    let site = Site::start();
+    site.shell("mkfifo rows");
+    let write_after = |pause| {
+        let path = site.path("rows");
+        std::thread::spawn(move || {
+            sleep(pause);
+            let written_from = now_ms() - SPREAD_MS;
+            fs::write(path, "1\n").map(|()| written_from).unwrap()
+        })
+    };
+    let gauge = format!("{} {GAUGE} --roster roster.toml < rows", env!("CARGO_BIN_EXE_tidewatch"));
+    write_after(Duration::ZERO);
+    let written_by = wait(WAITS.0);
+    site.shell(&format!("exec {gauge}"));
+    assert!(last_reading(&site, 1).time_ms <= written_by, "an old row is dated late");
+    let writer = write_after(WAITS.1);
+    site.shell(&format!("exec {gauge}"));
+    assert!(last_reading(&site, 2).time_ms >= writer.join().unwrap(), "a new row is dated early");
 }

@@ -120,6 +120,9 @@ impl Follower {
         let cursor = Cursor::of(input, &self.saved)?;
         let Place::File(place) = &cursor.place else { return None };
         self.lines = Lines::at(self.declaration.clone(), &cursor, &self.saved);
+        // Earlier releases noted no looks.
+        let written = Some(place.modified).filter(|it| it.0 > 0).max(place.identity.birth());
+        self.lines.watched_ms = cursor.watched_ms.or_else(|| Watch::of_file(written?).time_ms());
         self.sketch = cursor.sketch.clone();
         (self.lost, self.trail) = (Some(place.clone()), Trail::of(input, &self.saved));
         Some(cursor)
@@ -167,7 +170,7 @@ impl Follower {
                 _ => _ = outlet.unless_stopped(tokio::time::sleep(POLL_PERIOD)).await,
             }
         }
-        if let Some(open) = self.open.as_ref().filter(|_| waits && self.sketch.short_length.is_none()) {
+        if let Some(open) = self.open.as_ref().filter(|_| self.sketch.short_length.is_none()) {
             self.lines.watched_ms = self.seen.watch.and_then(Watch::time_ms).or(self.lines.watched_ms);
             let message = Message::new(Rows::default(), open.progress(self.input, &self.lines));
             outlet.send(Delivery::Message(message)).await;
@@ -217,12 +220,17 @@ impl Follower {
         let Some(open) = &mut self.open else { return Ok(false) };
         let now = stamp(&open.file.metadata()?);
         let (looked, watch) = (Watch::now(), self.seen.watch.unwrap_or(Watch::resume(self.lines.watched_ms)));
-        if !watch.is_kept() {
+        let has_lapsed = !watch.is_kept();
+        if has_lapsed {
             open.date_waiting_rows(watch, self.path.metadata().ok().as_ref())?;
         }
         match open.next(&mut self.lines)? {
             Next::Rows(rows) => {
                 self.seen.shorter = None;
+                // What follows came after these rows.
+                if has_lapsed {
+                    self.seen.watch = self.seen.watch.and(Some(Watch::resume(self.lines.watched_ms)));
+                }
                 self.deliver(rows);
             }
             Next::Changed => return self.find(),

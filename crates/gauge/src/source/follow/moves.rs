@@ -9,7 +9,7 @@ use super::Follower;
 use super::kin::Kin;
 use super::listing::inode;
 use super::rotation::{Later, Survey};
-use super::trail::Gains;
+use super::trail::{Done, Gains};
 use crate::decode::{BadInput, Lost};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
@@ -189,9 +189,9 @@ impl Follower {
         };
         let changed =
             survey.changed().filter(|(file, done)| done.gains == Gains::LateRows && !file.is(&open));
-        for (file, length) in Vec::from_iter(changed.map(|(file, done)| (file.clone(), done.length))) {
+        for (file, done) in Vec::from_iter(changed.map(|(file, done)| (file.clone(), done))) {
             if !survey.is_backup(&file)? {
-                let (rows, length) = self.late_rows(file.open()?, length)?;
+                let (rows, length) = self.late_rows(file.open()?, done)?;
                 survey.finish(&file.about, length, Gains::LateRows);
                 self.keep_trail(survey, rows);
             }
@@ -202,12 +202,12 @@ impl Follower {
         Ok(())
     }
 
-    /// The rows behind so many bytes of a file, and where they end.
-    fn late_rows(&self, file: File, length: u64) -> io::Result<(Rows, u64)> {
+    /// The rows that a file has gained since it was left, and where they end.
+    fn late_rows(&self, file: File, Done { length, modified, .. }: Done) -> io::Result<(Rows, u64)> {
         let mut rows = Rows::default();
         let mut lines = Lines::new(self.declaration.clone(), &self.lines.decoder.state(), Line::default());
         let mut late = OpenFile::replay(file, 0..length, &mut lines)?;
-        late.date_waiting_rows(Watch::default(), None)?;
+        late.date_waiting_rows(Watch::of_file(modified), None)?;
         if late.place.position < length {
             lines.line.doubt = Doubt::Rest;
         }

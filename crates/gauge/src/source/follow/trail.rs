@@ -27,7 +27,7 @@ pub(super) struct Trail {
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Done {
     identity: Identity,
-    modified: (i64, i64),
+    pub(super) modified: (i64, i64),
     pub(super) length: u64,
     /// A digest of its first and last bytes, unless it could not be read.
     ends: Option<u64>,

@@ -117,15 +117,3 @@ fn rows_that_a_file_has_gained_keep_their_rain_under_a_new_declaration() {
     }
     assert_eq!(rig.rain(), "2 level=1 12");
 }
-
-#[test]
-fn a_new_row_in_an_old_named_pipe_that_is_read_to_its_end_is_not_dated_early() {
-    let mut rig = Rig::new();
-    rustix::fs::mkfifoat(rustix::fs::CWD, rig.path("rows"), rustix::fs::Mode::RWXU).unwrap();
-    std::thread::sleep(Duration::from_millis(2_100));
-    let (path, written_from) = (rig.path("rows"), crate::now_ms() - 1_000);
-    std::thread::spawn(move || fs::write(path, "1\n"));
-    rig.read(false);
-    let held = rig.spool.hand_out(1, false).unwrap();
-    assert!(matches!(&held[0], Held::Reading { sample, .. } if sample.time_ms >= written_from));
-}

@@ -2,6 +2,7 @@
 
 mod again;
 mod bucket;
+mod dates;
 mod documents;
 mod following;
 mod gaps;

@@ -187,7 +187,7 @@ fn all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time() {
     std::thread::sleep(Duration::from_millis(2_100));
     let mut follower = rig.follower("rows");
     while follower.step().unwrap() {}
-    assert!(!follower.out.iter().filter_map(Delivery::message).any(|it| it.rows.may_be_newer));
+    assert!(!follower.out.iter().filter_map(Delivery::message).any(|it| it.rows.early > 0));
 }
 
 #[test]
@@ -214,23 +214,6 @@ fn known_issue_a_row_that_takes_the_place_of_a_deleted_last_one_is_stored() {
         rig.read(true);
     }
     assert!(rig.rain().ends_with(" 200"), "a new row is lost");
-}
-
-/// To the gauge, this is just a file that got both lines at the later time.
-#[test]
-#[should_panic(expected = "it is dated late")]
-fn known_issue_a_row_that_waits_in_a_file_is_not_dated_by_a_later_line() {
-    let mut rig = Rig::new();
-    rig.write("rows", "1\n");
-    let written_by = crate::now_ms();
-    std::thread::sleep(Duration::from_millis(2_100));
-    File::options().append(true).open(rig.path("rows")).unwrap().write_all(b"# no echo\n").unwrap();
-    rig.read(true);
-    let held = rig.spool.hand_out(1, false).unwrap();
-    assert!(
-        matches!(&held[0], Held::Reading { sample, .. } if sample.time_ms <= written_by),
-        "it is dated late"
-    );
 }
 
 /// The same files come from a download that has gained one tip.

@@ -28,11 +28,27 @@ fn rain_that_may_have_fallen_long_after_its_date_has_a_gap_behind_it() {
         let (disk, mut waited) = (MemoryDisk::new(), row(0, 1, false));
         waited.sample.measurements = vec![Measurement { kind: Kind::RAIN, exponent: 0, value: rain }];
         let mut early = message([waited.clone(), waited]);
-        early.rows.may_be_newer = true;
+        early.rows.early = 2;
         give(&mut open(&disk), early).unwrap();
         let mut spool = open(&disk);
         take(&mut spool, next_second..next_second + 100, false).unwrap();
         let gaps = Vec::from_iter(settled(&mut spool).into_iter().filter(|it| it.contains("..")));
         assert_eq!(gaps, Vec::from_iter(has_gap.then_some("3..=3")));
+    }
+}
+
+/// So it is at a first start, on a file system that does not say when a file was made.
+#[test]
+fn a_row_of_unknown_age_has_a_gap_behind_it() {
+    use crate::source::{Line, Lines};
+    use crate::watch::Watch;
+
+    for (bytes, expected) in [("1\n# no echo\n", &["1=1", "2..=2"][..]), ("# ready\n1\n", &["1=1"])] {
+        let (mut spool, mut found) = (open(&MemoryDisk::new()), message([]));
+        let arrival = Watch::default().lapse_until(Watch::now()).unwrap();
+        let mut lines = Lines::new(crate::Declaration::default(), &[], Line::default());
+        lines.read(bytes.as_bytes(), false, arrival, &mut found.rows);
+        give(&mut spool, found).unwrap();
+        assert_eq!(settled(&mut spool), expected);
     }
 }

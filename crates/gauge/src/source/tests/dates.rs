@@ -1,0 +1,140 @@
+//! The dates of rows that have no time.
+
+use std::thread::{sleep, spawn};
+use std::time::Instant;
+
+use super::*;
+use crate::now_ms;
+
+impl Rig {
+    /// Adds to the file at its true time, and gives a time between that and whatever comes next.
+    fn log(&self, text: &str) -> u64 {
+        let mut file = File::options().append(true).create(true).open(self.path("rows")).unwrap();
+        file.write_all(text.as_bytes()).unwrap();
+        between()
+    }
+
+    fn dates(&mut self) -> Vec<u64> {
+        let all = self.spool.hand_out(100_000, false).unwrap();
+        all.iter().for_each(|held| self.spool.settle(held));
+        let date = |held| if let Held::Reading { sample, .. } = held { Some(sample.time_ms) } else { None };
+        all.into_iter().filter_map(date).collect()
+    }
+
+    pub(super) fn make_pipe(&self) {
+        rustix::fs::mkfifoat(rustix::fs::CWD, self.path("rows"), rustix::fs::Mode::RWXU).unwrap();
+    }
+
+    /// Runs a script, and returns once that waits for the named pipe to have a reader.
+    fn waiting_writer(&self, script: &str) -> std::process::Child {
+        let mut shell = std::process::Command::new("sh");
+        let writer = shell.args(["-c", script]).current_dir(self.path("")).spawn().unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !fs::read_to_string(format!("/proc/{}/stat", writer.id())).unwrap().contains("(sh) S") {
+            assert!(Instant::now() < deadline, "the writer never waits");
+            sleep(Duration::from_millis(5));
+        }
+        writer
+    }
+}
+
+/// A time that is several steps of the kernel's clock away from what came before, and from what comes next.
+fn between() -> u64 {
+    sleep(Duration::from_millis(40));
+    let time_ms = now_ms();
+    sleep(Duration::from_millis(80));
+    time_ms
+}
+
+#[test]
+fn a_row_that_waits_in_a_file_is_not_dated_by_a_later_line() {
+    for later in ["# no echo\n", "\n", "NAN\n", "battery=12\n", "2"] {
+        let mut rig = Rig::new();
+        for _ in 0..2 {
+            let written_by = rig.log("1\n");
+            rig.log(later);
+            rig.read(true);
+            assert!(rig.dates()[0] <= written_by, "it is dated by {later:?}");
+        }
+    }
+}
+
+#[test]
+fn the_last_row_that_waits_in_a_file_is_dated_by_its_write_and_the_others_by_the_last_look() {
+    let mut rig = Rig::new();
+    rig.log("1\n");
+    rig.read(true);
+    let looked_from = between();
+    rig.read(true);
+    let [first, last] = ["2\r\n", "3\r\n"].map(|row| rig.log(row));
+    rig.read(true);
+    let dates = rig.dates();
+    assert!([looked_from, dates[1], first, dates[2], last].is_sorted(), "{dates:?}");
+}
+
+#[test]
+fn a_row_is_not_dated_by_a_newline_that_comes_with_the_next_line() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new();
+        let written_by = rig.log("\n1\n2");
+        let mut follower = rig.follower("rows");
+        rig.catch_up(&mut follower);
+        let seen_by = if is_restarted { written_by } else { between() };
+        rig.log("\n# no echo");
+        if is_restarted {
+            follower = rig.follower("rows");
+        }
+        rig.catch_up(&mut follower);
+        assert!(rig.dates()[1] <= seen_by);
+    }
+}
+
+#[test]
+fn only_the_last_line_that_waits_in_a_named_pipe_is_dated_by_its_write() {
+    let mut rig = Rig::new();
+    rig.make_pipe();
+    let _logger = File::options().read(true).write(true).open(rig.path("rows")).unwrap();
+    let [first, last] = ["1\n", "battery=12\n"].map(|row| rig.log(row));
+    // The read is left in the intake, which must keep both dates.
+    rig.run_until(Source::Follow(rig.path("rows")), 0);
+    rig.read_pipe(&ended_pipe(), usize::MAX);
+    let dates = rig.dates();
+    assert!([dates[0], first, dates[1], last].is_sorted(), "{dates:?}");
+}
+
+#[test]
+fn a_writer_that_has_waited_for_a_named_pipes_reader_has_its_rows_dated_at_the_last_look() {
+    let mut rig = Rig::new();
+    let mut looked_from = between();
+    rig.make_pipe();
+    for _ in 0..2 {
+        let mut writer = rig.waiting_writer("{ echo 1; echo 2; } > rows");
+        let measured_by = between();
+        rig.read(false);
+        writer.wait().unwrap();
+        let dates = rig.dates();
+        assert!([looked_from, dates[0], dates[1], measured_by].is_sorted(), "{dates:?}");
+        looked_from = measured_by;
+    }
+}
+
+#[test]
+fn a_writer_that_comes_just_after_a_named_pipes_reader_has_its_row_dated_then() {
+    for source in [Source::Follow, |path| Source::File { path, is_growing: false }] {
+        let mut rig = Rig::new();
+        rig.make_pipe();
+        sleep(Duration::from_millis(2_100));
+        let (path, written_from) = (rig.path("rows"), between());
+        spawn(move || {
+            let is_pipe = |it: fs::DirEntry| fs::read_link(it.path()).is_ok_and(|it| it == path);
+            while !fs::read_dir("/proc/self/fd").unwrap().flatten().any(is_pipe) {
+                sleep(Duration::from_millis(10));
+            }
+            sleep(Duration::from_millis(1_500));
+            fs::write(path, "1\n")
+        });
+        rig.run_until(source(rig.path("rows")), 0);
+        rig.read_pipe(&ended_pipe(), usize::MAX);
+        assert!(rig.dates()[0] >= written_from);
+    }
+}
