@@ -3,6 +3,7 @@
 //! A gauge earns credit at its allowance, and each logged reading or gap spends one, packed or not.
 //! It keeps no more than it could have earned since shortly before that reading was taken. So credit builds up only while
 //! the gauge is silent or cut off: a backlog passes, and the thief of a live gauge's key finds next to none.
+//! A backlog may be misdated or come newest first, so what a [`Silence`] has earned is also kept for a while after it.
 //!
 //! Every node counts from its own log, so a gauge gains nothing by going to many. They need not agree, since a node only
 //! refuses its own clients. What gets into the log beyond the allowances is held to [`EXCESS_BYTES_PER_S`] by all, until
@@ -52,6 +53,7 @@ type Terms = ([u8; 4], Option<NonZeroU32>);
 
 struct Account {
     credit: Credit,
+    silence: Silence,
     may_borrow: bool,
     /// The node cannot know what a gauge had earned before its own start. So its door takes so many entries on trust: a long
     /// silence's worth if they are from before that, and a burst if not. They count as beyond the allowance all the same.
@@ -59,6 +61,14 @@ struct Account {
     terms: Terms,
     /// The number at which that trust ended by the books, and their time of day.
     booked: Option<(u64, Time)>,
+}
+
+/// The last time in which a gauge logged nothing, by the node's steady clock.
+struct Silence {
+    logged_at: Time,
+    began_at: Time,
+    /// Until then, its backlog may still be coming.
+    counts_until: Time,
 }
 
 /// A token bucket, in entries.
@@ -167,6 +177,7 @@ impl Allowances {
             let age = age(entry, clock);
             let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
             account.trust = account.trust(age, entry.first_number() - 1, now - self.started_at, clock);
+            let age = age.max(account.silence.end(now).saturating_sub(BURST_TIME));
             let Account { credit, trust, may_borrow, booked, .. } = account;
             if !entry.has_readings() {
                 self.is_outdated = true;
@@ -212,6 +223,7 @@ impl Account {
         let trust = per_s * SILENCE_MAX.as_secs_f64();
         Self {
             credit: Credit { per_s, entries: 1.0, at: now },
+            silence: Silence { logged_at: now, began_at: now, counts_until: now },
             may_borrow: per_hour.is_none(),
             trust,
             terms: ([a, b, c, d], per_hour),
@@ -235,6 +247,18 @@ impl Account {
             let earned = self.credit.per_s * clock.saturating_sub(at).as_secs_f64();
             reach.saturating_add(earned as u64)
         })
+    }
+}
+
+impl Silence {
+    /// Takes an entry that is logged now, and tells how long that may have waited.
+    fn end(&mut self, now: Time) -> Time {
+        let last = std::mem::replace(&mut self.logged_at, now);
+        if now >= self.counts_until {
+            self.began_at = last;
+        }
+        self.counts_until = self.counts_until.max(now + ((now - last) / 2).min(DRAIN_TIME_MAX));
+        now - self.began_at
     }
 }
 
@@ -305,6 +329,37 @@ mod tests {
         assert_eq!(log(&mut allowances, 0, 10, [10]), 1);
         assert_eq!(log(&mut allowances, 0, 3610, 11..3610), 3599);
         assert!(allowances.excess() < 0.01);
+    }
+
+    #[test]
+    fn a_backlog_passes_at_once_though_it_comes_newest_first_or_from_a_clock_that_is_ahead() {
+        for dates in [Vec::from_iter((11..3610).rev()), Vec::from_iter(3611..7210)] {
+            let mut allowances = allowances();
+            assert_eq!(log(&mut allowances, 0, 10, [10]), 1);
+            for (part, now_s) in dates.chunks(100).zip(3610..) {
+                assert_eq!(log(&mut allowances, 0, now_s, part.iter().copied()), part.len(), "{now_s}");
+            }
+        }
+    }
+
+    #[test]
+    fn what_a_silence_has_saved_is_gone_ten_minutes_after_it() {
+        let mut allowances = allowances();
+        for now_s in [10].into_iter().chain((50_000..=50_600).step_by(10)) {
+            assert_eq!(log(&mut allowances, 0, now_s, [now_s as i64]), 1);
+        }
+        assert!(log(&mut allowances, 0, 50_600, [0; 1000]) <= 42);
+    }
+
+    /// The node's clock has stood still in a blackout of an hour. A thief who dates ahead after a restart looks the same.
+    #[test]
+    #[should_panic(expected = "the flood waits")]
+    fn known_issue_a_backlog_passes_at_once_though_the_nodes_clock_has_missed_a_blackout() {
+        let mut before = allowances();
+        assert_eq!(log(&mut before, 0, 100, [100]), 1);
+        let mut after = allowances();
+        after.recall(&before.draw_up(|_| 0, Time::from_secs(100), START).unwrap());
+        assert_eq!(log(&mut after, 0, 0, (0..3600).step_by(2)), 1800, "the flood waits");
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub(crate) const POOL_PER_S_MIN: f64 = 500.0;
 /// How long a gauge that keeps reporting can save its allowance up, and how long a silent one can.
 pub(crate) const BURST_TIME: Duration = Duration::from_secs(30);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(24 * 3600);
+/// After a silence, a gauge keeps its savings for half as long, and for this long at most, whatever its readings' dates.
+pub(crate) const DRAIN_TIME_MAX: Duration = Duration::from_secs(600);
 
 /// It can save so many entries more, so that one which comes a little early passes, however small the allowance.
 pub(crate) const SPARE_ENTRIES: f64 = 2.0;
