@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use tidewatch_client::api::{Consistency, Outcome, Page, Problem, Readings, Reason, SensorLast};
+use tidewatch_proof::SensorId;
 use tidewatch_proof::{Entry, Receipt, merkle};
 use tidewatch_protocol::Phase;
 
@@ -148,6 +149,29 @@ fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
         assert_eq!(rig.get(&format!("/v1/{path}")).status(), 200, "{path}");
     }
     assert_eq!([rig.submit(&entries, 0).0, rig.submit(&[rig.reading(0, 4, 0)], 0).0], [200, 202]);
+}
+
+/// The first page may have come from another node.
+#[test]
+fn a_node_whose_log_may_be_old_ends_no_history() {
+    let (rig, path) = (Rig::with_marks(), "/v1/sensors/0/history?from=1");
+    rig.fill(3);
+    assert_eq!(rig.get(path).status(), 200);
+    cut_off(&rig);
+    assert_eq!([rig.get(path).status(), rig.get_however_old(path).status()], [503, 200]);
+}
+
+/// The gauge may have been given that key since.
+#[test]
+fn a_node_whose_roster_may_be_old_refuses_a_signed_question_only_for_now() {
+    let rig = Rig::serving();
+    let signature = rig.valley.sensors[1].sign_question(&rig.valley.roster.params().network, SensorId(0), 9);
+    let path = format!("/v1/sensors/0?up_to=9&signature={}", hex::encode(signature));
+    assert!(matches!(decode(rig.get(&path)), (403, Problem { retry: false, .. })));
+    cut_off(&rig);
+    for answer in [rig.get(&path), rig.get_however_old(&path)] {
+        assert!(matches!(decode(answer), (503, Problem { retry: true, .. })));
+    }
 }
 
 #[test]

@@ -54,8 +54,8 @@ pub(super) async fn history(
     if until_ms.is_some_and(|until_ms| until_ms < span.since_ms) {
         return Err(Failure::lasting(StatusCode::BAD_REQUEST, "`until_ms` is before `since_ms`"));
     }
-    // The first page has shown that the log is current.
-    api.end(if from.is_some() { Recency::Any } else { recency }).await?;
+    // Earlier pages may have come from another node.
+    api.end(recency).await?;
     let newest = api.read(move |log| log.state_proof(sensor)).await?;
     let entry_at = |index| api.read_old(move |log| Ok(log.receipt(index)?.entry));
     let stretches =
