@@ -72,6 +72,18 @@ fn a_failed_sensor_hides_no_flood() {
 }
 
 #[test]
+fn a_gauge_whose_probe_has_never_worked_is_not_on_time() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    let mut with_battery = reading(1, 1, now, "level=-7999");
+    with_battery.measurements.push("battery=12".parse().unwrap());
+    seal(&rig, now, vec![rig.sign(1, &Payload::Reading(with_battery))]);
+    report(&rig, 0, 1, now, "rain=0.2");
+    report(&rig, 2, 1, now, "rain=-7999");
+    let (_, all) = decode::<Value>(rig.get("/v1/gauges"));
+    assert_eq!([0, 1, 2].map(|it| all["gauges"][it]["state"].clone()), ["on_time", "silent", "silent"]);
+}
+
+#[test]
 fn rules_follow_their_file_and_are_not_clear_while_it_is_broken_or_the_node_is_cut_off() {
     let ((rig, rules), now) = (with_rules(), now_s());
     report(&rig, 1, 1, now, "level=1");

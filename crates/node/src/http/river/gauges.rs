@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewatch_client::api::{Gauge, Gauges, Readings, Reporting};
-use tidewatch_proof::{Kind, Payload, Roster, SensorId, SensorRecord};
+use tidewatch_proof::{Kind, Payload, Reading, Roster, SensorId, SensorRecord};
 use tidewatch_store::newest::{self, Newest};
 
 use crate::http::read::decoded;
@@ -42,11 +42,20 @@ pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
             Some(it) if it.may_be_backfill() && age_s.is_none_or(|age_s| age_s > AHEAD_S_MAX) => {
                 Reporting::Silent
             }
+            _ if timed_by.is_some_and(|(_, reading)| has_failed(reading)) => Reporting::Silent,
             _ => judge(age_s, period_s.into()),
         };
         Gauge { sensor, name: record.name.clone(), state, period_s, time_ms, age_s, values }
     };
     Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }
+}
+
+/// Whether its level is not plausible, or else none of its values.
+fn has_failed(Reading { measurements, .. }: &Reading) -> bool {
+    match measurements.iter().find(|it| it.kind == Kind::LEVEL) {
+        Some(level) => !level.is_plausible(),
+        None => !measurements.iter().any(|it| it.is_plausible()),
+    }
 }
 
 fn judge(age_s: Option<i64>, period_s: u64) -> Reporting {
