@@ -71,7 +71,7 @@ fn a_gauge_that_fails_stops_no_other_and_is_started_again() {
     site.write("rows", "1\n");
     site.write("b", "a file is in the way");
     let mut gauges = site.spawn("gauge --config all.toml");
-    for text in ["a: saved number 1 ", "b: it has failed", "c: error"] {
+    for text in ["a: saved number 1 ", "b: it has failed", "c: it has failed"] {
         wait_for_all(&gauges, text, 1);
     }
     fs::remove_file(site.path("b")).unwrap();
@@ -136,4 +136,27 @@ fn a_rekeyed_gauge_that_starts_on_its_old_roster_in_an_outage_is_not_left_out() 
     assert!(gauges.wait_for("no sensor with this key").contains("starts again"));
     site.start_all();
     gauges.wait_for("a: saved number 1 ");
+}
+
+/// As on a disk that is mounted after the service has started.
+#[test]
+fn a_gauge_starts_once_its_key_and_declaration_can_be_read_unless_another_has_that_key() {
+    let site = Site::start();
+    let gauges =
+        [("a", "'sensors/0.key', declaration = 'late.toml'"), ("b", "'late.key'"), ("c", "'copy.key'")]
+            .map(|(name, key)| format!("gauge.{name} = {{ follow = 'rows', key = {key} }}\n"));
+    site.write("all.toml", &format!("spools = 's'\n{}", gauges.concat()));
+    site.write("rows", "1\n");
+    let gauges = site.spawn("gauge --config all.toml");
+    wait_for_all(&gauges, "it has failed, and starts again in 2 s", 3);
+    site.write("draft.toml", "columns = 'level'");
+    for (from, to) in
+        [("draft.toml", "late.toml"), ("sensors/1.key", "late.key"), ("sensors/0.key", "copy.key")]
+    {
+        fs::hard_link(site.path(from), site.path(to)).unwrap();
+    }
+    for text in ["a: saved number 1 ", "b: saved number 1 ", "the gauges a and c have the same key"] {
+        wait_for_all(&gauges, text, 1);
+    }
+    assert!(!gauges.has_said("c: saved"));
 }

@@ -1,6 +1,7 @@
 //! Runs gauges side by side. They share their connections to the valley, and one that fails stops no other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -9,6 +10,7 @@ use futures_util::future::{BoxFuture, Shared};
 use tidewatch_client::Reader;
 use tidewatch_gauge::{Declaration, Error, Gauge, Settings, blocking, dry_run};
 use tidewatch_proof::{SensorSecret, secret_file};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -24,9 +26,30 @@ pub(super) type Stop = Shared<BoxFuture<'static, ()>>;
 struct Job {
     voice: Voice,
     settings: Settings,
-    declaration: Declaration,
-    seed: [u8; 32],
+    /// These are read at each start until that succeeds, since their disk may be mounted late.
+    declaration: Option<Declaration>,
+    seed: Option<Seed>,
+    owners: Owners,
     reader: Reader,
+}
+
+type Seed = [u8; 32];
+
+/// The name of the gauge that has each key.
+#[derive(Clone, Default)]
+struct Owners(Arc<Mutex<BTreeMap<Seed, String>>>);
+
+impl Owners {
+    async fn claim(&self, seed: Seed, voice: &Voice) -> anyhow::Result<Seed> {
+        let mut owners = self.0.lock().await;
+        let owner = owners.entry(seed).or_insert_with(|| voice.name().into());
+        ensure!(owner == voice.name(), "the gauges {owner} and {} have the same key", voice.name());
+        Ok(seed)
+    }
+}
+
+fn read_seed(settings: &Settings) -> anyhow::Result<Seed> {
+    Ok(secret_file::read(settings.key.as_ref().context("it has no key")?)?)
 }
 
 pub(super) async fn sign_all(
@@ -34,15 +57,11 @@ pub(super) async fn sign_all(
     connect: &Connect,
     stop: &Stop,
 ) -> anyhow::Result<()> {
-    let seeds = Vec::from_iter(
-        gauges.iter().map(|(_, it)| Ok(secret_file::read(it.key.as_ref().context("it has no key")?)?)),
-    );
-    let mut owners = BTreeMap::new();
+    let (seeds, owners) =
+        (Vec::from_iter(gauges.iter().map(|(_, it)| read_seed(it).ok())), Owners::default());
     for ((voice, _), seed) in gauges.iter().zip(&seeds) {
-        if let anyhow::Result::Ok(seed) = seed
-            && let Some(other) = owners.insert(seed, voice)
-        {
-            bail!("the gauges {} and {} have the same key", other.name(), voice.name());
+        if let Some(seed) = seed {
+            owners.claim(*seed, voice).await?;
         }
     }
     let roster = match &gauges[..] {
@@ -55,20 +74,20 @@ pub(super) async fn sign_all(
     let roster = connect.roster_with(roster, &keys).await;
     let (reader, mut running) = (connect.reader(roster.clone(), None)?, JoinSet::new());
     for ((voice, settings), seed) in gauges.into_iter().zip(seeds) {
-        let job = seed.and_then(|seed: [u8; 32]| {
-            let sensor = roster.find_sensor(&SensorSecret::from_seed(seed).public());
-            ensure!(sensor.is_some() || is_started_again(&voice, &settings), Error::UnknownKey);
-            let home =
-                connect.home(&roster, sensor.and_then(|id| roster.sensor(id)).map(|sensor| sensor.km))?;
-            let declaration = settings.declaration().map_err(|why| anyhow!(why))?;
-            anyhow::Ok(Job {
+        let job = (|| {
+            let sensor = seed.map(|seed| roster.find_sensor(&SensorSecret::from_seed(seed).public()));
+            ensure!(sensor != Some(None) || is_started_again(&voice, &settings), Error::UnknownKey);
+            let km = sensor.flatten().and_then(|id| roster.sensor(id)).map(|sensor| sensor.km);
+            let reader = reader.asking_first(connect.home(&roster, km)?);
+            Ok(Job {
                 voice: voice.clone(),
                 settings,
-                declaration,
+                declaration: None,
                 seed,
-                reader: reader.asking_first(home),
+                owners: owners.clone(),
+                reader,
             })
-        });
+        })();
         let stop = stop.clone();
         running.spawn(async move { voice.conclude(async { job?.serve(stop).await }.await) });
     }
@@ -114,7 +133,7 @@ fn is_started_again(voice: &Voice, settings: &Settings) -> bool {
 }
 
 impl Job {
-    async fn serve(self, stop: Stop) -> anyhow::Result<()> {
+    async fn serve(mut self, stop: Stop) -> anyhow::Result<()> {
         let mut pause = RESTART_PAUSES.0;
         loop {
             let start = Instant::now();
@@ -133,9 +152,23 @@ impl Job {
         }
     }
 
-    async fn run(&self, stop: Stop) -> anyhow::Result<()> {
+    async fn read_files(&mut self) -> anyhow::Result<(Seed, Declaration)> {
+        let (settings, seed, declaration) = (self.settings.clone(), self.seed, self.declaration.clone());
+        let read = move || {
+            (
+                seed.map_or_else(|| read_seed(&settings), Ok),
+                declaration.map_or_else(|| settings.declaration(), Ok),
+            )
+        };
+        let (seed, declaration) = blocking(read).await;
+        let seed = *self.seed.insert(self.owners.claim(seed?, &self.voice).await?);
+        Ok((seed, self.declaration.insert(declaration.map_err(|why| anyhow!(why))?).clone()))
+    }
+
+    async fn run(&mut self, stop: Stop) -> anyhow::Result<()> {
+        let (seed, declaration) = self.read_files().await?;
         let (reader, secret, voice) =
-            (self.reader.clone(), SensorSecret::from_seed(self.seed), self.voice.clone());
+            (self.reader.clone(), SensorSecret::from_seed(seed), self.voice.clone());
         if reader.roster().find_sensor(&secret.public()).is_none() {
             // Any node's answer leads to the newest roster, which may have the key.
             tokio::select! { _ = reader.longest() => {}, () = stop.clone() => {} }
@@ -152,6 +185,6 @@ impl Job {
             gauge.pack_backlogs();
         }
         let source = self.settings.source(Some(gauge.client_id()))?;
-        Ok(gauge.run(source, self.declaration.clone(), stop).await?)
+        Ok(gauge.run(source, declaration, stop).await?)
     }
 }
