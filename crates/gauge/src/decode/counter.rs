@@ -32,8 +32,8 @@ pub(super) struct Doubt {
     /// The total before the last step that was set aside, from which the counter may have begun anew.
     between: Option<Decimal>,
     rises: u8,
-    /// Whether its last total was skipped as a failure code. If that was true, a reset loses its rain.
-    pub(super) has_skipped: bool,
+    /// Stored states have this byte.
+    reserved: bool,
 }
 
 /// The times and totals of two rows that followed each other: the last two, or those around a leap into the future.
@@ -135,8 +135,7 @@ impl Counter {
             }),
         };
         let measurement = step.and_then(|step| rule.convert(kind, step));
-        let may_be_short =
-            std::mem::take(&mut doubt.has_skipped) && base.is_none() || base.is_some_and(|base| base > last);
+        let may_be_short = base.is_some_and(|base| base > last);
         // A glitch may last for several rows, so the doubt changes only when the counter moves.
         if total != last {
             let good = self.before_doubt.unwrap_or(last);

@@ -35,8 +35,8 @@ use tidewatch_proof::redact::quoted;
 use self::declaration::Format;
 pub use self::declaration::{Changes, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
-pub(crate) use self::outcome::Lost;
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
+pub(crate) use self::outcome::{Lost, Missing};
 pub(crate) use self::oversize::Oversize;
 use self::section::Section;
 pub use self::state::STATE_BYTES_MAX;
@@ -295,7 +295,7 @@ impl Pass<'_> {
     fn after_zeros<'a>(&mut self, text: &'a str) -> &'a str {
         let (rest, is_hole) = (text.trim_start_matches('\0'), text.starts_with("\0\0\0\0"));
         if is_hole {
-            self.decoded.lose(Kind::RAIN, None, false);
+            self.decoded.lose(Kind::RAIN, None, Missing::Value);
         }
         if is_hole || rest.starts_with(['{', '[']) { rest } else { text }
     }

@@ -39,8 +39,17 @@ pub(crate) struct Lost {
     /// How many rows come before it.
     pub(crate) after: usize,
     pub(crate) time_ms: Option<u64>,
-    /// Whether it is a counter's step. Any other loss is made good by a counter's next total.
-    pub(crate) is_step: bool,
+    pub(crate) what: Missing,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Missing {
+    /// The next total makes it good, if it is of a counter that is never reset.
+    Value,
+    /// No total does.
+    Rain,
+    /// A counter's row has been counted before, and so has any loss just before it.
+    Repeat,
 }
 
 impl Decoded {
@@ -59,21 +68,23 @@ impl Decoded {
             _ => !it.kept.is_empty(),
         };
         if may_be_row {
-            self.lose(Kind::RAIN, None, false);
+            self.lose(Kind::RAIN, None, Missing::Value);
         }
         self.set_aside.push(it);
     }
 
     /// Notes that a value of this kind is missing here.
-    pub(super) fn lose(&mut self, kind: Kind, time_ms: Option<u64>, is_step: bool) {
+    pub(super) fn lose(&mut self, kind: Kind, time_ms: Option<u64>, what: Missing) {
         if kind == Kind::RAIN {
-            self.losses.push(Lost { after: self.rows.len(), time_ms, is_step });
+            self.losses.push(Lost { after: self.rows.len(), time_ms, what });
         }
     }
 
     /// A document's rows are sorted, so a loss without a time may be newer than all of them.
     pub(super) fn put_undated_losses_last(&mut self) {
-        for lost in self.losses.iter_mut().filter(|lost| lost.time_ms.is_none() && !lost.is_step) {
+        for lost in
+            self.losses.iter_mut().filter(|lost| lost.time_ms.is_none() && lost.what == Missing::Value)
+        {
             lost.after = self.rows.len();
         }
         self.losses.sort_by_key(|lost| lost.after);

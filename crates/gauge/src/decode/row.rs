@@ -10,8 +10,8 @@ use tidewatch_proof::{Kind, Measurement, Reading};
 use super::counter::{Counter, Doubt};
 use super::declaration::Role;
 use super::time::offset_in;
-use super::value::{not_a_number, number, ungrouped, with_point, with_unit};
-use super::{BadInput, Pass, Row, Sample, SetAside};
+use super::value::{NEAR_999, not_a_number, number, ungrouped, with_point, with_unit};
+use super::{BadInput, Missing, Pass, Row, Sample, SetAside};
 
 /// One field of a row.
 pub(super) struct Cell<'a> {
@@ -131,14 +131,14 @@ impl Pass<'_> {
                 > measurements.iter().filter(|it: &&Measurement| it.kind == kind).count();
             match self.measurement(kind, cell, row.time_ms) {
                 Ok(Some(_)) if would_move => {
-                    self.decoded.lose(kind, row.time_ms, false);
+                    self.decoded.lose(kind, row.time_ms, Missing::Value);
                     let why = format!("it would pass for the {kind} before it, which is missing");
                     faults.push(BadInput::Value(kind, why));
                 }
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
                 Err(why) => {
-                    self.decoded.lose(kind, row.time_ms, false);
+                    self.decoded.lose(kind, row.time_ms, Missing::Value);
                     faults.push(BadInput::Value(kind, why));
                 }
             }
@@ -151,7 +151,7 @@ impl Pass<'_> {
         if measurements.is_empty() {
             // No other kind explains why it is null.
             for kind in row.values.iter().filter(|it| it.is_null).filter_map(|it| it.role.kind()) {
-                self.decoded.lose(kind, row.time_ms, false);
+                self.decoded.lose(kind, row.time_ms, Missing::Value);
             }
             return self.set_aside(faults, row.origin.clone());
         }
@@ -180,7 +180,7 @@ impl Pass<'_> {
         let text = with_point(&text, cell.has_decimal_comma);
         // Loggers write NAN for an instrument that did not answer.
         if text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
-            self.decoded.lose(kind, time_ms, false);
+            self.decoded.lose(kind, time_ms, Missing::Value);
             return Ok(None);
         }
         // Kinds that are measured at different times leave each other's cells empty.
@@ -191,12 +191,13 @@ impl Pass<'_> {
             rule.check_unit(kind, unit)?;
         }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        rule.check_code(raw)?;
+        rule.check_code(raw, self.state.added.near_999.get(&kind).copied())?;
         if rule.keeps_digits(kind) {
             return rule.check_range(raw).map(Some);
         }
         let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
         if !rule.counter {
+            self.state.added.near_999.insert(kind, NEAR_999.contains(&raw.to_f64()));
             return rule.convert(kind, value).map(Some);
         }
         if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
@@ -227,31 +228,33 @@ impl Pass<'_> {
                 return code();
             }
             self.state.counters.insert(kind, Counter::new(total, time_ms.unwrap_or(now_ms)));
-            self.decoded.lose(kind, time_ms, true);
+            self.decoded.lose(kind, time_ms, Missing::Rain);
             return Ok(None);
         };
         if let Some(time_ms) = time_ms {
             let pause = if kind == Kind::RAIN { &mut self.state.added.rain_pause } else { &mut None };
             match counter.advances_to((time_ms, total), pause, now_ms) {
                 Ok(true) => {}
-                Ok(false) => return Ok(None),
+                Ok(false) => {
+                    self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
+                    return Ok(None);
+                }
                 Err(why) => {
                     if pause.is_some_and(|[(since_ms, _), _]| since_ms < time_ms) {
-                        self.decoded.lose(kind, Some(counter.last_row().0), true);
+                        self.decoded.lose(kind, Some(counter.last_row().0), Missing::Rain);
                     }
                     return Err(why);
                 }
             }
         }
         if raw.is_failure_code() && !counter.is_just_below(total) {
-            self.state.added.doubts.entry(kind).or_default().has_skipped = true;
             return code();
         }
         let doubts = &mut self.state.added.doubts;
         let step = counter.step(doubts.entry(kind).or_default(), (kind, rule), total);
         doubts.retain(|_, doubt| *doubt != Doubt::default());
         if step.as_ref().map_or(true, |step| step.may_be_short) {
-            self.decoded.lose(kind, time_ms, true);
+            self.decoded.lose(kind, time_ms, Missing::Rain);
         }
         Ok(Some(step?.measurement))
     }

@@ -8,7 +8,7 @@ use tidewatch_proof::Kind;
 
 use super::declaration::{Role, Selector};
 use super::row::{Cell, Origin};
-use super::{BadInput, Pass, digest};
+use super::{BadInput, Missing, Pass, digest};
 
 /// A sign, seven digits and a point.
 const VALUE_BYTES_MAX: usize = 9;
@@ -122,7 +122,7 @@ fn start(pass: &mut Pass<'_>) {
         pass.refuse(BadInput::Form(why), &String::from_iter(last.taken.into_iter().map(|(_, text)| text)));
     }
     if !last.is_other_set && last.received < last.announced.unwrap_or(commands.is_fetched.into()) {
-        pass.decoded.lose(Kind::RAIN, None, false);
+        pass.decoded.lose(Kind::RAIN, None, Missing::Value);
     }
 }
 
@@ -138,7 +138,7 @@ fn receive(pass: &mut Pass<'_>, asked: Asked, reply: &str, line: &str) -> Result
     let Some(first) = commands.place(exchange, asked, digest(&[reply.as_bytes()]) as u32)? else {
         // After a whole measurement, it may as well be of an equal one whose command was garbled.
         if exchange.announced.is_none_or(|count| exchange.received == count) {
-            pass.decoded.lose(Kind::RAIN, None, false);
+            pass.decoded.lose(Kind::RAIN, None, Missing::Value);
         }
         return Ok(());
     };

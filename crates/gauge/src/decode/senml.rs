@@ -12,7 +12,7 @@ use tidewatch_proof::redact::quoted;
 use super::declaration::{Role, Selector};
 use super::json_rows::items;
 use super::row::{Cell, Dated, Origin};
-use super::{BadInput, Pass, digest};
+use super::{BadInput, Missing, Pass, digest};
 
 /// Times below this count from now, and not from 1970.
 const RELATIVE_S_MAX: f64 = (1u64 << 28) as f64;
@@ -97,7 +97,7 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &RawValue) {
     let mut moments = BTreeMap::<_, Vec<_>>::new();
     for (kind, record) in taken {
         if let Err(why) = check_instrument(pass, kind, &record.name, &names[&kind]) {
-            pass.decoded.lose(kind, None, false);
+            pass.decoded.lose(kind, None, Missing::Value);
             refuse(pass, BadInput::Value(kind, why), record);
             continue;
         }

@@ -67,6 +67,8 @@ pub(super) struct Added {
     pub(super) rain_pause: Option<Pause>,
     /// For the last few tables of a file that has several, a hash of what names each, and its last row's width.
     pub(super) widths: Vec<(u32, u32)>,
+    /// Of each kind that is converted, whether its last value was [`NEAR_999`](super::value::NEAR_999).
+    pub(super) near_999: BTreeMap<Kind, bool>,
 }
 
 impl State {

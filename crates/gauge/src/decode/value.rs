@@ -1,6 +1,7 @@
 //! From a cell's text to a measurement: no-value codes, the decimal mark, the unit, scale and offset, and the range.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use rust_decimal::Decimal;
 use tidewatch_proof::redact::quoted;
@@ -11,6 +12,8 @@ use super::unit::Unit;
 
 /// A converted value is rounded to millionths, which no instrument resolves.
 const PLACES_MAX: u32 = 6;
+/// From here, an input's next value may truly be 999 or 999.9.
+pub(super) const NEAR_999: RangeInclusive<f64> = 900.0..=1100.0;
 
 /// Reads a decimal exactly.
 pub(super) fn number(text: &str) -> Option<Decimal> {
@@ -116,11 +119,18 @@ impl ValueRule {
         ))
     }
 
+    fn is_in_thousandths(&self, kind: Kind) -> bool {
+        let ends = self.converted(kind, Decimal::ZERO).zip(self.converted(kind, Decimal::ONE_THOUSAND));
+        ends.and_then(|(from, to)| to.checked_sub(from)).is_some_and(|span| span.abs() <= Decimal::ONE)
+    }
+
     /// Refuses what loggers write for a failure, before a conversion hides it: -9999 mm would pass for a level.
-    pub(super) fn check_code(&self, raw: Measurement) -> Result<(), String> {
+    /// `was_near` says whether the value before it was [`NEAR_999`], if there was one.
+    pub(super) fn check_code(&self, raw: Measurement, was_near: Option<bool>) -> Result<(), String> {
         // A level in millimetres passes through 999. A counter passes through every number, and is judged by its last.
-        let is_counted =
-            raw.value > 0 && (self.counter || raw.to_f64() < 1000.0 && !self.keeps_digits(raw.kind));
+        let passes_999 =
+            raw.to_f64() < 1000.0 && was_near.unwrap_or_else(|| self.is_in_thousandths(raw.kind));
+        let is_counted = raw.value > 0 && (self.counter || passes_999 && !self.keeps_digits(raw.kind));
         let is_in_own_range = self.range.is_some() && (raw.value > 0 || self.keeps_digits(raw.kind));
         if !raw.is_failure_code() || is_counted || is_in_own_range {
             return Ok(());

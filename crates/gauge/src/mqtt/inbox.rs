@@ -10,7 +10,7 @@ use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::queue::Queue;
 use super::relapse::Relapse;
 use super::retention::Retention;
-use crate::decode::{Decoder, Lost, Record, digest};
+use crate::decode::{Decoder, Lost, Missing, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
 use crate::pulse::Pulse;
 use crate::watch::{Arrival, Fit, Watch};
@@ -128,7 +128,7 @@ impl Inbox {
             false => self.decode(message, topic, digest),
         };
         if std::mem::take(&mut self.has_lost_count) {
-            rows.losses.insert(0, Lost { after: 0, time_ms: None, is_step: true });
+            rows.losses.insert(0, Lost { after: 0, time_ms: None, what: Missing::Rain });
         }
         rows.note_fit(0, self.arrival.fit);
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);

@@ -10,7 +10,7 @@ use super::cursor::{Cursor, FilePlace, Identity, Place, modified};
 use super::lines::Lines;
 use super::sketch::Sketch;
 use super::zeros::Zeros;
-use crate::decode::Lost;
+use crate::decode::{Lost, Missing};
 use crate::delivery::{Progress, Rows};
 use crate::now_ms;
 use crate::watch::{Arrival, Watch};
@@ -135,7 +135,7 @@ impl OpenFile {
                 hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
                 // A file that was emptied under its logger begins with zeros, and one with spare room ends with them.
                 hole @ HOLE_BYTES_MIN.. => {
-                    let lost = Lost { after: 0, time_ms: None, is_step: false };
+                    let lost = Lost { after: 0, time_ms: None, what: Missing::Value };
                     let unread = self.place.position..self.file.metadata()?.len();
                     let is_inner =
                         unread.start > 0 && super::zeros::end_of_bytes(&self.file, unread)?.is_some();

@@ -6,7 +6,7 @@ use super::cursor::{Cursor, Place};
 use super::sketch::Sketch;
 use super::tips::Tips;
 use crate::decode::{
-    BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Oversize, Record, SetAside,
+    BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Missing, Oversize, Record, SetAside,
 };
 use crate::delivery::{Rows, Saved};
 use crate::watch::Arrival;
@@ -202,7 +202,7 @@ impl Lines {
             (self.arrival_of(bytes, arrival), rows.rows.len());
         self.begun = None;
         if std::mem::take(&mut self.has_lost_count) {
-            rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, is_step: true });
+            rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, what: Missing::Rain });
         }
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}

@@ -9,7 +9,7 @@ use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at, read_last};
 use super::glance::Glance;
 use super::lines::Lines;
 use super::{Outlet, name_of};
-use crate::decode::{Declaration, Lost};
+use crate::decode::{Declaration, Lost, Missing};
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
 use crate::{Notice, blocking};
 
@@ -51,7 +51,8 @@ pub(super) async fn read_once(
     .await?;
     if let Some(path) = path.filter(|_| held == Holds::Likely) {
         outlet.tell(Notice::Unsure(path, MAY_BE_NEW)).await;
-        let rows = Rows { losses: vec![Lost { after: 0, time_ms: None, is_step: false }], ..Rows::default() };
+        let rows =
+            Rows { losses: vec![Lost { after: 0, time_ms: None, what: Missing::Value }], ..Rows::default() };
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
     }
     if lines.line.count > 0 {

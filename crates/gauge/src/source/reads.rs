@@ -5,7 +5,7 @@ use super::cursor::{Cursor, Place, input_id};
 use super::intake::{About, Joint, Read};
 use super::lead::Lead;
 use super::lines::{Doubt, Lines};
-use crate::decode::{BadInput, Declaration, Decoder, Lost};
+use crate::decode::{BadInput, Declaration, Decoder, Lost, Missing};
 use crate::delivery::{Message, Progress, Rows, Saved};
 use crate::pulse::Pulse;
 use crate::watch::{Arrival, Watch};
@@ -98,7 +98,7 @@ impl Reads {
         }
         if matches!(about.joint, Joint::PortOpened | Joint::WithinRow) {
             // A port keeps nothing while it is closed.
-            rows.losses.push(Lost { after: 0, time_ms: None, is_step: false });
+            rows.losses.push(Lost { after: 0, time_ms: None, what: Missing::Value });
         }
         if lines.line.count == 0 || about.joint == Joint::PipeOpened {
             self.first_line = Some(lines.line.count);

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
-use crate::decode::{Lost, Row};
+use crate::decode::{Lost, Missing, Row};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rain {
@@ -31,7 +31,11 @@ impl Rain {
     ) -> bool {
         match item {
             Ok(row) => self.take(row, new),
-            Err(lost) => (lost.is_step || !is_counter) && self.lose(lost.time_ms),
+            Err(&Lost { what: Missing::Repeat, time_ms, .. }) => {
+                *self = Self { last_ms: self.last_ms, is_behind: time_ms < self.last_ms, ..Self::default() };
+                false
+            }
+            Err(lost) => (lost.what == Missing::Rain || !is_counter) && self.lose(lost.time_ms),
         }
     }
 

@@ -100,9 +100,9 @@ impl Declaration {
         self.values.values().any(|rule| rule.counter)
     }
 
-    /// Whether rain is a running total, so that the next row holds that of a lost one.
+    /// Whether rain is a running total, so that the next row holds that of a lost one. A reset may fall in between.
     pub(crate) fn counts_rain(&self) -> bool {
-        self.rule(Kind::RAIN).counter
+        self.rule(Kind::RAIN).counter && !self.rule(Kind::RAIN).resets
     }
 
     pub(crate) fn keeps_repeats(&self) -> bool {

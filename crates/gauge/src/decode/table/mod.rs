@@ -88,7 +88,17 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
 /// As in `level=1.25,rain=0.2`.
 fn named_cells<'a>(cells: &'a [Cow<'_, str>]) -> Result<Vec<Cell<'a>>, String> {
     let named = cells.iter().filter_map(|cell| cell.split_once('='));
-    named.map(|(name, text)| Ok(Cell::new(Role::named(name)?, text.trim()))).collect()
+    let named = named.map(|(name, text)| Ok(Cell::new(Role::named(name)?, text.trim())));
+    let cells = named.collect::<Result<Vec<_>, String>>()?;
+    // A row that is given again from the skipped ones has the time at which it came in front of its own.
+    let times = cells.iter().filter(|cell| cell.role == Role::Time).count();
+    let parts_no_kind =
+        |at: usize| cells[1..at].iter().all(|it| cells[at..].iter().all(|other| other.role != it.role));
+    let is_one = times < 2 || cells.iter().rposition(|it| it.role == Role::Time).is_some_and(parts_no_kind);
+    if !is_one || cells.iter().any(|cell| cell.text.contains('=')) {
+        return Err("it seems to be two rows that have run together".into());
+    }
+    Ok(cells)
 }
 
 fn read_row(

@@ -12,10 +12,10 @@ fn steps(rule: &str, totals: &str) -> String {
 fn a_failure_code_is_no_total() {
     for (rule, totals, expected) in [
         ("scale = 0.2", "120 121 7999 122 123", "0.2 0.2 0.2"),
-        ("scale = 0.2, resets = true", "120 121 7999 7999 122", "0.2 0.2"),
+        ("scale = 0.2, resets = true", "120 121 7999 7999 122", "0.2 gap 0.2"),
         ("scale = 0.2, resets = true", "7999 120 121", "0.2"),
         ("scale = 0.2, range = [0, 100]", "900 901 999 902", "0.2 0.2"),
-        ("resets = true", "12.0 12.2 999.9 12.4", "0.2 0.2"),
+        ("resets = true", "12.0 12.2 999.9 12.4", "0.2 gap 0.2"),
     ] {
         assert_eq!(steps(rule, totals), expected, "{totals}");
     }
@@ -90,5 +90,25 @@ fn one_misdated_total_does_not_make_repeats_of_those_that_follow() {
         };
         let declaration = "columns = 'time,rain'\nrain = { counter = true, resets = true }";
         assert_eq!(read(declaration, String::from_iter(rows.split(' ').map(row))).rain.join(" "), expected);
+    }
+}
+
+#[test]
+fn a_lost_total_may_hide_a_reset_and_the_rain_before_it() {
+    for lost in ["NAN", "-1", "4#.0", "4,0"] {
+        let rule = "resets = true, missing = -1";
+        assert_eq!(steps(rule, &format!("10 19 {lost} 0 5")), "9 gap 0 5");
+        assert_eq!(steps(rule, &format!("0 0 {lost} 5")), "0 gap 5");
+        assert_eq!(steps("missing = -1", &format!("10 19 {lost} 25")), "9 6");
+    }
+}
+
+#[test]
+fn a_lost_total_that_comes_again_in_each_download_has_one_gap() {
+    for lost in ["1799990120,NAN", "17999#0120,3"] {
+        let rows = ["1799990000,1", "1799990060,2", lost, "1799990180,4", "1799990240,5", "1799990300,8"];
+        let downloads = String::from_iter([4, 5, 6].map(|count| rows[..count].join("\n") + "\n"));
+        let outcome = read("columns = 'time,rain'\nrain = { counter = true, resets = true }", downloads);
+        assert_eq!(outcome.rain.join(" "), "1 gap 2 1 3", "{lost}");
     }
 }

@@ -340,3 +340,18 @@ fn a_pressure_is_no_level() {
         read("format = 'labelled'\nlevel.from = 'Level'", format!("Level 29.9 {unit}\n")).is(&[], &[unit]);
     }
 }
+
+#[test]
+fn a_named_row_that_is_cut_anywhere_lends_nothing_to_the_next() {
+    for form in ["time=T,level=L,rain=R", "level=L,rain=R,time=T"] {
+        let row = |time, level, rain| form.replace('T', time).replace('L', level).replace('R', rain);
+        let (first, second) = (row("1799990000", "1.20", "0.2"), row("1799990900", "4.50", "7"));
+        // Behind a comma, values alone pass for further instruments, and a time alone for a skipped row's.
+        let is_plain = |part: &str| !part.ends_with(',') || part.contains("time") && part.contains("level");
+        for cut in (1..=first.len()).filter(|&cut| is_plain(&first[..cut])) {
+            let outcome = read("", format!("rain=1\n{}{second}\n", &first[..cut]));
+            assert_eq!(outcome.rain, ["1", "gap"], "{}", &first[..cut]);
+            outcome.is(&["rain=1"], &[""]);
+        }
+    }
+}

@@ -100,3 +100,14 @@ fn only_a_row_with_its_own_time_is_known_again() {
         assert_eq!(decoded.rows[0].is_dated, is_dated, "{line}");
     }
 }
+
+#[test]
+fn a_conversion_lets_999_pass_only_where_the_values_come_near_it() {
+    let code = ["usual code"; 2];
+    column("level", "unit = 'cm', scale = -1, offset = 5.2", "999 70 999").is(&["level=4.5"], &code);
+    column("level", "offset = 0.35", "999.9 1.2 999.99").is(&["level=1.55"], &code);
+    column("level", "unit = 'mm'", "4500 999 999").is(&["level=4.5"], &code);
+    column("level", "unit = 'mm'", "4500 1050 999 999")
+        .is(&["level=4.5", "level=1.05", "level=0.999", "level=0.999"], &[]);
+    column("level", "scale = 0.01, offset = -9", "1001.3 999.9").is(&["level=1.013", "level=0.999"], &[]);
+}

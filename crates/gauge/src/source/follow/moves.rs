@@ -10,7 +10,7 @@ use super::kin::Kin;
 use super::listing::inode;
 use super::rotation::{Later, Survey};
 use super::trail::{Done, Gains};
-use crate::decode::{BadInput, Lost};
+use crate::decode::{BadInput, Lost, Missing};
 use crate::delivery::{Delivery, Rows, Saved};
 use crate::source::cursor::{FilePlace, modified};
 use crate::source::file::{Next, OpenFile, read_at};
@@ -247,7 +247,7 @@ impl Follower {
     /// watch has seen them all, unless its files are downloads, which overlap.
     fn doubt_seam(&self, rows: &mut Rows) {
         if !self.seen.watch.is_some_and(Watch::is_kept) || self.began_with_repeat == Some(true) {
-            rows.losses.push(Lost { after: rows.rows.len(), time_ms: Some(0), is_step: false });
+            rows.losses.push(Lost { after: rows.rows.len(), time_ms: Some(0), what: Missing::Value });
         }
     }
 
@@ -259,7 +259,7 @@ impl Follower {
 
     fn doubt(&mut self, path: &Path, why: &'static str) -> Rows {
         self.out.push(Delivery::Notice(Notice::Unsure(path.into(), why)));
-        Rows { losses: vec![Lost { after: 0, time_ms: None, is_step: false }], ..Rows::default() }
+        Rows { losses: vec![Lost { after: 0, time_ms: None, what: Missing::Value }], ..Rows::default() }
     }
 
     fn has_row(&self, file: &File) -> io::Result<bool> {
