@@ -321,6 +321,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 ### Found after `197bc41e`
 
+- [The failure code 999 was signed under any conversion](bug-999-under-any-conversion.md)
 - [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
 - [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
 - [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
@@ -333,8 +334,10 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [An archive's checks read the page cache](bug-archives-read-the-cache.md)
 - [`audit` passed an edited receipt, and `export` an emptied archive](bug-audit-and-export-pass-too-much.md)
 - [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
+- [A flood waited behind a backlog that was throttled for its dates](bug-backlog-throttled-by-its-dates.md)
 - [One unreadable sector stopped a node at every start](bug-bad-sector-stops-a-node.md)
 - [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
+- [The end of a broken document was signed as a row](bug-broken-document-passes-for-rows.md)
 - [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
 - [`10M` was ten months](bug-capital-m-is-months.md)
 - [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
@@ -345,10 +348,13 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [An archive of another log said that it was level](bug-copier-of-another-log-says-level.md)
 - [Corrected rain was added to the old value](bug-corrected-rain-is-added-up.md)
 - [A counter's rain was signed again after another input had filled a hole](bug-counter-doubled-after-a-backfill.md)
+- [A change of a counter's unit was signed as rain](bug-counter-outlasts-its-unit.md)
 - [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
 - [A crash and an edit left an alert with no end](bug-crash-and-edit-orphan-an-alert.md)
+- [A node that was cut off denied an epoch's end over CoAP](bug-cut-off-node-denies-an-epochs-end.md)
 - [A download that broke off behind a dry row had half a value signed](bug-cut-row-behind-a-zero.md)
 - [The way out of lost journals dropped readings that a disk still held](bug-damaged-journal-drops-readings.md)
+- [A gauge whose probe had never worked was listed as on time](bug-dead-probe-is-on-time.md)
 - [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
 - [In an upgraded valley, an empty node could not rejoin once history was dropped](bug-drop-before-the-first-mark.md)
 - [A gauge that drowned before its third reading stayed `clear` for 20 minutes](bug-drowned-before-its-pace.md)
@@ -369,7 +375,6 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [`verify` leaves some documents of 0.1.0 `UNVERIFIED`](bug-first-releases-documents-unverified.md)
 - [The first tip that was taken for a repeat left no gap](bug-first-twin-left-no-gap.md)
 - [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
-- [Five more inputs gave false values with exit code 0](bug-five-more-false-values.md)
 - [Some floods give `unknown` and no alert](bug-flood-gives-only-unknown.md)
 - [A flood from many addresses shrank the share of followers](bug-floods-shrink-readers-share.md)
 - [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
@@ -379,6 +384,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Four liars could withhold an unsaved alert](bug-four-liars-hide-an-unsaved-flood.md)
 - [A follower was fresh under a roster that was not the log's](bug-fresh-under-another-roster.md)
 - [A broker's full queue left no gap if it was short, or if the gauge was restarted](bug-full-queue-unseen.md)
+- [A gauge whose spool had filled its quota could stop for good](bug-full-spool-that-never-drains.md)
 - [A gate over MQTT said `clear` after it was paused with its follower](bug-gate-paused-with-its-follower.md)
 - [Each gate could say `clear` to the others](bug-gate-speaks-for-its-follower.md)
 - [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
@@ -388,6 +394,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [The demo's test of a hangup failed under `nohup`](bug-hangup-test-under-nohup.md)
 - [A low reading that was held back until its wrong date gave `clear`](bug-held-back-low-reading.md)
 - [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
+- [A history that was continued at a node that was cut off ended too soon](bug-history-ends-at-a-stale-node.md)
 - ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
 - [One hung archive held up every old receipt](bug-hung-archive-holds-receipts.md)
 - [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
@@ -396,6 +403,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
 - [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
 - [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
+- [A gauge of a config never started if its key came late](bug-late-mount-loses-a-gauge.md)
+- [A storm long after a counter's fall was taken for its return](bug-late-return-of-a-counter.md)
 - [A node that had missed a change of the roster fetched one piece at a time](bug-learner-takes-loss-for-a-queue.md)
 - [A liar kept a follower fresh on a lost log](bug-liar-feeds-a-lost-log.md)
 - [With a liar's help, stolen gauge keys passed their allowances without end](bug-liars-bring-thieves-past-the-doors.md)
@@ -406,8 +415,10 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
 - [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
 - [Rows that a restore had lost stayed lost, if their numbers were used again or their spool was old](bug-lost-rows-hidden-after-a-restore.md)
+- [A daily total lost its rain at the reset, with no gap](bug-lost-total-hides-a-reset.md)
 - [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
 - [A node's memory in an overload, and under very large allowances](bug-memory-in-an-overload.md)
+- [One misdated total hid the rain that followed it](bug-misdated-total-hides-rain.md)
 - [A known miss could grow without failing any test](bug-misses-without-ceilings.md)
 - [Missing readings left a window whole](bug-missing-readings-leave-a-window-whole.md)
 - [Mistyped addresses passed `apply`, and stopped the valley](bug-mistyped-addresses-stop-the-valley.md)
@@ -416,6 +427,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [An MQTT gauge dropped rows after it fell back to 3.1.1](bug-mqtt-fallback-drops-rows.md)
 - [A name made alerts ill-formed](bug-name-breaks-alert-xml.md)
 - [A followed named pipe that was made anew was never read](bug-named-pipe-made-anew.md)
+- [Two named rows that had run together were signed as one](bug-named-rows-run-together.md)
 - [After a start with a fast clock, a new folder counted as old](bug-new-folder-old-after-a-fast-clock.md)
 - [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
 - [A dropped backlog had no proofs of time](bug-no-time-proof-in-a-dropped-backlog.md)
@@ -423,24 +435,28 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node ended at a snapshot if its program had been replaced](bug-node-ends-once-its-program-is-replaced.md)
 - [A lying node could use its readers' tokens at other nodes](bug-nodes-learn-tokens.md)
 - [A node refused readings as `not_ready` just after it had shown a current log](bug-not-ready-after-a-proof.md)
+- [Rain that was null, or lay under a power cut's zeros, left no gap](bug-null-rain-left-no-gap.md)
 - [Three habits of the storage library broke archives](bug-object-store-defaults.md)
 - [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
 - [A crashed broker's old queue was logged twice, if the gauge had been restarted too](bug-old-queue-doubled-after-a-restart.md)
 - [A gauge with `--pack` stopped saving soon after a restore](bug-packing-gauge-stops-after-a-restore.md)
 - [With 4,000 gauges the page showed `unknown` for an alert](bug-page-outgrows-its-memory.md)
 - [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
+- [A pressure was signed as a level](bug-pressure-signed-as-a-level.md)
+- [A Python client let nodes forget its own receipt](bug-python-was-no-witness.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
 - [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
-- [Four more inputs lost or invented rain](bug-rain-lost-with-no-gap-in-decoding.md)
 - [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
 - [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
 - [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
+- [CoAP denied a recent mark after a restart](bug-recent-mark-is-denied-after-a-restart.md)
 - [Damage to a recent segment went unseen until the restore](bug-recent-segments-rot-unseen.md)
 - [A document that the broker refused was forgotten at a restart](bug-refused-document-is-forgotten.md)
 - [A document that was refused once was never sent again](bug-refused-documents.md)
 - [Firmware that got a new key while readings waited logged nothing more](bug-rekeyed-firmware-logs-nothing.md)
 - [A rekeyed gauge was left out of its config until the next start](bug-rekeyed-gauge-left-out-of-a-config.md)
 - [Renaming a gauge stopped followers, and made true alerts false](bug-rename-stops-rules.md)
+- [A repeated row was signed an hour later as the clocks went back](bug-repeat-in-the-repeated-hour.md)
 - [Datagrams can be replayed, and read by whoever steals a key later](bug-replayed-datagrams.md)
 - [A line of a broken JSON document was signed as a row](bug-rest-of-a-broken-document.md)
 - [A restore dropped saved readings that its archive held](bug-restore-drops-half-a-round.md)
@@ -456,12 +472,13 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
 - [Two kinds of rot in an archive showed only at the restore](bug-rot-that-no-archive-checked.md)
 - [A whole file was lost in silence if its rotated name had no known form](bug-rotated-names-of-no-known-form.md)
+- [The end of a row that a rotation had cut was signed](bug-rotation-moves-the-cells.md)
 - [Synced votes could vanish from a journal that passed for sound](bug-rotten-last-batch.md)
 - [A low row from a clock that was ahead passed for a new one, once it had waited until its date](bug-rows-held-until-their-date.md)
+- [Two rows that had run together were signed in a file of several tables](bug-rows-of-two-tables-run-together.md)
 - [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
-- [Three inputs were read by a context that no longer held](bug-rows-that-lost-their-context.md)
 - [An old row passed for a new one if it had waited in a pipe, at a broker or in a rotated file](bug-rows-that-waited-unwatched.md)
-- [CoAP called saved entries forgeries, and gave two false 4.04s](bug-saved-entry-is-a-forgery-over-coap.md)
+- [CoAP called saved entries forgeries](bug-saved-entry-is-a-forgery-over-coap.md)
 - [The scrub read the page cache, and never saw rot](bug-scrub-reads-the-cache.md)
 - [A retried SDI-12 reply turned a battery's volts into the level](bug-sdi12-retry-moves-values.md)
 - [A second level took the place of a first that had failed](bug-second-level-takes-the-firsts-place.md)
@@ -470,11 +487,14 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A short outage of the valley raised alerts of silence](bug-short-outage-is-silence.md)
 - [An alert of silence was late in a resting valley](bug-silence-is-late-at-rest.md)
 - [A node that started empty only sampled the history that it skipped](bug-skipped-history-was-sampled.md)
+- [Rows were skipped as titles after a rotation by copy](bug-skipped-lines-were-rows.md)
 - [After the guide's recipe for skipped rows, rain was signed as a level](bug-skipped-rows-recipe-wipes-the-header.md)
 - [A quorum never resumed if it needed a node that had slept through a change](bug-sleeper-is-not-told-after-a-blackout.md)
 - [A slow gauge was refused after a restart, though it kept to its allowance](bug-slow-gauge-refused-after-a-start.md)
 - [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
 - [A liar could slow every document](bug-slow-receipts-delay-documents.md)
+- [A small glitch of a counter was signed as rain](bug-small-glitch-is-rain.md)
+- [A node that was behind refused a rekeyed gauge's question for good](bug-stale-node-refuses-a-signed-question.md)
 - [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
 - [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
 - [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
@@ -487,6 +507,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
 - [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
 - [Of two CAs with one name, only the first let its clients read](bug-two-cas-of-one-name.md)
+- [A row with two units was signed in the last](bug-two-units-of-one-name.md)
 - [After a restore by an earlier release, lost receipts still verified](bug-undated-restores.md)
 - [Feet, psi and per cent were signed as metres](bug-units-that-were-not-checked.md)
 - [Rows under an unknown word were read by the header before it](bug-unknown-header-of-one-word.md)
