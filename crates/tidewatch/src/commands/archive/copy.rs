@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server, Source};
 use tidewatch_client::Reader;
 use tidewatch_proof::Roster;
@@ -50,7 +50,7 @@ impl Args {
         if let Some(config) = &self.from_node {
             let node =
                 StoppedNode::open(config, reader.roster()).with_context(|| config.display().to_string())?;
-            return self.copy_once(&mut copier, &node, node.seal.head.size).await;
+            return self.copy_node(&mut copier, &node).await;
         }
         if self.once {
             return self.copy_once(&mut copier, &reader, present_size(&reader).await?).await;
@@ -86,6 +86,22 @@ impl Args {
                 self.archive
             ));
         }
+    }
+
+    /// Keeps all that comes before any damage, since no other copy may be left.
+    async fn copy_node(&self, copier: &mut Copier, node: &StoppedNode) -> anyhow::Result<()> {
+        let size = node.seal.head.size;
+        let Err(why) = self.copy_once(copier, node, size).await else { return Ok(()) };
+        let damage = node.damage_from(copier.tree().size()).ok_or(why)?;
+        if damage > copier.stored() {
+            self.copy_once(copier, node, damage).await?;
+        }
+        bail!(
+            "the node's log is DAMAGED at index {damage}, so the archive has only {} of its {size} entries. If another \
+             node's disk reaches past the damage, copy from that, and then from this one again. A restore from the \
+             archive as it is gives up the rest",
+            copier.stored()
+        )
     }
 
     async fn copy_once(&self, copier: &mut Copier, source: &impl Source, size: u64) -> anyhow::Result<()> {

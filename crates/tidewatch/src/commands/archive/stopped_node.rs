@@ -9,7 +9,7 @@ use tidewatch_archive::{Error, Result, Source};
 use tidewatch_node::Node;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Prefix, Roster, Seal};
-use tidewatch_protocol::{Recovered, logged_size};
+use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{Owner, Store};
 
 pub(super) struct StoppedNode {
@@ -32,6 +32,11 @@ impl StoppedNode {
         seal.verify(&roster).context("its newest seal does not verify under this roster")?;
         Ok(Self { store, roster, seal })
     }
+
+    /// Where the first piece begins that a read has found damaged, of those with entries from this index on.
+    pub(super) fn damage_from(&self, index: u64) -> Option<u64> {
+        Some(self.store.reader().first_damaged(index / PIECE_ENTRIES)? * PIECE_ENTRIES)
+    }
 }
 
 impl Source for StoppedNode {
@@ -50,8 +55,12 @@ impl Source for StoppedNode {
     }
 
     async fn prefix(&self, tree: &Frontier) -> Result<Prefix> {
-        let proof = self.store.reader().consistency(tree.size(), self.seal.head.size).map_err(unreadable)?;
-        let prefix = Prefix { tree: tree.clone(), proof, seal: self.seal.clone() };
+        // Under its own epoch's closing, a copy that ends early verifies without the later changes.
+        let mut closings = self.roster.transitions().map(|it| &it.closing.mark.seal);
+        let covers = |it: &&Seal| (tree.size()..self.seal.head.size).contains(&it.head.size);
+        let seal = closings.find(covers).unwrap_or(&self.seal).clone();
+        let proof = self.store.reader().consistency(tree.size(), seal.head.size).map_err(unreadable)?;
+        let prefix = Prefix { tree: tree.clone(), proof, seal };
         prefix
             .verify_path()
             .map_err(|_| Error::Source("the node's log does not begin with the archive's".into()))?;

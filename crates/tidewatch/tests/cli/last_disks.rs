@@ -1,0 +1,41 @@
+//! Making an archive from the disks that are left.
+
+use std::fs;
+
+use tidewatch_proof::Entry;
+
+use crate::harness::Site;
+use crate::retention::Guided;
+
+fn rot(site: &Site, node: usize, entry: &Entry) {
+    let path = site.path(&format!("node-{node}/data/log-000000.entries"));
+    let (mut bytes, end) = (fs::read(&path).expect("it is there"), &entry.bytes()[entry.bytes().len() - 16..]);
+    let at = bytes.windows(end.len()).position(|it| it == end).expect("the node has it");
+    bytes[at] ^= 1;
+    fs::write(path, bytes).expect("room on the disk");
+}
+
+#[test]
+fn all_before_a_last_disks_rot_is_copied_and_another_disk_bridges_it() {
+    let (mut guided, log, ()) = Guided::with_history(|log| log.grow_to(9000, 1..7));
+    let site = &mut guided.site;
+    (0..2).for_each(|node| site.node(node).stop());
+    site.nodes.fill_with(|| None);
+    for (node, index) in [(0, 5700), (1, 7000)] {
+        rot(site, node, log.entries[index..].iter().find(|it| it.is_of_sensor()).unwrap());
+    }
+    let copy = |node, archive| format!("archive copy --once --from-node node-{node}/node.toml {archive}");
+    for (node, reach) in [(0, "only 5632 of"), (0, "only 5632 of"), (1, "only 6656 of")] {
+        let said = site.fail(&copy(node, "east"), "");
+        assert!(said.contains(reach), "{said}");
+    }
+    site.run(&copy(0, "east"), "");
+    assert_eq!(site.run("archive export east", ""), site.run("archive export north", ""));
+
+    site.shell("rm -r north");
+    site.fail(&copy(0, "north"), "");
+    site.run("audit north", "");
+    site.shell("rm -r north/changes change.toml; cp first.toml roster.toml; cp first.toml nodes.toml");
+    guided.restore();
+    assert_eq!(guided.site.get(0, "/v1/receipts/5631")["entry"], hex::encode(log.entries[5631].bytes()));
+}
