@@ -11,7 +11,7 @@ use futures_util::future::OptionFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, LogTime, Point, Prefix, Roster, Snapshot, Transition};
+use tidewatch_proof::{Entry, Hash, LogTime, Order, Point, Prefix, Roster, Snapshot, Transition};
 
 use crate::objects::Objects;
 use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
@@ -240,8 +240,14 @@ impl Archive {
         ending_at(old_end).await
     }
 
-    /// Stores the changes that `roster` has, and goes on under it if it is later.
-    pub(crate) async fn store_roster(&mut self, roster: Arc<Roster>, stored: &mut usize) -> Result<()> {
+    /// Stores the changes that `roster` has, and goes on under it if it is later. It adds to `mended` those that
+    /// it finds damaged, and writes anew.
+    pub(crate) async fn store_roster(
+        &mut self,
+        roster: Arc<Roster>,
+        stored: &mut usize,
+        mended: &mut Vec<String>,
+    ) -> Result<()> {
         if roster.params().epoch > self.roster.params().epoch {
             self.roster = roster;
         }
@@ -250,8 +256,13 @@ impl Archive {
             *stored = 1;
         }
         for (epoch, transition) in (1..).zip(self.roster.transitions()).skip(*stored - 1) {
-            if let Err(Error::Missing(name)) = self.change(epoch).await {
-                self.objects.create(&name, json(transition)).await?;
+            match self.change(epoch).await {
+                Err(Error::Missing(name)) => self.objects.create(&name, json(transition)).await?,
+                Err(Error::Damaged { name, .. }) => {
+                    self.objects.replace(&name, json(transition)).await?;
+                    mended.push(name);
+                }
+                _ => {}
             }
             if self.change(epoch).await?.text != transition.text {
                 return Err(Error::OtherChange(epoch));
@@ -360,7 +371,11 @@ impl Archive {
 
     pub(crate) async fn change(&self, epoch: u32) -> Result<Transition> {
         let name = change_name(epoch);
-        serde_json::from_slice(&self.objects.read(&name).await?).map_err(Error::damaged(&name))
+        let own: Transition =
+            serde_json::from_slice(&self.objects.read(&name).await?).map_err(Error::damaged(&name))?;
+        // Rot in the text must not pass for another change, which would be a fork.
+        let is_ordered = Order::of(&own.closing.order).is_some_and(|it| it.terms.text == own.text.id());
+        is_ordered.then_some(own).ok_or("its order is for another text").map_err(Error::damaged(&name))
     }
 }
 

@@ -47,7 +47,9 @@ pub struct Copier {
     check_next: u64,
     check_in: u64,
     /// How often it has checked one of the rosters.
-    roster_checks: usize,
+    roster_checks: u32,
+    /// The objects that it has written anew while it copied, and has not told of yet.
+    mended: Vec<String>,
 }
 
 /// Some entries, a page at a time.
@@ -112,6 +114,7 @@ impl Copier {
             check_next: 0,
             check_in: 0,
             roster_checks: 0,
+            mended: Vec::new(),
         })
     }
 
@@ -164,12 +167,17 @@ impl Copier {
         Ok(self.tip.tree.size() >= size)
     }
 
+    /// The names of the damaged objects that copying has written anew since the last call.
+    pub fn take_mended(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.mended)
+    }
+
     /// Reads the rosters and the recent segments in turn, at one small one of each a call. Returns the name of one that it had to write anew.
     pub async fn check_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
-        self.roster_checks += 1;
-        if let Some(changes) = self.roster_checks.checked_rem(self.rosters)
-            && let Some(mended) = self.archive.mend_roster(changes as u32).await?
-        {
+        self.roster_checks = self.roster_checks.wrapping_add(1);
+        let changes = self.roster_checks % self.archive.roster().params().epoch;
+        let is_due = changes < self.tip.epoch().max(self.rosters as u32);
+        if let Some(mended) = self.archive.mend_roster(changes, is_due).await? {
             return Ok(Some(mended));
         }
         let held = self.before.size()..self.stored;
@@ -212,7 +220,7 @@ impl Copier {
         self.tip.check_roster(&source.roster())?;
         let after = after?;
         self.archive.check_place().await?;
-        self.archive.store_roster(source.roster(), &mut self.rosters).await?;
+        self.archive.store_roster(source.roster(), &mut self.rosters, &mut self.mended).await?;
         let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
         let mut before = self.before.clone();
         earlier.iter().for_each(|entry| before.push(entry.leaf()));

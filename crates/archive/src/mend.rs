@@ -56,7 +56,8 @@ impl Archive {
     }
 
     /// Reads the object that gives the roster after so many changes. Returns its name if it had to be written anew.
-    pub(crate) async fn mend_roster(&self, changes: u32) -> Result<Option<String>> {
+    /// It may be missing unless it `is_due`.
+    pub(crate) async fn mend_roster(&self, changes: u32, is_due: bool) -> Result<Option<String>> {
         let (name, own) = match self.roster().transition(changes) {
             Some(transition) => (change_name(changes), json(transition)),
             None => (FIRST_ROSTER.into(), self.roster().first().to_toml().into()),
@@ -67,7 +68,7 @@ impl Archive {
             Ok(_) => {
                 matches!(self.clone().check_rosters().await, Err(Error::Damaged { name: bad, .. }) if bad == name)
             }
-            Err(Error::Missing(_)) => true,
+            Err(Error::Missing(_)) => is_due,
             Err(other) => return Err(other),
         };
         if is_bad {

@@ -1,7 +1,7 @@
 //! What the entries so far come to.
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, LogState, Roster, Snapshot};
+use tidewatch_proof::{Entry, LogState, Roster, Snapshot, epoch_of};
 
 use crate::{Error, Result};
 
@@ -43,6 +43,11 @@ impl Tip {
         let epoch = mark.next_epoch();
         let is_known = roster.edition(epoch).is_none_or(|edition| edition.hash == mark.roster);
         is_known.then_some(()).ok_or(Error::OtherChange(epoch - 1))
+    }
+
+    /// The epoch that has logged the newest mark, or 0.
+    pub(crate) fn epoch(&self) -> u32 {
+        self.state.mark.as_ref().map_or(0, |(_, mark)| epoch_of(mark.round))
     }
 
     /// Whether a mark bears its states out.

@@ -267,17 +267,25 @@ async fn rot_in_a_snapshot_that_no_mark_proves_is_found_and_goes_no_further() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is still rotten")]
-async fn known_issue_a_copier_that_has_restarted_writes_a_rotten_change_anew() {
+async fn a_copier_that_has_restarted_writes_a_rotten_change_anew() {
     let (folder, mut log) = (TempDir::new().unwrap(), log());
     revoke_the_last(&mut log);
     copy(&mut copier(folder.path(), &log, SEGMENT).await.unwrap(), &log, log.size()).await.unwrap();
-    let path = folder.path().join("changes/00000001.json");
-    fs::write(&path, "rot").unwrap();
-    let archive = Archive::open(&Place::Folder(folder.path().into()), log.roster()).await.unwrap();
-    let mut copier = Copier::resume(archive).await.unwrap();
-    for _ in 0..3 {
-        copier.check_recent(&log).await.unwrap();
+    let (name, place) = ("changes/00000001.json", Place::Folder(folder.path().into()));
+    let path = folder.path().join(name);
+    let sound = fs::read_to_string(&path).unwrap();
+    for readings in [0, 10] {
+        for rotten in ["rot".into(), sound.replacen("revoked", "revoket", 1)] {
+            fs::write(&path, rotten).unwrap();
+            let mut copier =
+                Copier::resume(Archive::open(&place, log.roster()).await.unwrap()).await.unwrap();
+            log.grow_to(log.size() + readings, 0..5);
+            copy(&mut copier, &log, log.size()).await.unwrap();
+            let mut mended = copier.take_mended();
+            for _ in 0..3 {
+                mended.extend(copier.check_recent(&log).await.unwrap());
+            }
+            assert_eq!((mended, &fs::read_to_string(&path).unwrap()), (vec![name.into()], &sound));
+        }
     }
-    assert_ne!(fs::read_to_string(path).unwrap(), "rot", "it is still rotten");
 }

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tidewatch_archive::{Archive, Copier, MadeUpLog, Place, Source};
 
-use crate::changes::pilot;
+use crate::changes::{enact, pilot};
 use crate::harness::{Site, eventually};
 
 #[test]
@@ -78,4 +78,18 @@ fn an_edited_receipt_and_an_emptied_archive_are_not_passed() {
     let audit = site.output("audit north --receipt edited.json", "").status.code();
     site.shell("rm -r north/recent");
     assert_eq!([audit, site.output("archive export north", "").status.code()], [Some(1); 2]);
+}
+
+#[test]
+fn a_copier_that_has_only_an_older_roster_mends_a_rotten_change_from_the_nodes() {
+    let site = pilot();
+    site.write("old.toml", &site.read("roster.toml"));
+    enact(&site, "revoke gauge-7");
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    site.write("north/changes/00000001.json", "rot");
+    let mut copier = site.spawn("archive copy --roster old.toml --every 100ms north");
+    copier.wait_for("changes/00000001.json was DAMAGED");
+    copier.stop();
+    site.run("audit north", "");
 }

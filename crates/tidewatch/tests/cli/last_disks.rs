@@ -9,7 +9,8 @@ use crate::retention::Guided;
 
 fn rot(site: &Site, node: usize, entry: &Entry) {
     let path = site.path(&format!("node-{node}/data/log-000000.entries"));
-    let (mut bytes, end) = (fs::read(&path).expect("it is there"), &entry.bytes()[entry.bytes().len() - 16..]);
+    let (mut bytes, end) =
+        (fs::read(&path).expect("it is there"), &entry.bytes()[entry.bytes().len() - 16..]);
     let at = bytes.windows(end.len()).position(|it| it == end).expect("the node has it");
     bytes[at] ^= 1;
     fs::write(path, bytes).expect("room on the disk");

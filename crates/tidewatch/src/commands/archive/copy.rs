@@ -68,7 +68,14 @@ impl Args {
     }
 
     async fn resume(&self, roster: Arc<Roster>) -> anyhow::Result<Copier> {
-        let archive = Archive::open_or_create(&self.archive, roster, self.segment_entries).await?;
+        let archive = match Archive::open_or_create(&self.archive, roster.clone(), self.segment_entries).await
+        {
+            // It may be a change that only the nodes can supply.
+            Err(Error::Damaged { .. }) => {
+                Archive::open(&self.archive, self.connect.newest_roster(roster).await).await?
+            }
+            archive => archive?,
+        };
         match Copier::resume(archive.clone()).await {
             Err(Error::Damaged { .. } | Error::Missing(_) | Error::Storage { .. }) => {
                 let reader = self.connect.reader(archive.roster().clone(), None)?;
@@ -110,6 +117,7 @@ impl Args {
             bar.set_position(copier.stored() - before);
         }
         bar.finish_and_clear();
+        self.tell_of_mends(copier.take_mended());
         confirm(copier, source).await?;
         warn(format!(
             "{}: {} entries, of which {} were copied and verified now",
@@ -155,6 +163,7 @@ impl Args {
                 anyhow::Ok(())
             };
             let outcome = outcome.await;
+            self.tell_of_mends(copier.take_mended());
             server.report(copier, outcome.is_ok().then_some(self.every));
             // Only the step that has failed is compared, since the details differ from node to node.
             let step = outcome.as_ref().err().map(ToString::to_string);
