@@ -29,6 +29,7 @@ Our first plan let the fetch from peers run meanwhile. Peers that still hold the
 
 An empty node votes only after it has read its peers' share of the log from each archive, six pieces at a time. By arithmetic, that is at most 60,000 entries a second on round trips of 50 ms.
 A week of 4,000 gauges that report every five minutes then takes over two minutes. A week at 2,000 readings a second takes over five hours among up to 32 nodes, and ten minutes among 1,000, which share the work by lot.
+That broke a promise, so [most of the check now comes afterwards](bug-empty-node-checks-for-hours.md).
 
 ## Tests
 

@@ -18,17 +18,18 @@ use crate::harness::{Program, Site, eventually};
 use crate::retention::Guided;
 
 const DAY_S: u64 = 86_400;
+pub(crate) const ARREARS: &str = "have yet to serve it";
 
 /// Two archives under a retention. The south's answers pass through a front that may change them.
-struct Archives {
+pub(crate) struct Archives {
     is_honest: Arc<AtomicBool>,
     /// The paths whose answers it has changed.
-    lies: Arc<Mutex<Vec<String>>>,
+    pub(crate) lies: Arc<Mutex<Vec<String>>>,
     _running: ([Program; 2], Runtime),
 }
 
 impl Archives {
-    fn start(site: &Site, lies_at: &'static str, lie: fn(&mut Vec<u8>)) -> Self {
+    pub(crate) fn start(site: &Site, lies_at: &'static str, lie: fn(&mut Vec<u8>)) -> Self {
         let (is_honest, lies) = (Arc::<AtomicBool>::default(), Arc::<Mutex<Vec<_>>>::default());
         let [north, south, front] = free_addresses(3).expect("free ports").try_into().expect("three");
         fs::remove_dir_all(site.path("south")).expect("it is there");
@@ -43,7 +44,7 @@ impl Archives {
             let ask = || ureq::get(format!("http://{south}{}", uri.path())).call()?.into_body().read_to_vec();
             let mut answer = tokio::task::block_in_place(ask).map_err(|_| StatusCode::BAD_GATEWAY)?;
             if uri.path().contains(lies_at) && !shared.0.load(SeqCst) {
-                lie(&mut answer);
+                tokio::task::block_in_place(|| lie(&mut answer));
                 shared.1.lock().expect("no panic").push(uri.path().to_owned());
             }
             Ok::<_, StatusCode>(answer)
@@ -55,12 +56,12 @@ impl Archives {
         Self { is_honest, lies, _running: (copiers, runtime) }
     }
 
-    fn honest(site: &Site) -> Self {
+    pub(crate) fn honest(site: &Site) -> Self {
         Self::start(site, "", |_| {})
     }
 }
 
-fn floor(site: &Site, node: usize) -> u64 {
+pub(crate) fn floor(site: &Site, node: usize) -> u64 {
     site.wait_for_status(node, |_| true).retention.map_or(0, |it| it.floor)
 }
 
@@ -182,7 +183,7 @@ fn a_blank_node_skips_only_what_an_archive_has_served_it() {
     fs::remove_dir_all(site.path("node-3/data")).unwrap();
     archives.lies.lock().unwrap().clear();
     site.start_node(3);
-    site.wait_for_status(3, |it| it.status.serving);
+    site.wait_for_status(3, |it| it.status.serving && !it.summary.contains(ARREARS));
     let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
     let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
     let mut floors = [0, 1, 2].map(|node| floor(site, node));

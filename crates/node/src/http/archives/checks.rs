@@ -2,7 +2,7 @@
 //!
 //! A node fetches every piece that it drops or skips. In a large valley that would swamp the archives, so the nodes share the work
 //! by lot. Those that meet a flaw keep their copies. It passes over only what it has never held, and
-//! a correct peer has checked and dropped.
+//! a correct peer has checked and dropped. What it has never held gets one turn before the skip, and the rest is in [arrears](super::arrears).
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
@@ -23,9 +23,9 @@ const CHECKERS: u64 = 32;
 pub(super) const STRETCH_PIECES: u64 = 512;
 /// Few, since they share the node's link with its votes. A node that is about to skip casts none.
 const PIECES_AHEAD: usize = 2;
-const SKIPPED_PIECES_AHEAD: usize = 6;
+pub(super) const SKIPPED_PIECES_AHEAD: usize = 6;
 /// After this the archive is asked for its word again, and the check goes on at the next look.
-const TURN: Duration = Duration::from_secs(10);
+pub(super) const TURN: Duration = Duration::from_secs(10);
 /// A check that has rested this long begins again.
 const REST_MAX: Duration = Duration::from_secs(600);
 
@@ -44,10 +44,10 @@ pub(super) struct Checked {
 pub(super) struct Check<'a> {
     /// The log up to the node's next floor.
     pub(super) tree: &'a Frontier,
-    /// The entries of that which the node holds now.
+    /// The entries of that which must all be served first, such as those that the node holds now.
     pub(super) held: Range<u64>,
-    /// Where the entries that it skips begin to be unchecked.
-    pub(super) peers_floor: u64,
+    /// Later entries, which are asked for until a turn ends.
+    pub(super) skipped: Range<u64>,
     pub(super) nodes: u64,
     /// No archive can know them, and they stay the same when a drop is tried again.
     pub(super) lots: &'a RandomState,
@@ -56,28 +56,33 @@ pub(super) struct Check<'a> {
 impl Remote {
     /// Whether it has served all of a check by now.
     pub(super) async fn passes(&self, check: &Check<'_>) -> Answer<bool> {
-        let Check { tree, held, peers_floor, nodes, lots } = check;
-        let (held_end, end) = (held.end.div_ceil(PIECE_ENTRIES), tree.size() / PIECE_ENTRIES);
-        let is_skip = held_end < end;
+        let Check { tree, held, skipped, nodes, lots } = check;
+        let [held, skipped] =
+            [held, skipped].map(|it| it.start / PIECE_ENTRIES..it.end.div_ceil(PIECE_ENTRIES));
+        let is_skip = !skipped.is_empty();
         let served = {
             let mut checked = lock(&self.checked);
             let has_holes = std::mem::replace(&mut checked.is_skip, is_skip) && !is_skip;
             checked.served.take_if(|(_, at)| has_holes || at.elapsed() >= REST_MAX);
             checked.served
         };
-        let start = served.map_or(0, |(piece, _)| piece).max(held.start / PIECE_ENTRIES);
-        let pieces = (start..held_end).chain(start.max(held_end).max(peers_floor / PIECE_ENTRIES)..end);
+        let start = served.map_or(0, |(piece, _)| piece).max(held.start);
+        let pieces = (start..held.end).chain(start.max(held.end).max(skipped.start)..skipped.end);
         let ahead = if is_skip { SKIPPED_PIECES_AHEAD } else { PIECES_AHEAD };
         let drawn = pieces.filter(|piece| lots.hash_one(piece / STRETCH_PIECES) % nodes < CHECKERS);
         let mut answers = pin!(stream::iter(drawn).map(|piece| self.serve(tree, piece)).buffered(ahead));
         let began = Instant::now();
         while let Some(piece) = answers.next().await.transpose()? {
             lock(&self.checked).served = Some((piece + 1, Instant::now()));
-            if began.elapsed() >= TURN {
-                return Ok(false);
+            match began.elapsed() >= TURN {
+                true if piece < held.end => return Ok(false),
+                true => break,
+                false => {}
             }
         }
-        self.serve(tree, end - 1).await?;
+        if let Some(last) = held.chain(skipped).next_back() {
+            self.serve(tree, last).await?;
+        }
         Ok(true)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! There is one rule, both for dropping old entries and for skipping to a snapshot: **enough archives have just signed that
 //! they hold all of it, and each has just [served](super::checks) what the node gives up.** A word given earlier counts for nothing,
-//! since an archive can lose its disk.
+//! since an archive can lose its disk. A node gives up no copy of what it has never held, so that check need not end before it votes.
 
 use std::collections::BTreeSet;
 use std::hash::RandomState;
@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use super::arrears::Arrears;
 use super::checks::{Check, STRETCH_PIECES};
 use super::floors::peers_floor;
 use super::mend::mend;
@@ -49,6 +50,7 @@ struct Keeper {
     stall: Option<(u64, Instant)>,
     /// While the check of a snapshot takes more than one look: where its peers' logs begin.
     skipping_from: Option<u64>,
+    arrears: Arrears,
 }
 
 /// An archive at one look.
@@ -65,7 +67,9 @@ struct Outcome {
 
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(in crate::http) async fn keep(api: Arc<Api>) {
-    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None, skipping_from: None };
+    let arrears = Arrears::load(&api.data).await;
+    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None, skipping_from: None, arrears };
+    keeper.report_skip();
     loop {
         let roster = keeper.api.archives.roster();
         let mut pause = (PAUSE_PER_NODE * roster.params().nodes as u32).max(PAUSE_MIN);
@@ -82,7 +86,13 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
             mend(&keeper.api.log, &holders, retention.copies_needed()).await;
             if is_serving {
                 keeper.stall = None;
-                let floor = keeper.approve_drop(&mut looks, retention).await;
+                let floor = match keeper.unchecked() {
+                    Some(unchecked) => {
+                        keeper.check_arrears(&mut looks, retention, unchecked).await;
+                        None
+                    }
+                    None => keeper.approve_drop(&mut looks, retention).await,
+                };
                 keeper.api.log.drop_below(floor);
             } else if (skipping_from.is_some() || keeper.has_given_up(retention).await)
                 && keeper.fetch_snapshot(&mut looks, &roster, retention, skipping_from).await.is_some()
@@ -121,9 +131,26 @@ impl Keeper {
         }
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
-        let passed = self.check(looks, start..tree.size(), 0, &tree, is_working).await.passed;
+        let passed = self.check(looks, start..tree.size(), 0..0, &tree, is_working).await.passed;
         // The floor rises with the next checkpoint, which takes a round.
         (passed >= retention.copies_needed()).then(|| self.api.bridge.want_seal()).map(|()| floor)
+    }
+
+    /// It is empty if the skip has come to nothing.
+    fn unchecked(&self) -> Option<Range<u64>> {
+        self.arrears.start().map(|start| start..self.api.log.floor())
+    }
+
+    /// Goes on with what the node has skipped, in the steps of a drop.
+    async fn check_arrears(&mut self, looks: &mut [Look], retention: &Retention, unchecked: Range<u64>) {
+        let step = unchecked.start..unchecked.end.min(unchecked.start.saturating_add(DROP_ENTRIES_MAX));
+        let tree = self.api.log.floor_tree();
+        let passed = self.check(looks, step.clone(), 0..0, &tree, |it| !it.is_stuck).await.passed;
+        if (step.is_empty() || passed >= retention.copies_needed())
+            && let Err(error) = self.arrears.set(step.end, unchecked.end).await
+        {
+            warn!("The data folder cannot note how far the archives are checked: {error}");
+        }
     }
 
     /// Whether the node is blank, or its peers do not give it what follows its log.
@@ -161,16 +188,25 @@ impl Keeper {
             Some(from @ 1..) => from,
             _ => peers_floor(roster).await,
         };
-        let Outcome { passed, under_way } =
-            self.check(looks, self.api.log.floor()..own, from, &prefix.tree, |_| true).await;
+        let Outcome { passed, under_way } = self
+            .check(looks, self.api.log.floor()..own, from.min(size - 1)..size, &prefix.tree, |_| true)
+            .await;
         self.skipping_from = (passed + under_way >= retention.copies_needed()).then_some(from);
         // A fetch that has got there meanwhile has made the snapshot needless.
         if passed < retention.copies_needed() || self.api.status().await.ok()?.protocol.log_size >= size {
             return None;
         }
+        let served = nth_largest(looks.iter().filter_map(|look| look.remote.served_up_to()), retention);
+        let unchecked = self.arrears.start().unwrap_or(u64::MAX).min(from.max(served.unwrap_or(0)));
         let folder = self.api.data.clone();
-        let saved = spawn_blocking(move || adoption::save(&folder, &prefix, &snapshot)).await.ok()?;
-        saved.inspect_err(|error| warn!("A snapshot cannot be saved in the data folder: {error}")).ok()?;
+        let saved = async {
+            self.arrears.set(unchecked, size).await?;
+            spawn_blocking(move || adoption::save(&folder, &prefix, &snapshot)).await?
+        };
+        saved
+            .await
+            .inspect_err(|error| warn!("A snapshot cannot be saved in the data folder: {error}"))
+            .ok()?;
         info!(
             "{passed} archives hold the log's first {size} entries, so the node starts again from a snapshot there."
         );
@@ -182,14 +218,14 @@ impl Keeper {
         &self,
         looks: &mut [Look],
         held: Range<u64>,
-        peers_floor: u64,
+        skipped: Range<u64>,
         tree: &Frontier,
         counts: impl Fn(&Holding) -> bool,
     ) -> Outcome {
         let check = Check {
             tree,
             held,
-            peers_floor,
+            skipped,
             nodes: self.api.archives.roster().params().nodes as u64,
             lots: &self.lots,
         };
@@ -212,7 +248,13 @@ impl Keeper {
             )
         });
         progress.iter().for_each(|sentence| info!("{sentence}"));
-        *lock(&self.api.archives.progress) = progress;
+        let arrears = self.unchecked().filter(|it| !it.is_empty()).map(|Range { start, end }| {
+            format!(
+                "The archives have yet to serve it the entries from index {start} to {end}, which it has skipped. Until \
+                 then, empty no other node that can wait."
+            )
+        });
+        *lock(&self.api.archives.progress) = progress.or(arrears);
     }
 
     fn report(&self, looks: &[Look]) {
@@ -248,8 +290,15 @@ impl Look {
 
 /// The most entries that enough archives vouch for.
 fn vouched(looks: &[Look], retention: &Retention, counts: impl Fn(&Holding) -> bool) -> Option<u64> {
-    let mut sizes =
-        Vec::from_iter(looks.iter().flat_map(|look| &look.holding).filter(|it| counts(it)).map(|it| it.size));
+    nth_largest(
+        looks.iter().flat_map(|look| &look.holding).filter(|it| counts(it)).map(|it| it.size),
+        retention,
+    )
+}
+
+/// The largest of the archives' sizes that enough of them reach.
+fn nth_largest(sizes: impl Iterator<Item = u64>, retention: &Retention) -> Option<u64> {
+    let mut sizes = Vec::from_iter(sizes);
     sizes.sort_unstable();
     sizes.into_iter().nth_back(retention.copies_needed() - 1)
 }

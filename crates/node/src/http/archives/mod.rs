@@ -3,6 +3,7 @@
 //! It [borrows](borrow) from them what clients ask of dropped history. Its [keeper] checks what they hold, and by that
 //! drops old entries, or skips to a snapshot. None of this is on the protocol's thread.
 
+mod arrears;
 mod borrow;
 mod checks;
 mod floors;

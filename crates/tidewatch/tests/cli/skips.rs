@@ -1,0 +1,52 @@
+//! Empty nodes that join under a retention, whatever state the archives are in.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use tidewatch_node::Condition;
+
+use crate::drops::{ARREARS, Archives, floor};
+use crate::harness::Site;
+use crate::retention::Guided;
+
+fn wipe(site: &mut Site, node: u16) {
+    site.nodes[usize::from(node)] = None;
+    fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
+    site.start_node(node);
+    site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
+}
+
+#[test]
+fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed() {
+    static DELAY_S: AtomicU64 = AtomicU64::new(4);
+    // At that delay the whole check would take over two minutes.
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.seconds += 9 * 86_400;
+        log.grow_to(100_000, 1..7);
+    });
+    let site = &mut guided.site;
+    let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
+    let archives = Archives::start(site, "/pieces/", delay);
+    site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
+    // With no peer to fetch from, it cannot do without the snapshot.
+    site.nodes.fill_with(|| None);
+    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    site.start_node(3);
+    site.node(3).wait_for("from a snapshot");
+    (0..3).for_each(|node| site.start_node(node));
+    site.wait_for_status(3, |it| it.condition == Condition::Healthy);
+    site.nodes[0] = None;
+    site.submit(1, "level=1");
+
+    site.nodes[3] = None;
+    site.start_node(3);
+    assert!(site.wait_for_status(3, |it| it.status.serving).summary.contains(ARREARS));
+    DELAY_S.store(0, SeqCst);
+    site.wait_for_status(3, |it| !it.summary.contains(ARREARS));
+    let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
+    let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
+    assert_eq!((floor(site, 3), served), (98_304, BTreeSet::from_iter(0..192)));
+}
