@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewatch_node::Condition;
 
 use crate::drops::{ARREARS, Archives, floor};
-use crate::harness::Site;
+use crate::harness::{Site, eventually};
 use crate::retention::Guided;
 
 fn wipe(site: &mut Site, node: u16) {
@@ -49,4 +49,35 @@ fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_i
     let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
     let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
     assert_eq!((floor(site, 3), served), (98_304, BTreeSet::from_iter(0..192)));
+}
+
+#[test]
+fn an_empty_node_joins_though_an_archive_has_noted_damage_at_or_below_its_peers_floor() {
+    let (mut guided, _) = Guided::old();
+    let _archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..4, 11_000);
+    let site = &mut guided.site;
+    // The south's third segment begins below that floor, and ends with the only snapshot above it.
+    let path = site.path("south/segments/000000/000000002.seg");
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, [&sound[..sound.len() - 100], &[0; 100]].concat()).unwrap();
+    let vouches_for = |site: &Site, archive: usize, size| {
+        site.get(0, "/v1/status")["retention"]["archives"][archive]["size"] == size
+    };
+    let south =
+        site.read("south.toml").lines().find_map(|it| it.strip_prefix("http = ")).unwrap().replace('"', "");
+    let notice = || {
+        _ = ureq::get(format!("{south}/v1/archive/pieces/20/9")).call();
+        vouches_for(site, 1, 8192).then_some(())
+    };
+    eventually(|| "the south to notice".into(), notice);
+    wipe(site, 3);
+    assert!(site.wait_for_status(3, |_| true).summary.contains(ARREARS));
+    fs::write(path, sound).unwrap();
+    site.wait_for_status(3, |it| !it.summary.contains(ARREARS));
+
+    fs::remove_file(site.path("north/segments/000000/000000000.seg")).unwrap();
+    eventually(|| "the north to notice".into(), || vouches_for(site, 0, 0).then_some(()));
+    wipe(site, 2);
+    assert_eq!(site.get(2, "/v1/receipts/5")["index"], 5);
 }

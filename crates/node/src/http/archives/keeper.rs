@@ -15,6 +15,7 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Holding, LogTime, Point, Prefix, Retention, Roster, Snapshot};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::{Floor, ReadError, Reader};
+use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -57,6 +58,8 @@ struct Keeper {
 struct Look {
     remote: Arc<Remote>,
     holding: Answer<Holding>,
+    /// Where its whole segments end, if it counts for a skip though its word stops short at damage.
+    past_damage: Option<u64>,
 }
 
 /// How many archives have passed a check, and how many are yet to end it.
@@ -114,7 +117,7 @@ impl Keeper {
                 let holding = remote.holding(&roster.params().network).await?;
                 remote.settle(&holding).await.map(|()| holding)
             };
-            Look { holding: holding.await, remote }
+            Look { holding: holding.await, remote, past_damage: None }
         };
         join_all(self.api.archives.remotes().into_iter().map(look)).await
     }
@@ -124,9 +127,7 @@ impl Keeper {
         let (log, own, is_working) = (self.api.log.clone(), retention.clone(), |it: &Holding| !it.is_stuck);
         let (start, vouched) = (log.floor(), vouched(looks, retention, is_working)?);
         // An empty node can begin only at a snapshot that has a mark, where the archives' segments end together.
-        let segments = looks.iter().flat_map(|look| &look.holding).map(|holding| holding.segment_entries);
-        let longest = segments.max()?.clamp(1, STRETCH_PIECES * PIECE_ENTRIES);
-        if vouched - vouched % longest <= log.first_mark() {
+        if shared_end(looks, vouched) <= log.first_mark() {
             return None;
         }
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
@@ -176,6 +177,16 @@ impl Keeper {
         retention: &Retention,
         skipping_from: Option<u64>,
     ) -> Option<()> {
+        let known_floor = OnceCell::new_with(skipping_from.filter(|&from| from > 0));
+        let peers_floor = async || *known_floor.get_or_init(|| peers_floor(roster)).await;
+        for place in 0..looks.len() {
+            if let Some(end) = looks[place].end_past_damage().await
+                // Otherwise the node can begin before the damage, and get a further copy of it from its peers.
+                && shared_end(looks, looks[place].size()) < peers_floor().await
+            {
+                looks[place].past_damage = Some(end);
+            }
+        }
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
         let (vouched, own) =
             (vouched(looks, retention, |_| true)?, self.api.status().await.ok()?.protocol.log_size);
@@ -184,10 +195,7 @@ impl Keeper {
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
         // Otherwise its peers could fill its disk again, long before the check ends.
         self.api.log.hold_back(true);
-        let from = match skipping_from {
-            Some(from @ 1..) => from,
-            _ => peers_floor(roster).await,
-        };
+        let from = peers_floor().await;
         let Outcome { passed, under_way } = self
             .check(looks, self.api.log.floor()..own, from.min(size - 1)..size, &prefix.tree, |_| true)
             .await;
@@ -222,16 +230,12 @@ impl Keeper {
         tree: &Frontier,
         counts: impl Fn(&Holding) -> bool,
     ) -> Outcome {
-        let check = Check {
-            tree,
-            held,
-            skipped,
-            nodes: self.api.archives.roster().params().nodes as u64,
-            lots: &self.lots,
-        };
+        let (nodes, lots) = (self.api.archives.roster().params().nodes as u64, &self.lots);
         let vouches =
-            |look: &&mut Look| look.holding.as_ref().is_ok_and(|it| it.size >= tree.size() && counts(it));
+            |look: &&mut Look| look.reach() >= tree.size() && look.holding.as_ref().is_ok_and(&counts);
         let passes = async |look: &mut Look| {
+            let skipped = if look.size() < tree.size() { 0..0 } else { skipped.clone() };
+            let check = Check { tree, held: held.clone(), skipped, nodes, lots };
             look.remote.passes(&check).await.map_err(|why| look.holding = Err(why)).ok()
         };
         let answers = join_all(looks.iter_mut().filter(vouches).map(passes)).await;
@@ -277,6 +281,18 @@ impl Look {
         self.holding.as_ref().map_or(0, |holding| holding.size)
     }
 
+    /// How far it can bear out a snapshot.
+    fn reach(&self) -> u64 {
+        self.holding.as_ref().map_or(0, |holding| self.past_damage.unwrap_or(holding.size))
+    }
+
+    /// Where its whole segments end, if that is beyond what it vouches for.
+    async fn end_past_damage(&self) -> Option<u64> {
+        let holding = self.holding.as_ref().ok().filter(|holding| holding.is_stuck)?;
+        let end = self.remote.end().await.ok()??.tree.size();
+        Some(end - end.checked_rem(holding.segment_entries)?).filter(|&end| end > holding.size)
+    }
+
     fn status(&self, log: &Reader) -> ArchiveStatus {
         let trouble = match &self.holding {
             Err(why) => Some(why.clone()),
@@ -291,9 +307,15 @@ impl Look {
 /// The most entries that enough archives vouch for.
 fn vouched(looks: &[Look], retention: &Retention, counts: impl Fn(&Holding) -> bool) -> Option<u64> {
     nth_largest(
-        looks.iter().flat_map(|look| &look.holding).filter(|it| counts(it)).map(|it| it.size),
+        looks.iter().filter(|look| look.holding.as_ref().is_ok_and(&counts)).map(Look::reach),
         retention,
     )
+}
+
+/// The last place up to a size at which all archives' segments end.
+fn shared_end(looks: &[Look], size: u64) -> u64 {
+    let segments = looks.iter().flat_map(|look| &look.holding).map(|holding| holding.segment_entries);
+    size - size % segments.max().unwrap_or(0).clamp(1, STRETCH_PIECES * PIECE_ENTRIES)
 }
 
 /// The largest of the archives' sizes that enough of them reach.
@@ -314,7 +336,7 @@ async fn agreed_snapshot(
     let mut sizes = BTreeSet::from([vouched]);
     while let Some(size) = sizes.pop_last() {
         let mut found = Vec::<(Prefix, Snapshot)>::new();
-        for look in looks.iter_mut().filter(|look| look.size() >= size) {
+        for look in looks.iter_mut().filter(|look| look.reach() >= size) {
             match look.remote.snapshot(roster, size).await {
                 Ok((prefix, snapshot)) => {
                     let agrees = |it: &&(Prefix, Snapshot)| {
@@ -333,7 +355,7 @@ async fn agreed_snapshot(
         // Archives may have segments of different sizes, or be behind a liar. Each gets to name one earlier place.
         if size == vouched {
             let named =
-                found.iter().map(|(prefix, _)| prefix.tree.size()).chain(looks.iter().map(Look::size));
+                found.iter().map(|(prefix, _)| prefix.tree.size()).chain(looks.iter().map(Look::reach));
             sizes.extend(named.filter(|it| (1..vouched).contains(it)));
         }
     }
