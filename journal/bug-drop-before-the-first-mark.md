@@ -20,7 +20,7 @@ Nodes dropped up to the archives' last whole segment, though that ended before t
 
 ## What it costs, and what is left
 
-An upgraded valley keeps its old history for up to one more segment. Where an earlier release has dropped it already, an empty node still waits for that segment.
+An upgraded valley keeps its old history for up to one more segment. Where an earlier release has dropped it already, an empty node [works the snapshot out](bug-no-snapshot-has-a-mark.md).
 
 ## Test
 

@@ -11,15 +11,21 @@ use tidewatch_store::Store;
 
 const FILE: &str = "adoption";
 
-/// Takes a snapshot whose seal has been verified.
+/// Takes a snapshot whose seal has been verified. If it has no mark, only the file's hash guards its states from here on.
 pub(crate) fn save(folder: &Path, prefix: &Prefix, snapshot: &Snapshot) -> io::Result<()> {
-    tidewatch_disk::durable::replace(&folder.join(FILE), &borsh::to_vec(&(prefix, snapshot))?)
+    let bytes = borsh::to_vec(&(prefix, snapshot))?;
+    tidewatch_disk::durable::replace(
+        &folder.join(FILE),
+        &[&bytes[..], blake3::hash(&bytes).as_bytes()].concat(),
+    )
 }
 
 /// Has the store skip to the snapshot that waits, if any. One that is damaged is fetched again.
 pub(crate) fn apply(folder: &Path, store: &mut Store) -> io::Result<()> {
     let Ok(bytes) = fs::read(folder.join(FILE)) else { return Ok(()) };
-    if let Ok((prefix, snapshot)) = borsh::from_slice::<(Prefix, Snapshot)>(&bytes)
+    if let Some((bytes, hash)) = bytes.split_last_chunk::<32>()
+        && blake3::hash(bytes) == *hash
+        && let Ok((prefix, snapshot)) = borsh::from_slice::<(Prefix, Snapshot)>(bytes)
         && prefix.verify_path().is_ok()
         && snapshot.state_after(&prefix.tree).is_ok()
     {

@@ -81,3 +81,43 @@ fn an_empty_node_joins_though_an_archive_has_noted_damage_at_or_below_its_peers_
     wipe(site, 2);
     assert_eq!(site.get(2, "/v1/receipts/5")["index"], 5);
 }
+
+#[test]
+fn an_empty_node_works_out_the_last_numbers_where_no_snapshot_has_a_mark() {
+    let (mut guided, log, ()) = Guided::with_history(|log| {
+        log.has_marks = false;
+        log.grow_to(1000, 1..8);
+        log.grow_to(32_900, 1..7);
+        log.has_marks = true;
+        log.grow_to(33_200, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..3, 32_500);
+    // With longer segments, the valley is as an earlier release may have left it.
+    let site = &mut guided.site;
+    let addresses = tidewatch_node::free_addresses(2).unwrap();
+    let last = log.entries.iter().rfind(|it| it.sensor().0 == 7).unwrap().number();
+    let _archives = [("east", addresses[0]), ("west", addresses[1])].map(|(name, address)| {
+        site.run(&format!("archive copy --once --segment-entries 32768 {name}"), "");
+        let path = site.path(&format!("{name}/segments/000000/000000000.seg"));
+        let (mut bytes, state) =
+            (fs::read(&path).unwrap(), [&[7, 0, 0, 0][..], &last.to_le_bytes()].concat());
+        let number = bytes.windows(state.len()).position(|it| it == state).unwrap() + 4;
+        bytes[number + 2] += 1;
+        fs::write(path, bytes).unwrap();
+        let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
+        site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
+        site.spawn(&format!("archive copy {name} --key {name}.key --http {address}"))
+    });
+    crate::changes::enact(site, "set-retention --keep-days 7 east.toml west.toml");
+    site.write("nodes.toml", &site.read("roster.toml"));
+    wipe(site, 3);
+    assert_eq!(floor(site, 3), 32_768);
+    assert_eq!(site.get(3, "/v1/sensors/7/state")["state"]["last"], last);
+    site.nodes[0] = None;
+    site.submit(7, "level=1");
+    site.node(3).stop();
+    site.run("audit node-3/data", "");
+    site.start_node(3);
+    site.submit(1, "level=1");
+}

@@ -25,6 +25,7 @@ use super::checks::{Check, STRETCH_PIECES};
 use super::floors::peers_floor;
 use super::mend::mend;
 use super::remote::{Answer, Remote};
+use super::unmarked::Replay;
 use super::{ArchiveStatus, lock};
 use crate::adoption;
 use crate::http::Api;
@@ -52,6 +53,7 @@ struct Keeper {
     /// While the check of a snapshot takes more than one look: where its peers' logs begin.
     skipping_from: Option<u64>,
     arrears: Arrears,
+    replay: Replay,
 }
 
 /// An archive at one look.
@@ -71,7 +73,14 @@ struct Outcome {
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(in crate::http) async fn keep(api: Arc<Api>) {
     let arrears = Arrears::load(&api.data).await;
-    let mut keeper = Keeper { api, lots: RandomState::new(), stall: None, skipping_from: None, arrears };
+    let mut keeper = Keeper {
+        api,
+        lots: RandomState::new(),
+        stall: None,
+        skipping_from: None,
+        arrears,
+        replay: Replay::default(),
+    };
     keeper.report_skip();
     loop {
         let roster = keeper.api.archives.roster();
@@ -193,6 +202,11 @@ impl Keeper {
         let (prefix, snapshot) =
             agreed_snapshot(looks, roster, retention, Some(vouched).filter(|&it| it > own)?).await?;
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
+        let snapshot = match snapshot.entries.is_empty() {
+            true if peers_floor().await <= own => return None,
+            true => self.work_out(looks, &prefix.tree).await?,
+            false => snapshot,
+        };
         // Otherwise its peers could fill its disk again, long before the check ends.
         self.api.log.hold_back(true);
         let from = peers_floor().await;
@@ -219,6 +233,18 @@ impl Keeper {
             "{passed} archives hold the log's first {size} entries, so the node starts again from a snapshot there."
         );
         Some(())
+    }
+
+    /// The snapshot at the end of a tree that has no mark. Each archive that has it gets a turn.
+    async fn work_out(&mut self, looks: &[Look], tree: &Frontier) -> Option<Snapshot> {
+        for Look { remote, .. } in looks.iter().filter(|look| look.reach() >= tree.size()) {
+            match self.replay.go_on(remote, tree).await {
+                Ok(None) => info!("It reads the log's first {} entries from the archives.", tree.size()),
+                Ok(snapshot) => return snapshot,
+                Err(why) => warn!("Archive {:?} {why}.", remote.record.name),
+            }
+        }
+        None
     }
 
     /// Checks each archive that vouches for `tree`, of which the node holds these entries.

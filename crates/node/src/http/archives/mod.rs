@@ -12,6 +12,7 @@ mod keeper;
 mod mend;
 mod remote;
 mod trust;
+mod unmarked;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 

@@ -73,7 +73,7 @@ impl Remote {
         Ok(answer.filter(|(entries, _)| entries.len() as u64 == PIECE_ENTRIES))
     }
 
-    /// Its last snapshot up to a size, verified.
+    /// Its last snapshot up to a size, verified. If that has no mark, its states are [unproved](super::unmarked).
     pub(super) async fn snapshot(&self, roster: &Roster, size: u64) -> Answer<(Prefix, Snapshot)> {
         let is_true = |(prefix, snapshot): &(Prefix, Snapshot)| {
             prefix.tree.size() <= size
@@ -81,7 +81,7 @@ impl Remote {
                 // A later roster may name other archives.
                 && epoch_of(prefix.seal.head.round) <= roster.params().epoch
                 && prefix.verify(roster).is_ok()
-                && snapshot.state_after(&prefix.tree).is_ok_and(|state| state.mark.is_some())
+                && snapshot.state_after(&prefix.tree).is_ok()
         };
         let bytes =
             self.get(&path::SNAPSHOT.replace("{size}", &size.to_string()), SNAPSHOT_BYTES_MAX).await?;
