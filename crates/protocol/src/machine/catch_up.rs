@@ -43,6 +43,7 @@ impl Machine {
         }
         self.choose_mode();
         self.rejoin.step(&mut self.cx, &self.dag, &self.pace, &mut self.safety, self.ledger.applied());
+        self.judge_held_seal();
         self.rejoin.ask_for_rounds(self.pace.entered().max(self.dag.sealed()), &mut self.demand);
         self.safety.set_fence(self.rejoin.fence());
         Ok(())

@@ -149,7 +149,7 @@ impl Machine {
 }
 
 /// Whether the heads alone show that they are not of one log.
-fn are_at_odds(a: &Head, b: &Head) -> bool {
+pub(super) fn are_at_odds(a: &Head, b: &Head) -> bool {
     let (earlier, later) = (a.min(b), a.max(b));
     earlier.size > later.size
         || earlier.size == later.size && earlier.root != later.root
