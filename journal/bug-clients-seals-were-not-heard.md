@@ -48,8 +48,8 @@ The way out of lost journals stops more often, since a client may know of a seal
 
 ## What is left
 
-That test also found that a follower with rules shows its seal too late for the 2 s, though in time if the quorum takes 8 s to gather. The cause is not traced. Its requests may be held until the node serves.
-Firmware, the Python package, and clients that were restarted or have nothing to hand in show no seal.
+That test also found that a follower with rules shows its seal too late for the 2 s. [A later entry](bug-witnesses-too-late-or-forgetful.md) mends that, and says which clients still show none.
+[Another](bug-lost-seal-stops-a-second-way-out.md) narrows which seals count in the way out.
 
 A trusted node can still vote twice in a round that was not sealed. No client sees such a vote. We looked for a way to do without its votes in the open rounds, but it is trusted only if the quorum needs it, and no round closes without a quorum.
 To vote only nil there is no safer, since nil after a forgotten echo is also a second vote.

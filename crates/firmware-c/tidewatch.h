@@ -60,7 +60,7 @@ typedef struct {
 } tw_config;
 
 typedef struct {
-    uint64_t opaque[739];
+    uint64_t opaque[770];
 } tw_gauge;
 
 /* Each number is settled once and in order, by one of the three kinds after TW_NOTHING. */

@@ -21,7 +21,7 @@ type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static, Store>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 739]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 770]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]

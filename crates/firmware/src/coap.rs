@@ -27,6 +27,8 @@ const PATIENCE: u16 = 65_000;
 const SPARE: u16 = 65_002;
 /// With it, a crowded node gives the key under which a gauge can tag its Echo value.
 const TAG_KEY: u16 = 65_004;
+/// With it, a node that has just started names the round of its newest seal.
+const SEALED: u16 = 65_006;
 const PAYLOAD_MARKER: u8 = 0xff;
 /// The header, a token, four options and the payload's marker.
 const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 3 + 1;
@@ -62,6 +64,7 @@ pub(crate) struct Response<'a> {
     pub(crate) token: Option<u16>,
     pub(crate) echo: Option<Echo>,
     pub(crate) tag_key: Option<&'a [u8; 32]>,
+    pub(crate) sealed: Option<u64>,
     pub(crate) answer: Answer<'a>,
 }
 
@@ -156,6 +159,24 @@ pub(crate) fn write_get(datagram: &mut [u8], id: u16, echo: Option<Echo>, epoch:
     length
 }
 
+/// Writes a request that shows a seal, and returns its length.
+pub(crate) fn write_seal(datagram: &mut [u8], id: u16, echo: Echo, seal: &[u8]) -> usize {
+    let parts: [&[u8]; _] = [
+        &[NON_CONFIRMABLE, POST],
+        &id.to_be_bytes(),
+        &[URI_PATH << 4 | 4],
+        b"seal",
+        &[13 << 4 | 8, ECHO - URI_PATH - 13],
+        &echo,
+        &[PAYLOAD_MARKER],
+        seal,
+    ];
+    parts.into_iter().fold(0, |length, part| {
+        datagram[length..][..part.len()].copy_from_slice(part);
+        length + part.len()
+    })
+}
+
 fn decimal(mut number: u32, room: &mut [u8; 10]) -> &[u8] {
     let digits = &mut room[..=number.max(1).ilog10() as usize];
     for digit in digits.iter_mut().rev() {
@@ -175,7 +196,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         [] => None,
         token => Some(u16::from_le_bytes(token.try_into().ok()?)),
     };
-    let (mut option, mut echo, mut tag_key) = (0, None, None);
+    let (mut option, mut echo, mut tag_key, mut sealed) = (0, None, None, None);
     while let Some(&head) = rest.split_off_first().filter(|&&head| head != PAYLOAD_MARKER) {
         option = extended(head >> 4, &mut rest)?.checked_add(option)?;
         let length = extended(head & 15, &mut rest)?;
@@ -184,6 +205,8 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
             echo = value.try_into().ok();
         } else if option == usize::from(TAG_KEY) {
             tag_key = value.try_into().ok();
+        } else if option == usize::from(SEALED) {
+            sealed = value.try_into().ok().map(u64::from_le_bytes);
         }
     }
     let answer = match (code, rest) {
@@ -205,7 +228,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         _ if CLIENT_ERRORS.contains(&code) => Answer::Rejected,
         _ => Answer::Unavailable,
     };
-    Some(Response { id: u16::from_be_bytes([high, low]), token, echo, tag_key, answer })
+    Some(Response { id: u16::from_be_bytes([high, low]), token, echo, tag_key, sealed, answer })
 }
 
 /// The sensor's last number in the log, if that is what the payload holds.

@@ -13,6 +13,7 @@ mod collector;
 mod doubt;
 mod entry;
 mod gauge;
+mod kept_seal;
 mod keys;
 mod others;
 mod queue;

@@ -3,6 +3,7 @@
 use sha2::{Digest, Sha256};
 
 use crate::chain::Link;
+use crate::kept_seal::KeptSeal;
 use crate::{Entry, Keys, Seal};
 
 pub(crate) type Hash = [u8; 32];
@@ -72,11 +73,12 @@ pub struct Verifier {
     index: Option<u64>,
     /// The siblings to the left of that entry's path, by their height.
     left: [Hash; 64],
+    pub(crate) kept: KeptSeal,
 }
 
 impl Default for Verifier {
     fn default() -> Self {
-        Self { index: None, left: [[0; 32]; 64] }
+        Self { index: None, left: [[0; 32]; 64], kept: KeptSeal::NONE }
     }
 }
 
@@ -116,6 +118,7 @@ impl Verifier {
         if !keys.verify(&seal) {
             return None;
         }
+        self.kept = KeptSeal::of(&seal).unwrap_or(KeptSeal::NONE);
         if self.index < Some(index) {
             let lefts = siblings(index, last).zip(path).filter(|((_, is_left), _)| *is_left);
             for ((height, _), hash) in lefts {

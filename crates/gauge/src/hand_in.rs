@@ -105,7 +105,10 @@ impl Gauge {
         self.mind_restores().await?;
         while let Some((held, result)) = self.outcomes.pop_front() {
             match (&held, result) {
-                (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt), held.numbers())),
+                (_, Some(Ok(receipt))) => {
+                    self.unkept_seal = Some(receipt.seal.clone());
+                    (self.tell)(Notice::Saved(Box::new(receipt), held.numbers()));
+                }
                 (_, Some(Err(Refused::NumberTaken(holder)))) if needs_new_number(&held, &holder.entry) => {
                     (self.flush)().await;
                     match self.renumber(held.numbers()).await {

@@ -11,6 +11,7 @@ pub mod decode;
 mod delivery;
 mod dry_run;
 mod hand_in;
+mod last_seal;
 mod migrate;
 mod mqtt;
 mod notice;
@@ -37,7 +38,7 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tidewatch_client::{Client, Pacer, Reader, Refused};
 use tidewatch_disk::FolderDisk;
-use tidewatch_proof::{Hash, SensorId, SensorSecret};
+use tidewatch_proof::{Hash, Seal, SensorId, SensorSecret};
 use tokio::time::Instant;
 
 pub use self::blocking::blocking;
@@ -104,6 +105,8 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
+    /// The last receipt's, until the next work on the spool writes it.
+    unkept_seal: Option<Seal>,
     /// The last restore of which the spool has been told.
     restored_at: u32,
     tell: Box<dyn FnMut(Notice) + Send>,
@@ -125,6 +128,7 @@ impl Gauge {
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
         let spool = open_spool(folder, network, sensor)?;
+        last_seal::read(folder).iter().for_each(|seal| reader.recall_seal(seal));
         let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
         Ok(Self {
             client: reader.client(),
@@ -137,6 +141,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
+            unkept_seal: None,
             restored_at: 0,
             tell: Box::new(tell),
             flush: Box::new(flush),
@@ -167,7 +172,13 @@ impl Gauge {
         work: impl FnOnce(&mut Spool) -> T + Send + 'static,
     ) -> T {
         let spool = self.spool.clone();
-        let done = blocking(move || work(&mut spool.lock())).await;
+        let unkept = self.unkept_seal.take().map(|seal| (self.folder.clone(), seal));
+        let job = move || {
+            // If the disk refuses it, the next receipt's takes its place.
+            unkept.iter().for_each(|(folder, seal)| _ = last_seal::write(folder, seal));
+            work(&mut spool.lock())
+        };
+        let done = blocking(job).await;
         let mut spool = self.spool.lock();
         self.counts = spool.counts();
         if std::mem::take(&mut spool.has_passed_over) {

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId, Steps};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use self::held::Held;
@@ -65,6 +66,7 @@ pub struct Follower {
     reader: Reader,
     view: View,
     feed: Feed,
+    _vigil: JoinSet<()>,
 }
 
 enum Feed {
@@ -82,14 +84,18 @@ impl Follower {
     /// One that reads the whole log. It starts at the reader's home node, and must be called on a Tokio runtime.
     pub fn new(reader: Reader, options: FollowOptions) -> Self {
         let view = View::new(options.stale_after);
-        Self { feed: Feed::Whole(Box::new(Whole::new(reader.clone(), options, view.started))), reader, view }
+        Self::with(Feed::Whole(Box::new(Whole::new(reader.clone(), options, view.started))), reader, view)
     }
 
     /// One that reads only these sensors' entries. There must be 1 to 256 of them.
     pub fn light(reader: Reader, options: FollowOptions, sensors: &BTreeSet<SensorId>) -> Self {
         let view = View::new(options.stale_after);
         let driver = light::Driver::new(reader.clone(), options, view.started, sensors);
-        Self { feed: Feed::Light(Box::new(driver)), reader, view }
+        Self::with(Feed::Light(Box::new(driver)), reader, view)
+    }
+
+    fn with(feed: Feed, reader: Reader, view: View) -> Self {
+        Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -126,6 +132,11 @@ impl Follower {
     /// After a fork every node may have forgotten the first log. Then only its readers can tell.
     pub fn held(&self) -> Option<Head> {
         self.feed.look(|it| it.held.head())
+    }
+
+    /// The newest seal that it has verified. A later run should [recall](Reader::recall_seal) it.
+    pub fn newest_seal(&self) -> Option<Seal> {
+        self.reader.seals.newest()
     }
 
     /// A light follower's place. Without it, the next must begin at an earlier mark.

@@ -31,6 +31,7 @@ use tokio::time::timeout;
 use self::batch::Batches;
 use self::pieces::{Form, Pieces};
 use self::pool::Pool;
+pub(crate) use self::witness::Witness;
 use crate::api::{self, path};
 use crate::roster::Tracker;
 use crate::{Answers, Request, SealCache, Transport, Trouble};
@@ -449,6 +450,7 @@ impl Http {
             Ok(it) => it.status() != StatusCode::OK && !it.headers().contains_key(api::NETWORK_HEADER),
             Err(_) => !pool.is_http2(),
         };
+        self.note_presence(node, response.is_ok() && !is_in_doubt);
         let answer = async { self.open(&place, response?).await }.await;
         // New connections find out anew where the node is and what it speaks, and show the newest certificate.
         if is_in_doubt || matches!(answer, Err(HttpError::OtherNetwork { .. })) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewatch_proof::NodeId;
 use tokio::time::{Instant, timeout};
 
+use crate::http::Witness;
 use crate::{Http, SealCache};
 
 /// How long an answer waits for the roster that it may need.
@@ -30,8 +31,7 @@ pub(crate) struct Tracker {
     turn: tokio::sync::Mutex<()>,
     /// By each node's URL.
     attempts: Mutex<HashMap<String, Attempt>>,
-    /// When nodes were last shown a seal, by their URLs.
-    pub(crate) shown_at: Mutex<HashMap<String, Instant>>,
+    pub(crate) witness: Witness,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +46,7 @@ impl Tracker {
             seals,
             turn: tokio::sync::Mutex::default(),
             attempts: Mutex::default(),
-            shown_at: Mutex::default(),
+            witness: Witness::default(),
         }
     }
 

@@ -12,6 +12,7 @@ mod ahead;
 mod hedge;
 mod spread;
 mod walk;
+mod witness;
 
 use core::ops::RangeInclusive;
 use core::time::Duration;
@@ -65,6 +66,8 @@ pub struct Gauge<K, S> {
     gap_holds: u64,
     /// A node that is yet to get a copy of its entries.
     copy_to: Option<u16>,
+    /// A node that is yet to be shown the last seal, and its Echo value.
+    show_to: Option<(u16, Echo)>,
     /// The last number in the log, by a node's word. It decides what is sent again, and never what is released.
     logged: u64,
     /// The last number that the spool held at the start. Any up to it may have been logged long ago.
@@ -154,6 +157,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             doubt: None,
             gap_holds: 0,
             copy_to: None,
+            show_to: None,
             logged: released,
             inherited,
             is_rekeyed: false,
@@ -180,7 +184,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// If a request is due, writes it, and returns which of the nodes it is for and its length. Call it until there is none.
     pub fn poll(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
-        let own = self.poll_own(now, datagram).inspect(|_| self.session.has_new_tag = false);
+        let own = self
+            .poll_witness(datagram)
+            .or_else(|| self.poll_own(now, datagram).inspect(|_| self.session.has_new_tag = false));
         let own = own.or_else(|| self.poll_ahead(now, datagram));
         own.or_else(|| self.poll_walk(now, datagram)).or_else(|| match self.has_interval() {
             true => self.poll_spread(now, datagram),
@@ -272,6 +278,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         datagram: &[u8],
     ) -> Result<Option<Settled>, BadAnswer> {
         let Some(response) = coap::parse(datagram) else { return Ok(None) };
+        self.hear_of_start(node, &response);
         if self.take_walked(now, node, &response) {
             return Ok(None);
         }
@@ -487,7 +494,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// Takes the present node's answer.
     fn take(&mut self, now: Duration, response: Response) -> Result<(), BadAnswer> {
-        let Response { id, token, echo, tag_key, answer } = response;
+        let Response { id, token, echo, tag_key, answer, .. } = response;
         let ask = self.session.collector.with_id(id);
         let request = self.request.clone().filter(|_| id == self.id);
         // A repeat takes newer readings along. The receipt that an earlier try asked for is still of use.

@@ -7,12 +7,13 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use tidewatch_client::api::{BODY_BYTES_MAX, Problem, RosterStatus, path};
-use tidewatch_proof::{Roster, Seal};
+use tidewatch_proof::{Roster, Round, Seal};
 use tidewatch_protocol::Input;
 
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
 use super::submit::read_body;
+use crate::bridge::Bridge;
 
 /// Show the node a seal
 ///
@@ -28,13 +29,24 @@ use super::submit::read_body;
 ))]
 pub(super) async fn show_seal(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
     let bytes = read_body(body, BODY_BYTES_MAX, api.limits.idle() * 3 / 4).await?;
-    // Anyone may send this, and thousands of gauges may send the same, so only news costs a pairing.
-    let is_news = |seal: Seal| api.bridge.wants_seal_after().is_some_and(|round| seal.head.round > round);
-    if !is_news(serde_json::from_slice(&bytes).map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?)
-    {
+    if !api.is_news(
+        &serde_json::from_slice(&bytes).map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?,
+    ) {
         return Ok(Json(api.roster_status()));
     }
     let check = |roster: &Roster, seal: Seal| seal.verify(roster).map(|()| Box::new(seal));
     let seal = api.checked(bytes.into(), BODY_BYTES_MAX, check).await?;
     api.hand_over(Input::Seal(seal), |_| true).await
+}
+
+impl Api {
+    /// Anyone may show a seal, and thousands of gauges may show the same, so only news costs a pairing.
+    pub(super) fn is_news(&self, seal: &Seal) -> bool {
+        self.bridge.wants_seal_after().is_some_and(|round| seal.head.round > round)
+    }
+}
+
+/// The round after which clients are asked for a seal. They are not while one of a lost log may still be running.
+pub(super) fn asked_after(bridge: &Bridge) -> Option<Round> {
+    bridge.wants_seal_after().filter(|_| !bridge.place().standing.roster.may_repeat_lost_rounds())
 }

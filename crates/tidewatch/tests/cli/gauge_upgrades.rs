@@ -87,7 +87,8 @@ fn assert_whole(site: &Site, sensor: u32, spool: &str, last: usize) {
     };
     eventually(|| format!("the last value of sensor {sensor}"), read_on);
     assert_eq!(found, Vec::from_iter((1..=last + 1).map(|value| (value, value))), "sensor {sensor}");
-    let known = ["intake", "lock", "pages-a", "pages-b", "parity", "roster-checked", "settled", "skipped"];
+    let known =
+        ["intake", "lock", "pages-a", "pages-b", "parity", "roster-checked", "seal", "settled", "skipped"];
     for file in fs::read_dir(site.path(spool)).expect("it is there").flatten() {
         assert!(known.iter().any(|name| file.file_name() == *name), "{file:?} is left");
     }

@@ -6,13 +6,13 @@ use coap_lite::{
     CoapOption, ContentFormat, Header, MessageClass, MessageType, Packet, RequestType, ResponseType,
 };
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{Entry, FreshProof, NonceStep, Receipt, SensorId};
+use tidewatch_proof::{Entry, FreshProof, NonceStep, Receipt, Round, SensorId};
 
 use super::admission::{Echo, Offer};
 use super::blocks::Blocks;
 use super::nonces::Question;
 use super::query::{Query, Subject};
-use super::short;
+use super::{seals, short};
 use crate::http::failure::RETRY_AFTER_S;
 
 /// The largest message that RFC 7252 expects any path to carry.
@@ -25,6 +25,8 @@ const PATIENCE: CoapOption = CoapOption::Unknown(65_000);
 const SPARE: CoapOption = CoapOption::Unknown(65_002);
 /// Ours too. With it, a crowded node gives the key under which a gauge can tag the Echo value.
 const TAG_KEY: CoapOption = CoapOption::Unknown(65_004);
+/// Ours too. With it, a node that has just started names the round of its newest seal.
+const SEALED: CoapOption = CoapOption::Unknown(65_006);
 
 /// All that is needed to answer a request.
 pub(super) struct Request {
@@ -129,6 +131,7 @@ impl Request {
         let packet = Packet::from_bytes(datagram).ok()?;
         let question = match path(&packet)[..] {
             [b"n"] => Question::Nonce(packet.payload[..].try_into().ok()?, known_index(&packet)),
+            [b"seal"] => Question::Seal(seals::decode(&packet.payload)?.into()),
             [b"u"] => Question::Update(borsh::from_slice(&packet.payload).ok()?),
             ref path => {
                 let subject = Subject::at(path)?;
@@ -175,6 +178,7 @@ impl Request {
         &self,
         answer: Answer,
         offer: Option<Offer>,
+        sealed: Option<Round>,
         is_proved: bool,
         cut: impl FnOnce(&Blocks, &mut Packet),
     ) -> Option<Vec<u8>> {
@@ -227,7 +231,12 @@ impl Request {
             cut(blocks, &mut packet);
         }
         let fits = |datagram: &Vec<u8>| is_proved || datagram.len() <= self.bytes;
-        packet.to_bytes_unlimited().ok().filter(fits).or_else(|| {
+        let naming_round = sealed.and_then(|round| {
+            let mut packet = packet.clone();
+            packet.add_option(SEALED, round.to_le_bytes().into());
+            packet.to_bytes().ok().filter(fits)
+        });
+        naming_round.or_else(|| packet.to_bytes_unlimited().ok().filter(fits)).or_else(|| {
             // Only the words of an error can be too long.
             packet.payload.clear();
             packet.to_bytes().ok().filter(fits)
@@ -321,6 +330,7 @@ pub(super) fn purpose(
         [b"s"] => Resource::State,
         [b"l"] => Resource::Latest,
         [b"n"] => return error(ResponseType::BadRequest, "post a nonce of 32 bytes"),
+        [b"seal"] => return error(ResponseType::BadRequest, "post a seal, in one block"),
         [b"u"] => return error(ResponseType::BadRequest, "post the query for an update, in one block"),
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
     };

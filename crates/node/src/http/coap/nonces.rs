@@ -1,4 +1,4 @@
-//! Having a nonce sealed, following a few sensors, and asking where the log ends. These requests have places of their own, so
+//! Having a nonce sealed, following a few sensors, asking where the log ends, and showing a seal. These requests have places of their own, so
 //! they take none from gauges.
 
 use std::collections::{HashMap, HashSet};
@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use coap_lite::ResponseType;
 use tidewatch_client::api::{Reason, UpdateQuery};
-use tidewatch_proof::Hash;
+use tidewatch_proof::{Hash, Seal};
 
-use super::Gate;
 use super::admission::Sender;
 use super::message::{Answer, Request};
 use super::query::Query;
+use super::{Gate, seals};
 use crate::http::Api;
 use crate::http::client::{CLIENT, Client, DiskShare, address_of};
 
@@ -38,6 +38,7 @@ pub(super) enum Question {
     Nonce(Hash, Option<u64>),
     Update(UpdateQuery),
     Get(Query),
+    Seal(Box<Seal>),
 }
 
 /// A request that has a place. It ends with [`Nonces::finish`].
@@ -58,6 +59,7 @@ impl NonceJob {
                 Err(_) => error(ResponseType::ServiceUnavailable, "no round has sealed the nonce"),
             },
             Question::Get(query) => CLIENT.scope(client, query.answer_slowly(api)).await,
+            Question::Seal(seal) => CLIENT.scope(client, seals::show(api, seal.clone())).await,
             Question::Update(query) if !query.has_sensors_up_to(SENSORS_MAX) => {
                 error(ResponseType::BadRequest, "name 1 to 16 sensors, by rising ids")
             }
@@ -87,7 +89,8 @@ impl Nonces {
         if matches!(&question, Question::Get(query) if gate.can_answer(query)) {
             return None;
         }
-        let is_public = matches!(&question, Question::Get(query) if query.subject.is_public());
+        let is_seal = matches!(question, Question::Seal(_));
+        let is_public = is_seal || matches!(&question, Question::Get(query) if query.subject.is_public());
         let sender = gate.admission.identify(now, peer, request.echo());
         let (address, key) = (address_of(peer.ip()), (peer, request.id()));
         if self.open.get(&address).is_some_and(|(open, _)| open.contains(&key)) {
@@ -95,12 +98,16 @@ impl Nonces {
         }
         let own = self.open.get(&address).map_or(0, |(open, _)| open.len());
         let has_room = (own * self.open.len()).max(self.count) < SHARED || own < OWN && self.count < OPEN_MAX;
-        let cost = if let Question::Nonce(..) = question { 1 } else { super::query::COST_ENTRIES };
+        let cost = match question {
+            Question::Nonce(..) => 1,
+            Question::Seal(_) => seals::COST_ENTRIES,
+            Question::Update(_) | Question::Get(_) => super::query::COST_ENTRIES,
+        };
         let refusal = if !sender.is_proved {
             Answer::Challenge { logged: None }
         } else if gate.is_private && !is_public {
             Answer::private()
-        } else if !gate.is_serving {
+        } else if !gate.is_serving && !is_seal {
             Answer::refused(Reason::NotReady)
         } else if !has_room || !gate.admission.admit(now, sender, cost) {
             Answer::refused(Reason::Overloaded)

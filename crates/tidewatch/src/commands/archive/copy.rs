@@ -61,6 +61,7 @@ impl Args {
         let _log = tidewatch_node::init_logging(false);
         self.listen.start(&server).await.with_context(|| self.archive.to_string())?;
         tokio::select! {
+            () = reader.clone().keep_vigil() => Ok(()),
             () = self.keep_copying(&mut copier, reader, &server) => Ok(()),
             () = self.keep_scrubbing(&server) => Ok(()),
             () = stopped => Ok(()),
