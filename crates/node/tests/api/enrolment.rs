@@ -109,9 +109,9 @@ fn a_forgery_lets_a_valley_rest() {
 }
 
 #[test]
-#[should_panic(expected = "only for now")]
-fn known_issue_a_wrong_key_is_refused_at_once_over_coap_though_the_nodes_links_are_slow() {
+fn a_wrong_key_is_refused_at_once_over_coap_though_the_nodes_links_are_slow() {
     let rig = Rig::serving();
+    rig.script().round_trip = Duration::from_secs(1);
     let ([stranger, ..], mut gauge) = (strange_entries(&rig), Gauge::proved(&rig));
     rig.script().proof_takes = Some(Duration::from_secs(1));
     let mut codes = (0..5).map(|_| code(&gauge.response("e", std::slice::from_ref(&stranger))));

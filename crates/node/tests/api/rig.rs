@@ -45,6 +45,7 @@ pub(crate) struct Script {
     pub(crate) proof_takes: Option<Time>,
     /// What [`View::nonce_time`] says.
     pub(crate) nonce_time: Time,
+    pub(crate) round_trip: Time,
     /// The nonces that wait, with the times at which they came, and how many have ever come.
     nonces: Vec<(Hash, Time)>,
     pub(crate) nonces_seen: usize,
@@ -118,6 +119,7 @@ impl Rig {
             kept_size: None,
             proof_takes: Some(Time::ZERO),
             nonce_time: Time::ZERO,
+            round_trip: Time::ZERO,
             nonces: vec![],
             nonces_seen: 0,
             proved: None,
@@ -380,6 +382,7 @@ impl Engine for Scripted {
             share: script.share,
             proved: script.proved.clone(),
             nonce_time: script.nonce_time,
+            round_trip: script.round_trip,
             decided: Vec::new(),
             is_roll_open: false,
             in_force_at: script.in_force_at,

@@ -77,6 +77,11 @@ impl RoundTrip {
         self.median.min(self.round_trip * 3)
     }
 
+    /// The median with no cap, for a wait that liars may lengthen at no harm.
+    pub(crate) fn median(&self) -> Time {
+        self.median
+    }
+
     pub(super) fn fell_at(&self) -> Time {
         self.fell_at
     }

@@ -13,7 +13,7 @@ pub(crate) const PEER_EARLY_DATAGRAMS_MIN: usize = 4;
 pub(crate) const PINGS_MAX: usize = 32;
 pub(crate) const PING_PAUSE: Duration = Duration::from_millis(100);
 
-/// A poll goes on for this long after its host last asked, and repeats each ping this often. CoAP waits only 0.3 s for it.
+/// A poll goes on for this long after its host last asked, and repeats each ping this often. CoAP may wait only 0.3 s for it.
 pub(crate) const POLL_FOR: Duration = Duration::from_millis(500);
 pub(crate) const POLL_REPEAT: Duration = Duration::from_millis(40);
 pub(crate) const POLL_BURSTS_APART: Duration = Duration::from_millis(5);
