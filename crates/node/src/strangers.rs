@@ -2,7 +2,7 @@
 //! hold another. Others authenticate, and are in another version of the wire.
 //!
 //! Anyone can send the first kind in any node's name, and replay the second. So this is only a hint for the operator,
-//! and is never given of a peer that is heard from.
+//! and is never given of a peer that is heard from. It also puts off the trust in a lost journal, which can only cost time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +38,11 @@ impl Strangers {
     /// Takes a datagram that a peer made in another version.
     pub(crate) fn note_version(&mut self, peer: NodeId, version: u8, now: Time) {
         self.versions.insert(peer, (version, now));
+    }
+
+    /// Whether nodes of a later roster may be trying to reach this one.
+    pub(crate) fn were_heard(&self, now: Time) -> bool {
+        self.failures.values().any(|&(_, last)| now < last + FORGET_AFTER)
     }
 
     /// Whether there may be something to explain.

@@ -160,9 +160,10 @@ impl Visitor {
 }
 
 /// What needs no credentials: all that a gauge with a spool asks, so that no lapse of them stops readings, and probes.
+/// Nodes have no login at each other, and must be able to show a peer the changes that it has missed.
 fn is_open<B>(request: &Request<B>) -> bool {
     match (request.method(), request.uri().path()) {
-        (&Method::POST, path) => matches!(path, path::SUBMIT | path::UNSEALED | path::SEALS),
+        (&Method::POST, path) => matches!(path, path::SUBMIT | path::UNSEALED | path::SEALS | path::CHANGES),
         (_, path::LAG | path::ROSTER | "/livez" | "/readyz") => true,
         (_, path) => path.starts_with(path::CHANGES) || is_signed_question(request.uri()),
     }

@@ -10,6 +10,7 @@
 //! A folder that fails either test has a lost journal. Nothing in it is deleted.
 
 mod pair;
+mod rosters;
 mod stamp;
 mod stamper;
 mod witnesses;
@@ -24,6 +25,7 @@ use tidewatch_store::Store;
 use tracing::warn;
 
 use self::pair::Pair;
+pub(crate) use self::rosters::RosterNotes;
 use self::stamp::{Progress, Stamp, machine};
 use self::stamper::Stamper;
 use crate::Node;
@@ -54,9 +56,14 @@ enum Doubt {
     Foreign,
 }
 
+/// Stands for the network and the node's key.
+fn owner(node: &Node) -> Hash {
+    *blake3::keyed_hash(&node.roster.params().network, &node.secret.public().key).as_bytes()
+}
+
 impl Stamps {
     pub(crate) fn read(node: &Node) -> io::Result<Self> {
-        let owner = *blake3::keyed_hash(&node.roster.params().network, &node.secret.public().key).as_bytes();
+        let owner = owner(node);
         let pair = Pair::read(&node.config.data, &owner);
         let places = witnesses::places(&node.config, &owner, pair.newer().lineage)?;
         Ok(Self { owner, pair, witness: witnesses::newest(places, &owner) })

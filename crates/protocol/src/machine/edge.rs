@@ -93,6 +93,13 @@ impl Opening {
                 _ => kept.push(bytes),
             }
         }
+        // Trust that was taken under an earlier roster has not waited for this one's nodes and archives.
+        if setup.trust_lost_journal
+            && !self.is_witness
+            && matches!(memory, Memory::Above(it) if it < setup.params.base())
+        {
+            memory = Memory::Lost;
+        }
         kept.push(Record::Memory(self.memory(memory, setup.params.base())).encode());
         Ok(Recovered::Sound(kept))
     }

@@ -99,7 +99,7 @@ fn keep_only_a_stale_disk(site: &mut Site) -> Value {
     flood
 }
 
-fn trust_two(site: &mut Site) {
+pub(crate) fn trust_two(site: &mut Site) {
     for node in 0..2 {
         let config = format!("node-{node}/node.toml");
         site.nodes[node] = None;
@@ -156,7 +156,7 @@ fn a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk() {
 }
 
 /// Has the roster name the archives `north` and `south`, and returns the command that serves the first.
-fn name_archives(site: &Site) -> String {
+pub(crate) fn name_archives(site: &Site) -> String {
     let addresses = free_addresses(2).expect("free ports");
     for (name, address) in ["north", "south"].iter().zip(&addresses) {
         let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
@@ -166,7 +166,7 @@ fn name_archives(site: &Site) -> String {
     format!("archive copy north --key north.key --http {}", addresses[0])
 }
 
-fn wait_for_objection(site: &Site, words: &str) {
+pub(crate) fn wait_for_objection(site: &Site, words: &str) {
     site.wait_for_status(0, |status| {
         assert!(!status.status.serving, "the valley went on");
         status.uptime_ms > 8000 && status.summary.contains(words)

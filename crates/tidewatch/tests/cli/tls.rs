@@ -64,7 +64,7 @@ fn without_a_token_only_what_gauges_and_probes_need_is_served() {
         open,
         [
             &reads.map(|path| format!("GET {path}"))[..],
-            &["POST /v1/entries".into(), "POST /v1/seals".into(), "POST /v1/unsealed".into()]
+            &["entries", "roster/changes", "seals", "unsealed"].map(|path| format!("POST /v1/{path}"))
         ]
         .concat()
     );

@@ -25,6 +25,7 @@ use utoipa::ToSchema;
 pub(super) use self::keeper::keep;
 use self::remote::Remote;
 pub(super) use self::trust::hear_before_trust;
+use crate::Node;
 use crate::bridge::Bridge;
 
 /// The reads that may borrow at once. More would push each other's pieces out of the store's memory.
@@ -37,6 +38,8 @@ pub(super) struct Archives {
     bridge: Arc<Bridge>,
     /// The roster in the node's config, which may be later than the one that it has come to.
     given: Arc<Roster>,
+    /// The names of those that its operator has given up.
+    lost: Vec<String>,
     /// The archive that last served comes first.
     remotes: Mutex<Vec<Arc<Remote>>>,
     borrowers: Semaphore,
@@ -70,10 +73,12 @@ pub struct ArchiveStatus {
 }
 
 impl Archives {
-    pub(super) fn new(log: Reader, bridge: Arc<Bridge>, given: Arc<Roster>) -> Self {
+    pub(super) fn new(log: Reader, node: &Node) -> Self {
+        let (bridge, given, lost) =
+            (node.bridge.clone(), node.roster.clone(), node.config.lost_archives.clone());
         let (remotes, statuses, objection, progress) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, remotes, borrowers, searchers, statuses, objection, progress }
+        Self { log, bridge, given, lost, remotes, borrowers, searchers, statuses, objection, progress }
     }
 
     /// `None` while the roster has no retention.

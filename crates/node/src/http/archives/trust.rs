@@ -2,6 +2,7 @@
 //!
 //! A trusted node goes on from the newest seal that it is shown. An archive may hold more than any disk that is left, and
 //! the valley would fork from it. So the trust waits until each archive that the roster names has said where it ends.
+//! It also waits while the node knows its roster to be out of date, since it would open an epoch again that has ended.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewatch_protocol::{Input, Phase, Status};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -16,19 +18,20 @@ use super::lock;
 use super::remote::{Answer, Remote};
 use crate::bridge::Request;
 use crate::http::Api;
+use crate::stamps::RosterNotes;
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Asks all archives but the `lost` ones, for as long as the node might trust its journal.
-pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, lost: Vec<String>) {
+/// Asks all archives but the lost ones, for as long as the node might trust its journal.
+pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, notes: RosterNotes) {
     let mut told = None;
     while api.bridge.trust_spent.get().is_none() {
-        let (epoch, mut objection) = (api.epoch(), None);
+        let (params, mut objection) = (api.bridge.place().standing.roster.params(), None);
         if let Ok(Status { phase: Phase::Asking, journal_lost: true, sealed_size, .. }) =
             api.status().await.map(|status| status.protocol)
         {
             let mut remotes = api.archives.remotes();
-            remotes.retain(|remote| !lost.contains(&remote.record.name));
+            remotes.retain(|remote| !api.archives.lost.contains(&remote.record.name));
             remotes.sort_by(|a, b| a.record.name.cmp(&b.record.name));
             let answers = join_all(remotes.iter().map(|remote| hear(&api, remote, sealed_size))).await;
             objection = remotes.iter().zip(answers).find_map(|(remote, answer)| {
@@ -38,7 +41,15 @@ pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, lost: Vec<String>)
                     answer.err()?
                 ))
             });
-            api.bridge.archives_heard_in.store(if objection.is_none() { epoch } else { 0 }, SeqCst);
+            let notes = notes.clone();
+            if let Ok(Some((later, path))) = spawn_blocking(move || notes.later_than(&params)).await {
+                objection = Some(format!(
+                    "Its journal is not trusted yet, since it has had roster {later} before, as {} shows. Give it the \
+                     valley's newest roster, and restart it.",
+                    path.display()
+                ));
+            }
+            api.bridge.archives_heard_in.store(if objection.is_none() { params.epoch } else { 0 }, SeqCst);
         }
         // At the first look the node's peers may have yet to answer.
         let persists = std::mem::replace(&mut *lock(&api.archives.objection), objection.clone()) == objection;
