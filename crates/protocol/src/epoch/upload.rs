@@ -41,7 +41,7 @@ impl Uploads {
         }
         let allowance = LOG_COPIES as u64 * log_size * ENTRY_BYTES_USUAL
             + UPLOAD_BYTES_FIRST
-            + UPLOAD_BYTES_PER_S * request.at.as_secs();
+            + TRICKLE_BYTES_PER_S as u64 * request.at.as_secs();
         if let Some(earlier) = self.queue.iter_mut().find(|it| (it.from, it.subject) == key) {
             *earlier = request;
         } else if self.queue.iter().filter(|it| it.from == request.from).count() < PEER_UPLOADS_MAX
@@ -131,6 +131,21 @@ impl Uploads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It may have lost its disk several times while this node ran.
+    #[test]
+    fn a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second() {
+        let (mut uploads, size) = (Uploads::default(), crate::PIECE_ENTRIES);
+        let mut fetch = |seconds| {
+            let (subject, at) = (Subject::Piece { start: 0, size }, Time::from_secs(seconds));
+            uploads.on_ask(Request { from: NodeId(1), subject, wanted: u128::MAX, at }, size).ok();
+            uploads.taken = uploads.queue.pop_front();
+            uploads.answer(Some(vec![0; (size * ENTRY_BYTES_USUAL) as usize]));
+            uploads.parts.drain(..).count() > 0
+        };
+        while fetch(0) {}
+        assert!((1..100).all(fetch));
+    }
 
     #[test]
     fn a_request_for_no_part_of_a_piece_is_charged_for_the_read() {

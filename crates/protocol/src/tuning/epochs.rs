@@ -55,6 +55,5 @@ pub(crate) const UPLOAD_DOUBLED_PARTS_MAX: usize = 4;
 /// The least time between two reads for uploads.
 pub(crate) const UPLOAD_PAUSE: Duration = Duration::from_millis(2);
 
-/// What one peer can draw from a node beside its copies of the log: enough for the changes' texts, and a trickle.
+/// What one peer can draw from a node beside its copies of the log and the trickle: enough for the changes' texts.
 pub(crate) const UPLOAD_BYTES_FIRST: u64 = 4 << 20;
-pub(crate) const UPLOAD_BYTES_PER_S: u64 = 5_000;

@@ -1,0 +1,19 @@
+# A node that had lost its disk a few times never caught up again
+
+## Who found it, and how it showed
+
+An independent record of clients' requests found it. After a change of the roster, three losses of one disk took 6 s each. At the fourth the node stood at 13% for 150 s, beside three idle peers, until those were restarted.
+
+## The cause
+
+A peer may draw three copies of the log from a node, and then a trickle. For past epochs that was 5 kB/s. A piece took longer than its request lasts, so its parts were paid for and thrown away.
+
+It may be the cause of the wiped node that [once fetched nothing](three-unexplained-events.md), but nothing shows that.
+
+## The fix
+
+Past epochs get the 100 kB/s that the present one has, from the same constant. A liar can so draw twenty times as much for good, but only in the room that the rounds leave on the link.
+
+## The test
+
+`a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second` failed before the change.
