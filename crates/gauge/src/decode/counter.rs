@@ -157,6 +157,20 @@ impl Counter {
     }
 }
 
+/// Takes a row that is passed over for its time. If it has that of one of the last two rows and a higher total, it is no
+/// repeat, and only the next total can hold its rain.
+pub(super) fn note_passed(
+    passed: &mut Option<Decimal>,
+    pause: Pause,
+    row @ (time_ms, total): (u64, Decimal),
+) {
+    if row == pause[1] {
+        *passed = None;
+    } else if pause.iter().any(|&(then_ms, then)| then_ms == time_ms && then < total) {
+        *passed = Some(total).max(*passed);
+    }
+}
+
 /// A wrap is the shorter way round, as with serial numbers. A reset lands nearer to zero than to the last total.
 fn step_back(rule: &ValueRule, last: Decimal, total: Decimal) -> Option<Decimal> {
     match rule.wraps_at {

@@ -18,7 +18,7 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
             return pass.refuse(BadInput::Form(format!("it has the label {} twice", field.from)), line);
         }
         let cell = match field.role {
-            Role::Value(_) => value(declaration, field.role, rest),
+            Role::Value(kind) => value(pass, kind, rest),
             role => Cell::new(role, rest.split([',', ';', '\t']).next().unwrap_or_default().trim()),
         };
         cells.push(Cell { has_decimal_comma: declaration.has_decimal_comma(), ..cell });
@@ -77,12 +77,16 @@ fn behind_label<'a>(field: &Field, line: &'a str) -> impl Iterator<Item = &'a st
     })
 }
 
-fn value<'a>(declaration: &Declaration, role: Role, text: &'a str) -> Cell<'a> {
-    let (word, rest) = first_word(text);
+fn value<'a>(pass: &mut Pass<'_>, kind: Kind, text: &'a str) -> Cell<'a> {
+    let (role, (word, rest)) = (Role::Value(kind), first_word(text));
     let number = word.trim_end_matches(|letter: char| letter.is_alphabetic() || "°%/".contains(letter));
-    let (number, unit) = match &word[number.len()..] {
-        _ if number.is_empty() => (word, None),
-        "" => (number, unit_at(declaration, role, rest.trim_start())),
+    let suffix = &word[number.len()..];
+    // An unknown word that the last value lacked may be a message, which has cut this one short.
+    let is_unknown = !number.is_empty() && suffix.len() > 1 && Unit::named(suffix).is_none();
+    let is_new = pass.state.added.had_suffix.insert(kind, is_unknown) == Some(false);
+    let (number, unit) = match suffix {
+        _ if number.is_empty() || is_unknown && is_new => (word, None),
+        "" => (number, unit_at(pass.declaration, role, rest.trim_start())),
         unit => (number, Some(unit)),
     };
     Cell { unit, ..Cell::new(role, number) }

@@ -37,7 +37,8 @@ impl Matches {
     pub(super) fn fault(&self, declaration: &Declaration) -> Option<SetAside> {
         let mut unmet = Vec::from_iter(declaration.fields.iter().filter_map(|field| match field.role {
             Role::Condition(nth) if self.met & 1 << nth == 0 => {
-                let texts = declaration.conditions[usize::from(nth)].texts.0.iter().map(|text| quoted(text));
+                let texts =
+                    declaration.conditions[usize::from(nth)].names.texts.0.iter().map(|text| quoted(text));
                 Some(format!("{} in {}", Vec::from_iter(texts).join(" or "), field.from))
             }
             _ => None,

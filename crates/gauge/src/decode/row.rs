@@ -7,9 +7,10 @@ use rust_decimal::prelude::ToPrimitive;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::counter::{Counter, Doubt};
+use super::counter::{Counter, Doubt, note_passed};
 use super::declaration::Role;
 use super::time::offset_in;
+use super::unit::Unit;
 use super::value::{NEAR_999, not_a_number, number, ungrouped, with_point, with_unit};
 use super::{BadInput, Missing, Pass, Row, Sample, SetAside};
 
@@ -95,7 +96,7 @@ impl Pass<'_> {
             (0..).zip(&self.declaration.conditions).filter(|(_, condition)| condition.kind == kind);
         kind.is_none_or(|kind| self.is_on_topic(kind))
             && conditions.all(|(nth, condition)| {
-                cells.iter().any(|cell| cell.role == Role::Condition(nth) && condition.texts.has(&cell.text))
+                cells.iter().any(|cell| cell.role == Role::Condition(nth) && condition.names.has(&cell.text))
             })
     }
 
@@ -127,9 +128,9 @@ impl Pass<'_> {
         for (at, cell) in row.values.iter().enumerate() {
             let Some(kind) = cell.role.kind() else { continue };
             // Readers know the values of one kind only by their order.
-            let would_move = row.values[..at].iter().filter(|it| it.role == cell.role).count()
-                > measurements.iter().filter(|it: &&Measurement| it.kind == kind).count();
-            match self.measurement(kind, cell, row.time_ms) {
+            let nth = row.values[..at].iter().filter(|it| it.role == cell.role).count();
+            let would_move = nth > measurements.iter().filter(|it: &&Measurement| it.kind == kind).count();
+            match self.measurement((kind, nth as u8), cell, row.time_ms) {
                 Ok(Some(_)) if would_move => {
                     self.decoded.lose(kind, row.time_ms, Missing::Value);
                     let why = format!("it would pass for the {kind} before it, which is missing");
@@ -169,7 +170,7 @@ impl Pass<'_> {
     /// `None` if the cell says that there is no value, or is a counter that gives no step.
     fn measurement(
         &mut self,
-        kind: Kind,
+        (kind, nth): (Kind, u8),
         cell: &Cell<'_>,
         time_ms: Option<u64>,
     ) -> Result<Option<Measurement>, String> {
@@ -187,9 +188,13 @@ impl Pass<'_> {
         if text.is_empty() {
             return Ok(None);
         }
-        for unit in cell.unit.into_iter().chain(unit).chain(cell.unit_field) {
-            rule.check_unit(kind, unit)?;
+        let stated = [cell.unit, unit, cell.unit_field].into_iter().flatten();
+        let has_known = rule.unit.is_some() && stated.clone().any(|unit| Unit::leading(unit, kind).is_some());
+        let had_known = &mut self.state.added.had_known_unit;
+        for unit in stated {
+            rule.check_unit(kind, unit, !has_known && had_known.contains(&(kind, nth)))?;
         }
+        had_known.extend(has_known.then_some((kind, nth)));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
         rule.check_code(raw, self.state.added.near_999.get(&kind).copied())?;
         if rule.keeps_digits(kind) {
@@ -234,8 +239,16 @@ impl Pass<'_> {
         if let Some(time_ms) = time_ms {
             let pause = if kind == Kind::RAIN { &mut self.state.added.rain_pause } else { &mut None };
             match counter.advances_to((time_ms, total), pause, now_ms) {
-                Ok(true) => {}
+                Ok(true) => {
+                    let passed = self.state.added.passed_total.take_if(|_| kind == Kind::RAIN);
+                    if passed.is_some_and(|passed| total < passed) {
+                        self.decoded.lose(kind, Some(time_ms), Missing::Value);
+                    }
+                }
                 Ok(false) => {
+                    if let Some(pause) = pause.filter(|_| !raw.is_failure_code()) {
+                        note_passed(&mut self.state.added.passed_total, pause, (time_ms, total));
+                    }
                     self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
                     return Ok(None);
                 }

@@ -1,10 +1,11 @@
 //! What a decoder remembers. It is stored as a version and then in Borsh, so a change to any type in it needs a new
 //! version. A test holds the bytes of this one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rust_decimal::Decimal;
 use tidewatch_proof::Kind;
 
 use super::counter::{Counter, Doubt, Pause};
@@ -69,6 +70,12 @@ pub(super) struct Added {
     pub(super) widths: Vec<(u32, u32)>,
     /// Of each kind that is converted, whether its last value was [`NEAR_999`](super::value::NEAR_999).
     pub(super) near_999: BTreeMap<Kind, bool>,
+    /// The values, by kind and place among that kind, for which the input has named the declared unit.
+    pub(super) had_known_unit: BTreeSet<(Kind, u8)>,
+    /// Whether each labelled kind's last value ended in an unknown word.
+    pub(super) had_suffix: BTreeMap<Kind, bool>,
+    /// The highest total of rain that was no repeat, and was passed over for its time.
+    pub(super) passed_total: Option<Decimal>,
 }
 
 impl State {

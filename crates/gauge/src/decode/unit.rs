@@ -67,7 +67,7 @@ const UNITS: &[Unit] = {
             &[
                 "%", "Pa", "hPa", "kPa", "bar", "mbar", "psi", "psia", "psig", "MPa", "dbar", "atm", "Torr",
                 "inHg", "mmHg", "cmHg", "mA", "m3", "mm/min", "mm/h", "mm/hr", "mmph", "in/h", "in/hr",
-                "iph",
+                "iph", "mm/d", "mm/day", "in/day", "dm", "kcfs", "gpm", "mgd", "m3/d", "m3/day",
             ],
         ),
     ]

@@ -62,14 +62,15 @@ pub(super) fn not_a_number(text: &str) -> String {
 }
 
 impl ValueRule {
-    /// Refuses a unit in the input that is not the declared one, or else the kind's own.
-    pub(super) fn check_unit(&self, kind: Kind, stated: &str) -> Result<(), String> {
+    /// Refuses a unit in the input that is not the declared one, or else the kind's own. An unknown text passes only
+    /// if the input never `had_known` that unit in its place.
+    pub(super) fn check_unit(&self, kind: Kind, stated: &str, had_known: bool) -> Result<(), String> {
         // A scale with no unit converts from whatever the input is in.
         let Some(expected) = self.unit.or(Unit::of(kind).filter(|_| self.scale.is_none())) else {
             return Ok(());
         };
         let leading = Unit::leading(stated, kind);
-        let agrees = leading.is_none_or(|(factor, unit)| {
+        let agrees = leading.map_or(!had_known, |(factor, unit)| {
             unit == expected && self.scale.is_some()
                 || unit.measures(kind) && unit.convert(factor, kind) == expected.convert(Decimal::ONE, kind)
         });
@@ -81,6 +82,7 @@ impl ValueRule {
             Some((factor, unit)) if factor == Decimal::ONE && unit.measures(kind) => {
                 format!("`{kind}.unit = \"{}\"`", unit.name())
             }
+            None if had_known => "a `scale` in place of its `unit`".into(),
             _ => "its `unit` or a `scale`".into(),
         };
         Err(format!("the input has it in {}, not {}: declare {fix}", quoted(stated), expected.name()))

@@ -128,13 +128,13 @@ fn list_values(terms: &mut Terms) -> Result<(), Fault> {
 
 fn list_conditions(terms: &mut Terms, kind: Option<Kind>, only: &Only) -> Result<(), Fault> {
     let key = kind.map_or("only".into(), |kind| kind.to_string());
-    for (field, texts) in only {
+    for (field, names) in only {
         let why =
             "`only` is not for this format: choose a SenML series with `from`, and a sensor with `address`";
         ensure(!matches!(terms.format, Some(Format::Senml | Format::Sdi12)), &key, why)?;
         let from = Selector::from_key(field).map_err(|why| (key.clone(), why))?;
         add(terms, &key, Role::Condition(terms.conditions.len() as u8), from)?;
-        terms.conditions.push(Condition { kind, texts: texts.clone() });
+        terms.conditions.push(Condition { kind, names: names.clone() });
     }
     Ok(())
 }

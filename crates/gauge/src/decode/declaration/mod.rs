@@ -15,7 +15,7 @@ use encoding_rs::{Encoding, UTF_8};
 use tidewatch_proof::Kind;
 
 pub use self::changes::Changes;
-pub(super) use self::parts::{Format, Mark, Path, Selector, Texts, TimeRule, ValueRule};
+pub(super) use self::parts::{Format, Mark, Names, Path, Selector, Texts, TimeRule, ValueRule};
 use super::json_rows::RowPath;
 use super::section::Heading;
 use super::{Columns, digest};
@@ -78,7 +78,7 @@ pub(super) enum Role {
 pub(super) struct Condition {
     /// The value that it is for, or `None` for the whole row.
     pub(super) kind: Option<Kind>,
-    pub(super) texts: Texts,
+    pub(super) names: Names,
 }
 
 impl Role {
@@ -145,7 +145,7 @@ impl Terms {
     /// Of what says where the fields are. A header and a counter outlast any other change, such as a new offset.
     pub(super) fn fingerprint(&self) -> u64 {
         let fields = Vec::from_iter(self.fields.iter().map(|field| (field.role, field.from.text())));
-        let series = Vec::from_iter(self.conditions.iter().map(|condition| &condition.texts.0));
+        let series = Vec::from_iter(self.conditions.iter().map(|condition| &condition.names.texts.0));
         let topics = Vec::from_iter(self.values.values().filter_map(|rule| rule.topic.as_ref()));
         digest(&[&borsh::to_vec(&(&self.columns, fields, series, topics)).expect("a vector takes any write")])
     }

@@ -67,7 +67,35 @@ pub(in crate::decode) struct ValueRule {
 }
 
 /// Fields, and the texts of which each must hold one.
-pub(super) type Only = BTreeMap<String, Texts>;
+pub(super) type Only = BTreeMap<String, Names>;
+
+/// What a field must hold. These name stations, so `2.1` is not `2.10`. Only a whole number has other spellings, as `00044`.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(try_from = "Value")]
+pub(in crate::decode) struct Names {
+    pub(in crate::decode) texts: Texts,
+    numbers: Vec<Decimal>,
+}
+
+impl Names {
+    pub(in crate::decode) fn has(&self, text: &str) -> bool {
+        self.texts.has_words(text)
+            || !text.contains(['e', 'E']) && number(text).is_some_and(|it| self.numbers.contains(&it))
+    }
+}
+
+impl TryFrom<Value> for Names {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let all = listed(value.clone());
+        if all.iter().any(Value::is_float) {
+            return Err("write a number that has decimals in quotes, just as the input has it");
+        }
+        let numbers = all.iter().filter_map(Value::as_integer).map(Decimal::from).collect();
+        Ok(Self { texts: Texts::try_from(value)?, numbers })
+    }
+}
 
 /// Where a field is in its row.
 #[derive(Debug, Clone, Deserialize)]
@@ -163,16 +191,19 @@ impl TryFrom<Value> for Selectors {
 pub(in crate::decode) struct Texts(pub(in crate::decode) Vec<String>);
 
 impl Texts {
-    /// Numbers are compared by their value, so that -9999 is also `-9999.00`, and 44 is `00044`. Any blank is as good as
-    /// another.
+    /// Numbers are compared by their value, so that -9999 is also `-9999.00`.
     pub(in crate::decode) fn has(&self, text: &str) -> bool {
+        self.has_words(text)
+            || self.0.iter().any(|own| number(own).is_some_and(|own| Some(own) == number(text)))
+    }
+
+    /// Any blank is as good as another.
+    fn has_words(&self, text: &str) -> bool {
         fn words(text: &str) -> impl Iterator<Item = &str> {
             text.split(|letter: char| letter.is_whitespace() || letter == '\0')
                 .filter(|word| !word.is_empty())
         }
-        self.0
-            .iter()
-            .any(|own| words(own).eq(words(text)) || number(own).is_some_and(|own| Some(own) == number(text)))
+        self.0.iter().any(|own| words(own).eq(words(text)))
     }
 }
 

@@ -253,11 +253,13 @@ fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
         return false;
     }
     // One word alone is what a logger prints for a failed value, unless it names a unit or a kind. But if
-    // it stands first and nothing is declared, it may as well say that the rows are not what they are taken for.
+    // it stands first, and neither the owner nor a topic says what the rows hold, it may as well say that itself.
     let kinds = if pass.declaration.fields.is_empty() { columns.check_kinds(&names) } else { Ok(()) };
     if !(are_distinct(&columns, &names)
         || has_unit(&columns, &names)
-        || table.stage == Stage::Head && (!is_declared || kinds.is_err()))
+        || table.stage == Stage::Head
+            && (!is_declared || kinds.is_err())
+            && !matches!(super::by_topic(pass), Ok(Some(_))))
     {
         return false;
     }

@@ -112,3 +112,18 @@ fn a_lost_total_that_comes_again_in_each_download_has_one_gap() {
         assert_eq!(outcome.rain.join(" "), "1 gap 2 1 3", "{lost}");
     }
 }
+
+#[test]
+fn totals_that_are_passed_over_for_their_times_leave_a_gap_only_if_a_reset_takes_their_rain() {
+    let steps = |rows: &[(u64, u32)]| {
+        let rows = String::from_iter(
+            rows.iter().map(|(at, total)| format!("{},{total}\n", 1_799_990_000 + 60 * at)),
+        );
+        read("columns = 'time,rain'\nrain = { counter = true, resets = true }", rows).rain.join(" ")
+    };
+    for at in [1, 2] {
+        assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 0), (4, 2)]), "1 1 gap 0 2");
+        assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 43)]), "1 1 31");
+    }
+    assert_eq!(steps(&[(0, 10), (1, 11), (2, 0), (0, 10), (1, 11), (2, 0), (3, 2)]), "1 0 2");
+}

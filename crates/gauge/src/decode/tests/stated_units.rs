@@ -89,3 +89,22 @@ fn a_titles_unit_holds_for_its_own_kind_whatever_other_lines_say() {
     }
     read("", "# Level in mm\n# Rain in mm\nlevel,rain\n425,2\n").is(&["rain=2"], &["in `mm`"]);
 }
+
+#[test]
+fn an_unknown_unit_does_not_take_the_place_of_the_declared_one() {
+    let declaration = "time.format = 'arrival'\nlevel = { from = 'X', unit = 'cm' }";
+    read(declaration, "N,X (cm)\n1,450\nN,X (fathoms)\n2,2\n3,2\nN,X (cm)\n4,451\n")
+        .is(&["level=4.5", "level=4.51"], &["`fathoms`"; 2]);
+    read(declaration, "N,X (probe A)\n1,450 cm\n2,451 cm\n").is(&["level=4.5", "level=4.51"], &[]);
+    read(declaration, "N,X (dm)\n1,45\n").is(&[], &["`dm`"]);
+    read(declaration, "N,X (probe A)\n1,450\nN,X (probe B)\n2,451\n").is(&["level=4.5", "level=4.51"], &[]);
+}
+
+#[test]
+fn a_message_that_cuts_a_labelled_value_short_is_no_unit() {
+    for rule in ["unit = 'mm'", "scale = 0.001"] {
+        let declaration = format!("format = 'labelled'\nlevel = {{ from = 'R', {rule} }}");
+        read(&declaration, "R4510\nR45Boot\nR4514\n").is(&["level=4.51", "level=4.514"], &["`45Boot`"]);
+        read(&declaration, "R4510cts\nR4514cts\n").is(&["level=4.51", "level=4.514"], &[]);
+    }
+}
