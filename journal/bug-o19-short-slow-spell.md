@@ -1,13 +1,13 @@
 # O19. A short spell of slow links can leave the sending rate low
 
-Status: open.
+Status: [fixed since](bug-changing-links-pass-for-faults.md).
 
 ## How it showed
 
 [The outside check](outside-check.md#at-edfd33b8-and-after) ran `chaos -nodes 7 -gauges 100 -wire` with seed 111 at `edfd33b8`. All nodes had restarted while datagrams took up to 3 s. The links then returned to 40 ms and 20% loss, with exactly a quorum left.
 One seal came after 1.6 s. None came for the next 4 s, in which all three authors were dismissed, though they were alive and correct. The first new reading took 7.1 s, where P19 promises 5 s, and the next stage had a p99 of 3.3 s. Nothing was lost.
 
-The cores were full in that run, but the simulator shows such a miss with a core for each node. In [`thaw`](../scenarios/known-issues/thaw.toml), seeds 10, 34, 38 and 39 of the first 100 resume after 5.3 to 5.6 s, and the median is 1.9 s. `d8c11eed` has the same figures.
+The cores were full in that run, but the simulator shows such a miss with a core for each node. In [`thaw`](../scenarios/thaw.toml), seeds 10, 34, 38 and 39 of the first 100 resume after 5.3 to 5.6 s, and the median is 1.9 s. `d8c11eed` has the same figures.
 Seventeen like spells on real nodes all resumed within 3.4 s. With spells of 1, 2.3 and 3.5 s, none of 20 simulated seeds each missed.
 
 ## The cause

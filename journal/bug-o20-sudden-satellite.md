@@ -1,11 +1,11 @@
 # O20. A small valley is late when all its links turn very slow at once
 
-Status: open.
+Status: [fixed since](bug-changing-links-pass-for-faults.md).
 
 ## How it showed
 
 [The outside check](outside-check.md#at-d8c11eed) ran `jitter` on four nodes with seed 114 at `d8c11eed`. When every link went from loopback to 300 ms each way, at 760 readings a second, the p99 of the next 15 s was 3,174 ms, where P14 promises 3,000. Nothing was lost.
-The cores were full, and other runs of that plan passed. But the simulator shows the miss with a core for each node, in [`sudden-satellite`](../scenarios/known-issues/sudden-satellite.toml). Each row is of seeds 1 to 24.
+The cores were full, and other runs of that plan passed. But the simulator shows the miss with a core for each node, in [`sudden-satellite`](../scenarios/sudden-satellite.toml). Each row is of seeds 1 to 24.
 
 | Program and valley | Seeds with a p99 over 3 s | Worst |
 |---|--:|--:|

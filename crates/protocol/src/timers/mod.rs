@@ -44,7 +44,7 @@ impl Timers {
         Self {
             pace: Time::from_millis(params.pace_ms.into()),
             slack: Time::ZERO,
-            trip: RoundTrip::new(now),
+            trip: RoundTrip::new(),
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
             votings: Default::default(),

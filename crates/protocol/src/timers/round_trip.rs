@@ -19,7 +19,7 @@ struct Sample {
 pub(crate) enum Relief {
     /// The way to this one peer has turned far quicker than the timers expect.
     Hinted,
-    /// The round trip has fallen, after a spell that was too long for a queue of this node's own.
+    /// The round trip itself has fallen that far.
     Sure,
 }
 
@@ -30,8 +30,8 @@ pub(crate) struct RoundTrip {
     median: Time,
     /// For each peer that has ever replied.
     trips: BTreeMap<NodeId, Time>,
-    /// What it was when it last turned far slower or far quicker, and when that was.
-    level: (Time, Time),
+    /// What it was when it last turned far slower or far quicker.
+    level: Time,
     /// When it last turned far quicker.
     fell_at: Time,
     /// The median of what the peers say of their own.
@@ -41,13 +41,13 @@ pub(crate) struct RoundTrip {
 }
 
 impl RoundTrip {
-    pub(super) fn new(now: Time) -> Self {
+    pub(super) fn new() -> Self {
         Self {
             samples: VecDeque::new(),
             round_trip: ROUND_TRIP_FIRST,
             median: ROUND_TRIP_FIRST,
             trips: BTreeMap::new(),
-            level: (ROUND_TRIP_FIRST, now),
+            level: ROUND_TRIP_FIRST,
             fell_at: Time::ZERO,
             peers_trip: ROUND_TRIP_FIRST,
             resumed_at: Time::ZERO,
@@ -145,15 +145,12 @@ impl RoundTrip {
         theirs.sort_unstable();
         self.peers_trip = theirs[theirs.len() / 2];
 
-        let (level, since) = self.level;
-        let has_fallen = is_far_quicker(self.round_trip, level);
-        if has_fallen || is_far_quicker(level, self.round_trip) {
-            self.level = (self.round_trip, now);
+        let has_fallen = is_far_quicker(self.round_trip, self.level);
+        if has_fallen || is_far_quicker(self.level, self.round_trip) {
+            self.level = self.round_trip;
         }
         if has_fallen {
             self.fell_at = now;
-        }
-        if has_fallen && now >= since + SAMPLE_LIFE {
             return Some(Relief::Sure);
         }
         (has_sped_up && is_far_quicker(round_trip, self.round_trip)).then_some(Relief::Hinted)

@@ -101,19 +101,6 @@ fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
     assert_timely("satellite-three", SOMETIMES, ceiling);
 }
 
-/// In about one seed of seven, a far node's log stands still for 3 s. At 5% loss that is too rare to count on.
-#[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_node_whose_path_turns_long_serves_readings_in_time() {
-    let ceiling = Ceiling { seeds: 7, late: 4, ms: 4000 };
-    let rest = "
-        load = { sensors = 200 }
-        network = { loss = 0.2, delay_ms = [1, 2] }
-        event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
-        expect = { seen_p99_ms = 3000 }";
-    ceiling.assert_timely(&scenario(7, 10, rest), &Options::default(), 2 * SOMETIMES);
-}
-
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_squall_that_kills_the_authors_is_weathered_in_time() {
@@ -361,21 +348,6 @@ fn known_issue_an_author_that_answers_and_writes_nothing_as_a_storm_ends_is_repl
         event = [{ at = 2, do = 'pause', nodes = 'key:1', for = 0.1, every = 0.05, times = 1200 }]
         expect = { p99_ms = 3000, excuse = [[0, 62.1]] }";
     ceiling.assert_timely(&scenario(7, 70, rest), &Options::default(), SOMETIMES);
-}
-
-#[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
-    let ceiling = Ceiling { seeds: 7, late: 3, ms: 7000 };
-    // About one seed in 25 misses.
-    assert_timely("thaw", 511, ceiling);
-}
-
-#[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_near_nodes_under_load_stay_timely_when_all_links_turn_very_slow() {
-    let ceiling = Ceiling { seeds: 3, late: 3, ms: 5000 };
-    assert_timely("sudden-satellite", OFTEN, ceiling);
 }
 
 #[test]

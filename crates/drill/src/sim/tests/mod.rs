@@ -1,5 +1,6 @@
 mod breakdown;
 mod ceiling;
+mod changing_links;
 mod epochs;
 mod followers;
 mod gates;

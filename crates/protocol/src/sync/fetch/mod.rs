@@ -277,8 +277,12 @@ impl Fetch {
                     None => has_sources = false,
                 }
             }
-            // All other pieces wait for the rest of the first.
-            let parity = piece.parity(need, if place == 0 && piece.has_begun() { usize::MAX } else { spare });
+            // All other pieces wait for the first. A path that has turned long passes for a queue here, but not on the uplink.
+            let is_link_free = cx.congestion.has_headroom() && !cx.is_sync_only;
+            let parity = piece.parity(
+                need,
+                if place == 0 && (piece.has_begun() || is_link_free) { usize::MAX } else { spare },
+            );
             spare = spare.saturating_sub(parity);
             piece.ask(cx, parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room });
         }

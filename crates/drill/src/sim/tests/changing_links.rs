@@ -1,0 +1,39 @@
+//! Links that turn long or recover, with nothing else amiss.
+
+use super::known_issues::{assert_timely_with, shipped};
+use super::*;
+
+/// The three vertices that were on their way counted as three slow ones of each author, and all were dismissed.
+#[test]
+fn near_nodes_under_load_stay_timely_when_all_links_turn_very_slow() {
+    assert_timely_with(&shipped("sudden-satellite"), &Options::default(), 31);
+}
+
+/// The delay passed for a queue, and cut each node's rate to under a third for a second.
+#[test]
+fn links_that_turn_long_cost_no_node_its_rate_or_its_lane() {
+    let mut rates = Vec::new();
+    let mut note = |scene: Scene| {
+        assert!(scene.statuses().all(|(_, status)| status.terms.iter().all(|&term| term == 0)));
+        rates.push(scene.statuses().map(|(_, status)| status.send_rate).fold(f64::MAX, f64::min));
+    };
+    run(&Scenario { seconds: 8.0, ..shipped("sudden-satellite") }, &Options::default(), &mut note).unwrap();
+    assert!(rates.is_sorted(), "{rates:?}");
+}
+
+/// A spell of under 4 s left the rates that it had cut.
+#[test]
+fn a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
+    assert_timely_with(&shipped("thaw"), &Options::default(), 511);
+}
+
+/// Its fetch had no parity, so each loss cost a round trip.
+#[test]
+fn a_node_whose_path_turns_long_serves_readings_in_time() {
+    let rest = "
+        load = { sensors = 200 }
+        network = { loss = 0.2, delay_ms = [1, 2] }
+        event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
+        expect = { seen_p99_ms = 3000 }";
+    assert_timely_with(&scenario(7, 10, rest), &Options::default(), 254);
+}
