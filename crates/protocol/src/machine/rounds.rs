@@ -29,7 +29,7 @@ impl Machine {
         }
         self.cx.is_busy = self.demand.is_busy(&self.dag);
         self.lag.logged(self.ledger.applied(), self.cx.now);
-        self.voter.open(&self.dag, &self.safety, self.pace.entered(), self.cx.now);
+        self.voter.open(&self.cx, &self.dag, &self.safety, self.pace.entered());
         // With no work, nodes may enter a round as late as a call with no entry lets them, so its timers wait for that.
         let has_work = self.demand.has_work(&self.mempool, &self.dag, &self.ledger);
         self.voter.hold_timers(!has_work && !self.cx.is_due(self.pace.sealed_at() + REST_MIN), self.cx.now);
@@ -154,11 +154,11 @@ impl Machine {
         author::room(&self.cx, self.pace.spreading_time(&self.cx, &self.dag), self.broadcast.shard_yield())
     }
 
-    /// Whether this node is a slot's author, and has neither written nor voted there.
+    /// Whether this node is a slot's author, and has neither voted there nor written there in this term.
     pub(super) fn is_to_write(&self, slot: Slot) -> bool {
         self.dag.author(slot) == Some(self.cx.me)
             && self.safety.vote(Stage::Echo, slot).is_none()
-            && self.dag.vertices(slot).all(|(_, vertex)| vertex.header().author != self.cx.me)
+            && self.dag.vertices(slot).all(|(_, vertex)| !self.dag.is_in_office(vertex.header()))
     }
 
     /// Votes to seal the newest ordered rounds, and the oldest unsealed one, which every node will reach.

@@ -166,6 +166,12 @@ impl Timers {
         (retry_for(self.trip.common()) * 2).max(self.voting())
     }
 
+    /// From a round's start until a node gives up a slot whose echoes it has seen to be split. It doubles, since on very slow
+    /// links the nodes that would make up a quorum can pass for dead.
+    pub(crate) fn dissent_timeout(&self) -> Time {
+        self.doubled(self.author_timeout())
+    }
+
     /// The least that a quorum has lately taken to echo a round after this node had. Unlike the median round trip, it
     /// includes the farthest node that the quorum needs.
     pub(crate) fn voting(&self) -> Time {

@@ -193,7 +193,7 @@ impl Node {
             &Step::Voter(round) => {
                 self.enter(round);
                 let Machine { cx, dag, safety, voter, pace, .. } = &mut self.machine;
-                voter.open(dag, safety, pace.entered(), cx.now);
+                voter.open(cx, dag, safety, pace.entered());
                 self.machine.vote();
                 self.note_heads();
             }
