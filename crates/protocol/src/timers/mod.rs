@@ -19,6 +19,7 @@ use crate::tuning::*;
 
 pub(crate) struct Timers {
     pace: Time,
+    has_direct_ways: bool,
     /// How much longer the host wants rounds to be, for lack of processor time. A dismissal would only add to its work.
     pub(crate) slack: Time,
     pub(crate) trip: RoundTrip,
@@ -43,6 +44,7 @@ impl Timers {
     pub(crate) fn new(params: &Params, now: Time) -> Self {
         Self {
             pace: Time::from_millis(params.pace_ms.into()),
+            has_direct_ways: params.nodes <= SHORTCUT_NODES_MAX,
             slack: Time::ZERO,
             trip: RoundTrip::new(),
             sealings: [Time::ZERO; 2],
@@ -107,7 +109,14 @@ impl Timers {
 
     /// From a round's start until a node votes to dismiss an author that shows no sign of life.
     pub(crate) fn author_timeout(&self) -> Time {
-        (self.first_shard() + (self.strain() / 2).min(AUTHOR_TIMEOUT_MIN)).max(AUTHOR_TIMEOUT_MIN)
+        // With direct ways a shard needs a hop less. On shorter paths that time is kept, since it covers a process's pauses.
+        let trip = self.trip.common();
+        let spare = if self.has_direct_ways {
+            (trip * 2).saturating_sub(AUTHOR_PATIENCE).min(trip / 2)
+        } else {
+            Time::ZERO
+        };
+        (self.first_shard() - spare + (self.strain() / 2).min(AUTHOR_TIMEOUT_MIN)).max(AUTHOR_TIMEOUT_MIN)
     }
 
     /// Time for a late start, for writing, and for three hops.
@@ -263,6 +272,16 @@ pub(crate) fn retry_for(round_trip: Time) -> Time {
 mod tests {
     use super::*;
     use crate::context::Context;
+
+    #[test]
+    fn a_silent_author_gets_a_hop_less_on_the_longest_paths_of_a_small_valley() {
+        let round_trips = |nodes, ms| {
+            let (trip, mut timers) = (Time::from_millis(ms), Context::first_of(nodes, Time::ZERO).timers);
+            timers.trip.measured(tidewatch_proof::NodeId(1), trip, trip, trip);
+            (timers.author_timeout() - WRITING_TIME - timers.pace / 4).div_duration_f64(trip)
+        };
+        assert_eq!([round_trips(7, 600), round_trips(7, 300), round_trips(17, 600)], [1.5, 2.0, 2.0]);
+    }
 
     /// Two seals had both waited out a storm. They were taken for overwork, and made the waits four times as long for 4 s.
     #[test]

@@ -28,6 +28,10 @@ pub(crate) const WRITING_TIME: Duration = Duration::from_millis(80);
 /// It gets this long at least, which covers the usual pauses of a process.
 pub(crate) const AUTHOR_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 
+/// Where shards take direct ways, an author's two round trips shrink to one and a half, but not below this. A wrong
+/// dismissal costs about six round trips, so a wait that keeps the promise anyway is not cut.
+pub(crate) const AUTHOR_PATIENCE: Duration = Duration::from_millis(700);
+
 /// A seal takes about this many round trips from its round's closing. A median does not show that a third of the
 /// valley is overworked, but seals do, as they need that third.
 pub(crate) const SEAL_ROUND_TRIPS: u32 = 4;
