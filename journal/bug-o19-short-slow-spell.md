@@ -41,7 +41,7 @@ Neither change was kept. Each alters every node's timing and leaves `thaw` faili
 
 ## The test
 
-`known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links` runs `thaw`, and is expected to fail.
+`a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links` runs `thaw`.
 
 ## What is left
 

@@ -27,7 +27,7 @@ No fix was tried.
 
 ## The test
 
-`known_issue_near_nodes_under_load_stay_timely_when_all_links_turn_very_slow` runs `sudden-satellite`, and is expected to fail.
+`near_nodes_under_load_stay_timely_when_all_links_turn_very_slow` runs `sudden-satellite`.
 
 ## What is left
 

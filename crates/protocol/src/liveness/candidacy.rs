@@ -52,10 +52,10 @@ impl Candidacy {
         // A node that has a lane would have to share its link. One that is far away, is running late or has just restarted
         // would show its ticket after its turn, and unseat an author whose vertex is on its way. These stand only if
         // nobody else does. So does one that has let its turn pass, even if it has since caught up or lost its lane.
-        let has_lane = dag.elections().iter().any(|it| it.office().author == Some(cx.me));
+        let held = dag.elections().iter().filter(|it| it.office().author == Some(cx.me)).count() as u32;
         let is_late = cx.timers.is_out_of_step() || safety.is_fenced(office.start);
         // At the limit on rounds a vertex carries nothing, and a liar that won for want of rivals could fail term after term.
-        let is_free = (!has_lane || is_at_limit) && !cx.timers.trip.is_far();
+        let is_free = (held == 0 || is_at_limit) && !cx.timers.trip.is_far();
         let turn_at = *began_at + cx.timers.ticket_delay(ticket.rank(&cx.params));
         *has_passed |= (!is_free || is_late) && cx.now >= turn_at;
         let is_due = dag.election(lane).is_won_by(ticket)
@@ -63,7 +63,9 @@ impl Candidacy {
                 false => cx.is_due(turn_at),
                 true => {
                     let wait = cx.timers.retry() * 2;
-                    office.author.is_none() && cx.is_due(turn_at + wait)
+                    // Where all run late, the first to look finds every turn long past. It must not take every lane.
+                    let rested_at = self.shown_at.map_or(Time::ZERO, |at| at + wait * held);
+                    office.author.is_none() && cx.is_due(rested_at.max(turn_at + wait))
                 }
             };
         is_due.then(|| {
