@@ -124,7 +124,10 @@ impl Machine {
             }
         }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
-        cx.peers.took_part(ticket.holder, cx.now);
+        // A node that has been away is shown the tickets of terms that began long ago, whose holders may be dead.
+        if self.rejoin.is_recent(Topic::Seal(start)) {
+            cx.peers.took_part(ticket.holder, cx.now);
+        }
         self.dag.add_ticket(ticket);
         self.forwarder.review();
         self.freshness.asker.offer_again();
