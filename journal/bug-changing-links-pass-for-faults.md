@@ -1,6 +1,6 @@
 # Links that turned long, or recovered, passed for slow authors and queues
 
-Status: fixed.
+Status: mostly fixed.
 
 ## How it showed
 
@@ -22,4 +22,4 @@ The outside check found that readings were late when [all links turned slow](bug
 
 ## The tests
 
-The simulator's `changing_links` has the three former expected failures with all their seeds, and `links_that_turn_long_cost_no_node_its_rate_or_its_lane`.
+The simulator's `changing_links` has two former expected failures with all their seeds, and `links_that_turn_long_cost_no_node_its_rate_or_its_lane`. A path that turns long still misses in one seed of 255, where a request is lost twice.

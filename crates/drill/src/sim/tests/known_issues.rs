@@ -90,7 +90,7 @@ fn jitter_that_is_yet_to_be_measured_is_no_queue() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_quorum_that_comes_to_need_a_far_node_is_timely() {
-    let ceiling = Ceiling { seeds: 7, late: 4, ms: 7700 };
+    let ceiling = Ceiling { seeds: 7, late: 3, ms: 4500 };
     assert_timely_if("known-issues/satellite-one", ceiling, |it| it.network.loss = 0.2);
 }
 
@@ -290,7 +290,7 @@ fn a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_satellite() {
-    let ceiling = Ceiling { seeds: 7, late: 6, ms: 6000 };
+    let ceiling = Ceiling { seeds: 7, late: 6, ms: 5000 };
     assert_timely_if("far-ouster", ceiling, |it| {
         let Effect::Weather(weather) = &mut it.events[0].effect else { unreachable!() };
         weather.delay_ms = Some([300.0, 300.0]);
@@ -398,7 +398,7 @@ fn known_issue_a_bare_quorum_on_slow_processors_saves_its_backlog_in_time() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_four_nodes_on_radio_modems_are_timely() {
-    let ceiling = Ceiling { seeds: 3, late: 3, ms: 11_000 };
+    let ceiling = Ceiling { seeds: 3, late: 2, ms: 6000 };
     assert_timely_if("hamlet", ceiling, |it| {
         (it.network.loss, it.load.sensors, it.expect.sent_kb_per_s) = (0.2, 400, None);
     });
