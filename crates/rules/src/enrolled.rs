@@ -32,6 +32,15 @@ pub(crate) struct Enrolled {
     periods: BTreeMap<(SensorId, u64), Option<i64>>,
 }
 
+/// The usual time between a gauge's readings.
+#[derive(Clone, Copy)]
+pub(crate) struct Period {
+    /// By the roster.
+    pub(crate) stated: Option<i64>,
+    /// By its dates, unless the rule has a `silent_after`.
+    pub(crate) learned: Option<i64>,
+}
+
 /// A time in which a gauge's silence means nothing, since its key is revoked.
 #[derive(Debug, Clone)]
 pub(crate) struct Excuse {
@@ -107,6 +116,11 @@ impl Rule {
         let is_known =
             !self.is_paced_by_gauges || self.period_ms(sensor, index).or(pace.pause_ms()).is_some();
         is_known.then(|| self.is_paced_by_gauges && step > self.due_ms(sensor, index, pace))
+    }
+
+    pub(crate) fn period(&self, sensor: SensorId, index: u64, pace: &dyn Habit) -> Period {
+        let learned = self.is_paced_by_gauges.then(|| pace.usual_ms()).filter(|ms| *ms > 0);
+        Period { stated: self.period_ms(sensor, index), learned }
     }
 
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.

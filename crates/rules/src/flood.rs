@@ -8,6 +8,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::enrolled::Period;
 use crate::history::{Class, Judged};
 use crate::window::{Sample, Series, Window};
 use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
@@ -47,7 +48,14 @@ pub(crate) struct Detector {
 
 impl Detector {
     /// Takes a reading. If it shows a flood, returns the figure and the readings behind it.
-    pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, present: i64, is_wary: bool) -> Option<Vote> {
+    pub(crate) fn take(
+        &mut self,
+        rule: &Rule,
+        it: &Judged,
+        present: i64,
+        period: Period,
+        is_wary: bool,
+    ) -> Option<Vote> {
         if !self.counts(it, present) {
             return None;
         }
@@ -64,7 +72,8 @@ impl Detector {
         let is_rough = self.muddled_at.is_some_and(|then| (0..=rule.window_ms).contains(&(it.logged - then)));
         let sure = |window: &Window<'_>| {
             let edge = window.rain_before_start().filter(|_| is_rough && rule.take == Take::Sum);
-            let unsure = if is_wary { 0 } else { window.unsure() };
+            let unsure =
+                if is_wary { 0 } else { window.unsure() }.saturating_add(window.doubtful_rain(period));
             Millionths(window.least_figure().0.saturating_add(edge.unwrap_or(0)).saturating_sub(unsure))
         };
         let own = [self.in_turn.window(rule, turned), self.by_date.window(rule, sample)];
@@ -153,10 +162,11 @@ impl Detector {
             (true, true) => ahead > 0 || count(Class::Stray) > 0 && (is_live || is_long),
             (true, false) => ahead == 1 && is_long,
         };
+        let is_silence = step > 0 && count(Class::Sound) == 2 && rule.take == Take::Sum && rule.version >= 6;
         let in_buckets = |ms: i64| ms.div_euclid(rule.bucket_ms()) * rule.bucket_ms();
         if is_wrong && (step - elapsed).abs() > SLACK_MS {
             self.shift -= in_buckets(step - elapsed.max(0));
-        } else if is_long || step < 0 && (self.has_stepped_back || it.may_repeat) {
+        } else if is_long && !is_silence || step < 0 && (self.has_stepped_back || it.may_repeat) {
             self.in_turn.clear();
             self.shift = 0;
         } else if step < 0 {

@@ -123,7 +123,8 @@ impl Gauge {
         }
         self.ebb.note_clock(rule, sample.at, judged.logged);
         let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
-        let high = self.detector.take(rule, &judged, self.history.sound_until, is_wary);
+        let period = rule.period(reading.sensor, index, &self.sampling);
+        let high = self.detector.take(rule, &judged, self.history.sound_until, period, is_wary);
         if high.is_some() || is_wary && judged.class != Class::Sound {
             *alarm = Some(judged.logged);
         }
@@ -229,8 +230,10 @@ impl Gauge {
     fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
         let (heard, sampled) = (self.pace, self.sampling);
         self.pace.take(rule, it.sample.at, it.logged);
-        let (before, after): (&dyn Habit, &dyn Habit) = if it.class == Class::Sound && rule.version >= 6 {
+        if it.class == Class::Sound {
             self.sampling.take(it.sample.at);
+        }
+        let (before, after): (&dyn Habit, &dyn Habit) = if it.class == Class::Sound && rule.version >= 6 {
             (&sampled, &self.sampling)
         } else {
             (&heard, &self.pace)

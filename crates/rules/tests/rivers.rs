@@ -17,7 +17,14 @@ fn log_time(time_ms: u64) -> LogTime {
 }
 
 /// One gauge's state after its newest reading, for a window of `window` milliseconds.
-fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut Option<f64>) -> Answer {
+fn simply(
+    rule: &Rule,
+    period: Option<f64>,
+    window: f64,
+    rows: &[Row],
+    was: Answer,
+    down_since: &mut Option<f64>,
+) -> Answer {
     let (now, level, ..) = rows[rows.len() - 1];
     let is_gap = |pair: &[Row]| pair[1].3[0] || pair[1].0 - pair[0].0 > rule.silent_after_ms as f64;
     let is_hole = |pair: &[Row]| pair[1].3[1] || is_gap(pair);
@@ -29,13 +36,20 @@ fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut 
         Take::Rise => spans().map(|p| level - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
         Take::Sum => spans().map(rain).sum::<f64>() + if rows[0].0 >= now - window { rows[0].2 } else { 0.0 },
     };
+    // Rain that counts whole against `clear` raises an alert only by the share that is sure to be in the window.
+    let doubtful = |pair: &[Row]| {
+        let step = pair[1].0 - pair[0].0;
+        let span = period.map_or(1.0, |period| if pair[1].3[0] { period.min(step) } else { step });
+        pair[1].2 * (1.0 - (pair[1].0 - (now - window)) / span).max(0.0)
+    };
+    let sure = figure - spans().filter(|it| rule.take == Take::Sum && is_gap(it)).map(doubtful).sum::<f64>();
     let start = now - rule.window_ms as f64;
     let is_whole = rows[0].0 <= start && !spans().any(|pair| pair[1].0 > start && is_hole(pair));
     let follows_on = rows.windows(2).last().is_some_and(|pair| !is_hole(pair));
     let is_down = is_whole && figure - 1e-7 <= rule.clear().0 as f64 / 1e6;
     *down_since = down_since.filter(|_| follows_on).or(Some(now)).filter(|_| is_down);
     match *down_since {
-        _ if figure - 1e-7 > rule.above.0 as f64 / 1e6 => Alert,
+        _ if sure - 1e-7 > rule.above.0 as f64 / 1e6 => Alert,
         Some(since) if now - since >= rule.hold_ms as f64 => Clear,
         _ if follows_on => was,
         _ => was.max(Unknown),
@@ -69,11 +83,20 @@ fn mark_holes(rows: &[Row]) -> Vec<Row> {
     (0..).zip(rows).map(|(at, it)| (it.0, it.1, it.2, [it.3[0], is_late(at)])).collect()
 }
 
-fn paced_ms(rows: &[Row]) -> u64 {
+fn sorted_pauses(rows: &[Row]) -> Vec<u64> {
     let mut pauses =
         Vec::from_iter(rows.windows(2).rev().take(16).map(|pair| (pair[1].0 - pair[0].0) as u64));
     pauses.sort_unstable();
-    pauses.iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000).min(1_200_000)
+    pauses
+}
+
+fn usual_step(rows: &[Row]) -> Option<f64> {
+    let pauses = sorted_pauses(rows);
+    (pauses.len() >= 2).then(|| pauses[(pauses.len() - 1) / 2] as f64)
+}
+
+fn paced_ms(rows: &[Row]) -> u64 {
+    sorted_pauses(rows).iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000).min(1_200_000)
 }
 
 /// Tidal, flashy, slow or flapping; every 2 s to every 15 minutes; on time, late or with gaps.
@@ -161,6 +184,7 @@ fn compare(is_paced: bool) {
             }
             let silent =
                 [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], is_paced, now.unix_ms().unwrap()));
+            let period = usual_step(&rivers[gauge][..count]).filter(|_| is_paced);
             for (place, rule) in rules.rules.iter().enumerate() {
                 let [least, most] = [0, 1].map(|longer| {
                     let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;
@@ -168,12 +192,10 @@ fn compare(is_paced: bool) {
                     if rule.agree.is_some() && is_agreed && was_lost {
                         *state = (*state).max(Unknown);
                     }
-                    *state = simply(rule, window, &with_holes[gauge][..count], *state, down_since);
+                    *state = simply(rule, period, window, &with_holes[gauge][..count], *state, down_since);
                     let vote = |id: usize| {
-                        simple[place][longer][id].0.max(
-                            [Clear, Unknown]
-                                [usize::from(silent[id] || is_paced && rule.window_ms > 0 && heard[id] < 3)],
-                        )
+                        let is_doubted = silent[id] || is_paced && rule.window_ms > 0 && heard[id] < 3;
+                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(is_doubted)])
                     };
                     let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
                     votes.sort();

@@ -11,3 +11,4 @@ mod repeats;
 mod silences;
 mod unsealed;
 mod uploads;
+mod window_starts;
