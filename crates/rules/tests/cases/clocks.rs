@@ -98,6 +98,8 @@ fn a_flood_that_was_dated_ahead_gets_its_all_clear_when_the_river_is_down() {
 fn a_flood_that_was_dated_ahead_holds_no_gate_though_readings_come_minutes_late() {
     let mut log = misdated_flood();
     log.at_minute(128).minutes(&[(125, 1.0)]);
+    assert!(log.is_only_back(), "the flood still holds the gate");
+    log.at_minute(132).minutes(&[(129, 1.0)]);
     assert_eq!(log.answer(), Answer::Clear, "the gate is still held");
 }
 
@@ -170,6 +172,8 @@ fn a_gauge_is_believed_again_once_log_time_is_set_right() {
     log.at_minute(100).minutes(&[(95, 1.0)]);
     assert_eq!(log.answer(), Answer::Unknown, "it may be from before the other");
     log.at_minute(110).minutes(&[(110, 1.0)]);
+    assert!(log.is_only_back());
+    log.live(0, &[(111, 1.0)]);
     assert_eq!(log.answer(), Answer::Clear);
 }
 
@@ -196,10 +200,15 @@ fn rain_that_is_like_the_last_before_a_clock_was_set_back_is_not_taken_for_its_d
 
 #[test]
 fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
-    let mut log = Log::uneven("kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]");
+    let logs = Log::paced_and_patient(
+        "kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]",
+    );
     let [least, most] = ["level=-2147483648e127", "level=2147483647e127"].map(|level| (0, u64::MAX, level));
-    assert_eq!(log.at_second(0).story(&[least, most, (0, 0, "level=1e-128")]), ".!.");
-    assert_eq!(log.live(0, &[(1, 2.0), (3, 2.5), (22, 2.5), (23, 3.6)]), "..o!");
+    // By default, one pause of 19 minutes would be a hole.
+    for (mut log, early) in logs.into_iter().zip([[(8, 2.0), (15, 2.5)], [(1, 2.0), (3, 2.5)]]) {
+        assert_eq!(log.at_second(0).story(&[least, most, (0, 0, "level=1e-128")]), ".!.");
+        assert_eq!(log.live(0, &[early, [(22, 2.5), (23, 3.6)]].concat()), "..o!");
+    }
 }
 
 #[test]
@@ -216,7 +225,7 @@ fn rain_that_was_ahead_of_a_log_time_that_was_ahead_itself_leaves_no_doubt_until
 
 #[test]
 fn like_tips_that_are_dated_ahead_drain_anew_when_log_time_is_set_back() {
-    let mut log = Log::uneven(SUM);
+    let mut log = Log::new(SUM);
     log.at_minute(200).minutes(&[(400, 16.0), (400, 16.0)]);
     for minute in (100..=160).step_by(5) {
         log.live(0, &[(minute, 0.0)]);

@@ -35,9 +35,9 @@ impl Log {
         Self::in_valley(&valley(), keys)
     }
 
-    /// For a gauge that reports at uneven times, so that only a pause of over 20 minutes shows a reading missing.
-    pub(crate) fn uneven(keys: &str) -> Self {
-        Self::new(&format!("{keys}; silent_after = '20m'"))
+    /// On the default settings, and with a `silent_after` under which only a pause of over 20 minutes shows a reading missing.
+    pub(crate) fn paced_and_patient(keys: &str) -> [Self; 2] {
+        [Self::new(keys), Self::new(&format!("{keys}; silent_after = '20m'"))]
     }
 
     /// For a rule that watches so many gauges that it remembers only 1,024 readings of each.
@@ -105,12 +105,17 @@ impl Log {
         self.answer_at(1_000 * self.now)
     }
 
+    /// Stories skip hours for brevity. The doubt that follows any long silence must not pass for the one that they test, so
+    /// a story in which it is the only one must [say so](Self::is_only_back).
     pub(crate) fn answer_at(&self, now_ms: u64) -> Answer {
         let state = self.state_at(now_ms);
-        // Stories skip hours for brevity. The doubt that follows any long silence must not pass for the one that they test.
-        let is_only_back =
-            state.why.is_some_and(|why| why.contains("is back from a silence") && why.contains("(1 in"));
-        if state.answer == Answer::Unknown && is_only_back { Answer::Clear } else { state.answer }
+        assert!(!is_only_back(&state), "only its silence keeps the gauge from `clear`");
+        state.answer
+    }
+
+    /// Whether the answer is `unknown`, and only since a gauge is just back from a silence.
+    pub(crate) fn is_only_back(&self) -> bool {
+        is_only_back(&self.state_at(1_000 * self.now))
     }
 
     pub(crate) fn state_at(&self, now_ms: u64) -> RuleState {
@@ -120,6 +125,11 @@ impl Log {
     pub(crate) fn time(&self, seconds: u64) -> LogTime {
         LogTime::new(self.era, START_SECONDS + seconds).expect("a time")
     }
+}
+
+fn is_only_back(RuleState { answer, why, .. }: &RuleState) -> bool {
+    let is_back = |why: &String| why.contains("is back from a silence") && why.contains("(1 in");
+    *answer == Answer::Unknown && why.as_ref().is_some_and(is_back)
 }
 
 pub(crate) fn reading(sensor: u32, seconds: u64, values: &str) -> Payload {

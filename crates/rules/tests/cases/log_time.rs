@@ -27,13 +27,19 @@ fn time_that_stands_still_or_is_missing_adds_up_no_drizzle_and_hides_no_cloudbur
 
 #[test]
 fn a_backlog_after_an_outage_of_the_valley_is_clear_once_log_time_has_caught_up() {
-    for (proved, answer) in [(121, Answer::Clear), (110, Answer::Unknown)] {
+    for proved in [121, 110] {
         let mut log = Log::new(SUM);
         log.live(0, &every_two_minutes(0..100, |_| 0.1));
         log.minutes(&every_two_minutes(100..121, |_| 0.1));
         assert_eq!(log.at_minute(121).answer(), Answer::Unknown);
         log.watch.logged_by(u64::MAX, log.time(60 * proved));
-        assert_eq!(log.answer(), answer);
+        if proved == 110 {
+            assert_eq!(log.answer(), Answer::Unknown);
+        } else {
+            assert!(log.is_only_back());
+            log.live(0, &[(122, 0.1)]);
+            assert_eq!(log.answer(), Answer::Clear);
+        }
     }
 }
 

@@ -13,7 +13,7 @@ fn arrive(log: &mut Log, dated: u64, arrival: u64) {
 }
 
 fn seconds_clear(log: &Log, from: u64) -> usize {
-    (from..).take_while(|second| log.answer_at(1_000 * second) == Clear).count()
+    (from..).take_while(|second| log.state_at(1_000 * second).answer == Clear).count()
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_gauge_that_slows_down_is_in_doubt_until_it_has_paused_twice() {
         arrive(log, second, second);
         seconds_clear(log, second)
     });
-    assert_eq!(lives, [35, 1_201]);
+    assert_eq!(lives, [0, 1_201]);
 }
 
 #[test]
@@ -86,7 +86,8 @@ fn an_agreement_has_no_all_clear_while_a_drowned_gauge_keeps_its_gate_unknown() 
         story.extend((second < 60).then(|| log.story(&[(2, second, "level=1")])));
     }
     assert_eq!((&*story.replace('.', ""), log.answer()), ("!", Unknown));
-    assert_eq!((&*log.story(&[(2, 200, "level=1")]), log.answer()), ("o", Clear));
+    assert_eq!((&*log.story(&[(2, 200, "level=1")]), log.is_only_back()), ("o", true));
+    assert_eq!((&*log.story(&[(2, 202, "level=1")]), log.answer()), (".", Clear));
 }
 
 /// Two readings that are far apart may be a fitter's trial, and the first of a quick gauge.

@@ -227,13 +227,15 @@ fn rain_that_looks_like_a_copy_is_not_aged_by_the_history_that_follows_it() {
 
 #[test]
 fn a_wild_reading_among_forgotten_ones_is_not_aged_by_the_history_that_follows_it() {
-    let mut log = Log::uneven(&format!("{LEVEL}; hold = '15m'"));
-    log.minutes(&every_two_minutes(0..361, |_| 1.0));
-    // The first was made at minute 364.
-    assert_eq!(
-        log.minutes(&[(119, 4.0), (350, 1.0), (360, 1.0), (366, 1.0), (380, 1.0), (381, 1.0)]),
-        "!....o"
-    );
+    // By default, one pause of 14 minutes would be a hole.
+    for (mut log, step) in Log::paced_and_patient(&format!("{LEVEL}; hold = '15m'")).into_iter().zip([2, 14])
+    {
+        log.minutes(&every_two_minutes(0..361, |_| 1.0));
+        // The first was made at minute 364.
+        assert_eq!(log.minutes(&[(119, 4.0), (350, 1.0), (360, 1.0)]), "!..");
+        let hold = Vec::from_iter((366..=380).step_by(step).map(|minute| (minute, 1.0)));
+        assert_eq!(log.minutes(&hold) + &log.minutes(&[(381, 1.0)]), ".".repeat(hold.len()) + "o");
+    }
 }
 
 #[test]
@@ -479,6 +481,7 @@ fn after_a_habit(cloudburst: u64, left_out: std::ops::Range<u64>) -> Answer {
         upload.retain(|(minute, _)| now < 400 || !left_out.contains(minute));
         log.at_minute(now).minutes(&upload);
     }
+    log.live(0, &[(402, 0.0)]);
     log.answer()
 }
 
@@ -527,4 +530,11 @@ fn rain_that_a_clock_puts_on_the_very_dates_of_earlier_rows_has_its_alert() {
 #[should_panic(expected = "a false alert")]
 fn known_issue_several_corrected_rows_of_rain_count_once() {
     assert_eq!(after_two_showers(&[(10, 17.0), (15, 6.0)]), "..", "a false alert");
+}
+
+/// The log is that of 18 mm, and of 1 mm more by a clock that was set back.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_rain_that_is_corrected_far_down_counts_with_its_new_value() {
+    assert_eq!(after_two_showers(&[(10, 1.0), (20, 22.0), (22, 1.0)]), "..!", "a false alert");
 }

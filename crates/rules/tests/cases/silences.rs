@@ -100,11 +100,13 @@ fn an_outage_of_the_valley_makes_no_gauge_silent_and_no_gate_clear() {
 
 #[test]
 fn silences_can_agree() {
-    let log = &mut paced(&format!("agree = 2; {SILENCE}; silent_after = '20m'"));
+    let log = &mut paced(&format!("agree = 2; {SILENCE}"));
     report(log, 0, &[0, 1, 2], "level=1");
     assert_eq!(wait(log, 0..300), [(195, vec![SensorId(0), SensorId(1)], false)]);
     report(log, 300, &[1], "level=1");
-    assert_eq!((wait(log, 300..400), log.answer()), (vec![(305, vec![SensorId(1)], true)], Clear));
+    assert_eq!((wait(log, 300..400), log.answer()), (vec![(305, vec![SensorId(1)], true)], Unknown));
+    report(log, 400, &[2], "level=1");
+    assert_eq!(log.answer(), Clear, "only the gauge with no period was in doubt");
 }
 
 #[test]
@@ -118,9 +120,11 @@ fn a_gauge_that_has_drowned_is_believed_for_two_of_its_periods_unless_the_rule_s
 
 #[test]
 fn a_gauge_that_is_revoked_is_not_silent() {
-    let log = &mut revoked(&format!("{SILENCE}; silent_after = '20m'"));
+    let log = &mut revoked(SILENCE);
     report(log, 0, &[0, 1, 2, 1], "level=1");
-    assert_eq!((wait(log, 0..150), log.answer()), (vec![], Clear));
+    assert_eq!((wait(log, 0..150), log.answer()), (vec![], Unknown));
+    report(log, 150, &[2], "level=1");
+    assert_eq!(log.answer(), Clear, "only the gauge with no period was in doubt");
 }
 
 #[test]
