@@ -15,7 +15,7 @@ pub(crate) struct Ebb {
     /// The same, but that a lone wild date counts as the one that its clock should have given.
     pub(crate) likely_crest: i64,
     /// How far the last reading was dated ahead of its log time, and the latest date that was likely for it.
-    lead: Option<i64>,
+    pub(crate) lead: Option<i64>,
     likely_until: i64,
 }
 

@@ -11,15 +11,31 @@ use crate::{Answer, Millionths, Record, RuleState, SLACK_MS, Take, Watch};
 
 impl Watch {
     /// The place of the last of one gauge's unsealed readings, in the order of their dates, that shows it high `now`, and
-    /// its figure. Anyone can pass a signed reading on at any time, so it must be recent, and newer than all in the log.
+    /// its figure. Anyone can pass a signed reading on at any time, so it must be newer than all in the log, and recent by
+    /// the true time or by its gauge's clock.
     pub fn high_among(&self, readings: &[&Reading], now: LogTime) -> Option<(usize, Millionths)> {
+        let by_its_clock = || {
+            let sensor = readings.first()?.sensor;
+            let lead_ms = Some(self.clock_lead_ms(sensor)).filter(|ms| *ms != 0)?;
+            let its_now = LogTime::new(now.era(), now.seconds()?.checked_add_signed(lead_ms / 1_000)?)?;
+            self.high_at(readings, its_now, self.gauge(sensor)?.calm.newest_date()?)
+        };
+        self.high_at(readings, now, 0).or_else(by_its_clock)
+    }
+
+    /// How far a gauge's last reading was dated ahead of its log time, or 0 if its clock seems right.
+    pub fn clock_lead_ms(&self, sensor: SensorId) -> i64 {
+        self.gauge(sensor).and_then(|it| it.ebb.lead).filter(|ms| ms.abs() > SLACK_MS).unwrap_or(0)
+    }
+
+    fn high_at(&self, readings: &[&Reading], now: LogTime, after: i64) -> Option<(usize, Millionths)> {
         let (rule, sensor, now_ms) = (self.rule(), readings.first()?.sensor, millis(now)?);
         if rule.take == Take::Silence || !rule.watches(sensor) {
             return None;
         }
         let mut gauge = self.gauge(sensor).cloned().unwrap_or_default();
         let (logged_until, leeway_ms, mut high) =
-            (gauge.present(), rule.due_ms(sensor, NEWEST, &Pace::default()) + SLACK_MS, None);
+            (gauge.present().max(after), rule.due_ms(sensor, NEWEST, &Pace::default()) + SLACK_MS, None);
         for (place, &reading) in readings.iter().enumerate() {
             let date = i64::try_from(reading.time_ms).unwrap_or(i64::MAX);
             if date <= logged_until || date > now_ms + leeway_ms || gauge.has_taken(rule, reading) {

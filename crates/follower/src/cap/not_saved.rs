@@ -18,6 +18,8 @@ pub(crate) struct Showing<'a> {
     pub(crate) signed: &'a Unsealed,
     pub(crate) reading: &'a Reading,
     pub(crate) figure: Millionths,
+    /// How far its gauge's clock is behind.
+    pub(crate) lag_ms: u64,
 }
 
 /// The readings that a document carries, unchecked, if it says that they are not saved.
@@ -54,8 +56,9 @@ pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Ve
     );
     let signed = json(Vec::from_iter(shown.iter().take(EVIDENCE_MAX).map(|it| it.signed)));
     let parameters = [("network", network), ("rule", rule.name.clone()), (PARAMETER, signed)];
+    let made_ms = shown.iter().map(|it| it.reading.time_ms + it.lag_ms).max();
     let info = Info {
-        expires: Some(cap_time(time_ms + life_ms(rule))),
+        expires: made_ms.map(|ms| cap_time(ms + life_ms(rule))),
         headline: headline.clone(),
         parameter: parameters.map(|(name, value)| Parameter { value_name: name.into(), value }).into(),
         ..Info::new(rule, &description, Area::of(roster, rule, Some(&draft)))

@@ -178,7 +178,11 @@ impl Lookout {
         let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
         for sensor in std::mem::take(&mut self.unjudged) {
             let (held, saved) = (self.held.entry(sensor).or_default(), self.saved.get(&sensor));
-            held.retain(|_, (it, _)| Some(&it.number) > saved && it.time_ms.abs_diff(now_ms) <= reach_ms);
+            let leads = BTreeSet::from_iter(watches.all.iter().map(|it| it.clock_lead_ms(sensor)).chain([0]));
+            let is_near = |date: u64| {
+                leads.iter().any(|ms| date.abs_diff(now_ms.saturating_add_signed(*ms)) <= reach_ms)
+            };
+            held.retain(|_, (it, _)| Some(&it.number) > saved && is_near(it.time_ms));
             while held.len() > share {
                 held.pop_first();
             }
@@ -221,6 +225,7 @@ impl Lookout {
                     signed: &it.signed,
                     reading: &it.reading,
                     figure: Millionths(it.millionths),
+                    lag_ms: watch.clock_lead_ms(it.reading.sensor).min(0).unsigned_abs(),
                 });
                 let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());

@@ -36,3 +36,24 @@ fn no_old_flood_and_no_failure_code_is_high() {
     log.at_minute(5).minutes(&[(60, 5.0), (5, 1.0)]);
     assert_eq!(high(&log, 60, &[(60, "level=5")]), None, "it was logged while its clock was ahead");
 }
+
+#[test]
+fn a_flood_is_recent_by_the_clock_that_the_log_has_shown() {
+    for (ahead, keys) in [-600, -60, 60, 600].into_iter().flat_map(|it| [(it, LEVEL), (it, RISE)]) {
+        let (mut log, date) = (Log::new(keys), |minute: u64| minute.saturating_add_signed(ahead));
+        log.live(ahead, &[(date(998), 1.0), (date(999), 1.0), (date(1_000), 1.0)]);
+        assert_eq!(high(&log, 1_005, &[(date(1_005), "level=4")]), Some(0), "{ahead} minutes ahead");
+        assert_eq!(high(&log, 1_005, &[(date(1_005), "level=1")]), None);
+        assert_eq!(high(&log, 1_005, &[(date(997), "level=4")]), None, "the log has later ones");
+        assert_eq!(high(&log, 1_035, &[(date(1_005), "level=4")]), None, "it is too old");
+    }
+}
+
+/// It looks like an old flood that a stranger passes on.
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_issue_a_clock_that_goes_wrong_in_an_outage_raises_an_unsaved_alert() {
+    let mut log = Log::new(LEVEL);
+    log.live(0, &[(1_000, 1.0)]);
+    assert_eq!(high(&log, 1_005, &[(5, "level=4")]), Some(0), "no alert");
+}

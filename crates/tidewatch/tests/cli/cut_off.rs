@@ -220,3 +220,26 @@ fn an_unsaved_alert_does_not_outlast_its_threshold() {
     assert!(!follower.has_said("ALERT"), "{:#?}", follower.lines());
     wait_for_answer(&site, FORD, UNKNOWN, "");
 }
+
+#[test]
+fn a_gauge_whose_clock_is_a_day_behind_raises_an_unsaved_alert_that_has_not_expired() {
+    let (mut site, now) = (Site::start(), UNIX_EPOCH.elapsed().unwrap());
+    let mut follower = site.spawn(FOLLOW);
+    // No gate is clear until the log has a time.
+    let is_clear = || {
+        (1..=3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+        site.output("gate close-the-gate --state state", "").status.success().then_some(())
+    };
+    eventually(|| "a time".into(), is_clear);
+    log_levels(&site, [(UNIX_EPOCH.elapsed().unwrap().as_secs() - 86_400, 1)]);
+    eventually(|| "a later view".into(), is_clear);
+
+    cut_off(&mut site);
+    let flood = json!({ "unsealed": [preview(&site, 0, 2, 86_400, "level=4")] });
+    let is_wanted = || (post(&site, "/v1/unsealed", flood.clone())["wanted"] == true).then_some(());
+    eventually(|| "the follower to ask".into(), is_wanted);
+    let path = site.path(&file_of(&follower.wait_for("notsaved.0.2-ford-high")));
+    let xml = eventually(|| "its file".into(), || fs::read_to_string(&path).ok());
+    let began = humantime::format_rfc3339_seconds(UNIX_EPOCH + now).to_string();
+    assert!(xml.split_once("<expires>").unwrap().1 > &*began, "{xml}");
+}
