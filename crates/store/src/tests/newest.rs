@@ -442,9 +442,8 @@ fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
 }
 
 #[test]
-#[should_panic(expected = "Some(20)")]
-fn known_issue_thirty_tips_do_not_set_the_period_of_a_level() {
-    assert_eq!(period_of_levels_behind(30), Some(900));
+fn no_number_of_tips_sets_the_period_of_a_level() {
+    assert_eq!([30, 31, 32, 400].map(period_of_levels_behind), [Some(900); 4]);
 }
 
 #[test]

@@ -9,6 +9,8 @@ use super::track::{Moment, Standing, Track};
 
 /// So many readings, up to the newest, show a gauge's period and which kinds it measures at present.
 const RECENT_READINGS: usize = 32;
+/// Earlier levels are added until there are so many, which show a period.
+const LEVELS_MIN: usize = 3;
 /// The steps between readings from which a period is learned.
 const STEPS: usize = 8;
 /// Unread rows can be so much newer than even a timely reading: clocks may be two minutes ahead, and log time lags.
@@ -58,7 +60,7 @@ impl Gauge {
         self.shown_kinds().filter_map(|kind| value_of(self.reading_of(kind)?, kind))
     }
 
-    /// The usual seconds between its levels, or between all its readings if few of the recent ones are levels.
+    /// The usual seconds between its levels, or between all its readings if it has hardly any.
     pub fn period_s(&self) -> Option<u32> {
         let dates = self.readings.as_ref()?.newest().dates.iter().rev();
         usual_step_s(dates.clone().filter(|it| it.1).map(|it| it.0))
@@ -70,7 +72,13 @@ impl Gauge {
         self.has_recent_readings() && self.shown_kinds().all(|kind| self.is_sure_of(kind))
     }
 
-    pub(super) fn is_sure_of(&self, kind: Kind) -> bool {
+    /// Whether it has the newest value of this kind, and for a level also its period.
+    pub(super) fn has_found(&self, kind: Kind) -> bool {
+        let is_paced = |track: &Track<Paced>| has_levels(&track.newest().dates);
+        self.is_sure_of(kind) && (kind != Kind::LEVEL || self.readings.as_ref().is_some_and(is_paced))
+    }
+
+    fn is_sure_of(&self, kind: Kind) -> bool {
         self.track(kind).is_some_and(Track::is_sure)
     }
 
@@ -80,7 +88,7 @@ impl Gauge {
 
     fn has_recent_readings(&self) -> bool {
         let newest = self.readings.as_ref().filter(|track| track.is_sure()).map(Track::newest);
-        self.is_all_read() || newest.is_some_and(|newest| newest.dates.len() == RECENT_READINGS)
+        self.is_all_read() || newest.is_some_and(|newest| newest.dates.len() >= RECENT_READINGS)
     }
 
     /// Whether its level, or else its reading, may be a backfill that hides a newer one which is still unread.
@@ -114,7 +122,8 @@ impl Gauge {
         for reading in entry.readings() {
             let last = self.readings.as_mut().and_then(|track| track.rows_mut().next_back());
             let earlier = last.iter().flat_map(|last| &last.dates).copied();
-            let dates = [date_of(&reading)].into_iter().chain(earlier).take(RECENT_READINGS).collect();
+            let mut dates = Vec::with_capacity(RECENT_READINGS);
+            [date_of(&reading)].into_iter().chain(earlier).for_each(|date| add_earlier(&mut dates, date));
             let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
             self.take_values(standing, &row, Track::take_later);
             self.take_reading(standing, Paced { row, dates }, Track::take_later);
@@ -128,9 +137,7 @@ impl Gauge {
         }
         for reading in Vec::from_iter(entry.readings()).into_iter().rev() {
             let later = self.readings.iter_mut().flat_map(Track::rows_mut);
-            later
-                .filter(|it| it.dates.len() < RECENT_READINGS)
-                .for_each(|it| it.dates.push(date_of(&reading)));
+            later.for_each(|it| add_earlier(&mut it.dates, date_of(&reading)));
             let dates = vec![date_of(&reading)];
             let (standing, row) = (timing.judge(&reading), Arc::new((index, reading)));
             self.take_values(standing, &row, Track::take_earlier);
@@ -210,6 +217,16 @@ fn usual_step_s(dates: impl Iterator<Item = u64>) -> Option<u32> {
     let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
     steps.sort_unstable();
     steps.iter().nth_back(1).map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+}
+
+fn add_earlier(dates: &mut Vec<(u64, bool)>, date @ (_, is_level): (u64, bool)) {
+    if dates.len() < RECENT_READINGS || is_level && !has_levels(dates) {
+        dates.push(date);
+    }
+}
+
+fn has_levels(dates: &[(u64, bool)]) -> bool {
+    dates.iter().filter(|it| it.1).nth(LEVELS_MIN - 1).is_some()
 }
 
 fn date_of(reading: &Reading) -> (u64, bool) {

@@ -131,7 +131,7 @@ impl Newest {
             && match sought {
                 Sought::ReadingOrGap => gauge.last_gap().is_none() && !gauge.is_sure_of_reading(),
                 Sought::Values => !gauge.is_settled(),
-                Sought::Kinds(kinds) => kinds.iter().any(|&it| !gauge.is_sure_of(it)) && is_in_reach(),
+                Sought::Kinds(kinds) => kinds.iter().any(|&it| !gauge.has_found(it)) && is_in_reach(),
             }
     }
 
