@@ -25,3 +25,10 @@ We gave 94 readings, with two packs among them, to four one-line programs that d
 
 The last form loses every unpacked reading after the first pack. No form can serve all four: there are not 46 whole numbers between 99 and 100, and rounding a number never fails. The exporter cannot tell which program reads it.
 Only a refusal would be loud for all, and that breaks the promise that every entry is exported. So the safe default is still that gauges make no packs.
+
+## It is no longer silent
+
+`follow` and `tail` now say on standard error, at the first packed reading of each run, that a program which rounds the index loses readings. That tells the operator, and does not stop the program, so the bug stays open.
+The test is `an_export_says_once_that_its_indices_must_not_be_rounded`, in `cli/packs.rs`.
+
+We also weighed a hundred times the index plus the row, for every entry. That would serve all four programs. But each program that gives an index to `receipt` or `--from` would then get another entry in silence, even in a valley with no pack.

@@ -101,6 +101,18 @@ impl<'a> Logged<'a> {
         })
     }
 
+    /// What to tell whoever exports it, if its index has decimals. No format can make a program that rounds those fail.
+    pub fn caution(&self) -> Option<String> {
+        self.index.row.map(|_| {
+            format!(
+                "{} packs its readings, so the export has indices such as {}. A program that rounds them takes \
+                 readings for repeats and LOSES them: compare them with their decimals",
+                self.gauge(),
+                self.index
+            )
+        })
+    }
+
     /// A reading's date.
     pub fn time_ms(&self) -> Option<u64> {
         match &self.payload {

@@ -187,3 +187,13 @@ fn known_issue_a_program_that_rounds_the_index_keeps_every_packed_reading() {
     lines.dedup_by_key(|line| line["index"].as_f64().map(f64::trunc));
     assert_eq!(lines.len(), 700, "the others are taken for repeats");
 }
+
+#[test]
+fn an_export_says_once_that_its_indices_must_not_be_rounded() {
+    let site = Site::start();
+    site.write("rows.csv", &rows(1..=700));
+    site.run(&format!("{GAUGE} --file rows.csv"), "");
+    let said = site.output("tail --from 0 --once --json", "").stderr;
+    assert_eq!(String::from_utf8_lossy(&said).matches("rounds them").count(), 1);
+    site.spawn("follow --format csv").wait_for("rounds them");
+}
