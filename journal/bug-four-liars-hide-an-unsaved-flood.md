@@ -7,6 +7,7 @@ To stay connected to all of them would take 334 connections for each gauge in a 
 
 The round ends at the 32 nearest, so it is whole for up to 96 nodes. Beyond that it takes 32 liars side by side. An alert that needs the round can take four minutes, and the round costs one request in 4 s.
 
-A gauge with a wrong clock still raises none. Its reading is the same as one of an old flood that a stranger hands in again, and the gate says `unknown`.
+We weighed two ways past the 32. A follower could go round all 334 of a thousand within the two minutes, but that is three requests a second for ever, on links that may carry one. The round could be spread over the valley, but a stretch that is cut off reaches only near nodes.
+That is `known_issue_a_gauge_and_a_follower_meet_at_more_of_a_thousand_nodes_than_may_lie`. [Wrong clocks](bug-wrong-clock-raises-no-unsaved-alert.md) have a fix of their own.
 
 The test is `a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie`, in `crates/client/src/unsealed/nearby.rs`.

@@ -140,9 +140,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
-        let (roster, start) = (Valley::new([1; 32], 16, 1).unwrap().roster, Instant::now());
+    fn meet_at_more_nodes_than_may_lie(nodes: usize) {
+        let (roster, start) = (Valley::new([1; 32], nodes, 1).unwrap().roster, Instant::now());
         let [gauge, follower] = [14, 15].map(|home| {
             let (mut nearby, mut visited) =
                 (Nearby::new(&roster, NodeId(home), &[SensorId(0)]), BTreeSet::new());
@@ -154,7 +153,18 @@ mod tests {
             }
             visited
         });
-        assert!(gauge.intersection(&follower).count() > 5, "those may all lie");
+        assert!(gauge.intersection(&follower).count() > (nodes - 1) / 3, "those may all lie");
+    }
+
+    #[test]
+    fn a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
+        [16, 94].into_iter().for_each(meet_at_more_nodes_than_may_lie);
+    }
+
+    #[test]
+    #[should_panic(expected = "those may all lie")]
+    fn known_issue_a_gauge_and_a_follower_meet_at_more_of_a_thousand_nodes_than_may_lie() {
+        meet_at_more_nodes_than_may_lie(1_000);
     }
 
     #[test]

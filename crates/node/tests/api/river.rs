@@ -149,3 +149,17 @@ fn the_list_of_newest_readings_looks_into_packs() {
     seal(&rig, now, vec![rig.sign(1, &Pack::of_first(&rows).unwrap())]);
     assert_eq!(decode::<Value>(rig.get("/v1/sensors")).1["readings"][0]["reading"], json!(rows[0]));
 }
+
+/// The rules are given only the newest reading from before the part of the log that they read.
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn known_issue_the_first_look_finds_the_rise_of_a_gauge_that_drowned_long_before() {
+    let ((rig, rules), now) = (with_rules(), now_s());
+    std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'")).unwrap();
+    report(&rig, 2, 1, now - 86_400, "level=1");
+    report(&rig, 2, 2, now - 86_340, "level=5");
+    seal(&rig, now - 300, (1..17_000).map(|number| rig.reading(0, number, 0)).collect());
+    report(&rig, 1, 1, now, "level=1");
+    until(|| decode::<Value>(rig.get("/page/river.json")).1["is_reading_back"] == false);
+    assert_eq!(states(&rig)[1], "alert", "it is forgotten");
+}

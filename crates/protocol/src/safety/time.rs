@@ -155,6 +155,16 @@ mod tests {
         assert_eq!((after.time, after.dated, after.hint()), (LogTime::new(3, 935).unwrap(), 8, vec![]));
     }
 
+    /// Liars can make up one tick with a few wrong clocks.
+    #[test]
+    #[should_panic(expected = "it is set back")]
+    fn known_issue_one_tick_does_not_set_log_time_back_under_protocol_1() {
+        let params = Params { protocol: 1, ..Valley::new([1; 32], 4, 1).unwrap().roster.params() };
+        let mark = Mark { time: LogTime::new(2, 1000).unwrap(), dated: 7, ..Mark::default() };
+        let after = Dating::of(&params, Some(&mark)).after(Tick { round: 8, seconds: 935 }, 9);
+        assert!(after.is_none_or(|it| it.time == mark.time), "it is set back");
+    }
+
     /// The dating after round 9 among seven nodes, whose vertices carry ticks with so many signers claimed and true.
     fn after_round(carried: &[(Tick, u16, usize)]) -> Dating {
         let Valley { roster, nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
