@@ -15,6 +15,8 @@ We had tried the default pace throughout, and a follower on 2.4 kbit/s was then 
 With each node paused in turn, the longest time between two pulses is now 2.6 s for a light follower and 4.2 s for another. The alert of silence takes 18 or 19 s.
 At 2.4 kbit/s, at 9.6 kbit/s with the whole log, and on round trips of 6 s, 45 answers of 45 were `clear`.
 
+The same trial twice dropped the relay of a whole-log follower on default settings, on busy processors. Its node's time began only at its next look, up to 1 s after the proof. While gates wait, it now begins with the proof.
+
 ## What it costs
 
 A burst on a thin link can make such a follower leave a sound node. A liar that slows down a little with each proof can still stretch the wait to the old one.

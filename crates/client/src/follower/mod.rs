@@ -176,8 +176,8 @@ impl Follower {
     /// Draws the next nonce about as soon as it would by default, however old its view may become.
     pub fn hurry(&mut self) {
         match &mut self.feed {
+            Feed::Whole(whole) => whole.hurry(),
             _ if self.view.stale_after <= FollowOptions::default().stale_after => {}
-            Feed::Whole(whole) => whole.draw_soon(),
             Feed::Light(light) => light.draw_soon(),
         }
     }

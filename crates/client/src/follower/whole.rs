@@ -41,6 +41,8 @@ pub(super) struct Whole {
     paging: Paging,
     /// Whether its next page may be a whole one.
     is_catching_up: bool,
+    /// Whether somebody waits for the next proof's entries.
+    is_hurried: bool,
     reports: watch::Receiver<Report>,
     /// The newest head in any proof, and when the newest nonce that has a proof was drawn.
     newest: Option<Head>,
@@ -91,6 +93,7 @@ impl Whole {
             lags: 0,
             paging: Paging::default(),
             is_catching_up: true,
+            is_hurried: false,
             reports,
             newest: None,
             proved_at: None,
@@ -108,9 +111,16 @@ impl Whole {
         self.ask(Duration::ZERO);
     }
 
-    /// Unless it is catching up, its node gets less time for the newest proof's entries too. That doubles with each that lags.
-    pub(super) fn draw_soon(&mut self) {
-        self.reports.borrow().hurry.notify_one();
+    pub(super) fn hurry(&mut self) {
+        if self.period() > HURRIED {
+            self.reports.borrow().hurry.notify_one();
+        }
+        self.is_hurried = true;
+        self.press_source();
+    }
+
+    /// Unless it is catching up, its node gets little time for the newest proof's entries. That doubles with each that lags.
+    fn press_source(&mut self) {
         if let Some(((owed, by), newest)) = self.source.owes.zip(self.newest)
             && let Some(round_trip) = self.paging.round_trip.filter(|_| !self.is_catching_up)
         {
@@ -223,6 +233,9 @@ impl Whole {
             (self.failures, self.lags) = (0, 0);
             self.source.owes =
                 self.source.owes.map(|(owed, by)| (owed, by.min(Instant::now() + self.grace())));
+        }
+        if self.proved_at > earlier && std::mem::take(&mut self.is_hurried) {
+            self.press_source();
         }
         // Left to choose where the log ends, a liar would pass old readings off as new.
         self.next = self.next.or(Some(newest.size));
