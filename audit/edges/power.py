@@ -69,12 +69,14 @@ class Disk:
                 old = b"".join(
                     tear(old[at : at + SECTOR], new[at : at + SECTOR], odds) for at in range(0, size, SECTOR)
                 )
-            files[name] = old[:size]
+            files[name] = self.synced / f"held-{inode}", old[:size]
         for file in self.files():
             file.unlink()
-        for name, content in files.items():
+        for name, (held, content) in files.items():
             if (self.folder / name).is_dir():  # That folder had taken its name, and was not synced.
                 (self.folder / name).rmdir()
-            (self.folder / name).write_bytes(content)
+            # It stays the same file, by which a node tells a power cut from a copy.
+            os.link(held, self.folder / name)
+            held.write_bytes(content)
         self.boot()
         self.sync()
