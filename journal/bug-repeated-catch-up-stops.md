@@ -14,6 +14,10 @@ It may be the cause of the wiped node that [once fetched nothing](three-unexplai
 
 Past epochs get the 100 kB/s that the present one has, from the same constant. A liar can so draw twenty times as much for good, but only in the room that the rounds leave on the link.
 
+## What is left
+
+The trial that showed it now goes on, but at 324 entries a second in a debug build, with 16 values each and 20% loss, so it still fails its limit. The trickle builds up while the peers run, by 360 MB an hour. So this takes several losses within minutes, or a large log.
+
 ## The test
 
 `a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second` failed before the change.

@@ -55,8 +55,11 @@ impl ServerTls {
             builder.with_no_client_auth()
         };
         let identity = files::identity(cert, key)?;
-        let own = Certificate::from_der(&identity.cert[0]).map_err(|error| FileError::at(cert, error))?;
-        let expiry_s = own.tbs_certificate.validity.not_after.to_unix_duration().as_secs();
+        let mut expiry_s = u64::MAX;
+        for link in &identity.cert {
+            let link = Certificate::from_der(link).map_err(|error| FileError::at(cert, error))?;
+            expiry_s = expiry_s.min(link.tbs_certificate.validity.not_after.to_unix_duration().as_secs());
+        }
         let mut config = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         config.alpn_protocols = HTTP_PROTOCOLS.map(Vec::from).into();
         // No session is resumed, so nothing of a client outlasts its connection.

@@ -45,6 +45,13 @@ pub(super) struct Step {
     pub(super) may_be_short: bool,
 }
 
+impl Doubt {
+    /// The last total has come again as a lower one, from which the next may go on.
+    pub(super) fn note_correction(&mut self, total: Decimal) {
+        self.between = Some(total);
+    }
+}
+
 impl Counter {
     /// The first total only sets the base.
     pub(super) fn new(total: Decimal, time_ms: u64) -> Self {

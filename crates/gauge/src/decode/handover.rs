@@ -1,12 +1,36 @@
 //! A counter belongs to its gauge, whichever input brings its totals. So each input takes it over from the last.
 
-use super::Decoder;
+use super::json_rows::RowPath;
 use super::state::State;
+use super::{Decoder, digest};
+use crate::encode;
 
 impl Decoder {
     /// What tells the states of one declaration's fields from those of another's. It follows the version.
     pub(crate) fn fingerprint_of(state: &[u8]) -> Option<u64> {
         Some(u64::from_le_bytes(*state.get(1..)?.first_chunk()?))
+    }
+
+    /// Takes the topic or filter from which its messages will come.
+    pub(crate) fn subscribe(&mut self, topic: &str) {
+        self.subscription = digest(&[topic.as_bytes()]) as u32;
+    }
+
+    /// Totals that come from another place than the last ones did are another instrument's.
+    pub(super) fn mind_instrument(&mut self) {
+        let terms = &self.declaration;
+        let rows = terms.rows.as_ref().map(|rows| match rows {
+            RowPath::Plain(steps) => format!("{steps:?}"),
+            RowPath::Other(path) => path.to_string(),
+        });
+        let section = terms.section.as_ref().map(|it| &it.name);
+        let place = (terms.address.map(u32::from), terms.measurement, section, rows);
+        let (now, then) =
+            ([digest(&[&encode(&place)]) as u32, self.subscription], self.state.added.counted_from);
+        if now.iter().zip(then).any(|(&now, then)| now != then && now.min(then) != 0) {
+            self.forget_counters();
+        }
+        self.state.added.counted_from = [0, 1].map(|at| if now[at] == 0 { then[at] } else { now[at] });
     }
 
     /// It tells whether there were any.

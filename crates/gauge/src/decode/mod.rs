@@ -70,6 +70,8 @@ impl<'a> Record<'a> {
 pub struct Decoder {
     declaration: Declaration,
     state: State,
+    /// A hash of the topic that it is given, or else 0.
+    subscription: u32,
 }
 
 /// The decoding of one record.
@@ -85,7 +87,7 @@ struct Pass<'a> {
 impl Decoder {
     /// Goes on from what [`Self::state`] gave, unless that is empty or was for other fields.
     pub fn new(declaration: Declaration, saved: &[u8]) -> Self {
-        Self { state: State::load(saved, declaration.fingerprint()), declaration }
+        Self { state: State::load(saved, declaration.fingerprint()), declaration, subscription: 0 }
     }
 
     /// What the records so far mean for those that follow. Commit it together with their rows.
@@ -130,11 +132,19 @@ impl Decoder {
         if let Some(why) = refusal {
             return Decoded::refused(why, record.bytes, record.now_ms);
         }
+        let is_out_of_line = self.state.added.messages_overlap || self.state.trend.runs_backwards();
         if record.topic.is_some() {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
             self.state.added.titles = table::Titles::default();
             self.state.lines_skipped = 0;
+            // Its first row then does not follow the last one, and may be of either pass through a repeated hour.
+            if is_out_of_line {
+                self.state.trend.break_off();
+            }
+        }
+        if self.declaration.has_counter() {
+            self.mind_instrument();
         }
         let decoded = Decoded::default();
         let mut pass = Pass {
@@ -146,6 +156,9 @@ impl Decoder {
         };
         pass.read_bytes(record.bytes);
         let decoded = pass.decoded;
+        let has_unplaced =
+            record.topic.is_some() && decoded.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
+        self.state.added.messages_overlap |= is_out_of_line && has_unplaced;
         if decoded.rows.iter().any(|row| !row.is_dated) {
             self.state.retained.note(&record);
         }

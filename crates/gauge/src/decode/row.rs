@@ -119,7 +119,13 @@ impl Pass<'_> {
         let header =
             cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
         let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
-        self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms).map(Some)
+        let before = self.state.trend.clone();
+        let time_ms =
+            self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms)?;
+        if self.record.topic.is_some() && !self.has_dated {
+            self.state.added.messages_overlap = before.has_passed(time_ms as i64, kinds);
+        }
+        Ok(Some(time_ms))
     }
 
     /// Makes a row of the values that are good, and sets each of the others aside.
@@ -248,6 +254,9 @@ impl Pass<'_> {
                 Ok(false) => {
                     if let Some(pause) = pause.filter(|_| !raw.is_failure_code()) {
                         note_passed(&mut self.state.added.passed_total, pause, (time_ms, total));
+                        if time_ms == pause[1].0 && (pause[0].1..pause[1].1).contains(&total) {
+                            self.state.added.doubts.entry(kind).or_default().note_correction(total);
+                        }
                     }
                     self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
                     return Ok(None);

@@ -10,7 +10,7 @@ pub(super) struct Heading {
     /// Each line that has this begins a section.
     pub(super) label: String,
     /// All that follows the label, up to a separator, above the rows that are wanted.
-    name: String,
+    pub(super) name: String,
 }
 
 /// Which section the input is in.

@@ -76,6 +76,10 @@ pub(super) struct Added {
     pub(super) had_suffix: BTreeMap<Kind, bool>,
     /// The highest total of rain that was no repeat, and was passed over for its time.
     pub(super) passed_total: Option<Decimal>,
+    /// Hashes of the place in the input and of the topic from which the counters' totals came, or 0 if that is not known.
+    pub(super) counted_from: [u32; 2],
+    /// Whether the last message began with rows of the one before it.
+    pub(super) messages_overlap: bool,
 }
 
 impl State {
@@ -97,7 +101,8 @@ impl State {
 
     pub(super) fn take_counters(&mut self, other: Self) {
         (self.counters, self.added.doubts) = (other.counters, other.added.doubts);
-        self.added.counted_in = other.added.counted_in;
+        (self.added.counted_in, self.added.counted_from) = (other.added.counted_in, other.added.counted_from);
+        self.added.passed_total = other.added.passed_total;
     }
 
     pub(super) fn begin(&mut self) {

@@ -76,7 +76,8 @@ impl Inbox {
         saved: Saved,
         gauge: mpsc::Sender<Delivery>,
     ) -> Self {
-        let (decoder, has_lost_count) = saved.decoder_for(declaration.clone());
+        let (mut decoder, has_lost_count) = saved.decoder_for(declaration.clone());
+        decoder.subscribe(&filter);
         let habits = Habits::read(&String::from_utf8_lossy(&saved.session));
         Self {
             filter,

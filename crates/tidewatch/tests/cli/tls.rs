@@ -156,6 +156,15 @@ fn a_certificate_is_renewed_without_a_restart_and_a_bad_one_is_not_taken() {
     site.submit(0, "--ca next.pem level=1.25");
     site.shell("cat next.pem >> ca.pem");
     follower.wait_for(":1.25");
+
+    // A chain ends with its first link that does.
+    site.issue("long", "next", 30);
+    site.shell("cat long.pem new.pem > chain.pem && mv chain.pem tls.pem && mv long.key tls.key");
+    let uses = |site: &mut Site| {
+        site.node(0).lines().iter().filter(|it| it.contains("certificate is in use")).count()
+    };
+    eventually(|| "the second renewal".into(), || (uses(&mut site) == 2).then_some(()));
+    assert_eq!(days_left(&site, "next.pem"), 1.0);
 }
 
 #[test]

@@ -127,3 +127,38 @@ fn totals_that_are_passed_over_for_their_times_leave_a_gap_only_if_a_reset_takes
     }
     assert_eq!(steps(&[(0, 10), (1, 11), (2, 0), (0, 10), (1, 11), (2, 0), (3, 2)]), "1 0 2");
 }
+
+#[test]
+fn the_total_after_a_corrected_one_is_no_reset() {
+    let rows = |totals: &[u32]| {
+        String::from_iter(
+            totals.iter().zip(0..).map(|(total, at)| format!("{},{total}\n", 1_799_990_000 + 60 * at)),
+        )
+    };
+    let downloads = [rows(&[10, 11, 51]), rows(&[10, 11, 12, 13, 15])];
+    let outcome = read_each("columns = 'time,rain'\nrain = { counter = true, resets = true }", &downloads);
+    assert_eq!(outcome.rain.join(" "), "1 40 1 2");
+}
+
+#[test]
+fn a_counter_begins_anew_with_another_instrument() {
+    for (declaration, form) in [
+        ("format = 'sdi12'\nrain.from = 1\naddress = N", "N+V\n"),
+        ("rain.from = 1\nsection = { label = '<S>', name = 'sN' }", "<S>sN\nV\n"),
+        ("format = 'json'\nrain.from = 'v'\nrows = '$.sN[*]'", "{\"sN\":[{\"v\":V}]}\n"),
+        ("rain.from = 1", "V\n"),
+    ] {
+        let (mut state, mut outcome) = (Vec::new(), Outcome { counts_rain: true, ..Outcome::default() });
+        for (nth, total) in [("1", "12"), ("1", "13"), ("2", "850"), ("2", "852")] {
+            let declaration = format!("time.format = 'arrival'\nrain.counter = true\n{declaration}");
+            let mut decoder = Decoder::new(declaration.replace('N', nth).parse().unwrap(), &state);
+            if form == "V\n" {
+                decoder.subscribe(nth);
+            }
+            let record = form.replace('N', nth).replace('V', total);
+            outcome.add(decoder.decode(Record::line(record.as_bytes(), NOW_MS)));
+            state = decoder.state();
+        }
+        assert_eq!(outcome.rain, ["1", "gap", "2"], "{declaration}");
+    }
+}

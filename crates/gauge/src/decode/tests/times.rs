@@ -206,3 +206,29 @@ fn rows_that_may_be_repeats_in_the_hour_that_comes_twice_are_set_aside() {
     assert_eq!(read("00:50 01:20 01:27 01:10"), "00:20 00:27 01:10");
     assert_eq!(read("00:59 01:58 01:59 01:01 01:02"), "00:58 00:59 01:01 01:02");
 }
+
+#[test]
+fn messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours() {
+    let start: jiff::Timestamp = "2026-10-24T20:00Z".parse().unwrap();
+    for (period_s, count, new) in [(900, 8, 4), (3600, 2, 1), (1800, 4, 2), (900, 4, 4), (900, 1, 1)] {
+        let time = |nth: i64| start + jiff::SignedDuration::from_secs(period_s * nth);
+        let row = |nth| format!("{},{nth}\n", time(nth).in_tz("Europe/London").unwrap().strftime("%F %T"));
+        for is_newest_first in [false, true] {
+            let nths =
+                |first| (0..count).map(move |at| first + if is_newest_first { count - 1 - at } else { at });
+            let messages =
+                Vec::from_iter((0..32).step_by(new).map(|first| String::from_iter(nths(first).map(row))));
+            let messages = Vec::from_iter(messages.iter().map(|it| ("weir", &**it)));
+            let outcome = receive("columns = 'time,rain'\ntime.zone = 'Europe/London'", false, &messages);
+            let truth = Vec::from_iter((0..40).map(|nth| format!("{} rain={nth}", time(nth))));
+            assert_eq!(
+                outcome.rows.iter().find(|row| !truth.contains(row)),
+                None,
+                "{period_s} {count} {new}"
+            );
+            let is_whole = truth[..32].iter().all(|row| outcome.rows.contains(row));
+            let may_lose = count > new as i64 || is_newest_first && count > 1;
+            assert!(is_whole || may_lose && outcome.rain.contains(&"gap".into()), "{period_s} {count} {new}");
+        }
+    }
+}

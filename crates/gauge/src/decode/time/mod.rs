@@ -330,6 +330,9 @@ fn or_end_of_day<T>(text: &str, parse: impl Fn(&str) -> Option<(DateTime, T)>) -
     })
 }
 
+/// In the place of a [`Trend`]'s step.
+const BROKEN_OFF: i64 = i64::MIN;
+
 /// Where the local times of an input have been heading, which tells the two passes through an hour apart.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Trend {
@@ -341,7 +344,22 @@ pub(super) struct Trend {
 }
 
 impl Trend {
+    pub(super) fn runs_backwards(&self) -> bool {
+        self.step_ms < 0
+    }
+
+    /// Whether a row of this time and these kinds is no later than the last.
+    pub(super) fn has_passed(&self, time_ms: i64, kinds: u64) -> bool {
+        Some(time_ms) < self.last_ms || Some(time_ms) == self.last_ms && self.kinds & kinds != 0
+    }
+
+    /// The next row may be anywhere, so nothing is concluded from the last until one has had a plain time.
+    pub(super) fn break_off(&mut self) {
+        self.step_ms = BROKEN_OFF;
+    }
+
     fn note(&mut self, time_ms: i64, kinds: u64) {
+        self.last_ms.take_if(|_| self.step_ms == BROKEN_OFF);
         if self.last_ms != Some(time_ms) {
             let step_ms = self.last_ms.map_or(0, |last_ms| time_ms - last_ms);
             *self = Self { last_ms: Some(time_ms), step_ms, kinds: 0 };
@@ -355,7 +373,7 @@ impl Trend {
             // The second has not come yet.
             return Some(first);
         }
-        let last_ms = self.last_ms?;
+        let last_ms = self.last_ms.filter(|_| self.step_ms != BROKEN_OFF)?;
         let passes = [first, second];
         // Where each kind has a row of its own, several rows share one time.
         if self.kinds & kinds == 0 && passes.contains(&last_ms) {
