@@ -203,7 +203,8 @@ impl Rule {
     pub fn condition(&self) -> String {
         let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| !self.enrolled.is_all));
         let test = (self.above.0, self.clear().0);
-        let times = (self.window_ms, self.hold_ms, self.silent_after_ms);
+        let times =
+            (self.window_ms, self.hold_ms, if self.is_paced_by_gauges { 0 } else { self.silent_after_ms });
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
     }
 

@@ -2,6 +2,7 @@
 
 use rand::prelude::*;
 use tidewatch_rules::Answer::{Alert, Clear, Unknown};
+use tidewatch_rules::Watch;
 
 use crate::log::*;
 
@@ -210,4 +211,15 @@ fn known_issue_low_readings_that_are_all_held_back_until_their_wrong_dates_are_n
     let log = &mut Log::new(LEVEL);
     (3_600..=4_200).step_by(60).for_each(|second| arrive(log, second, second));
     assert_eq!(log.state_at(4_200_000).answer, Unknown, "clear on a reading that is an hour old");
+}
+
+#[test]
+fn a_cache_is_of_no_use_once_silent_after_is_put_in_or_taken_out() {
+    let logs = Log::paced_and_patient(SUM);
+    for (old, new) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut cache = Vec::new();
+        logs[old].watch.clone().snapshot(&mut cache).unwrap();
+        let kept = Watch::restore(std::slice::from_ref(logs[new].watch.rule()), &mut &cache[..]).unwrap();
+        assert_eq!(kept.is_some(), old == new);
+    }
 }
