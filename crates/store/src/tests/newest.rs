@@ -349,6 +349,13 @@ fn an_outage_or_a_backfill_changes_no_period() {
 }
 
 #[test]
+fn dates_that_are_far_ahead_teach_no_period() {
+    let dates = [101, 102, 103, 2_000, 105, 6_000, 107, 108];
+    let rows = Vec::from_iter(dates.into_iter().zip(101..).map(|(dated, logged)| (dated, logged, "level=1")));
+    assert_eq!(after(&rows).1, Some(120), "as if those two rows were missing");
+}
+
+#[test]
 fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
     let mut node = Node::new();
     for round in 1..=1_000 {

@@ -62,7 +62,9 @@ impl Gauge {
 
     /// The usual seconds between its levels, or between all its readings if it has hardly any.
     pub fn period_s(&self) -> Option<u32> {
-        let dates = self.readings.as_ref()?.newest().dates.iter().rev();
+        let Paced { row, dates } = self.readings.as_ref()?.newest();
+        // Any that is later than the newest reading's is wrong, and would hide the true ones behind it.
+        let dates = dates.iter().rev().filter(|it| it.0 <= row.1.time_ms);
         usual_step_s(dates.clone().filter(|it| it.1).map(|it| it.0))
             .or_else(|| usual_step_s(dates.map(|it| it.0)))
     }
