@@ -208,6 +208,16 @@ impl Rule {
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
     }
 
+    /// Whether values within its `valid` can give this figure.
+    pub fn can_give(&self, figure: Millionths) -> bool {
+        let figure = figure.0 as f64 / 1e6;
+        self.valid.is_none_or(|(least, most)| match self.take {
+            Take::Latest => (least..=most).contains(&figure),
+            Take::Rise => figure - 1e-6 < most - least,
+            Take::Sum | Take::Silence => true,
+        })
+    }
+
     /// Whether a reading is neither invalid nor dated after its log time.
     pub fn is_credible(&self, reading: &Reading, logged: LogTime) -> bool {
         let measured = reading.measurements.iter().find(|it| it.kind == self.kind);

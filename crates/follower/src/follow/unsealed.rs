@@ -72,7 +72,8 @@ impl High {
     /// Whether it shows as much under the rule as that now is.
     fn holds_under(&self, rule: &Rule) -> bool {
         let is_comparable = self.measure.is_none_or(|it| it == measure(rule));
-        is_comparable && self.millionths > rule.above.0 && rule.watches(self.reading.sensor)
+        let is_high = self.millionths > rule.above.0 && rule.can_give(Millionths(self.millionths));
+        is_comparable && is_high && rule.watches(self.reading.sensor)
     }
 }
 

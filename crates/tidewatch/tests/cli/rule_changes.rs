@@ -128,3 +128,20 @@ fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_
     let alert = follower.wait_for(&format!("-{}-r:", site.submit(0, "level=6")["index"]));
     site.run(&format!("verify --rules level.toml {}", file_of(&alert)), "");
 }
+
+#[test]
+fn a_gauge_does_not_stay_high_by_a_value_that_an_edit_has_made_invalid() {
+    let site = Site::start();
+    let takes = [("latest", ""), ("rise", "take = 'rise'; window = '1h'")];
+    ["level=1", "level=327.67"].iter().for_each(|value| _ = site.submit(0, value));
+    for (most, answer) in [(1_000, ALERT), (400, ALERT), (12, UNKNOWN)] {
+        let keys = |take| format!("kind = 'level'; above = 3; valid = [-1, {most}]; {take}");
+        let rules = String::from_iter(takes.map(|(name, take)| rule(name, &keys(take))));
+        site.write("rules.toml", &format!("sender = 'a@b'\n{rules}"));
+        let mut follower = site.spawn(&format!("{FOLLOW}{most}"));
+        for (name, _) in takes {
+            wait_for_answer(&site, &format!("{name} --state state{most}"), answer, "high");
+        }
+        follower.stop();
+    }
+}
