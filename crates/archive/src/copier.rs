@@ -89,6 +89,8 @@ impl Copier {
         if let Some(last) = archive.whole_at(end.size()).start.checked_sub(1) {
             let Segment { header, snapshot, .. } = archive.read(archive.whole_at(last)).await?;
             tip = Tip::at(&snapshot.expect("a whole segment has one"), &header.after.tree);
+            // Rot there would pass into all later snapshots. Damage to an old segment must not stop the copying.
+            tip.first_mark = archive.first_mark(last + 1).await.unwrap_or(tip.first_mark);
         }
         let (before, mut open, is_unproved) = (tip.tree.clone(), Vec::new(), !tip.is_proved());
         let mut recent = pin!(archive.entries(before.size(), &end));
@@ -131,6 +133,11 @@ impl Copier {
     /// Those of them that are in whole segments.
     pub fn whole_size(&self) -> u64 {
         self.before.size()
+    }
+
+    /// The index of the log's first mark, if it has read that.
+    pub fn first_mark(&self) -> Option<u64> {
+        self.tip.first_mark
     }
 
     /// The tree of all that it has read.

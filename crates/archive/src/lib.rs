@@ -8,6 +8,7 @@ mod archive;
 mod columns;
 mod copier;
 mod error;
+mod first_mark;
 mod history;
 mod lost;
 mod made_up;

@@ -58,6 +58,8 @@ struct Known {
     archive: Archive,
     /// The entries in whole segments that the copier has verified.
     size: u64,
+    /// What the copier has worked out, which is served in place of what a snapshot says.
+    first_mark: Option<u64>,
     /// Until when the copier counts as working.
     works_until: Option<Instant>,
     /// The first indices of the segments that are missing, or have failed their last read.
@@ -89,6 +91,7 @@ impl Server {
                 .collect(),
             archive,
             size,
+            first_mark: copier.first_mark(),
             works_until: Some(now + REPORT_LATE_AFTER),
             is_in_place: true,
             list_next: 0,
@@ -117,6 +120,7 @@ impl Server {
         }
         known.archive = copier.archive().clone();
         known.size = copier.whole_size();
+        known.first_mark = copier.first_mark();
         known.damaged.retain(|&start| start < copier.whole_size());
         known.works_until = pause.map(|pause| Instant::now() + pause + REPORT_LATE_AFTER);
     }
@@ -357,7 +361,9 @@ async fn snapshot(State(server): State<Arc<Server>>, Path(size): Path<u64>) -> A
     let (archive, _turn) = (server.reaching(size)?, server.searches.acquire().await);
     let none = || Refusal(StatusCode::NOT_FOUND, "it has no snapshot that early".into());
     let last = archive.whole_at(archive.whole_at(size).start.checked_sub(1).ok_or_else(none)?);
-    Ok(segment::encoded(&server.noting(last.start, archive.snapshot(last.start).await).await?))
+    let (prefix, mut snapshot) = server.noting(last.start, archive.snapshot(last.start).await).await?;
+    snapshot.first_mark = lock(&server.known).first_mark.filter(|&index| index < last.end);
+    Ok(segment::encoded(&(prefix, snapshot)))
 }
 
 /// Numbers only rise, so this is a binary search over the snapshots.

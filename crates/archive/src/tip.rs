@@ -12,7 +12,7 @@ pub(crate) struct Tip {
     state: LogState,
     /// The newest mark as it was logged, and the tree before it.
     mark: Option<(Frontier, Entry)>,
-    first_mark: Option<u64>,
+    pub(crate) first_mark: Option<u64>,
 }
 
 impl Tip {
@@ -22,7 +22,7 @@ impl Tip {
             tree: tree.clone(),
             state: snapshot.state_after(tree).expect("the snapshot was checked"),
             mark: snapshot.entries.first().map(|mark| (snapshot.before.clone(), mark.clone())),
-            first_mark: snapshot.first_mark,
+            first_mark: snapshot.first_mark.filter(|_| !snapshot.entries.is_empty()),
         }
     }
 

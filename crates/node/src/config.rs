@@ -36,7 +36,7 @@ pub struct Config {
     /// The operator's order to treat a lost journal as sound, at the risk of a fork.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_lost_journal: bool,
-    /// The roster's archives that are gone for good, so that this trust does not wait for them.
+    /// The roster's archives that are gone for good, so that neither this trust nor an empty node waits for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_archives: Vec<String>,
     /// A file of the tokens that let a client read the API. With neither this nor [`Tls::client_ca`], anyone may.

@@ -212,6 +212,7 @@ async fn check(
                 bar.inc(entries.len() as u64);
             }
             archive.check_unmarked().await?;
+            archive.check_first_mark().await?;
         }
         Source::Folder(inspection, _) => {
             for piece in &mut *inspection {

@@ -22,10 +22,10 @@ pub(crate) const ARREARS: &str = "have yet to serve it";
 
 /// Two archives under a retention. The south's answers pass through a front that may change them.
 pub(crate) struct Archives {
-    is_honest: Arc<AtomicBool>,
+    pub(crate) is_honest: Arc<AtomicBool>,
     /// The paths whose answers it has changed.
     pub(crate) lies: Arc<Mutex<Vec<String>>>,
-    _running: ([Program; 2], Runtime),
+    running: ([Program; 2], Runtime),
 }
 
 impl Archives {
@@ -53,7 +53,11 @@ impl Archives {
         let listener = runtime.block_on(tokio::net::TcpListener::bind(front)).expect("a free port");
         runtime.spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
         enact(site, "set-retention --keep-days 7 north.toml south.toml");
-        Self { is_honest, lies, _running: (copiers, runtime) }
+        Self { is_honest, lies, running: (copiers, runtime) }
+    }
+
+    pub(crate) fn stop_north(&mut self) {
+        self.running.0[0].stop();
     }
 
     pub(crate) fn honest(site: &Site) -> Self {

@@ -121,3 +121,54 @@ fn an_empty_node_works_out_the_last_numbers_where_no_snapshot_has_a_mark() {
     site.start_node(3);
     site.submit(1, "level=1");
 }
+
+#[test]
+fn the_way_out_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
+    let (mut guided, _) = Guided::old();
+    let move_first_mark = |answer: &mut Vec<u8>| *answer.last_chunk_mut().unwrap() = 3000u64.to_le_bytes();
+    let mut archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
+    guided.wait_for_floors(0..4, 8000);
+    let site = &mut guided.site;
+    archives.stop_north();
+    (0..4).for_each(|node| site.node(node).stop());
+    site.shell("rm -r node-[01]/data");
+    site.configure(0, "trust_lost_journal = true\nlost_archives = ['north']");
+    archives.lies.lock().unwrap().clear();
+    (0..4).for_each(|node| site.start_node(node));
+    let has_asked_often = || {
+        assert!(!site.node(0).has_said("from a snapshot"));
+        (archives.lies.lock().unwrap().len() >= 3).then_some(())
+    };
+    eventually(|| "the node to ask again".into(), has_asked_often);
+    archives.is_honest.store(true, SeqCst);
+    site.wait_for_status(0, |it| it.condition == Condition::Healthy);
+    site.submit(1, "level=1");
+    site.wait_for_status(1, |it| it.summary.contains("`lost_archives`") && it.status.log_size == 0);
+}
+
+#[test]
+fn rot_in_the_place_of_the_first_mark_is_found_and_neither_spreads_nor_keeps_a_node_out() {
+    let (mut guided, _) = Guided::old();
+    let path = guided.site.path("north/segments/000000/000000026.seg");
+    let sound = fs::read(&path).unwrap();
+    // The snapshot ends with that index. The signatures follow, and then the one compressed block.
+    let block = sound.windows(4).rposition(|it| it == b"\x28\xb5\x2f\xfd").unwrap();
+    let mut rotten = sound.clone();
+    rotten[block - 512 * 64 - 8] ^= 4;
+    fs::write(&path, rotten).unwrap();
+    let audit = guided.site.output("audit north", "");
+    assert!(
+        !audit.status.success()
+            && format!("{audit:?}").contains("26.seg is damaged, since its snapshot misplaces"),
+        "{audit:?}"
+    );
+
+    let _archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..3, 8000);
+    let site = &mut guided.site;
+    crate::archives::load(site, 2500);
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size > 14_000));
+    wipe(site, 3);
+    fs::write(path, sound).unwrap();
+    site.run("audit north", "");
+}

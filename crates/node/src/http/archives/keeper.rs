@@ -54,6 +54,8 @@ struct Keeper {
     skipping_from: Option<u64>,
     arrears: Arrears,
     replay: Replay,
+    /// Whether too few archives have answered at this look for it to skip.
+    lacks_archives: bool,
 }
 
 /// An archive at one look.
@@ -80,6 +82,7 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
         skipping_from: None,
         arrears,
         replay: Replay::default(),
+        lacks_archives: false,
     };
     keeper.report_skip();
     loop {
@@ -92,6 +95,7 @@ pub(in crate::http) async fn keep(api: Arc<Api>) {
             pause = pause.min(PAUSE_BEHIND_MAX);
         }
         let skipping_from = keeper.skipping_from.take();
+        keeper.lacks_archives = false;
         if let Some(retention) = &roster.file().retention {
             let mut looks = keeper.look(&roster).await;
             let holders = Vec::from_iter(looks.iter().map(|look| (look.remote.clone(), look.size())));
@@ -134,7 +138,7 @@ impl Keeper {
     /// The floor that the log may rise to now.
     async fn approve_drop(&mut self, looks: &mut [Look], retention: &Retention) -> Option<Floor> {
         let (log, own, is_working) = (self.api.log.clone(), retention.clone(), |it: &Holding| !it.is_stuck);
-        let (start, vouched) = (log.floor(), vouched(looks, retention, is_working)?);
+        let (start, vouched) = (log.floor(), vouched(looks, retention.copies_needed(), is_working)?);
         // An empty node can begin only at a snapshot that has a mark, where the archives' segments end together.
         if shared_end(looks, vouched) <= log.first_mark() {
             return None;
@@ -196,15 +200,24 @@ impl Keeper {
                 looks[place].past_damage = Some(end);
             }
         }
+        let own = self.api.status().await.ok()?.protocol.log_size;
+        let left = retention.archives.iter().filter(|it| !self.api.archives.lost.contains(&it.name)).count();
+        // A lost archive can be made anew only once the valley runs. An empty node gives up no copy meanwhile.
+        let must_make_do =
+            left < retention.copies_needed() && own <= self.api.log.floor() && own < peers_floor().await;
+        let needed = if must_make_do { left.max(1) } else { retention.copies_needed() };
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
-        let (vouched, own) =
-            (vouched(looks, retention, |_| true)?, self.api.status().await.ok()?.protocol.log_size);
+        let vouched = vouched(looks, needed, |_| true);
+        self.lacks_archives = vouched.is_none();
         let (prefix, snapshot) =
-            agreed_snapshot(looks, roster, retention, Some(vouched).filter(|&it| it > own)?).await?;
+            agreed_snapshot(looks, roster, needed, vouched.filter(|&it| it > own)?).await?;
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
         let snapshot = match snapshot.entries.is_empty() {
             true if peers_floor().await <= own => return None,
             true => self.work_out(looks, &prefix.tree).await?,
+            false if must_make_do && !proves_first_mark(looks, &prefix.tree, snapshot.first_mark?).await => {
+                return None;
+            }
             false => snapshot,
         };
         // Otherwise its peers could fill its disk again, long before the check ends.
@@ -213,12 +226,12 @@ impl Keeper {
         let Outcome { passed, under_way } = self
             .check(looks, self.api.log.floor()..own, from.min(size - 1)..size, &prefix.tree, |_| true)
             .await;
-        self.skipping_from = (passed + under_way >= retention.copies_needed()).then_some(from);
+        self.skipping_from = (passed + under_way >= needed).then_some(from);
         // A fetch that has got there meanwhile has made the snapshot needless.
-        if passed < retention.copies_needed() || self.api.status().await.ok()?.protocol.log_size >= size {
+        if passed < needed || self.api.status().await.ok()?.protocol.log_size >= size {
             return None;
         }
-        let served = nth_largest(looks.iter().filter_map(|look| look.remote.served_up_to()), retention);
+        let served = nth_largest(looks.iter().filter_map(|look| look.remote.served_up_to()), needed);
         let unchecked = self.arrears.start().unwrap_or(u64::MAX).min(from.max(served.unwrap_or(0)));
         let folder = self.api.data.clone();
         let saved = async {
@@ -284,7 +297,12 @@ impl Keeper {
                  then, empty no other node that can wait."
             )
         });
-        *lock(&self.api.archives.progress) = progress.or(arrears);
+        let lack = self.lacks_archives.then(|| {
+            "If its peers have dropped history, it needs more archives to catch up: start them, or name one that is gone \
+             for good in `lost_archives`."
+                .into()
+        });
+        *lock(&self.api.archives.progress) = progress.or(lack).or(arrears);
     }
 
     fn report(&self, looks: &[Look]) {
@@ -331,11 +349,8 @@ impl Look {
 }
 
 /// The most entries that enough archives vouch for.
-fn vouched(looks: &[Look], retention: &Retention, counts: impl Fn(&Holding) -> bool) -> Option<u64> {
-    nth_largest(
-        looks.iter().filter(|look| look.holding.as_ref().is_ok_and(&counts)).map(Look::reach),
-        retention,
-    )
+fn vouched(looks: &[Look], needed: usize, counts: impl Fn(&Holding) -> bool) -> Option<u64> {
+    nth_largest(looks.iter().filter(|look| look.holding.as_ref().is_ok_and(&counts)).map(Look::reach), needed)
 }
 
 /// The last place up to a size at which all archives' segments end.
@@ -345,10 +360,10 @@ fn shared_end(looks: &[Look], size: u64) -> u64 {
 }
 
 /// The largest of the archives' sizes that enough of them reach.
-fn nth_largest(sizes: impl Iterator<Item = u64>, retention: &Retention) -> Option<u64> {
+fn nth_largest(sizes: impl Iterator<Item = u64>, needed: usize) -> Option<u64> {
     let mut sizes = Vec::from_iter(sizes);
     sizes.sort_unstable();
-    sizes.into_iter().nth_back(retention.copies_needed() - 1)
+    sizes.into_iter().nth_back(needed - 1)
 }
 
 /// The newest snapshot up to a size that enough archives agree on. Its seal is not enough, since retired keys can make one,
@@ -356,7 +371,7 @@ fn nth_largest(sizes: impl Iterator<Item = u64>, retention: &Retention) -> Optio
 async fn agreed_snapshot(
     looks: &mut [Look],
     roster: &Roster,
-    retention: &Retention,
+    needed: usize,
     vouched: u64,
 ) -> Option<(Prefix, Snapshot)> {
     let mut sizes = BTreeSet::from([vouched]);
@@ -368,7 +383,7 @@ async fn agreed_snapshot(
                     let agrees = |it: &&(Prefix, Snapshot)| {
                         it.0.tree == prefix.tree && it.1.first_mark == snapshot.first_mark
                     };
-                    if found.iter().filter(agrees).count() + 1 >= retention.copies_needed() {
+                    if found.iter().filter(agrees).count() + 1 >= needed {
                         return Some((prefix, snapshot));
                     }
                     found.push((prefix, snapshot));
@@ -386,6 +401,15 @@ async fn agreed_snapshot(
         }
     }
     None
+}
+
+/// Whether some archive shows that the log's first mark is at this index. The rest of a false snapshot would not lead to the
+/// peers' seals.
+async fn proves_first_mark(looks: &[Look], tree: &Frontier, index: u64) -> bool {
+    let holders = looks.iter().filter(|look| look.reach() >= tree.size());
+    let pieces = join_all(holders.map(|look| look.remote.piece(tree, index / PIECE_ENTRIES))).await;
+    let mut marks = pieces.iter().flatten().filter_map(|(it, _)| it[(index % PIECE_ENTRIES) as usize].mark());
+    marks.any(|mark| mark.previous.is_none())
 }
 
 /// The next step of the floor, if all below it is vouched for and old enough. Steps are aligned, so nodes take the same ones.

@@ -17,6 +17,8 @@ const LOG_TIME_AHEAD_S_MAX: u64 = 60;
 pub(super) struct End {
     /// The log that is restored.
     pub(super) tree: Frontier,
+    /// The index of its first mark.
+    pub(super) first_mark: Option<u64>,
     state: LogState,
     mark: Mark,
 }
@@ -40,7 +42,7 @@ impl End {
             roster.params().epoch,
             roster.first_index()
         );
-        Ok(Self { tree, state, mark })
+        Ok(Self { tree, first_mark: snapshot.first_mark, state, mark })
     }
 
     /// Its log time.

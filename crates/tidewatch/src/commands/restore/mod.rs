@@ -160,6 +160,7 @@ async fn restore_node(
         Some(also) => shared_snapshot(&archive, place, also, &end).await.with_context(|| also.to_string())?,
         None => old_snapshot(&archive, place, &end).await.with_context(|| place.to_string())?,
     };
+    let start = start.map(|(prefix, snapshot)| (prefix, Snapshot { first_mark: end.first_mark, ..snapshot }));
 
     // Until it is whole, the folder has a lost journal, so a node that is started on half of it does no harm.
     let folder = || node.config.data.display().to_string();
