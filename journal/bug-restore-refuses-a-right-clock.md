@@ -22,4 +22,4 @@ The refusal prints the very option that goes on with this machine's time. `--dat
 
 `restore_dates::a_valley_whose_clocks_were_ahead_is_restored_at_the_true_date` failed on the old program.
 
-At first the advice named a literal time. An independent test repeated that command for a second try, and both tries' receipts verified. The advice is now `--date now`. A time that is typed twice still does that.
+At first the advice named a literal time. An independent test repeated that command for a second try, and both tries' receipts verified. The advice is now `--date now`. A time that is typed twice [is refused](bug-two-restores-with-one-date.md).

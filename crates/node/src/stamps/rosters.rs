@@ -32,6 +32,11 @@ impl RosterNotes {
         self.places.iter().find_map(later)
     }
 
+    /// The date of the last restore that it has run under, or 0, and the note that tells of it.
+    pub(crate) fn last_restore(&self) -> Option<(u32, PathBuf)> {
+        self.places.iter().filter_map(|path| Some((self.read(path)?.0, path.clone()))).max()
+    }
+
     /// A note that cannot be written is passed over, as a witness is.
     pub(crate) fn note(&self, params: &Params) {
         let write = |path: &PathBuf| -> io::Result<()> {

@@ -1,8 +1,9 @@
 //! Restores whose dates are in doubt, or missing.
 
 use tidewatch_archive::MadeUpLog;
-use tidewatch_proof::{Change, SensorId};
+use tidewatch_proof::{Change, Roster, SensorId};
 
+use crate::harness::eventually;
 use crate::retention::Guided;
 
 #[test]
@@ -47,8 +48,31 @@ fn a_receipt_that_a_restore_with_no_date_has_lost_is_refused_where_nodes_answer(
         let said = String::from_utf8_lossy(&output.stderr).into_owned();
         (!said.contains("only its nodes can tell")).then_some((output.status.code(), said))
     };
-    let (code, said) = crate::harness::eventually(|| "the nodes to answer".into(), refusal);
+    let (code, said) = eventually(|| "the nodes to answer".into(), refusal);
     assert!(code == Some(1) && said.contains("lost in a restore"), "{said}");
     guided.site.run("verify", &kept);
     guided.site.run("verify --offline", &kept);
+}
+
+#[test]
+fn a_second_try_cannot_have_the_date_of_the_first() {
+    let (mut guided, ..) = Guided::with_history(|log| log.grow_to(10, 1..7));
+    let site = &mut guided.site;
+    let lost = site.submit(1, "level=0.1").to_string();
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    let date = Roster::load(&site.path("roster.toml")).unwrap().params().restored_at;
+    site.shell("mv node-0/data lost; cp first.toml roster.toml");
+    let refusal = site.fail("restore node --config node-0/node.toml north", "");
+    assert!(refusal.contains("is dated no later"), "{refusal}");
+
+    site.shell("rm change.toml; mv lost node-0/data");
+    let earlier = jiff::Timestamp::from_second(i64::from(date) - 3600).unwrap();
+    assert!(site.fail(&format!("restore propose north --date {earlier}"), "").contains("has passed"));
+    eventually(
+        || "the next second".into(),
+        || (jiff::Timestamp::now().as_second() > date.into()).then_some(()),
+    );
+    guided.restore();
+    assert!(guided.site.fail("verify", &lost).contains("a restore"));
 }

@@ -53,7 +53,13 @@ impl End {
     /// The date of a restore from here, which tells two restores apart. A clock that is behind the archive may be wrong, or
     /// the nodes' clocks may have been, and only the operator knows which.
     pub(super) fn date(&self, roster: &Roster, given: Option<Timestamp>) -> anyhow::Result<u32> {
-        let date = u32::try_from(given.unwrap_or_else(Timestamp::now).as_second());
+        let now = Timestamp::now().as_second();
+        let wished = given.map_or(now, Timestamp::as_second);
+        ensure!(
+            wished.saturating_add_unsigned(LOG_TIME_AHEAD_S_MAX) >= now,
+            "that date has passed by this machine's clock, so an earlier try may have had it: give `--date now`"
+        );
+        let date = u32::try_from(wished.max(now));
         let date = date.ok().context("a restore's date must lie between 1970 and 2106")?;
         let (logged, last) = (self.seconds().unwrap_or(0), roster.params().restored_at);
         let [own, reached, earlier] =

@@ -13,10 +13,11 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::TryStreamExt;
 use jiff::Timestamp;
 use tidewatch_archive::{Archive, Place};
+use tidewatch_follower::export::timestamp;
 use tidewatch_node::Node;
 use tidewatch_proof::{
     Change, Entry, Hash, Prefix, Purpose, Roster, Signers, Snapshot, Transition, VoteSignature,
@@ -58,7 +59,7 @@ enum Step {
         /// The valley's roster, which is brought up to the archive's
         #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
         roster: PathBuf,
-        /// The restore's date, if the nodes' clocks were ahead: `now`, or a time that no earlier try has had
+        /// The restore's date, if the nodes' clocks were ahead: `now`, or a later time, to outdo a restore that was dated ahead
         #[arg(long, value_name = "TIME", value_parser = parse_date)]
         date: Option<Timestamp>,
     },
@@ -150,7 +151,16 @@ async fn restore_node(
 
     let mut file = ChangeFile::load_all(copies)?;
     let terms = file.successor(roster)?.terms;
-    ensure!(file.restored_at().is_some(), "the change is not one that `tidewatch restore propose` wrote");
+    let date = file.restored_at().context("the change is not one that `tidewatch restore propose` wrote")?;
+    if let Some((last, note)) = tidewatch_node::install::restore_since(&node, date) {
+        bail!(
+            "this node has run under a restore that is dated {}, as {} shows, and this one is dated no later. That \
+             try's receipts would still verify, so delete the change and propose it again. If that date lay ahead, add \
+             the time that has passed since it was made, and give the result as `--date`",
+            timestamp(1000 * u64::from(last)),
+            note.display()
+        );
+    }
     file.check_signatures(roster, terms)?;
     let order =
         file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
