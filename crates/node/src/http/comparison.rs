@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
-use tidewatch_client::Http;
-use tidewatch_client::api::RosterHash;
+use tidewatch_client::api::{RosterHash, RosterStatus};
+use tidewatch_client::{Http, HttpError};
 use tidewatch_proof::{NodeId, Roster};
 use tokio::time::sleep;
 use tracing::warn;
@@ -17,6 +17,7 @@ use super::Api;
 
 const PEERS_MAX: usize = 8;
 const PAUSE: Duration = Duration::from_secs(10);
+const PAUSE_MAX: Duration = Duration::from_secs(600);
 
 pub(super) struct Comparison {
     pub(super) own: Option<RosterHash>,
@@ -26,6 +27,22 @@ pub(super) struct Comparison {
 impl Comparison {
     pub(super) fn new(given: &Roster) -> Self {
         Self { own: given.file().uncovered().map(RosterHash), differing: Mutex::default() }
+    }
+
+    /// Returns the peers to ask again. Silence changes nothing that is known of one.
+    fn take(
+        &self,
+        answers: impl Iterator<Item = (NodeId, Result<RosterStatus, HttpError>)>,
+        epoch: u32,
+    ) -> Vec<NodeId> {
+        let mut differing = self.differing.lock().unwrap_or_else(PoisonError::into_inner);
+        let (before, mut open) = (std::mem::take(&mut *differing), Vec::new());
+        for (peer, answer) in answers.filter(|_| epoch == 1) {
+            let differs = answer.map(|it| it.uncovered.is_some() && it.uncovered != self.own).ok();
+            differing.extend(differs.unwrap_or(before.contains(&peer)).then_some(peer));
+            open.extend(differs.unwrap_or(true).then_some(peer));
+        }
+        open
     }
 
     /// What an operator must know, if anything.
@@ -41,26 +58,29 @@ impl Comparison {
     }
 }
 
-/// Ends once no peer that was asked differs any more.
+/// Ends once each peer that was asked has answered, and none differs any more.
 pub(super) async fn compare(api: Arc<Api>) {
-    let Some(own) = api.comparison.own else { return };
+    if api.comparison.own.is_none() {
+        return;
+    }
     while !api.bridge.is_serving() {
         sleep(PAUSE / 10).await;
     }
     let (roster, mut is_told) = (api.roster(), false);
+    let mut pause = PAUSE;
     let mut peers = (0..roster.nodes().len() as u16).map(NodeId).choose_multiple(&mut rand::rng(), PEERS_MAX);
     peers.retain(|&peer| Some(peer) != api.bridge.place().seat());
     peers.sort_unstable();
     while !peers.is_empty() {
         let http = Http::new(roster.clone());
-        let mut answers = join_all(peers.iter().map(|&peer| http.roster_status(peer))).await.into_iter();
+        let answers = join_all(peers.iter().map(|&peer| http.roster_status(peer))).await;
         drop(http);
-        let mut next = || answers.next()?.ok()?.uncovered;
-        peers.retain(|_| next().is_some_and(|theirs| theirs != own && api.epoch() == 1));
-        api.comparison.differing.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&peers);
+        peers = api.comparison.take(peers.into_iter().zip(answers), api.epoch());
         if let Some(alarm) = api.comparison.alarm().filter(|_| !std::mem::replace(&mut is_told, true)) {
             warn!("{alarm}");
         }
-        sleep(PAUSE).await;
+        sleep(pause).await;
+        // A peer that has never answered may be gone for good.
+        pause = if api.comparison.alarm().is_some() { PAUSE } else { (2 * pause).min(PAUSE_MAX) };
     }
 }

@@ -150,6 +150,28 @@ fn a_node_whose_roster_has_no_salt_and_other_allowances_says_so() {
     assert!(alarms.all(|line| line.contains("than at node 3:")), "{lines:#?}");
 }
 
+#[test]
+fn a_peer_whose_roster_differs_is_not_forgotten_while_it_is_silent() {
+    let mut site = Site::start();
+    site.nodes[3] = None;
+    site.write(
+        "edited.toml",
+        &site.read("roster.toml").replacen("[[sensor]]", "[[sensor]]\nallowance = 60", 1),
+    );
+    site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "edited.toml"));
+    site.start_node(3);
+    let names_it = |summary: &str| summary.contains("other allowances than at node 0");
+    site.wait_for_status(3, |it| names_it(&it.summary));
+    site.nodes[0] = None;
+    let since_ms = site.wait_for_status(3, |_| true).uptime_ms;
+    let summary = site.wait_for_status(3, |it| it.uptime_ms > since_ms + 15_000).summary;
+    assert!(names_it(&summary), "{summary}");
+
+    site.write("node-0/node.toml", &site.read("node-0/node.toml").replace("roster.toml", "edited.toml"));
+    site.start_node(0);
+    site.wait_for_status(3, |it| !names_it(&it.summary));
+}
+
 /// Such a valley must keep its id.
 #[test]
 #[should_panic(expected = "one network")]
