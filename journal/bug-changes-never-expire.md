@@ -29,6 +29,7 @@ A proposal needs a clock that is not a month behind the log's, or a longer `--va
 A lying author that has the file of a change which too few nodes have staged can still log its order. To refuse every unknown order would let a quorum that needs one unstaged node stall for good. `known_issue_an_order_that_no_node_has_staged_expires_too` stands for that.
 An order that is on its way when the valley stalls comes into force when that resumes, even after its date. An independent test of the nodes showed that, and that `apply` had claimed otherwise.
 Some nodes may have voted for it by then. To have the rest refuse by their own clocks would bring back the stall that one wrong clock can cause, so we corrected only the words.
+Both were [mended later](bug-expired-change-comes-into-force.md).
 Changes that an earlier release proposed have no expiry.
 
 ## Tests

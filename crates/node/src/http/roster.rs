@@ -134,6 +134,10 @@ pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
     {
         return Err(Failure::lasting(StatusCode::GONE, "the change has expired, by the log's time"));
     }
+    if staged.staging.text.expires_at().is_some_and(|at| at < api.clock.wall_ms() / 1000) {
+        // A resting valley's log would never come to say so.
+        api.bridge.want_seal();
+    }
     let (terms, protocol) = (staged.successor.terms, staged.successor.file.protocol);
     if !api.release.protocols.contains(&protocol) {
         let refusal = |why| Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, why);

@@ -59,7 +59,12 @@ impl ChangeText {
 
     /// That time, if it has one. Only nodes heed it, and a change that is in force verifies for ever.
     pub fn expires_at(&self) -> Option<u64> {
-        self.text.strip_prefix(EXPIRY)?.lines().next()?.parse().ok()
+        Self::expiry_in(&self.text)
+    }
+
+    /// The same from a text's beginning.
+    pub fn expiry_in(beginning: &str) -> Option<u64> {
+        beginning.strip_prefix(EXPIRY)?.lines().next()?.parse().ok()
     }
 
     /// Its root and length.

@@ -9,13 +9,12 @@ use tidewatch_proof::{
 };
 
 use crate::machine::edge::Opening;
-use crate::mempool::orders::Orders;
 use crate::wire::envelope::Subject;
 use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
 use crate::{Changes, EpochStorage, Keys, STAGING_SLOTS};
 
-type TextParts = Vec<(Vec<u8>, Vec<Hash>)>;
+pub(super) type TextParts = Vec<(Vec<u8>, Vec<Hash>)>;
 
 pub(super) struct Chain {
     /// The newest roster that would survive a power cut.
@@ -122,15 +121,9 @@ impl Chain {
         }
     }
 
-    /// The staged changes, as they stand at a log time in seconds.
-    pub(super) fn orders(&self, now: Option<u64>) -> Orders {
-        let mut orders = Orders::default();
-        for staged in self.staged.iter().flatten() {
-            let has_expired = staged.staging.text.expires_at().is_some_and(|at| Some(at) < now);
-            if has_expired { &mut orders.expired } else { &mut orders.open }
-                .push(staged.successor.terms.roster);
-        }
-        orders
+    /// The staged changes, and when they expire.
+    pub(super) fn staged(&self) -> impl Iterator<Item = (Terms, Option<u64>)> {
+        self.staged.iter().flatten().map(|it| (it.successor.terms, it.staging.text.expires_at()))
     }
 
     pub(super) fn stage(&mut self, staged: Arc<Staged>) {
@@ -216,6 +209,10 @@ impl Chain {
 
     /// A closing or a run of a text, for a peer.
     pub(super) fn serve(&self, subject: Subject) -> Option<Vec<u8>> {
+        if let Subject::Text { first: Subject::STAGED, .. } = subject {
+            let parts = self.staged.iter().flatten().filter_map(|it| it.staging.text.part(0));
+            return Some(Vec::from_iter(parts)).filter(|parts| !parts.is_empty()).map(|parts| encode(&parts));
+        }
         let (Subject::Closing(epoch) | Subject::Text { epoch, .. }) = subject else { return None };
         let (closing, text) = match self.roster.transition(epoch) {
             Some(transition) => (&transition.closing, Some(&transition.text)),

@@ -73,7 +73,7 @@ impl Member {
                 if self
                     .downloads
                     .on_part(now, from, part)
-                    .is_some_and(|bytes| !self.take(now, subject, &bytes))
+                    .is_some_and(|bytes| !self.take(now, from, subject, &bytes))
                 {
                     self.downloads.rest(from, now + FORGER_REST);
                 }
@@ -83,12 +83,17 @@ impl Member {
     }
 
     /// Checks and uses a whole subject. Returns false if it is false.
-    fn take(&mut self, now: Time, subject: Subject, bytes: &[u8]) -> bool {
+    fn take(&mut self, now: Time, from: NodeId, subject: Subject, bytes: &[u8]) -> bool {
         let params = self.chain.roster().params();
         match (subject, &mut self.role) {
             (Subject::Closing(epoch) | Subject::Text { epoch, .. }, _) if epoch != params.epoch => true,
             (Subject::Closing(_), _) => {
                 borsh::from_slice(bytes).is_ok_and(|closing| self.chain.close(closing, &*self.keys))
+            }
+            (Subject::Text { first: Subject::STAGED, .. }, _) => {
+                let (parts, orders) = (borsh::from_slice(bytes).unwrap_or_default(), self.undated_orders());
+                self.wake = now;
+                orders.iter().filter(|it| it.1 == from).all(|(terms, _)| self.expiry.hear(*terms, &parts))
             }
             (Subject::Text { first, .. }, _) => self.chain.add_text(first, bytes),
             (Subject::Piece { start, size }, Some(Role::Learner(learner))) => {
@@ -131,9 +136,12 @@ impl Member {
         if self.chain.closing().is_none() && self.survey.is_claimed(now, epoch + 1) {
             wanted.insert(0, Subject::Closing(epoch));
         }
+        let carriers = Vec::from_iter(self.undated_orders().into_iter().map(|(_, author)| author));
+        wanted.extend((!carriers.is_empty()).then_some(Subject::Text { epoch, first: Subject::STAGED }));
         let target = if let Some(Role::Learner(learner)) = &self.role { learner.target() } else { None };
         let log_epoch = target.map_or(epoch, |seal| epoch_of(seal.head.round));
         self.downloads.step(post, &wanted, |subject| match subject {
+            Subject::Text { first: Subject::STAGED, .. } => carriers.clone(),
             Subject::Closing(epoch) | Subject::Text { epoch, .. } => self.survey.reached(now, epoch + 1),
             Subject::Seal | Subject::Piece { .. } => self.survey.reached(now, log_epoch),
         });

@@ -9,6 +9,7 @@
 
 mod chain;
 mod download;
+mod expiry;
 mod learner;
 mod letters;
 #[cfg(test)]
@@ -25,10 +26,11 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster, Round, SensorRecord, epoch_of};
+use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster, Round, SensorRecord, Terms, epoch_of};
 
 use self::chain::{Chain, Saved};
 use self::download::Downloads;
+use self::expiry::Expiry;
 use self::learner::Learner;
 use self::poll::Poll;
 use self::seat::{EpochWire, Seat};
@@ -122,6 +124,9 @@ pub struct Member {
     trust_lost_journal: bool,
     disk: Box<dyn EpochStorage>,
     chain: Chain,
+    expiry: Expiry,
+    /// When it was last stepped.
+    now: Time,
     /// `None` only after an error.
     role: Option<Role>,
     /// Whether a quorum has shown that an epoch which has since ended was still open after this node's start.
@@ -186,6 +191,8 @@ impl Member {
             role: Some(Role::Learner(Box::new(learner))),
             disk: disk.epochs,
             is_witness: false,
+            expiry: Expiry::default(),
+            now,
             survey: Survey::new(rng.random(), rng.random::<u16>().into()),
             poll: Poll::new(rng.random(), chain.roster().params().nodes),
             downloads: Downloads::default(),
@@ -219,7 +226,19 @@ impl Member {
     }
 
     fn orders(&self) -> Orders {
-        self.chain.orders(self.with_log(|log| log.state().mark.as_ref()?.1.time.seconds()))
+        let logged_s = || self.with_log(|log| log.state().mark.as_ref()?.1.time.seconds());
+        let clock = || self.running()?.machine().wall_time(self.now);
+        self.expiry.orders(self.chain.staged(), || self.expiry.date(self.now, logged_s(), clock()))
+    }
+
+    /// The orders that wait for its echo until it knows their dates, with the numbers of the peers that carry them.
+    fn undated_orders(&self) -> Vec<(Terms, NodeId)> {
+        let mut orders = self.running().map_or_else(Vec::new, |seat| seat.machine().withheld_orders());
+        orders.retain(|&(terms, _)| {
+            !self.expiry.has_heard(terms) && self.chain.staged().all(|it| it.0 != terms)
+        });
+        let seated = self.chain.directory().seated();
+        orders.into_iter().filter_map(|(terms, author)| Some((terms, *seated.get(author.index())?))).collect()
     }
 
     fn with_log<T>(&self, look: impl FnOnce(&dyn Log) -> Option<T>) -> Option<T> {
@@ -371,11 +390,26 @@ impl Member {
         self.role = Some(Role::Learner(learner));
         self.keys = self.host.keys(&roster);
         self.survey.begin_epoch();
+        self.expiry.begin_epoch();
         self.poll.begin_epoch(roster.params().nodes);
         Ok(())
     }
 
-    fn announce(&mut self, wire: &mut dyn Wire) {
+    fn note_log_time(&mut self) {
+        let dating = |log: &dyn Log| {
+            log.state().mark.as_ref().and_then(|(_, it)| Some((it.time.seconds()?, it.dated)))
+        };
+        if let Some((logged_s, round)) = self.with_log(dating) {
+            let is_new = self.horizon().is_some_and(|horizon| round > horizon + 1);
+            self.expiry.note_log_time(self.now, logged_s, is_new);
+        }
+    }
+
+    fn announce(&mut self, now: Time, wire: &mut dyn Wire) {
+        // Dates have whole seconds.
+        if std::mem::replace(&mut self.now, now).as_secs() != now.as_secs() {
+            self.note_log_time();
+        }
         let orders = self.orders();
         if self.running().is_some_and(|seat| seat.machine().set_orders(orders)) {
             self.announced = None;
@@ -436,11 +470,11 @@ impl Engine for Member {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
-        self.announce(wire);
+        self.announce(now, wire);
         loop {
             self.work(now, wire)?;
             let has_left = self.save(now)?;
-            self.announce(wire);
+            self.announce(now, wire);
             if !has_left {
                 break;
             }

@@ -293,7 +293,7 @@ impl<'a> World<'a> {
             }
             None => unreachable!("no step fails"),
         };
-        let chain = (member.chain.epoch(), member.chain.open_epoch(), member.chain.orders(None).open.len());
+        let chain = (member.chain.epoch(), member.chain.open_epoch(), member.chain.staged().count());
         let node = (
             role,
             chain,

@@ -1,6 +1,6 @@
 //! Entries that arrive: from clients, and in offers, calls and pleas.
 
-use tidewatch_proof::{Entry, NodeId, Pack, Round};
+use tidewatch_proof::{Entry, NodeId, Pack, Round, Terms};
 
 use super::Machine;
 use crate::mempool::Outlook;
@@ -8,7 +8,7 @@ use crate::mempool::orders::Orders;
 use crate::safety::ledger::Logged;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
-use crate::{Books, Phase, Refusal, Rejected};
+use crate::{Books, Phase, Refusal, Rejected, Time};
 
 impl Machine {
     /// Checks an entry, and answers for getting it to the log.
@@ -62,7 +62,20 @@ impl Machine {
 
     /// Takes the staged changes, and returns whether they are news.
     pub(crate) fn set_orders(&mut self, orders: Orders) -> bool {
+        if self.cx.params.protocol >= 2 {
+            self.dag.admit_orders(orders.unexpired.clone());
+        }
         self.mempool.set_orders(orders, &self.ledger)
+    }
+
+    /// The orders in vertices that it does not echo, with those vertices' authors.
+    pub(crate) fn withheld_orders(&self) -> Vec<(Terms, NodeId)> {
+        self.dag.withheld_orders().map(|(header, terms)| (*terms, header.author)).collect()
+    }
+
+    /// Its host's time since 1970, if that is known.
+    pub(crate) fn wall_time(&self, now: Time) -> Option<Time> {
+        self.clock.read(now)
     }
 
     /// Takes up the books of an earlier start or epoch, once it has been given the roster.

@@ -38,11 +38,7 @@ impl Machine {
         vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
         self.take_as_call(&vertex);
         let (round, arrears) = (vertex.header().slot.round, &self.allowances.arrears);
-        let orders = self.mempool.orders.as_ref().filter(|_| self.cx.params.protocol >= 2);
-        let is_shunned = |entry| {
-            arrears.shuns(round, entry, self.cx.now) || orders.is_some_and(|it| it.has_expired(entry))
-        };
-        if vertex.body.entries.iter().any(is_shunned) {
+        if vertex.body.entries.iter().any(|entry| arrears.shuns(round, entry, self.cx.now)) {
             self.dag.shun(vertex.header());
         }
         self.keep(vertex);

@@ -31,7 +31,7 @@ pub(crate) struct Mempool {
     expire_at: Time,
     queue: Queue,
     /// A machine that is not told of these carries any order.
-    pub(crate) orders: Option<Orders>,
+    orders: Option<Orders>,
     pub(crate) equivocators: BTreeSet<SensorId>,
 }
 

@@ -4,21 +4,18 @@
 
 use tidewatch_proof::{Entry, Hash, Order};
 
-/// The staged changes, by the rosters that they lead to.
+/// The changes that are known not to have expired, by the rosters that they lead to.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Orders {
+    /// Those that are staged.
     pub(crate) open: Vec<Hash>,
-    pub(crate) expired: Vec<Hash>,
+    /// All of them.
+    pub(crate) unexpired: Vec<Hash>,
 }
 
 impl Orders {
     /// Whether an entry is an order that the node does not carry.
     pub(crate) fn bar(&self, entry: &Entry) -> bool {
         Order::of(entry).is_some_and(|order| !self.open.contains(&order.terms.roster))
-    }
-
-    pub(crate) fn has_expired(&self, entry: &Entry) -> bool {
-        !self.expired.is_empty()
-            && Order::of(entry).is_some_and(|order| self.expired.contains(&order.terms.roster))
     }
 }

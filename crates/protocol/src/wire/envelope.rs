@@ -130,4 +130,6 @@ impl<'a> Envelope<'a> {
 impl Subject {
     /// The parts of a change's text that are asked for together.
     pub const TEXT_PARTS: usize = 32;
+    /// As the `first` of [`Subject::Text`], this asks for the first part of each change that is staged in that epoch.
+    pub const STAGED: u32 = u32::MAX;
 }

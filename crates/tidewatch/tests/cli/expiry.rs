@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::UNIX_EPOCH;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_client::api::{OrderSubmission, path};
 use tidewatch_node::{Node, Parts};
@@ -75,4 +76,69 @@ fn a_change_keeps_its_expiry_when_more_is_added_to_it() {
     let site = pilot();
     let expiry = |words| site.run(words, "").parse::<Value>().unwrap()["expires"].take();
     assert_eq!(expiry("roster revoke gauge-3 --valid-for 1h --json"), expiry("roster revoke gauge-4 --json"));
+}
+
+/// Only one author has staged a change, and carries its order as if the change never expired.
+fn carried_by_one_author(expiry: u64, shows_true_text: bool, check: impl FnOnce(&mut Site, &[u16])) {
+    let mut site = Site::laid_out();
+    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
+    site.write("roster.toml", &site.valley.roster.to_toml());
+    let timeless = Change::to(&site.valley.roster).to_text().expect("it is short");
+    let text = timeless.expiring_at(expiry).expect("it is short");
+    let successor = Successor::new(&site.valley.roster, &text).expect("it is sound");
+    let [permit, order] =
+        [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, successor.terms).to_entry());
+    let author = first_authors(&site.valley.roster.params())[0].0;
+    let node = Node::load(&site.path(&format!("node-{author}/node.toml"))).expect("a sound config");
+    let (disk, stopper) = (node.disk().expect("a folder"), node.stopper());
+    let (mut engine, log) = node.start(disk).expect("it starts");
+    let staging = Staging { text: if shows_true_text { text } else { timeless }, permit };
+    engine.handle(node.clock.now(), Input::Stage(Staged { staging, successor }.into()));
+    thread::spawn(move || node.bind().and_then(|socket| node.run(Parts::new(Box::new(socket), engine, log))));
+    // The quorum needs the author, so no delay of its start can cost it its lane.
+    let others = Vec::from_iter((0..4).filter(|&it| it != author));
+    others[..2].iter().for_each(|&node| site.start_node(node));
+    post(&site, author, path::ORDER, &json!(OrderSubmission { order }));
+    check(&mut site, &others);
+    stopper.stop();
+}
+
+#[test]
+fn an_order_that_no_correct_node_has_staged_expires_too() {
+    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false, |site, others| {
+        site.start_node(others[2]);
+        (0..3).for_each(|_| _ = site.submit(1, "level=1"));
+        assert_eq!(site.get(others[0].into(), path::ROSTER)["epoch"], 1);
+    });
+}
+
+#[test]
+fn nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds() {
+    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, |site, others| {
+        site.wait_for_status(others[0].into(), |it| it.epoch == 2);
+    });
+}
+
+#[test]
+fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
+    let mut site = Site::laid_out();
+    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).unwrap();
+    site.write("roster.toml", &site.valley.roster.to_toml());
+    site.start_all();
+    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + 25;
+    let text = Change::to(&site.valley.roster).to_text().and_then(|it| it.expiring_at(expiry)).unwrap();
+    let terms = Successor::new(&site.valley.roster, &text).unwrap().terms;
+    let [permit, order] = [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, terms).to_entry());
+    let staging = json!(Staging { text, permit });
+    (0..4).for_each(|node| post(&site, node, path::STAGED, &staging));
+    (2..4).for_each(|node| site.node(node).signal(Signal::STOP));
+    post(&site, 0, path::ORDER, &json!(OrderSubmission { order }));
+    // Log time may lag by a period or two.
+    eventually(
+        || "the expiry".into(),
+        || (UNIX_EPOCH.elapsed().unwrap().as_secs() > expiry + 15).then_some(()),
+    );
+    (2..4).for_each(|node| site.node(node).signal(Signal::CONT));
+    (0..3).for_each(|_| _ = site.submit(1, "level=1"));
+    assert_eq!(site.get(0, path::ROSTER)["epoch"], 1);
 }
