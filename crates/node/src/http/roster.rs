@@ -15,10 +15,12 @@ use tidewatch_client::api::{
     BODY_BYTES_MAX, OrderSubmission, Problem, RosterHash, RosterQuery, RosterStatus, path,
 };
 use tidewatch_client::roster::bring_up_to_date;
+use tidewatch_client::{Http, HttpError, TlsFault};
 use tidewatch_proof::{ChangeText, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
 use tidewatch_protocol::{Input, Refusal, Standing};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
 use super::Api;
 use super::failure::{Answer, Failure, NoQuery};
@@ -242,6 +244,29 @@ pub(super) async fn note_rosters(api: Arc<Api>, notes: RosterNotes) {
         let (params, notes) = (api.bridge.place().standing.roster.params(), notes.clone());
         epoch = params.epoch;
         _ = spawn_blocking(move || notes.note(&params)).await;
+    }
+}
+
+/// Warns if the node could not do what [`fetch_strays`] is for. Otherwise that would come to light only in a blackout.
+pub(super) async fn check_peers_certificates(api: Arc<Api>) {
+    loop {
+        let (roster, own) = (api.roster(), api.bridge.place().key);
+        let peers = roster.nodes().iter().filter(|it| it.keys.key != own && it.http.starts_with("https://"));
+        let peer = peers.choose(&mut rand::rng());
+        if let Some(peer) = peer {
+            match Http::of([peer]).roster_status(NodeId(0)).await {
+                Ok(_) => return,
+                Err(HttpError::Tls(TlsFault::UnknownCa)) => {
+                    return warn!(
+                        "This node does not trust the CA of its peer at {}, so it could not show that one a change of the \
+                         roster that it has missed. Set TIDEWATCH_CA for it, as for a client.",
+                        peer.http
+                    );
+                }
+                Err(_) => {}
+            }
+        }
+        sleep(STRAY_PAUSE_PER_NODE * roster.params().nodes as u32).await;
     }
 }
 

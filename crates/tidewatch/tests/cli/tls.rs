@@ -366,3 +366,10 @@ fn what_a_client_shows_to_one_node_opens_no_other() {
     assert!(stolen.iter().all(|token| !opens(1, token) && !opens(3, token)), "a stolen token reads");
     assert_eq!(Vec::from_iter(stolen), [site.read("node-0/own-tokens").trim()]);
 }
+
+#[test]
+fn a_node_that_lacks_its_peers_ca_says_so_before_it_is_needed() {
+    let mut site = Site::with_certificates();
+    site.start_with_tls("");
+    site.node(0).wait_for("Set TIDEWATCH_CA");
+}
