@@ -1,4 +1,7 @@
-"""One sensor's readings in a span, with proof that none is left out."""
+"""One sensor's readings in a span, with proof that none is left out.
+
+By the gauge's clock, that holds for readings which were logged at most 26 hours before the span.
+"""
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterator

@@ -149,3 +149,22 @@ fn known_issue_a_lone_reading_that_is_dated_days_ahead_is_in_the_span_of_its_dat
     });
     assert_eq!(counts(&guided.site, 1, date), [1, 0], "the reading is left out");
 }
+
+#[test]
+fn a_history_claims_to_leave_none_out_only_if_it_has_searched_all_that_could_count() {
+    let (guided, _, date) = Guided::with_history(|log| {
+        let date = log.seconds + 3 * DAY_S;
+        log.log(&[(SensorId(1), 1_000 * date, 4_200)]);
+        log.log(&[(SensorId(1), 1_000 * log.seconds, 1_000)]);
+        grow(log, TWO_STATES);
+        date
+    });
+    let site = &guided.site;
+    for (words, is_whole) in [("1", false), ("2 1", false), ("2", true), ("1 --clock log", true)] {
+        let words = format!("{words} --since {}", timestamp(1_000 * date));
+        let evidence = site.run(&format!("evidence {words}"), "");
+        for said in [site.run(&format!("history {words}"), ""), site.run("verify", &evidence)] {
+            assert_eq!([said.contains("none left out"), !said.contains("may lack")], [is_whole; 2], "{said}");
+        }
+    }
+}

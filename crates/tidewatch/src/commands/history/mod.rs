@@ -19,8 +19,8 @@ const EXIT_MAY_BE_OLD: i32 = 3;
 
 /// Print what gauges reported in a span of time, and the crest, with proof that none is left out
 ///
-/// It finds readings that were logged late, and those that only the archives hold. While the valley has no quorum, it
-/// prints what the nodes have, warns, and exits with 3.
+/// It finds readings that were logged late, or up to 26 hours before their dates, and those that only the archives hold.
+/// While the valley has no quorum, it prints what the nodes have, warns, and exits with 3.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]

@@ -93,12 +93,21 @@ impl Report {
             }
             SpanClock::Log => (format!("logged {times} by the log's clock"), None),
         };
-        let verdict = if self.is_doubted {
-            "UNVERIFIED, as retired nodes sealed it"
-        } else {
-            "verified, with none left out"
+        // Any earlier reading may have a date in the span, and only a search of all of them could tell.
+        let has_earlier = |it: &History| it.stretches.iter().any(|stretch| stretch.first_state().last > 0);
+        let searched_from = earliest.filter(|_| histories.iter().any(has_earlier));
+        let verdict = match searched_from {
+            _ if self.is_doubted => "UNVERIFIED, as retired nodes sealed it",
+            Some(_) => "verified",
+            None => "verified, with none left out",
         };
         lines.push(format!("{verdict}: the readings {what}."));
+        lines.extend(searched_from.map(|ms| {
+            format!(
+                "It may lack only those that were logged before {}, by a clock that was so far ahead.",
+                time(ms)
+            )
+        }));
         lines.push(format!(
             "That covers the log{} to index {}{}{}.",
             bound("from", earliest),
