@@ -150,7 +150,7 @@ impl Proofs {
         is_newest
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Proof> {
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = &Proof> {
         self.0.iter()
     }
 

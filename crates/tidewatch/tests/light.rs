@@ -373,6 +373,33 @@ fn a_liar_that_kept_a_lost_log_keeps_no_follower_fresh_where_rounds_repeat() {
     assert!(follower.complete_at() <= Some(restored_at), "fresh on a lost log");
 }
 
+/// The follower starts after the loss. The liar shows it enough of the lost log to pass each proof's mark, and skips that.
+#[test]
+fn a_liar_that_skips_the_marks_of_the_proofs_keeps_no_follower_fresh_on_a_lost_log() {
+    let valley = Valley::new([1; 32], 4, SENSORS + 1).unwrap();
+    let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
+    let mut follower =
+        Light::new(&[SensorId(SENSORS as u32)].into(), vec![NodeId(0)], FollowOptions::default());
+    let (mut now, mut random) = (Duration::ZERO, StdRng::seed_from_u64(99));
+    (0..20).for_each(|_| lost.round([0; 32]));
+    while now < Duration::from_secs(20) {
+        now = follower.deadline().max(now);
+        for ask in follower.poll(now, &mut random).0 {
+            now += Duration::from_millis(100);
+            let reply = if let Want::Update(UpdateQuery { nonce: Some(nonce), .. }) = ask.want {
+                restored.round(nonce.0);
+                let mark = restored.store.reader().receipt(restored.log.len() as u64 - 1).unwrap();
+                Reply::Update(Updated::Proof(FreshProof { steps: Vec::new(), mark }.into()))
+            } else {
+                (0..3).for_each(|_| lost.round([0; 32]));
+                lost.answer(&ask.want)
+            };
+            follower.hear(now, &ask, Ok(reply), &AnySeal);
+            assert_eq!(follower.complete_at(), None, "fresh on a lost log");
+        }
+    }
+}
+
 /// Nodes keep the states that prove entries further apart in a larger valley.
 #[test]
 fn a_light_follower_gets_through_a_long_import_in_a_valley_of_many_gauges() {

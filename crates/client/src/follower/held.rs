@@ -13,6 +13,8 @@ use crate::freshness::{Proof, Proofs};
 
 /// The marks that are remembered. They reach back further than a proof that can still make a view fresh.
 const MARKS_MAX: usize = 1_024;
+/// A proof whose mark was skipped counts for so long after one whose mark was read. No valley is restored so quickly.
+const TIE_HOLDS_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -95,6 +97,17 @@ impl Held {
         self.has_other_root || proofs.iter().any(is_foreign)
     }
 
+    /// The latest moment at which all saved entries are proved to have had an index below `next`, for a follower that
+    /// skips marks. Only a proof whose own mark it has read shows that it is on the valley's present log.
+    pub(super) fn complete_at(&self, proofs: &Proofs, next: u64) -> Option<Duration> {
+        let is_read = |proof: &&Proof| {
+            let place = self.marks.binary_search_by_key(&proof.index, |it| it.index);
+            place.is_ok_and(|place| self.marks[place].mark == proof.mark)
+        };
+        let tied_until = proofs.iter().rfind(is_read)?.drawn_at + TIE_HOLDS_FOR;
+        Some(proofs.iter().rfind(|it| it.index < next && it.drawn_at <= tied_until)?.drawn_at)
+    }
+
     /// Whether its epoch has ended short of it.
     pub(super) fn is_cut_off(&self, roster: &Roster) -> bool {
         self.head.is_some_and(|head| {
@@ -148,14 +161,18 @@ mod tests {
 
     /// A light follower has skipped the lost log's mark at that index, and the restored log has no later time yet.
     #[test]
-    #[should_panic(expected = "it counts")]
-    fn known_issue_a_proof_from_another_log_is_refused_among_marks_that_were_skipped() {
+    fn a_proof_from_another_log_does_not_count_among_marks_that_were_skipped() {
         let mark = |round, previous| Mark { round, previous: Some(previous), ..Mark::default() };
         let (mut held, mut proofs) = (Held::default(), Proofs::default());
         held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
         held.pass(Duration::from_secs(5), [(99, &mark(20, 90).to_entry())].into_iter());
         proofs.add(Duration::from_secs(4), 50, mark(9, 40));
-        assert!(held.is_contradicted(&proofs), "it counts");
+        assert_eq!(held.complete_at(&proofs, 100), None);
+        proofs.add(Duration::from_secs(5), 99, mark(20, 90));
+        for seconds in 6..60 {
+            proofs.add(Duration::from_secs(seconds), 100 + seconds, mark(21, 99));
+        }
+        assert_eq!(held.complete_at(&proofs, 200), Some(Duration::from_secs(5) + TIE_HOLDS_FOR));
     }
 
     #[test]

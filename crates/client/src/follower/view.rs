@@ -55,6 +55,8 @@ pub enum Stale {
 /// How far a follower has come. The times of its proofs count from its start.
 pub(super) struct Standing<'a> {
     pub(super) next: Option<u64>,
+    /// The latest moment at which it is proved to have had all that was saved.
+    pub(super) complete_at: Option<Duration>,
     /// The largest size under any seal seen.
     pub(super) sealed_size: u64,
     pub(super) held: &'a Held,
@@ -116,7 +118,7 @@ impl View {
         if roster_at.is_none_or(|at| (self.started + at).elapsed() >= self.stale_after) {
             return Err(Stale::LacksChange);
         }
-        let complete = it.proofs.complete_at(next).min(roster_at).map(|at| self.started + at);
+        let complete = it.complete_at.min(roster_at).map(|at| self.started + at);
         let complete = complete.filter(|at| Some(*at) > self.woke);
         complete.and_then(|at| self.stale_after.checked_sub(at.elapsed())).ok_or(or_link(Stale::Behind))
     }

@@ -135,7 +135,8 @@ impl Whole {
         let (proofs, failures, is_slow) = (&report.freshness.proofs, &report.failures, self.paging.is_slow());
         // A proof may have come since the last step.
         let sealed_size = report.newest.map_or(0, |head| head.size).max(sealed_size);
-        look(&Standing { next, sealed_size, held, is_slow, proofs, failures })
+        let complete_at = proofs.complete_at(next.unwrap_or(0));
+        look(&Standing { next, complete_at, sealed_size, held, is_slow, proofs, failures })
     }
 
     /// Waits for anything to happen. Nothing is lost if the wait is cancelled.

@@ -6,6 +6,7 @@ use tidewatch_proof::{Cursor, Extract, Head, SensorId, Steps, Update};
 
 use crate::api::{Page, UpdateQuery};
 use crate::follower::held::Held;
+use crate::freshness::Proof;
 use crate::{Event, Verifier};
 
 /// The most entries that wait for the states that prove them.
@@ -68,15 +69,22 @@ impl Course {
         self.unproved.is_none() && self.cursor.as_ref().is_some_and(|it| Some(it.next()) >= self.next)
     }
 
-    /// The request that leads on from here, and the cursor to check its answer with.
-    pub(super) fn step(&self, limit: u32) -> (Want, Option<Cursor>) {
+    /// The request that leads on from here, and the cursor to check its answer with. If it can, it asks for a proof's mark too.
+    pub(super) fn step(&self, limit: u32, proof: Option<&Proof>) -> (Want, Option<Cursor>) {
         let unmarked = self.next.zip(self.cursor.as_ref().map(Cursor::next)).filter(|(next, end)| next < end);
         match (self.held.head().filter(|_| self.is_in_doubt), unmarked) {
             (Some(held), _) => (Want::Page(held.size.saturating_sub(1), 1), None),
             (_, Some((next, end))) => (Want::Page(next, (end - next).min(limit.into()) as u32), None),
             _ => {
                 let base = self.unproved.as_ref().map(|(cursor, _)| cursor).or(self.base());
-                (Want::Update(self.query(base, limit)), base.cloned())
+                let query = self.query(base, limit);
+                // An update has the last mark before its start, and no steps of log time before that.
+                let is_near = |proof: &&Proof| {
+                    Some(proof.index) >= self.next.max(query.from)
+                        && base.is_some_and(|base| self.steps.spans(base.time(), proof.mark.time))
+                };
+                let start = proof.filter(is_near).map(|proof| proof.index + 1).or(query.start);
+                (Want::Update(UpdateQuery { start, ..query }), base.cloned())
             }
         }
     }
@@ -115,6 +123,7 @@ impl Course {
         }
         if *self.next.get_or_insert(cursor.next()) == cursor.next() {
             self.held.advance(now, head_at(&cursor, opening));
+            self.held.pass(now, opening.marks.last().map(|(index, mark)| (*index, mark)).into_iter());
         }
         self.cursor = Some(cursor);
         Ok(())

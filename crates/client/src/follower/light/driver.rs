@@ -73,6 +73,7 @@ impl Driver {
         let Light { course, proofs, paging, owed, .. } = &self.light;
         Standing {
             next: course.next,
+            complete_at: self.light.complete_at(),
             sealed_size: course.cursor.as_ref().map_or(0, Cursor::next).max(*owed),
             held: &course.held,
             is_slow: paging.is_slow() && !course.has_reached(*owed),

@@ -119,7 +119,7 @@ impl Light {
 
     /// The latest moment at which all that was saved of its sensors is proved to have been reported.
     pub fn complete_at(&self) -> Option<Duration> {
-        self.proofs.complete_at(self.course.next?).filter(|_| !self.is_forked())
+        self.course.held.complete_at(&self.proofs, self.course.next?).filter(|_| !self.is_forked())
     }
 
     /// Whether the answers have proved that the valley's log is not the one that it has read.
@@ -167,7 +167,7 @@ impl Light {
             asks = self.draw(now, helpers, Nonce(random.random()));
         }
         if let Some((_, read)) = self.next_read().filter(|(at, _)| now >= *at) {
-            let (mut want, base) = self.course.step(self.paging.limit);
+            let (mut want, base) = self.course.step(self.paging.limit, self.proofs.iter().next_back());
             match (read, &mut want) {
                 (Read::Wait, Want::Update(query)) => query.wait = true,
                 _ => _ = self.turn.get_or_insert(now),
@@ -260,6 +260,9 @@ impl Light {
             self.read = None;
         }
         let is_level = self.course.has_reached(self.owed);
+        if is_level && self.complete_at() < self.proofs.proved_at() && !self.is_forked() {
+            self.thrift.draw_again(now);
+        }
         if is_level || event.is_some() && self.course.is_settled() {
             self.end_turn(now, is_level);
         }
