@@ -123,6 +123,7 @@ impl Follower {
             {
                 return self.go_on_in(copy, &place, &mut survey).map(|()| true);
             } else if let Some(own) = &own
+                && survey.later(&place, Some(&old))?.files.is_empty()
                 && self.awaits_rewrite(own, &place)?
             {
                 return Ok(false);

@@ -78,6 +78,27 @@ fn rows_that_a_rotated_file_gains_after_it_was_left_are_stored_under_its_own_hea
 }
 
 #[test]
+fn a_file_that_a_link_has_passed_is_read_though_the_newest_is_still_empty() {
+    let mut rig = Rig::new();
+    let turn = |rig: &mut Rig, day: u8, rows: &str| {
+        let name = format!("2027-01-0{day}.csv");
+        rig.write(&name, rows);
+        symlink(name, rig.path("new")).unwrap();
+        std::fs::rename(rig.path("new"), rig.path("rows")).unwrap();
+    };
+    turn(&mut rig, 1, "rain=0\nrain=1\n");
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    turn(&mut rig, 2, "rain=2\n");
+    turn(&mut rig, 3, "");
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "0 1 2");
+    rig.append("rows", "rain=3\n");
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "3");
+}
+
+#[test]
 fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
     let mut rig = Rig::new();
     symlink(".", rig.path("link")).unwrap();
