@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use super::change::Change;
 use super::identifiers::Identifiers;
 use super::inbox::Stored;
-use super::{End, Session};
+use super::{End, Session, uptime};
 use crate::Notice;
 use crate::decode::digest;
 
@@ -19,8 +19,10 @@ use crate::decode::digest;
 const TAKE: u16 = 1;
 const LEAVE: u16 = 2;
 const CONFIRM: u16 = 3;
+const TAKE_UPTIME: u16 = 4;
+const LEAVE_UPTIME: u16 = 5;
 /// From this one on, they ask for [retained messages](super::retention).
-const TAKE_AGAIN: u16 = 4;
+const TAKE_AGAIN: u16 = 6;
 
 /// How long after giving the new topic a broker has to end the others.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
@@ -124,6 +126,10 @@ impl<'a> Connection<'a> {
         if let Some(seconds) = welcome.expiry_s.filter(|&seconds| seconds < session.hello.expiry_s) {
             session.warn(format!("keeps messages for only {seconds} s while the gauge is away")).await;
         }
+        if session.inbox.wants_uptime().await {
+            self.link.send(Request::Fetch(TAKE_UPTIME, uptime::TOPIC.into()))?;
+            self.link.send(Request::Unsubscribe(LEAVE_UPTIME, uptime::TOPIC.into()))?;
+        }
         if session.is_in_doubt {
             // A session that was made unseen has no topic. So a message before this ping's answer shows the old one.
             return Ok(self.link.send(Request::Ping)?);
@@ -197,6 +203,10 @@ impl<'a> Connection<'a> {
             self.link.send(Request::Ping)?;
         }
         match event {
+            Event::Message(message) if message.topic == uptime::TOPIC && message.id.is_none() => {
+                self.session.inbox.hear_uptime(&message.payload).await;
+            }
+            Event::Answer(LEAVE_UPTIME, _) => self.session.inbox.doubt_uptime().await,
             Event::Message(mut message) => {
                 // Only a subscription brings old messages.
                 let habits = &mut self.session.inbox.habits;
@@ -234,6 +244,9 @@ impl<'a> Connection<'a> {
                 self.expects_old = false;
                 self.session.inbox.pulse.note(self.session.inbox.queue.watch);
                 self.session.inbox.relapse.end_replay();
+                if !self.identifiers.has_repeated {
+                    self.session.inbox.doubt_twin().await;
+                }
             }
             Event::Answer(..) | Event::Pong => {}
         }
@@ -269,6 +282,7 @@ impl<'a> Connection<'a> {
                 return Ok(());
             }
             Some(id) => {
+                inbox.habits.signs.counts_up |= !is_repeat && self.identifiers.has_free_below(id);
                 if let Some(open) = self.identifiers.take(id, is_repeat) {
                     inbox.forget(move |id| !open.contains(&id)).await;
                 }

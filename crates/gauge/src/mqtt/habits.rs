@@ -44,6 +44,12 @@ pub(super) struct Signs {
     pub(super) may_lack_twin: bool,
     /// Whether an earlier release has subscribed the session, in either version of MQTT.
     pub(super) is_inherited: bool,
+    /// Whether the broker has passed over an identifier that was free.
+    pub(super) counts_up: bool,
+    /// Whether messages have brought rain that no counter makes good.
+    pub(super) has_rain: bool,
+    /// When an absence began, until the broker has said how long it has run.
+    pub(super) left_ms: Option<u64>,
 }
 
 impl Habits {
@@ -78,6 +84,7 @@ impl Habits {
     }
 
     pub(super) fn hear_rain(&mut self, topic: u64, is_at_most_once: bool) {
+        self.signs.has_rain = true;
         if !is_at_most_once {
             self.at_most_once.remove(&topic);
         } else if self.at_most_once.len() < TOPICS_MAX {

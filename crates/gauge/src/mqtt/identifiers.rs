@@ -21,11 +21,16 @@ pub(super) struct Identifiers {
     confirming: Option<BTreeSet<u16>>,
     /// How many messages have come that were no repeats.
     new_messages: u64,
+    /// The least of those that the last answer has confirmed.
+    freed: Option<u16>,
+    /// Whether a message has come again on this very connection, which cannot have lost a twin's first sending.
+    pub(super) has_repeated: bool,
 }
 
 impl Identifiers {
     /// Repeats come first. So after a window of new messages it gives, once, the only identifiers that still matter.
     pub(super) fn take(&mut self, id: u16, is_repeat: bool) -> Option<BTreeSet<u16>> {
+        self.has_repeated |= is_repeat && self.open.contains(&id);
         self.pass_over(id);
         self.open.insert(id);
         self.new_messages += u64::from(!is_repeat);
@@ -56,7 +61,13 @@ impl Identifiers {
     pub(super) fn confirm(&mut self) -> BTreeSet<u16> {
         let confirmed = self.confirming.take().unwrap_or_default();
         self.open.retain(|id| !confirmed.contains(id));
+        self.freed = confirmed.first().copied();
         confirmed
+    }
+
+    /// Whether a broker that had nothing in flight has passed over a free identifier for this one.
+    pub(super) fn has_free_below(&self, id: u16) -> bool {
+        self.are_confirmed() && self.freed.is_some_and(|freed| freed < id)
     }
 
     pub(super) fn are_confirmed(&self) -> bool {

@@ -10,11 +10,12 @@ use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::queue::Queue;
 use super::relapse::Relapse;
 use super::retention::Retention;
+use super::uptime;
 use crate::decode::{Decoder, Lost, Missing, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Origin, Progress, Rows, Saved};
 use crate::pulse::Pulse;
 use crate::watch::{Arrival, Fit, Watch};
-use crate::{BadInput, Declaration, Notice};
+use crate::{BadInput, Declaration, Notice, now_ms};
 
 /// So many bytes of what is set aside weigh as much as a row.
 const ROW_BYTES: usize = 256;
@@ -41,6 +42,8 @@ pub(super) struct Inbox {
     arrival: Arrival,
     /// As they were last noted.
     topics: Vec<String>,
+    /// Whether that was on this connection.
+    knows_session: bool,
     pub(super) habits: Habits,
     gauge: mpsc::Sender<Delivery>,
     /// The spool's marks, as they will be once all is stored. A repeat must not move the decoder's counters either.
@@ -83,6 +86,7 @@ impl Inbox {
             filter,
             counts_rain: declaration.counts_rain(),
             topics: Vec::new(),
+            knows_session: false,
             queue: Queue::new(Watch::resume(habits.watched_ms.max(Pulse::last_ms(saved.spool, 0)))),
             pulse: Pulse::of(saved.spool, 0),
             arrival: Arrival::now(),
@@ -260,7 +264,7 @@ impl Inbox {
     }
 
     pub(super) async fn note_topics(&mut self, topics: &[String]) {
-        self.topics = topics.into();
+        (self.topics, self.knows_session) = (topics.into(), true);
         self.note_watch();
         let progress = Progress { session: Some(self.habits.behind(topics).into()), ..Progress::default() };
         self.store(Message::new(Rows::default(), progress), Stored::Topics).await;
@@ -290,16 +294,64 @@ impl Inbox {
 
     /// On a new connection, the identifiers of earlier messages may come to mean others.
     pub(super) async fn reconnect(&mut self, has_session: bool) {
+        self.knows_session = false;
         self.queue.reconnect(has_session);
         self.relapse.reconnect(has_session, &mut self.habits);
         if !has_session {
-            self.habits.signs = Signs::default();
+            self.habits.signs = Signs { has_rain: self.habits.signs.has_rain, ..Signs::default() };
             self.recent.clear();
         } else {
             self.note_absence().await;
         }
         for storing in self.storing.iter_mut().filter(|storing| matches!(storing.what, Stored::Message(_))) {
             storing.what = Stored::Other;
+        }
+    }
+
+    /// Whether the broker must be asked how long it has run. One that has hung up on that question is not asked again.
+    pub(super) async fn wants_uptime(&mut self) -> bool {
+        if self.habits.signs.left_ms.is_some() {
+            self.doubt_uptime().await;
+            return false;
+        }
+        let signs = &mut self.habits.signs;
+        signs.left_ms = self
+            .queue
+            .watch
+            .time_ms()
+            .filter(|&it| signs.has_rain && !self.counts_rain && uptime::can_tell(it, now_ms()));
+        signs.left_ms.is_some()
+    }
+
+    pub(super) async fn hear_uptime(&mut self, payload: &[u8]) {
+        if self.habits.signs.left_ms.take_if(|left_ms| uptime::covers(payload, *left_ms, now_ms())).is_some()
+        {
+            self.note_signs().await;
+        }
+    }
+
+    /// The broker has had its turn to say how long it has run.
+    pub(super) async fn doubt_uptime(&mut self) {
+        if self.habits.signs.left_ms.take().is_some() {
+            self.miss("does not show that it has run all through the gauge's absence").await;
+            self.note_signs().await;
+        }
+    }
+
+    /// All has come for now, and the next message may be long in showing whether a repeat was one.
+    pub(super) async fn doubt_twin(&mut self) {
+        if !self.habits.signs.counts_up && std::mem::take(&mut self.habits.signs.may_lack_twin) {
+            self.miss("may use identifiers again, and a repeat may have been new").await;
+            self.note_signs().await;
+        }
+    }
+
+    /// Until this connection's topics are noted, the stored session must stay as it is. The signs then go with those.
+    async fn note_signs(&mut self) {
+        if self.knows_session {
+            let progress =
+                Progress { session: Some(self.habits.behind(&self.topics).into()), ..Progress::default() };
+            self.store(Message::new(Rows::default(), progress), Stored::Other).await;
         }
     }
 

@@ -62,6 +62,12 @@ impl Scripted {
         self.send(0xb0, &[id[0], id[1], 0, 0x11]);
     }
 
+    /// Answers a ping, and sends nothing else.
+    fn idle(&mut self) {
+        self.expect(PINGREQ);
+        self.send(0xd0, &[]);
+    }
+
     fn expect(&mut self, kind: u8) -> Vec<u8> {
         let start = Instant::now();
         loop {
@@ -476,19 +482,30 @@ fn a_repeat_on_the_same_connection_is_no_twin() {
 
 /// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
 #[test]
-#[should_panic(expected = "a true reading was taken for a repeat")]
-fn known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them() {
+fn a_twin_under_the_same_identifier_leaves_a_gap_though_no_message_follows_it() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    let mut gauge = site.spawn(&command);
+    let _gauge = site.spawn(&command);
     Scripted::accept(&listener).deliver(1, false, TIP);
     let mut broker = Scripted::accept(&listener);
     broker.deliver(1, true, TIP);
-    assert_eq!(
-        logged_in_all(&site, &mut broker, &mut gauge),
-        ["1"; 2],
-        "a true reading was taken for a repeat"
-    );
+    broker.idle();
+    assert_eq!(logged(&site, 2), ["1", "gap 2-2"]);
+}
+
+#[test]
+fn a_repeat_leaves_no_gap_at_a_broker_that_has_passed_over_a_free_identifier() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, TIP);
+    broker.confirm();
+    broker.deliver(2, false, TIP);
+    drop(broker);
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(2, true, TIP);
+    broker.idle();
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
 /// To the gauge, this is just what a new message is that looks alike.

@@ -309,7 +309,44 @@ fn a_crashed_brokers_old_queue_is_not_doubled_by_a_gauge_that_was_restarted_too(
     assert_eq!(logged(&site, 6), ["1", "20", "30", "gap 4-4", "20", "2"]);
 }
 
-/// To the gauge, this is just what a broker does that was sent nothing.
+#[test]
+fn an_absence_leaves_a_gap_for_rain_unless_the_broker_shows_that_it_has_not_been_restarted() {
+    let check = |settings: &str, crashes: bool, has_gap: bool| {
+        let site = Site::start();
+        let settings = format!("allow_anonymous true\npersistence true\n{settings}");
+        let mut broker = Mosquitto::with_settings(&site, "broker", &settings);
+        let mut gauge = listening(&site, &broker, "weir");
+        broker.publish("weir", "rain=1", &[]);
+        gauge.wait_for("saved number 1 ");
+        gauge.stop();
+        site.write("levels", &"level=7\n".repeat(100));
+        broker.publish_lines("weir", &site.path("levels"));
+        if crashes {
+            broker.restart();
+            broker.publish("weir", "rain=20", &[]);
+            broker.kill();
+        }
+        std::thread::sleep(std::time::Duration::from_secs(15));
+        if crashes {
+            broker.resume();
+        }
+        let _gauge = listening(&site, &broker, "weir");
+        logged(&site, 101);
+        broker.publish("weir", "rain=2", &[]);
+        let mut rain = logged(&site, 102 + usize::from(has_gap));
+        rain.retain(|it| it != "7");
+        assert_eq!(rain[1].starts_with("gap"), has_gap, "{settings}: {rain:?}");
+    };
+    std::thread::scope(|scope| {
+        for (settings, crashes, has_gap) in
+            [("", true, true), ("", false, false), ("sys_interval 0", false, true)]
+        {
+            scope.spawn(move || check(settings, crashes, has_gap));
+        }
+    });
+}
+
+/// The crash comes so soon that the broker's coarse uptime cannot show it.
 #[test]
 #[should_panic(expected = "rain is lost with no gap")]
 fn known_issue_rain_that_was_queued_only_after_a_crashed_brokers_last_save_leaves_a_gap() {
