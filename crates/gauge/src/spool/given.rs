@@ -13,9 +13,14 @@ use super::Spool;
 use super::queue::Run;
 use super::rows::{Span, Stored};
 use super::state::State;
+use crate::Notice;
 
 /// Each number that is signed elsewhere ends a run, and each run takes room in the head.
 const RUNS_MAX: usize = 16;
+
+const UNCHECKED: Notice = Notice::Misleading(
+    "the valley was restored, and this spool cannot tell whether it has lost rows, which a new spool would log again",
+);
 
 /// In the order of their numbers.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,7 +61,8 @@ impl Spool {
         runs.sort_by_key(|run| run.number);
         runs.into_iter().for_each(|run| next.hot.queue.push(run));
         next.hot.queue.logged = last;
-        next.hot.unchecked = next.hot.unchecked.min(last);
+        // The gap below also stands for what cannot be looked for.
+        next.hot.unchecked = self.last_given(1..last + 1).map_or(0, |_| next.hot.unchecked.min(last));
         if gone.is_empty() {
             // The log may have lost later numbers too, of which this spool has never heard.
             next.push(Stored::GAP);
@@ -97,10 +103,15 @@ impl Spool {
         let runs = self.state.hot.given.0.iter().filter_map(|run| run.within(lost.clone()));
         runs.flat_map(|run| self.state.kept_parts(run)).for_each(|run| next.hot.queue.push(run));
         let kept = next.hot.queue.waiting() - self.counts().waiting;
-        if first_lost.is_some() {
+        let unchecked = self.state.hot.unchecked;
+        let is_unsure =
+            unchecked > 0 && self.first_given().0 > 0 && self.last_given(1..unchecked + 1).is_none();
+        if first_lost.is_some() || is_unsure {
             next.push(Stored::GAP);
         }
-        self.commit(next, 0).map(|()| kept)
+        self.commit(next, 0)?;
+        self.notices.extend(is_unsure.then_some(UNCHECKED));
+        Ok(kept)
     }
 
     /// An earlier release noted no numbers. If the log's `last` reading is as many rows back as it is numbers, the rows

@@ -76,14 +76,18 @@ fn lost_rows_of_unknown_numbers_come_back_if_the_logs_last_reading_shows_which_t
     }
 }
 
-/// If the key has used the lost numbers elsewhere, only such a reading could show the loss.
+/// If the key has used the lost numbers elsewhere, only a reading of known number could show the loss.
 #[test]
-#[should_panic(expected = "a loss would go unseen")]
-fn known_issue_a_spool_that_noted_no_numbers_has_a_reading_to_look_for_after_a_restore() {
-    let mut spool = open(&MemoryDisk::new());
-    take(&mut spool, 1..5, true).unwrap();
-    drain(&mut spool);
-    spool.state.hot.given = given::Given::default();
-    spool.hear_of_restore(1).unwrap();
-    assert!(spool.last_given(1..5).is_some(), "a loss would go unseen");
+fn a_spool_that_noted_no_numbers_signs_a_gap_after_a_restore() {
+    for (is_old, expected) in [(true, &["5..=5"][..]), (false, &[])] {
+        let mut spool = open(&MemoryDisk::new());
+        take(&mut spool, 1..5, true).unwrap();
+        drain(&mut spool);
+        if is_old {
+            spool.state.hot.given = given::Given::default();
+        }
+        spool.hear_of_restore(1).unwrap();
+        spool.end_check(None).unwrap();
+        assert_eq!(settled(&mut spool), expected);
+    }
 }
