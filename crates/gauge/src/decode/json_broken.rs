@@ -2,6 +2,7 @@
 //! may pass for a row.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::IgnoredAny;
 
 use super::{BadInput, Oversize, Pass, digest};
 
@@ -32,8 +33,15 @@ pub(super) fn note(pass: &mut Pass<'_>, text: &str) {
     }
     let (added, mut document) = (&mut pass.state.added, Oversize::default());
     added.broken = document.end_in(pass.record.bytes).is_none().then_some(document);
-    let head = text.split(':').next().filter(|_| is_one_line);
+    let head = text.split(':').next().filter(|_| is_one_line && may_be_cut_row(text));
     added.opening = head.map(Opening::of).unwrap_or_default();
+}
+
+/// Whether its only fault is its end, and that is not where an object's list of rows would have its next.
+fn may_be_cut_row(line: &str) -> bool {
+    let begins_json =
+        |text: &str| serde_json::from_str::<IgnoredAny>(text).is_err_and(|error| error.is_eof());
+    begins_json(line) && !(line.starts_with('{') && begins_json(&format!("{line}{{}}]")))
 }
 
 /// Whether the text is of a document that broke further up.

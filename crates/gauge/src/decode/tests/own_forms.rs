@@ -298,11 +298,17 @@ fn known_issue_rows_under_an_unknown_header_of_one_word_are_not_read_by_the_old_
     assert_eq!(read("", "1.25\nNiederschlag\n12\n").values(), "level=1.25");
 }
 
-/// It begins as a row that was cut short does.
 #[test]
-#[should_panic(expected = "level=2")]
-fn known_issue_no_part_of_a_broken_document_that_begins_like_its_rows_passes_for_one() {
-    assert_eq!(read("", "{\"level\": NaN, \"unit\": \"ft\", \"rows\": [\n{\"level\": 2}\n]}\n").values(), "");
+fn no_part_of_a_broken_document_that_begins_like_its_rows_passes_for_one() {
+    for document in [
+        r#"{"level": NaN, "unit": "ft", "rows": [|{"level": 2}|]}"#,
+        r#"{"level": 3, "unit": "ft", "rows": [|{"level": NaN},|{"level": 2}|]}"#,
+        r#"{"level": 3, "unit": "ft", "rows": [{"level": 4},|{"level": 2}|,NaN]}"#,
+        r#"{"level": NaN, "unit": "ft", "last":|{"level": 2}|}"#,
+    ] {
+        let input = document.replace('|', "\n") + "\n{\"level\": 1}\n";
+        assert_eq!(read("", input).values(), "level=1", "{document}");
+    }
 }
 
 #[test]
