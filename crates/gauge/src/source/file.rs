@@ -211,6 +211,12 @@ impl OpenFile {
         Ok(self.windows[0].starts_with(&read_at(file, 0, WINDOW_BYTES as usize)?))
     }
 
+    /// Whether `file` has the last bytes that were read in their place, as far as it goes.
+    pub(super) fn ends_as(&self, file: &File) -> io::Result<bool> {
+        let last = &self.windows[1];
+        Ok(last.starts_with(&read_at(file, self.place.position.saturating_sub(WINDOW_BYTES), last.len())?))
+    }
+
     /// If only the middle of what was read has changed, this takes the new bytes for read.
     pub(super) fn accept_edit(&mut self) -> io::Result<bool> {
         let now = hashed(&self.file, &self.place)?;
@@ -255,7 +261,7 @@ impl OpenFile {
 /// Reads the end of a file, and tells whether all of it could be taken.
 pub(super) fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
     let last = &bytes[lines.read(bytes, true, Arrival::now(), rows)..];
-    let is_whole = last.is_empty() || lines.looks_whole(last);
+    let is_whole = last.is_empty() || lines.looks_whole(last, now_ms());
     if !is_whole {
         lines.cut_short(last, now_ms(), rows);
     } else if !last.is_empty() {

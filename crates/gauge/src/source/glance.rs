@@ -49,6 +49,13 @@ impl Glance {
         values.any(|it| it.kind == Kind::RAIN && it.value != 0) && self.are_equal()
     }
 
+    /// Whether its second amount of rain, if it has one, is like the first.
+    pub(super) fn begins_with_tips(&self) -> bool {
+        let mut rain =
+            self.rows.iter().flat_map(|row| &row.sample.measurements).filter(|it| it.kind == Kind::RAIN);
+        rain.next().zip(rain.next()).is_none_or(|(first, second)| first == second)
+    }
+
     /// How many differ from the row before them. The first does.
     pub(super) fn changes(&self) -> usize {
         self.rows.chunk_by(PartialEq::eq).count()

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
+use super::seam::is_one_row;
 use super::sketch::Sketch;
 use super::tips::Tips;
 use crate::decode::{
@@ -22,14 +23,14 @@ pub(crate) struct Lines {
     /// The time of the last row that was set aside.
     refused_ms: u64,
     tips: Tips,
-    /// Whether the last row ended in a bare 0, and how the last other one did.
-    is_after_zero: bool,
-    wet_ending: Option<Ending>,
     /// Whether a counter's next step is missing.
     has_lost_count: bool,
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
+    pub(super) was_emptied: bool,
     begun: Option<(u32, Arrival)>,
+    /// Where the next record has changed its writer, if nothing else has torn it.
+    seams: Vec<usize>,
 }
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
@@ -39,7 +40,7 @@ pub(crate) struct Line {
     pub(crate) count: u64,
     pub(crate) is_after_return: bool,
     pub(crate) doubt: Doubt,
-    /// How the last line with a row in it ended.
+    /// How the last line with a row in it ended, or the most decimals that such lines have had.
     pub(crate) ending: Ending,
     /// How many of the next rows an earlier release has stored without taking them from the input.
     pub(crate) rows_stored: u32,
@@ -79,9 +80,9 @@ impl Lines {
             refused_ms: 0,
             tips: Tips::default(),
             watched_ms: None,
+            was_emptied: false,
             begun: None,
-            is_after_zero: false,
-            wet_ending: None,
+            seams: Vec::new(),
             has_lost_count: false,
         }
     }
@@ -96,7 +97,13 @@ impl Lines {
     pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
         let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
         lines.has_lost_count = !lines.decoder.take_over_counters(&saved.decoders(), crate::now_ms());
-        Self { tips: cursor.tips.clone(), watched_ms: cursor.watched_ms, begun: cursor.begun, ..lines }
+        Self {
+            tips: cursor.tips.clone(),
+            watched_ms: cursor.watched_ms,
+            begun: cursor.begun,
+            was_emptied: cursor.was_emptied,
+            ..lines
+        }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -108,6 +115,8 @@ impl Lines {
             watched_ms: self.watched_ms,
             sketch: Sketch::default(),
             begun: self.begun,
+            cut: None,
+            was_emptied: self.was_emptied,
         }
     }
 
@@ -118,6 +127,16 @@ impl Lines {
         self.line = Line::default();
         self.tips = Tips::default();
         self.begun = None;
+    }
+
+    /// The record that has begun may not go on in the next bytes. With a `seam`, no byte is lost at that place in it.
+    pub(super) fn tear(&mut self, seam: Option<usize>) {
+        match (seam, self.line.doubt) {
+            (Some(seam), Doubt::None) => self.seams = vec![seam],
+            (Some(seam), Doubt::Torn) if !self.seams.is_empty() => self.seams.push(seam),
+            _ => self.seams.clear(),
+        }
+        self.line.doubt = self.line.doubt.max(Doubt::Torn);
     }
 
     /// Decodes the whole records that `bytes` begins with, and gives their length.
@@ -168,14 +187,24 @@ impl Lines {
         own.len()
     }
 
-    /// Whether a file's last row, which has no newline, ends as the row before it did. What is left of `12.52` may
-    /// be `1`, while a logger is writing or after a download broke off.
-    pub(super) fn looks_whole(&self, last: &[u8]) -> bool {
-        // A zero says nothing of the form of other values.
-        let is_after_zero = self.is_after_zero && !ends_in_zero(last) && Ending::of(last) != Ending::NoNumber;
-        let usual =
-            if is_after_zero { self.wet_ending.unwrap_or(Ending::Decimals(1)) } else { self.line.ending };
-        !last.ends_with(b".") && Ending::of(last) >= usual
+    /// Whether a file's last row, which has no newline, ends as the rows before it did. What is left of `12.52` may
+    /// be `1`, while a logger is writing or after a download broke off. So a value there must have its decimals.
+    pub(super) fn looks_whole(&self, last: &[u8], now_ms: u64) -> bool {
+        let ending = Ending::of(last);
+        !last.ends_with(b".")
+            && ending >= self.line.ending
+            && !(matches!(ending, Ending::Digits(_)) && self.signs_last_digit(last, now_ms))
+    }
+
+    /// Whether that is a part of a value, and not of a time or of a cell that is ignored.
+    fn signs_last_digit(&self, line: &[u8], now_ms: u64) -> bool {
+        let mut changed = line.to_vec();
+        changed.iter_mut().rfind(|byte| byte.is_ascii_digit()).into_iter().for_each(|digit| *digit ^= 1);
+        let [own, other] = [line, &changed].map(|it| self.decoder.clone().decode(Record::line(it, now_ms)));
+        let values = |it: Decoded| Vec::from_iter(it.rows.into_iter().map(|row| row.sample.measurements));
+        let is_time = other.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
+        // A counter's first total gives no value, but the next step depends on it.
+        own.losses.iter().any(|lost| lost.what == Missing::Rain) || !is_time && values(own) != values(other)
     }
 
     /// Sets aside the end of an input, unless it holds no value.
@@ -204,18 +233,22 @@ impl Lines {
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, what: Missing::Rain });
         }
+        let seams = std::mem::take(&mut self.seams);
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}
-            Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),
+            Doubt::Torn if !is_one_row(bytes, &seams, &self.decoder, now_ms) => {
+                rows.skip(&self.place(), BadInput::Torn, bytes, now_ms);
+            }
             Doubt::Headless if self.decoder.may_misread_tail(bytes) => {
                 rows.skip(&self.place(), BadInput::Headless, bytes, now_ms);
             }
-            Doubt::Headless | Doubt::None => {
+            Doubt::Torn | Doubt::Headless | Doubt::None => {
                 let mut decoded = self.decode(bytes, now_ms);
                 if !decoded.rows.is_empty() {
-                    (self.line.ending, self.is_after_zero) = (Ending::of(bytes), ends_in_zero(bytes));
-                    self.wet_ending =
-                        Some(self.line.ending).filter(|_| !self.is_after_zero).or(self.wet_ending);
+                    self.line.ending = match (self.line.ending, Ending::of(bytes)) {
+                        (most @ Ending::Decimals(_), own) if own != Ending::NoNumber => most.max(own),
+                        (_, own) => own,
+                    };
                 }
                 let stored = decoded.rows.len().min(self.line.rows_stored as usize);
                 decoded.rows.drain(..stored);
@@ -255,10 +288,6 @@ impl Lines {
     fn place(&self) -> String {
         format!("line {}", self.line.count + 1)
     }
-}
-
-fn ends_in_zero(line: &[u8]) -> bool {
-    Ending::of(line) == Ending::Digits(1) && line.iter().rfind(|it| it.is_ascii_digit()) == Some(&b'0')
 }
 
 impl Ending {

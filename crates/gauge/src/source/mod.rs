@@ -12,6 +12,7 @@ mod once;
 mod outlet;
 mod pump;
 mod reads;
+mod seam;
 mod sketch;
 mod stream;
 #[cfg(test)]

@@ -14,6 +14,7 @@ use rustix::pipe::{SpliceFlags, tee};
 use tokio::time::Instant;
 
 use super::about;
+use super::intake::Joint;
 use super::stream::Stream;
 use crate::blocking;
 use crate::watch::Watch;
@@ -79,6 +80,7 @@ pub(super) fn outlast_writers(pipe: &mut Stream) -> io::Result<()> {
         let same = Stream::new(open_now(Path::new(&format!("/proc/self/fd/{}", pipe.input.as_raw_fd())))?)?;
         let old = std::mem::replace(pipe, same);
         (pipe.id, pipe.watch, pipe.freed_at) = (old.id, old.watch, old.freed_at);
+        pipe.joint = if old.joint == Joint::Nothing { Joint::NextWriter } else { old.joint };
     }
     Ok(())
 }

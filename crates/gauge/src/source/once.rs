@@ -16,6 +16,9 @@ use crate::{Notice, blocking};
 const MAY_BE_NEW: &str = "begins with rows without times that are logged already, which are not read again: \
                           add --growing if it only grows, or give it on standard input if they are new";
 
+const MAY_BE_OLD: &str = "begins with as many equal rows without times as it had before, which are logged as new ones: \
+                          add --growing if it only grows, or give it on standard input if they are new";
+
 /// Reads a file that may have been added to or written anew. Standard input has no `path`.
 pub(super) async fn read_once(
     file: File,
@@ -44,13 +47,13 @@ pub(super) async fn read_once(
         };
         let mut resumed = Lines::at(declaration, cursor, &saved);
         match holds(&file, place, &resumed, is_named)? {
-            held @ (Holds::No | Holds::ToReadAgain(_)) => afresh(file, lines, held),
+            held @ (Holds::No | Holds::Unlikely | Holds::ToReadAgain(_)) => afresh(file, lines, held),
             holds => Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds)),
         }
     })
     .await?;
-    if let Some(path) = path.filter(|_| held == Holds::Likely) {
-        outlet.tell(Notice::Unsure(path, MAY_BE_NEW)).await;
+    if let Some(path) = path.filter(|_| matches!(held, Holds::Likely | Holds::Unlikely)) {
+        outlet.tell(Notice::Unsure(path, if held == Holds::Likely { MAY_BE_NEW } else { MAY_BE_OLD })).await;
         let rows =
             Rows { losses: vec![Lost { after: 0, time_ms: None, what: Missing::Value }], ..Rows::default() };
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
@@ -102,6 +105,8 @@ enum Holds {
     Surely,
     /// They may also be new ones, which look just alike.
     Likely,
+    /// They are taken for new tips, but may also be the old ones.
+    Unlikely,
     /// They are the same up to this offset, but may give more now.
     ToReadAgain(u64),
     No,
@@ -124,6 +129,11 @@ fn holds(mut file: &File, place: &FilePlace, lines: &Lines, is_named: bool) -> i
         Holds::Surely
     } else if is_named && place.has_undated && !Glance::up_to(place.position, file, lines)?.are_equal() {
         Holds::Likely
+    } else if is_named
+        && found.len() > place.position
+        && Glance::up_to(place.position, file, lines)?.are_equal_rain()
+    {
+        Holds::Unlikely
     } else if lines.is_declared_anew {
         Holds::ToReadAgain(place.position)
     } else {

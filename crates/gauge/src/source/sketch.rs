@@ -39,8 +39,14 @@ impl Sketch {
         Ok(!self.head.is_empty() && self.head.starts_with(&read_at(file, 0, self.head.len())?))
     }
 
-    /// Where the rows that were read end in an edited file: behind their last bytes, or else behind as many `lines`.
-    pub(super) fn find_end(&self, file: &File, lines: Option<u64>) -> io::Result<Option<u64>> {
+    /// Where the rows that were read end in an edited file: behind their last bytes, or where it was seen to be `cut`, or
+    /// else behind as many `lines`.
+    pub(super) fn find_end(
+        &self,
+        file: &File,
+        lines: Option<u64>,
+        cut: Option<u64>,
+    ) -> io::Result<Option<u64>> {
         let lines = lines.filter(|_| is_telling(&self.head) && self.begins(file).unwrap_or(false));
         let (mut start, mut bytes, mut count, mut by_count) = (0, Vec::new(), 0, None);
         while (self.tail.is_some() || lines.is_some())
@@ -57,7 +63,8 @@ impl Sketch {
                     return Ok(Some(start + end as u64));
                 }
                 count += u64::from(bytes[end - 1] == b'\n');
-                by_count = by_count.or((Some(count) == lines).then_some(start + end as u64));
+                let is_end = lines.is_some_and(|lines| count == lines || cut == Some(start + end as u64));
+                by_count = by_count.or(is_end.then_some(start + end as u64));
             }
             start += bytes.drain(..bytes.len().saturating_sub(END_BYTES)).len() as u64;
         }

@@ -38,10 +38,14 @@ pub(crate) fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading
 #[test]
 fn a_regular_files_last_line_needs_no_newline() {
     let site = Site::start();
-    site.write("rows.csv", "level\r\n1\r\n2");
+    site.write("rows.csv", "level\r\n1.5\r\n2.5");
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
     assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
-    assert_eq!(logged(&site, 2), counted(2));
+    assert_eq!(logged(&site, 2), ["1.5", "2.5"]);
+    site.write("whole.csv", "level\r\n1\r\n2");
+    let output = site.output(&format!("{GAUGE} --file whole.csv"), "");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("line 3: it has no newline"));
+    assert_eq!(output.status.code(), Some(1));
     assert!(site.fail(GAUGE, "3").contains("may be cut short"));
     assert!(site.fail(GAUGE, "rainfall\n12\n").contains("taken for a header"));
 }
@@ -146,7 +150,7 @@ fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
     gauge.stop();
     restart_nodes(&mut site);
     // Before all is saved and after, with nothing new, and behind a last row that had no newline.
-    for more in ["1700000003,3\n", "", "1700000004,4", "\n1700000005,5\n"] {
+    for more in ["1700000003,3\n", "", "1700000004,4.0", "\n1700000005,5\n"] {
         File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(more.as_bytes()).unwrap();
         assert_eq!(start(&site).exit_code(), Some(0));
     }
@@ -154,7 +158,9 @@ fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
     let rows = String::from_iter((6..=11).map(|value| format!("{},{value}\n", 1_700_000_000 + value)));
     site.write("rows.csv", &format!("time,level\n{rows}"));
     assert_eq!(start(&site).exit_code(), Some(0));
-    assert_eq!(logged(&site, 11), counted(11), "the earlier rows were logged again");
+    let mut expected = counted(11);
+    expected[3] += ".0";
+    assert_eq!(logged(&site, 11), expected, "the earlier rows were logged again");
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::delivery::Rows;
 use crate::source::cursor::{Cursor, FilePlace, Identity, Place, modified};
 use crate::source::file::{OpenFile, begins_with, hashed, read_at};
 use crate::source::glance::Glance;
+use crate::watch::Watch;
 
 /// A rename over a file changes both within so many nanoseconds.
 const RENAME_NS: i128 = 20_000_000;
@@ -56,7 +57,8 @@ impl Kin {
             && (has_older_rows || old.is_some_and(has_pushed_out));
         let is_kept = old.map_or(Ok(false), |old| survey.is_kept(old))?;
         Ok(match (is_download, is_kept) {
-            (true, false) => Self::Same,
+            // A longer one may as well have only new rows.
+            (true, false) if !is_longer => Self::Same,
             (false, true) => Self::New,
             (false, false) if !is_longer && old.is_some_and(|old| born > Some(changed(old))) => Self::New,
             _ => Self::Unsure,
@@ -87,15 +89,26 @@ impl Follower {
         let is_patient = now - self.seen.shorter.get_or_insert((now, length)).0 < self.patience;
 
         // To read rows without times again would double them. So it waits until the file may have gained a new one.
+        let grown = self.open.as_ref().filter(|_| self.cut.is_some_and(|cut| cut < length));
+        let has_other_rows = !grown.map_or(Ok(true), |open| open.ends_as(own))?;
         let has_nothing_new = (rows.changes() == 0 || rows.changes() >= LIKELY_CHANGES && !rows.are_equal())
+            && !has_other_rows
             && self.sketch.begins(own)?
             && !Glance::of(self.sketch.head.clone(), &self.lines).are_equal()
             && (was_coming
                 || length <= self.sketch.short_length.unwrap_or(length).max(self.sketch.head.len() as u64));
-        if has_nothing_new && rows.changes() > 0 && self.sketch.short_length.replace(length) != Some(length) {
-            let cursor =
-                Cursor { sketch: self.sketch.clone(), ..self.lines.cursor(Place::File(place.clone())) };
-            self.store(Rows::default(), cursor.progress(self.input));
+        if has_nothing_new && rows.changes() > 0 {
+            let rests =
+                !is_patient && matches!(read_at(own, length.saturating_sub(1), 1)?[..], [b'\n' | b'\r']);
+            let cut = self.cut.into_iter().chain(rests.then_some(length)).min();
+            if (self.sketch.short_length, self.cut) != (Some(length), cut) {
+                (self.sketch.short_length, self.cut) = (Some(length), cut);
+                let cursor = self.lines.cursor(Place::File(place.clone()));
+                self.store(
+                    Rows::default(),
+                    Cursor { sketch: self.sketch.clone(), cut, ..cursor }.progress(self.input),
+                );
+            }
         }
         Ok(is_patient || has_nothing_new)
     }
@@ -110,7 +123,9 @@ impl Follower {
     /// Goes on behind the rows that were read, if the followed file still shows where they end.
     pub(super) fn accept_edit(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
         let is_telling = Glance::of(self.sketch.head.clone(), &self.lines).changes() >= TELLING_CHANGES;
-        let Some(position) = self.sketch.find_end(own, is_telling.then_some(self.lines.line.count))? else {
+        let Some(position) =
+            self.sketch.find_end(own, is_telling.then_some(self.lines.line.count), self.cut)?
+        else {
             return Ok(false);
         };
         let mut place = FilePlace { start: 0, position, ..place.clone() };
@@ -120,6 +135,10 @@ impl Follower {
         self.lines.line = counted.line;
         self.open = Some(OpenFile::resume(own.try_clone()?, place, &mut self.lines)?.growing(self.patience));
         (self.seen.shorter, self.seen.stayed) = (None, None);
+        // New rows may have come all through the wait.
+        if self.sketch.short_length.is_some() {
+            self.seen.watch = Some(Watch::resume(self.lines.watched_ms));
+        }
         Ok(true)
     }
 }

@@ -52,6 +52,8 @@ pub(super) struct Follower {
     lost: Option<FilePlace>,
     trail: Option<Trail>,
     sketch: Sketch,
+    /// As in the [`Cursor`].
+    cut: Option<u64>,
     /// The time of the newest dated row, and whether the first of this file was older than the newest before it.
     newest_ms: Option<u64>,
     began_with_repeat: Option<bool>,
@@ -100,6 +102,7 @@ impl Follower {
             lost: None,
             trail: None,
             sketch: Sketch::default(),
+            cut: None,
             newest_ms: None,
             began_with_repeat: None,
             saved: saved.clone(),
@@ -123,7 +126,7 @@ impl Follower {
         // Earlier releases noted no looks.
         let written = Some(place.modified).filter(|it| it.0 > 0).max(place.identity.birth());
         self.lines.watched_ms = cursor.watched_ms.or_else(|| Watch::of_file(written?).time_ms());
-        self.sketch = cursor.sketch.clone();
+        (self.sketch, self.cut) = (cursor.sketch.clone(), cursor.cut);
         (self.lost, self.trail) = (Some(place.clone()), Trail::of(input, &self.saved));
         Some(cursor)
     }
@@ -282,7 +285,7 @@ impl Follower {
         self.began_with_repeat = self.began_with_repeat.or(times.next().map(is_repeat));
         self.newest_ms = newest_ms;
         if let Some(open) = &self.open {
-            self.sketch = open.sketch();
+            (self.sketch, self.cut) = (open.sketch(), None);
             self.store(rows, open.progress(self.input, &self.lines));
         }
     }

@@ -50,11 +50,17 @@ impl Follower {
         let (found, mut rows) = (file.metadata()?, Rows::default());
         let old = self.open.as_ref().map(|open| open.file.metadata()).transpose()?;
         if survey.is_own(&found)
-            && (place.has_undated && Kin::of(&found, place, old.as_ref(), survey)? != Kin::Same
-                || self.was_copied_with_rain(place, survey)?)
-            && self.repeats_rain(&file)?
+            && (place.has_undated
+                && Kin::of(&found, place, old.as_ref(), survey)? != Kin::Same
+                && Glance::up_to(place.position, &file, &self.lines)?.are_equal_rain()
+                && Glance::at(&file, &self.lines)?.begins_with_tips()
+                || self.was_copied_with_rain(place, survey)? && self.repeats_rain(&file)?)
         {
             rows = self.doubt(&self.path.clone(), MAY_BE_NEW);
+        }
+        // Where no row was read, nothing would show that the file has been filled and emptied once more.
+        if self.lines.was_emptied && !place.is_spent && modified(&found) != place.modified {
+            self.doubt_seam(&mut rows);
         }
         match &mut self.open {
             Some(open) if inode(&open.file.metadata()?) == inode(&found) => {
@@ -103,6 +109,7 @@ impl Follower {
             self.lines.cut_short(&open.rest, now_ms(), &mut rows);
         }
         self.doubt_seam(&mut rows);
+        self.lines.was_emptied = true;
         self.begin(next, survey, rows).map(|()| true)
     }
 
@@ -164,7 +171,7 @@ impl Follower {
                 survey.finish(&part.about, part.about.len(), Gains::Copies);
             }
         }
-        self.left = Some((old, length));
+        (self.left, self.lines.was_emptied) = (Some((old, length)), false);
         self.begin(next, &mut survey, rows).map(|()| true)
     }
 

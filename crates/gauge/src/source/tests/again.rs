@@ -14,14 +14,13 @@ fn a_file_without_times_doubles_no_row_though_it_is_not_said_to_grow() {
 
 /// A logger that writes its file anew with each hour's tips gives the same bytes.
 #[test]
-#[should_panic(expected = "rows are doubled")]
-fn known_issue_a_file_of_equal_rows_that_has_grown_doubles_none_though_it_is_not_said_to_grow() {
+fn a_file_of_equal_tips_that_may_have_grown_is_logged_anew_behind_a_gap() {
     let mut rig = Rig::new();
     for _ in 0..2 {
         rig.append("rows", "rain=1\n");
         rig.read(false);
     }
-    assert_eq!(rig.rain(), "1 1", "rows are doubled");
+    assert_eq!(rig.rain(), "1 gap 1 1");
 }
 
 #[test]
@@ -56,11 +55,30 @@ fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
 /// To the gauge, this is just a whole file whose writer ends it with no newline.
 #[test]
 #[should_panic(expected = "half a row was signed")]
-fn known_issue_a_last_row_that_is_cut_to_the_form_of_the_one_before_it_is_not_signed() {
+fn known_issue_a_last_row_that_is_cut_to_the_decimals_of_those_before_it_is_not_signed() {
     let mut rig = Rig::new();
-    rig.write("rows", &"rain\n3\n12.4\n"[..8]);
+    rig.write("rows", &"rain\n3.5\n12.45\n"[..13]);
     rig.read(false);
-    assert_eq!(rig.rain(), "3 gap", "half a row was signed");
+    assert_eq!(rig.rain(), "3.5 gap", "half a row was signed");
+}
+
+#[test]
+fn a_last_row_without_a_newline_is_set_aside_if_its_last_value_may_have_lost_whole_digits() {
+    for (rows, expected) in [
+        (&"rain 3 12.4"[..8], "3 gap"),
+        ("rain 1", ""),
+        ("rain 0.25 0.5 0.7", "0.25 0.5 gap"),
+        ("rain 0.25 0.5 0.75", "0.25 0.5 0.75"),
+        ("rain,- 3,7 1,8", "3 1"),
+        ("rain,time 3,1700000000 1,1700000060", "3 1"),
+    ] {
+        let mut rig = Rig::new();
+        rig.write("rows", &rows.replace(' ', "\n"));
+        rig.read(false);
+        assert_eq!(rig.rain(), expected);
+        let is_named = rig.skipped.iter().any(|it| it.contains("no newline"));
+        assert_eq!(is_named, expected.is_empty() || expected.ends_with("gap"), "{rows}");
+    }
 }
 
 #[test]
@@ -69,8 +87,9 @@ fn a_last_row_without_a_newline_is_not_judged_by_a_zero_before_it() {
         ("0 1", "0 gap"),
         ("0.2 0 1", "0.2 0 gap"),
         ("0 1.2", "0 1.2"),
-        ("2 0 1", "2 0 1"),
-        ("0.2 0 0", "0.2 0 0"),
+        ("2 0 1", "2 0 gap"),
+        ("0.2 0 0", "0.2 0 gap"),
+        ("0.25 0 1.2", "0.25 0 gap"),
     ] {
         let mut rig = Rig::new();
         rig.write("rows", &format!("rain {rows}").replace(' ', "\n"));

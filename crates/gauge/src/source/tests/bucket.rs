@@ -8,9 +8,9 @@ const TIP: &str = "rain=1\n";
 enum Act {
     Tips,
     Renames,
-    Downloads,
     MovesAway,
     // From here on, another history gives the gauge the same files.
+    Downloads,
     DownloadsBesideSnapshot,
     RemovesFirst,
     CopiesAndEmpties,
@@ -69,8 +69,13 @@ fn equal_tips_are_each_stored_once_or_leave_a_gap_where_two_histories_look_alike
             rig.catch_up(&mut follower);
             let stored = rig.stored();
             let has_gap = last.iter().chain(&stored).any(|it| it == "gap");
+            let tips = vec![TIP.trim(); count];
             assert!(
-                stored == vec![TIP.trim(); count] || place > 3 && has_gap,
+                if ACTS[place] == Act::Downloads {
+                    has_gap && stored.iter().skip_while(|it| *it == "gap").eq(&tips)
+                } else {
+                    stored == tips || place > 3 && has_gap
+                },
                 "seed {seed}: {stored:?} after {story:?}"
             );
             last = stored.last().cloned().or(last);

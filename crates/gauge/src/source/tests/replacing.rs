@@ -20,7 +20,7 @@ impl Rig {
 }
 
 #[test]
-fn equal_tips_leave_no_gap_when_their_file_is_renamed_or_replaced_by_a_longer_copy() {
+fn equal_tips_are_each_stored_once_when_their_file_is_renamed_or_replaced_by_a_longer_copy() {
     for (is_download, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut rig = Rig::new();
         rig.write("rows", "");
@@ -37,7 +37,7 @@ fn equal_tips_leave_no_gap_when_their_file_is_renamed_or_replaced_by_a_longer_co
             }
             rig.catch_up(&mut follower);
         }
-        assert_eq!(rig.rain(), "1 1 1 1", "{is_download} {is_restarted}");
+        assert_eq!(rig.rain(), if is_download { "1 gap 1 gap 1 gap 1" } else { "1 1 1 1" }, "{is_restarted}");
     }
 }
 
@@ -150,19 +150,25 @@ fn a_file_that_came_and_went_while_the_gauge_was_paused_leaves_a_gap() {
     assert_eq!(rig.rain(), "1 gap 3 4");
 }
 
-/// To the gauge, this is just a file that has had one row.
+/// To the gauge, the first is just a file that has had one row.
 #[test]
-#[should_panic(expected = "rain is lost with no gap")]
-fn known_issue_rain_that_an_empty_file_gains_and_loses_while_no_gauge_runs_leaves_a_gap() {
-    let mut rig = Rig::new();
-    let mut follower = rig.follower("rows");
-    for rows in ["rain=1\n", ""] {
-        rig.write("rows", rows);
+fn rain_that_an_empty_file_gains_and_loses_while_no_gauge_runs_leaves_a_gap() {
+    for (unseen, expected) in
+        [(&["rain=20\n", "rain=3\n"][..], "1 gap 3 4"), (&["rain=20\n", ""], "1 gap 4"), (&[], "1 4")]
+    {
+        let mut rig = Rig::new();
+        let mut follower = rig.follower("rows");
+        for rows in ["rain=1\n", ""] {
+            rig.write("rows", rows);
+            rig.catch_up(&mut follower);
+        }
+        unseen.iter().for_each(|rows| rig.write("rows", rows));
+        let mut follower = rig.follower("rows");
         rig.catch_up(&mut follower);
+        rig.append("rows", "rain=4\n");
+        rig.catch_up(&mut follower);
+        assert_eq!(rig.rain(), expected);
     }
-    ["rain=20\n", "rain=3\n"].into_iter().for_each(|rows| rig.write("rows", rows));
-    rig.read(true);
-    assert_eq!(rig.rain(), "1 gap 3", "rain is lost with no gap");
 }
 
 #[test]
@@ -206,25 +212,82 @@ fn a_short_file_that_begins_like_the_last_is_stored_or_leaves_a_gap() {
 
 /// To the gauge, this is just an edit of the last row.
 #[test]
-#[should_panic(expected = "a new row is lost")]
-fn known_issue_a_row_that_takes_the_place_of_a_deleted_last_one_is_stored() {
+fn a_row_that_takes_the_place_of_a_deleted_last_one_unseen_leaves_a_gap() {
     let mut rig = Rig::new();
-    for rows in [counted(1..=99), counted((1..=98).chain([200]))] {
+    for rows in [counted(1..=99), counted((1..=98).chain([200, 201]))] {
         rig.write("rows", &rows);
         rig.read(true);
     }
-    assert!(rig.rain().ends_with(" 200"), "a new row is lost");
+    assert!(rig.rain().ends_with(" 98 99 gap 201"));
 }
 
-/// The same files come from a download that has gained one tip.
 #[test]
-#[should_panic(expected = "a tip is lost with no gap")]
-fn known_issue_new_equal_tips_that_are_renamed_over_the_last_are_logged_or_leave_a_gap() {
+fn last_rows_that_are_seen_to_be_deleted_cost_no_new_ones() {
+    for (kept, added) in [(398, 1), (398, 3), (390, 1), (60, 400)] {
+        for way in 0..3 {
+            // A new gauge has no bytes to compare, and waits for the old length.
+            let added = if way == 2 { u32::max(added, 399 - kept) } else { added };
+            let mut rig = Rig::new();
+            rig.write("rows", &counted(1..=399));
+            let mut follower = rig.follower("rows");
+            rig.catch_up(&mut follower);
+            rig.stored();
+            if way == 0 {
+                rig.download(&counted(1..=kept))
+            } else {
+                rig.write("rows", &counted(1..=kept))
+            }
+            rig.catch_up(&mut follower);
+            rig.append("rows", &counted(500..500 + added));
+            if way == 2 {
+                follower = rig.follower("rows");
+            }
+            follower.patience = Duration::from_millis(200);
+            (0..2).for_each(|_| rig.catch_up(&mut follower));
+            std::thread::sleep(follower.patience);
+            rig.catch_up(&mut follower);
+            assert_eq!(
+                rig.stored().join("\n"),
+                format!("gap\n{}", counted(500..500 + added).trim()),
+                "{way}"
+            );
+        }
+    }
+}
+
+/// The same files come from a download that has gained rows.
+#[test]
+fn new_equal_tips_that_are_renamed_over_the_last_leave_a_gap() {
+    for (old, new, expected) in [
+        (&[1][..], &[1, 1][..], "1 gap 1"),
+        (&[1, 1], &[1, 1, 2], "1 1 gap 2"),
+        (&[0], &[0, 0, 1], "0 0 1"),
+        (&[1, 2], &[1, 2, 2], "1 2 2"),
+    ] {
+        for is_restarted in [false, true] {
+            let mut rig = Rig::new();
+            rig.write("rows", &counted(old.to_vec()));
+            let mut follower = rig.follower("rows");
+            rig.catch_up(&mut follower);
+            rig.download(&counted(new.to_vec()));
+            if is_restarted {
+                follower = rig.follower("rows");
+            }
+            rig.catch_up(&mut follower);
+            assert_eq!(rig.rain(), expected, "{is_restarted}");
+        }
+    }
+}
+
+/// The same files come from the second download of any file.
+#[test]
+#[should_panic(expected = "rain is lost with no gap")]
+fn known_issue_a_new_file_that_begins_with_the_only_row_of_the_last_is_logged_or_leaves_a_gap() {
     let mut rig = Rig::new();
-    rig.write("rows", &tips(1));
+    rig.write("rows", &counted([1]));
     let mut follower = rig.follower("rows");
     rig.catch_up(&mut follower);
-    rig.download(&tips(2));
+    rig.download(&counted([1, 2]));
     rig.catch_up(&mut follower);
-    assert_ne!(rig.rain(), "1 1", "a tip is lost with no gap");
+    assert_ne!(rig.rain(), "1 2", "rain is lost with no gap");
 }
