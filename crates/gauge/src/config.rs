@@ -1,6 +1,7 @@
 //! The file that lists the gauges of one process.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -34,7 +35,7 @@ impl Config {
     pub fn parse(text: &str, folder: &Path, broker: Option<Broker>) -> Result<Self, String> {
         let mut file: File = from_toml(text)?;
         file.mqtt = file.mqtt.or(broker);
-        let (mut gauges, mut owners) = (BTreeMap::new(), BTreeMap::new());
+        let (mut gauges, mut owners, mut readers) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (name, mut gauge) in std::mem::take(&mut file.gauge) {
             let (start, name) = (name.span().start, name.into_inner());
             let about = |why: &str| {
@@ -46,6 +47,14 @@ impl Config {
                 if let Some(other) = owners.insert(path.clone(), name.clone()) {
                     return Err(about(&format!("has the spool or the port of {}", quoted(&other))));
                 }
+            }
+            let input = [&gauge.file, &gauge.follow, &gauge.port].into_iter().flatten().next();
+            // Only a shared path is looked at, since one that hangs would hold up all the gauges.
+            let shared = input
+                .and_then(|path| Some((readers.insert(path.clone(), name.clone())?, path.metadata().ok()?)));
+            if let Some((other, _)) = shared.filter(|(_, it)| it.file_type().is_fifo()) {
+                let why = "and each would take the other's rows: have them follow a file";
+                return Err(about(&format!("reads the same pipe as {}, {why}", quoted(&other))));
             }
             gauges.insert(name, gauge);
         }

@@ -68,6 +68,7 @@ impl NamedPipe {
 pub(super) fn open(path: &Path) -> io::Result<Stream> {
     let (had_reader, (_out, scratch), now) = (has_reader(path), io::pipe()?, Watch::now());
     let mut pipe = Stream::new(open_now(path)?)?;
+    Stream::claim(&pipe.input)?;
     // This takes nothing, and gives 0 only if the pipe has neither bytes nor a writer.
     let is_unused = tee(&pipe.input, scratch, 1, SpliceFlags::NONBLOCK) == Ok(0);
     (pipe.watch, pipe.freed_at) = (is_unused.then_some(now), (!is_unused && !had_reader).then(Watch::now));
@@ -81,6 +82,8 @@ pub(super) fn outlast_writers(pipe: &mut Stream) -> io::Result<()> {
         let old = std::mem::replace(pipe, same);
         (pipe.id, pipe.watch, pipe.freed_at) = (old.id, old.watch, old.freed_at);
         pipe.joint = if old.joint == Joint::Nothing { Joint::NextWriter } else { old.joint };
+        drop(old);
+        Stream::claim(&pipe.input).ok();
     }
     Ok(())
 }

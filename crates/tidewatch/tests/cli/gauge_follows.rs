@@ -147,3 +147,22 @@ fn a_port_is_set_up_and_keeps_its_header_each_time_that_it_is_plugged_in() {
     assert_eq!(logged(&site, 3), ["1", "gap 2-2", "2"]);
     assert_eq!(last_reading(&site, 3).measurements[0].to_string(), "rain=2");
 }
+
+#[test]
+fn two_gauges_do_not_take_each_others_rows_from_one_named_pipe() {
+    let site = Site::start();
+    site.shell("mkfifo feed; ln -s feed link");
+    let gauges =
+        "a = { key = 'sensors/0.key', follow = 'feed' }\nb = { key = 'sensors/1.key', follow = 'feed' }";
+    site.write("gauges.toml", &format!("spools = 'spools'\n[gauge]\n{gauges}\n"));
+    site.spawn("gauge --config gauges.toml").wait_for("reads the same pipe as `a`");
+
+    let mut first = site.spawn(&format!("{GAUGE} --follow feed"));
+    for number in 1..=2 {
+        site.shell("echo 1 > feed");
+        first.wait_for(&format!("saved number {number} "));
+        let mut second = site.spawn("gauge --key sensors/1.key --spool other --follow link");
+        second.wait_for("another program is reading it");
+        assert_eq!(second.exit_code(), Some(1));
+    }
+}
