@@ -59,6 +59,8 @@ pub(crate) struct Rows {
     pub(crate) may_be_older: bool,
     /// Whether another declaration has read their bytes. Any rain that it gave stands, or both would add up.
     pub(crate) is_read_again: bool,
+    /// Whether they are the first of a pipe, or of a file that is read once.
+    pub(crate) are_first: bool,
 }
 
 /// How a broker's message is known if it comes again.

@@ -127,7 +127,12 @@ impl Gauge {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
-        let spool = open_spool(folder, network, sensor)?;
+        let spool = open_spool(
+            folder,
+            network,
+            (sensor, digest(&[&secret.public().0])),
+            roster.params().restored_at > 0,
+        )?;
         last_seal::read(folder).iter().for_each(|seal| reader.recall_seal(seal));
         let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
         Ok(Self {
@@ -163,7 +168,8 @@ impl Gauge {
 
     /// A name for this gauge that no other has, in this valley or another.
     pub fn client_id(&self) -> String {
-        format!("tidewatch-{}-{}", hex::encode(&self.network[..4]), self.sensor)
+        let own = self.spool.lock().distinction().map(|it| format!("-{it:x}")).unwrap_or_default();
+        format!("tidewatch-{}-{}{own}", hex::encode(&self.network[..4]), self.sensor)
     }
 
     /// Works on the spool without holding up other gauges, and passes on what it has to say.
@@ -194,7 +200,12 @@ impl Gauge {
     }
 }
 
-fn open_spool(folder: &Path, network: Hash, sensor: SensorId) -> io::Result<Spool> {
+fn open_spool(
+    folder: &Path,
+    network: Hash,
+    (sensor, key): (SensorId, u64),
+    is_restored: bool,
+) -> io::Result<Spool> {
     let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::ResourceBusy;
     let disk =
         Arc::new(FolderDisk::open(folder).map_err(|error| if is_busy(&error) { in_use() } else { error })?);
@@ -202,7 +213,8 @@ fn open_spool(folder: &Path, network: Hash, sensor: SensorId) -> io::Result<Spoo
     let opened = File::open(folder)?;
     ioctl_getflags(&opened).and_then(|flags| ioctl_setflags(&opened, flags | IFlags::NOCOW)).ok();
     migrate::fence(folder, network, sensor)?;
-    Spool::open_anyhow(disk, network, sensor)
+    let mut spool = Spool::open_anyhow(disk, network, sensor)?;
+    spool.claim(sensor, key, is_restored).map(|()| spool)
 }
 
 fn in_use() -> io::Error {

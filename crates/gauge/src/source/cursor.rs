@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::lines::Line;
 use super::sketch::Sketch;
+use super::tally::Tally;
 use super::tips::Tips;
 use crate::delivery::{Progress, Saved};
 use crate::watch::Arrival;
@@ -38,6 +39,9 @@ pub(crate) struct Cursor {
     pub(crate) cut: Option<u64>,
     /// Whether the file before this one went without leaving a copy.
     pub(crate) was_emptied: bool,
+    /// How many of the last lines were no rows, as in a footer.
+    pub(crate) footer_lines: u64,
+    pub(crate) tally: Tally,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

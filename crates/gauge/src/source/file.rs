@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use super::cursor::{Cursor, FilePlace, Identity, Place, modified};
+use super::glance::Glance;
 use super::lines::Lines;
 use super::sketch::Sketch;
 use super::zeros::Zeros;
@@ -217,12 +218,13 @@ impl OpenFile {
         Ok(last.starts_with(&read_at(file, self.place.position.saturating_sub(WINDOW_BYTES), last.len())?))
     }
 
-    /// If only the middle of what was read has changed, this takes the new bytes for read.
-    pub(super) fn accept_edit(&mut self) -> io::Result<bool> {
+    /// If only the middle of what was read has changed, and rows follow that, this takes the new bytes for read.
+    pub(super) fn accept_edit(&mut self, lines: &Lines) -> io::Result<bool> {
         let now = hashed(&self.file, &self.place)?;
         let is_edit = now.position == self.place.position
             && now.hash != self.place.hash
-            && windows(&self.file, now.position)? == self.windows;
+            && windows(&self.file, now.position)? == self.windows
+            && Glance::before(now.position, WINDOW_BYTES, &self.file, lines)?.changes() > 0;
         if is_edit {
             self.place.hash = now.hash;
         }

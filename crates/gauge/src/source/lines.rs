@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::cursor::{Cursor, Place};
 use super::seam::is_one_row;
 use super::sketch::Sketch;
+use super::tally::Tally;
 use super::tips::Tips;
 use crate::decode::{
     BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Missing, Oversize, Record, SetAside,
@@ -23,11 +24,14 @@ pub(crate) struct Lines {
     /// The time of the last row that was set aside.
     refused_ms: u64,
     tips: Tips,
+    keeps_repeats: bool,
     /// Whether a counter's next step is missing.
     has_lost_count: bool,
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
     pub(super) was_emptied: bool,
+    pub(super) footer_lines: u64,
+    pub(super) tally: Tally,
     begun: Option<(u32, Arrival)>,
     /// Where the next record has changed its writer, if nothing else has torn it.
     seams: Vec<usize>,
@@ -71,7 +75,7 @@ pub(crate) enum Ending {
 
 impl Lines {
     pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
-        let decoder = Decoder::new(declaration, saved);
+        let (keeps_repeats, decoder) = (declaration.keeps_repeats(), Decoder::new(declaration, saved));
         Self {
             is_declared_anew: decoder.state() != saved,
             decoder,
@@ -81,6 +85,9 @@ impl Lines {
             tips: Tips::default(),
             watched_ms: None,
             was_emptied: false,
+            footer_lines: 0,
+            tally: Tally::default(),
+            keeps_repeats,
             begun: None,
             seams: Vec::new(),
             has_lost_count: false,
@@ -102,6 +109,8 @@ impl Lines {
             watched_ms: cursor.watched_ms,
             begun: cursor.begun,
             was_emptied: cursor.was_emptied,
+            footer_lines: cursor.footer_lines,
+            tally: cursor.tally.clone(),
             ..lines
         }
     }
@@ -117,6 +126,8 @@ impl Lines {
             begun: self.begun,
             cut: None,
             was_emptied: self.was_emptied,
+            footer_lines: self.footer_lines,
+            tally: self.tally.clone(),
         }
     }
 
@@ -126,6 +137,7 @@ impl Lines {
         self.is_declared_anew = false;
         self.line = Line::default();
         self.tips = Tips::default();
+        (self.footer_lines, self.tally) = Default::default();
         self.begun = None;
     }
 
@@ -233,7 +245,7 @@ impl Lines {
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, what: Missing::Rain });
         }
-        let seams = std::mem::take(&mut self.seams);
+        let (seams, count, mut has_rows) = (std::mem::take(&mut self.seams), self.line.count, false);
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}
             Doubt::Torn if !is_one_row(bytes, &seams, &self.decoder, now_ms) => {
@@ -250,6 +262,10 @@ impl Lines {
                         (_, own) => own,
                     };
                 }
+                has_rows = !decoded.rows.is_empty();
+                if self.keeps_repeats && !self.is_only_copy {
+                    decoded.rows.retain(|row| self.tally.admit(row));
+                }
                 let stored = decoded.rows.len().min(self.line.rows_stored as usize);
                 decoded.rows.drain(..stored);
                 self.line.rows_stored -= stored as u32;
@@ -261,6 +277,7 @@ impl Lines {
         }
         rows.note_fit(first, fit);
         self.count_lines(bytes);
+        self.footer_lines = if has_rows { 0 } else { self.footer_lines + self.line.count - count };
     }
 
     fn count_lines(&mut self, bytes: &[u8]) {

@@ -15,6 +15,7 @@ mod reads;
 mod seam;
 mod sketch;
 mod stream;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod tips;

@@ -8,6 +8,7 @@ use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at, read_last};
 use super::glance::Glance;
 use super::lines::Lines;
+use super::tally::take_up;
 use super::{Outlet, name_of};
 use crate::decode::{Declaration, Lost, Missing};
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
@@ -47,6 +48,10 @@ pub(super) async fn read_once(
         };
         let mut resumed = Lines::at(declaration, cursor, &saved);
         match holds(&file, place, &resumed, is_named)? {
+            Holds::No if is_named => match take_up(&file, &mut resumed)? {
+                Some(open) => Ok((open, resumed, Holds::No)),
+                None => afresh(file, lines, Holds::No),
+            },
             held @ (Holds::No | Holds::Unlikely | Holds::ToReadAgain(_)) => afresh(file, lines, held),
             holds => Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds)),
         }
@@ -67,6 +72,7 @@ pub(super) async fn read_once(
     }
     while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
         let is_read_again = matches!(held, Holds::ToReadAgain(end) if open.place.position < end);
+        let are_first = open.place.position == open.place.start;
         let step;
         (step, open, lines) = blocking(move || {
             let step = open.next(&mut lines).and_then(|next| match next {
@@ -81,7 +87,7 @@ pub(super) async fn read_once(
         })
         .await;
         let (mut rows, has_ended) = step?;
-        rows.is_read_again = is_read_again;
+        (rows.is_read_again, rows.are_first) = (is_read_again, are_first);
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
         if has_ended {
             // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.

@@ -85,7 +85,7 @@ impl Reads {
 
     pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
-        lines.is_only_copy = true;
+        (lines.is_only_copy, rows.are_first) = (true, !self.saved.cursors.contains_key(&about.input));
         lines.watched_ms = Some(about.arrival.last().time_ms);
         if about.serial > self.saved.reads {
             self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);

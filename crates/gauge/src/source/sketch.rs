@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::file::read_at;
 use crate::digest;
 
-const END_BYTES: usize = 256;
+pub(super) const END_BYTES: usize = 256;
 /// So many different lines do not come again in their order by chance.
 const TELLING_LINES: usize = 6;
 
@@ -32,6 +32,10 @@ impl Sketch {
             tail: is_telling(tail).then(|| (tail.len() as u16, digest(&[tail]))),
             short_length: None,
         }
+    }
+
+    pub(super) fn without_tail(&self) -> Self {
+        Self { tail: None, ..self.clone() }
     }
 
     /// Whether `file` begins as the one that was read, as far as either goes.

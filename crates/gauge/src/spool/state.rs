@@ -21,6 +21,7 @@ use super::given::Given;
 use super::is_full;
 use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
 use super::misdated::Misdated;
+use super::overlap::Overlap;
 use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
@@ -86,6 +87,11 @@ pub(super) struct Hot {
     pub(super) restored_at: u32,
     /// The numbers up to this one had their receipts before that, and have not been looked for since.
     pub(super) unchecked: u64,
+    pub(super) overlap: Overlap,
+    /// A digest of the public key that it was last opened with.
+    pub(super) key: u64,
+    /// Whether that key has had another sensor's id.
+    pub(super) has_moved: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use super::misdated::{EARLY_RAIN, UNKNOWN_AGE, spread};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
-use crate::decode::{BadInput, Sample};
+use crate::decode::{BadInput, Lost, Missing, Sample};
 use crate::delivery::{Delivery, Message, Progress, Saved};
 use crate::{Notice, now_ms};
 
@@ -58,11 +58,8 @@ impl Spool {
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut notices);
             let Some(message) = delivery.message().filter(|message| next.mark(message)) else { continue };
-            next.advance(&message.progress);
+            next.begin(message);
             refused += &message.rows.kept;
-            if message.has_gap {
-                next.push_gap();
-            }
             let mut early = 0..message.rows.early;
             for item in message.rows.with_losses() {
                 if item.is_ok_and(|row| next.close_early_rain(row, early.next().is_some())) {
@@ -76,7 +73,13 @@ impl Spool {
                     (row, known.admit(offered))
                 });
                 let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
-                if next.hot.rain.needs_gap(item, new, self.counts_rain) {
+                let missed = Lost { after: 0, time_ms: Some(0), what: Missing::Value };
+                let missed = item.is_ok_and(|row| next.hot.overlap.misses(row, new)).then_some(Err(&missed));
+                let gaps = missed
+                    .into_iter()
+                    .chain([item])
+                    .filter(|&it| next.hot.rain.needs_gap(it, new, self.counts_rain));
+                if gaps.count() > 0 {
                     next.push(Stored::GAP);
                     notices.push(Notice::RainLost);
                 }
@@ -173,6 +176,17 @@ impl State {
             self.hot.marks.insert(origin.id, origin.digest);
         }
         true
+    }
+
+    /// Takes all of a message that goes before its rows.
+    fn begin(&mut self, message: &Message) {
+        self.advance(&message.progress);
+        if message.has_gap {
+            self.push_gap();
+        }
+        if message.rows.are_first {
+            self.hot.overlap.begin();
+        }
     }
 
     fn advance(&mut self, progress: &Progress) {

@@ -13,6 +13,8 @@ use crate::delivery::Rows;
 use crate::source::cursor::{Cursor, FilePlace, Identity, Place, modified};
 use crate::source::file::{OpenFile, begins_with, hashed, read_at};
 use crate::source::glance::Glance;
+use crate::source::sketch::END_BYTES;
+use crate::source::tally::take_up;
 use crate::watch::Watch;
 
 /// A rename over a file changes both within so many nanoseconds.
@@ -120,19 +122,29 @@ impl Follower {
         Ok(read_at(own, 0, head.len())? != head)
     }
 
+    /// Begins the followed file anew, if its rows' times show that it has all those that were read.
+    pub(super) fn accept_download(&mut self, own: &File) -> io::Result<bool> {
+        let Some(open) = take_up(own, &mut self.lines)? else { return Ok(false) };
+        (self.open, self.seen.shorter, self.seen.stayed) = (Some(open.growing(self.patience)), None, None);
+        Ok(true)
+    }
+
     /// Goes on behind the rows that were read, if the followed file still shows where they end.
     pub(super) fn accept_edit(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
         let is_telling = Glance::of(self.sketch.head.clone(), &self.lines).changes() >= TELLING_CHANGES;
-        let Some(position) =
-            self.sketch.find_end(own, is_telling.then_some(self.lines.line.count), self.cut)?
-        else {
-            return Ok(false);
+        let lines = is_telling.then_some(self.lines.line.count.saturating_sub(self.lines.footer_lines));
+        // Bytes vouch for a place only by the rows in them. A footer or a device's details end every download.
+        let found = match self.sketch.find_end(own, None, None)? {
+            Some(end) if Glance::before(end, END_BYTES as u64, own, &self.lines)?.are_series() => Some(end),
+            _ => self.sketch.without_tail().find_end(own, lines, self.cut)?,
         };
+        let Some(position) = found else { return Ok(false) };
         let mut place = FilePlace { start: 0, position, ..place.clone() };
         place.hash = hashed(own, &place)?.hash;
         let mut counted = self.lines.clone();
         OpenFile::replay(own.try_clone()?, 0..position, &mut counted)?;
-        self.lines.line = counted.line;
+        (self.lines.line, self.lines.footer_lines, self.lines.tally) =
+            (counted.line, counted.footer_lines, counted.tally);
         self.open = Some(OpenFile::resume(own.try_clone()?, place, &mut self.lines)?.growing(self.patience));
         (self.seen.shorter, self.seen.stayed) = (None, None);
         // New rows may have come all through the wait.

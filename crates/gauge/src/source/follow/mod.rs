@@ -42,6 +42,9 @@ const RECHECK_BYTES_PER_S: u32 = 100_000;
 /// A file's time may stay the same through changes that are this far apart, as on FAT.
 const TIME_STEP: Duration = Duration::from_secs(2);
 
+const AWAITS_NEWLINE: &str =
+    "ends in a row that has no newline or is unfinished, which is left for the next run";
+
 pub(super) struct Follower {
     path: PathBuf,
     input: u64,
@@ -175,7 +178,14 @@ impl Follower {
         }
         if let Some(open) = self.open.as_ref().filter(|_| self.sketch.short_length.is_none()) {
             self.lines.watched_ms = self.seen.watch.and_then(Watch::time_ms).or(self.lines.watched_ms);
-            let message = Message::new(Rows::default(), open.progress(self.input, &self.lines));
+            let mut rows = Rows::default();
+            if !waits && !outlet.is_stopped() {
+                self.lines.end(&mut rows);
+                if open.rest.iter().any(u8::is_ascii_digit) {
+                    outlet.tell(Notice::Unsure(self.path.clone(), AWAITS_NEWLINE)).await;
+                }
+            }
+            let message = Message::new(rows, open.progress(self.input, &self.lines));
             outlet.send(Delivery::Message(message)).await;
         }
         Ok(())

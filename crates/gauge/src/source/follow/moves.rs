@@ -88,7 +88,7 @@ impl Follower {
     /// No file holds the place.
     fn start_over(&mut self, place: &FilePlace, survey: &mut Survey) -> io::Result<bool> {
         if let Some(open) = self.open.as_mut().filter(|_| place.has_undated)
-            && open.accept_edit()?
+            && open.accept_edit(&self.lines)?
         {
             return Ok(self.tell_edit());
         }
@@ -96,6 +96,7 @@ impl Follower {
         let next = match (later.files.first(), &survey.own) {
             (Some(next), _) => next.open()?,
             (None, Some(own)) if self.awaits_rewrite(own, place)? => return Ok(false),
+            (None, Some(own)) if self.accept_download(own)? => return Ok(true),
             (None, Some(own)) if self.accept_edit(own, place)? => return Ok(self.tell_edit()),
             (None, Some(own)) => own.try_clone()?,
             (None, None) => return Ok(self.wait("it is not there")),
@@ -134,6 +135,10 @@ impl Follower {
                 && self.awaits_rewrite(own, &place)?
             {
                 return Ok(false);
+            } else if let Some(own) = &own
+                && self.accept_download(own)?
+            {
+                return Ok(true);
             } else if let Some(own) = &own
                 && self.accept_edit(own, &place)?
             {

@@ -4,6 +4,7 @@ mod again;
 mod bucket;
 mod dates;
 mod documents;
+mod downloads;
 mod following;
 mod gaps;
 mod halves;

@@ -52,3 +52,18 @@ fn a_row_of_unknown_age_has_a_gap_behind_it() {
         assert_eq!(settled(&mut spool), expected);
     }
 }
+
+/// The same bytes come from a storm. Under one date, a day's drizzle raises its alert.
+#[test]
+#[should_panic(expected = "it is all of one minute")]
+fn known_issue_rain_without_times_that_has_waited_for_a_day_is_not_all_of_one_minute() {
+    use crate::source::{Line, Lines};
+    use crate::watch::Watch;
+
+    let mut arrival = Watch::resume(Some(crate::now_ms() - 86_400_000)).lapse().unwrap();
+    let (mut lines, mut found) =
+        (Lines::new(crate::Declaration::default(), &[], Line::default()), message([]));
+    lines.read(&b"rain=1\n".repeat(96), false, arrival.next(true), &mut found.rows);
+    let [first, last] = [0, 95].map(|nth| found.rows.rows[nth].sample.time_ms);
+    assert!(last - first > 60_000, "it is all of one minute");
+}

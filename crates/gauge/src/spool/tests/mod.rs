@@ -85,7 +85,8 @@ fn names_damage(spool: &Spool) -> bool {
 #[test]
 fn a_spool_serves_one_gauge_at_a_time_and_one_sensor_ever() {
     let folder = tempfile::tempdir().unwrap();
-    let open = |network, sensor| crate::open_spool(folder.path(), [network; 32], SensorId(sensor));
+    let open =
+        |network, sensor| crate::open_spool(folder.path(), [network; 32], (SensorId(sensor), 7), false);
     let refusal = |network, sensor| open(network, sensor).err().unwrap().to_string();
     let first = open(1, 0).unwrap();
     assert!(refusal(1, 0).contains("another gauge"));

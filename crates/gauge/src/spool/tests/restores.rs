@@ -91,3 +91,17 @@ fn a_spool_that_noted_no_numbers_signs_a_gap_after_a_restore() {
         assert_eq!(settled(&mut spool), expected);
     }
 }
+
+#[test]
+fn a_spool_goes_with_its_key_to_another_id_after_a_restore() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |sensor, key| crate::open_spool(folder.path(), [1; 32], (SensorId(sensor), key), true);
+    let mut spool = open(8, 1).unwrap();
+    spool.learn(0).unwrap();
+    take(&mut spool, 1..3, false).unwrap();
+    drop(spool);
+    assert!(open(9, 2).is_err(), "another key has taken the spool");
+    let mut spool = open(9, 1).unwrap();
+    assert_eq!(settled(&mut spool), ["1=1", "2=2"]);
+    assert_eq!(spool.last_given(1..3).unwrap().sensor, SensorId(9));
+}
