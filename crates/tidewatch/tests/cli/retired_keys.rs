@@ -19,6 +19,7 @@ fn a_seal_of_retired_nodes_counts_only_once_the_present_log_bears_it_out() {
     site.write("true.json", &site.submit(1, "level=9").to_string());
     site.run("evidence 1 --out evidence.json", "");
     forge(&site);
+    site.write("old.toml", &site.read("roster.toml"));
     let codes = |site: &Site, option| {
         ["true", "evidence", "forged"]
             .map(|file| site.output(&format!("verify {option} {file}.json"), "").status.code())
@@ -34,6 +35,7 @@ fn a_seal_of_retired_nodes_counts_only_once_the_present_log_bears_it_out() {
     }
     assert_eq!(codes(&site, "--node 0"), [Some(0), Some(0), Some(1)]);
     assert_eq!(codes(&site, "--offline"), [Some(3); 3]);
+    assert_eq!(codes(&site, "--roster old.toml"), [Some(0), Some(0), Some(1)]);
     let said = site.output("verify --offline true.json evidence.json", "").stdout;
     assert!(!String::from_utf8_lossy(&said).contains("verified"));
 }
