@@ -26,6 +26,12 @@ The node takes the seal before it is trusted or goes on. A sound node takes it s
 | Nodes that saw a way out take no seal in that epoch | The node that takes it is the one whose disk was wiped. And true seals would go unheard too |
 | Clients forget seals after some time | An outage can outlast any such time, and anyone can post a lost receipt's seal |
 
+## What the first version got wrong
+
+An independent test of it forked a real valley. A node knew who had been lost only from the answers since its own start. So a signer that had been trusted before that start passed for sound, and denied a true seal. After a restart it even did so to itself.
+Now a node with `trust_lost_journal` denies nothing. Until a new seal ends the way out, it answers each greeting twice, first as lost and then as sound. Earlier releases go by the second answer, so no message changes.
+The two tests `a_trusted_signer_denies_no_seal_…` show that. It rests on the line staying in the config until the node is healthy, as the steps say.
+
 ## What it costs
 
 A signer that was put back as a whole machine denies a true seal. It still gives up its journal if the client reaches it, and then passes the seal on.

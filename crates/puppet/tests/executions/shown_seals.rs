@@ -1,7 +1,7 @@
 //! Seals that clients show in the way out of lost journals. Each may be of a log that an earlier way out gave up.
 
 use tidewatch_proof::{Head, NodeId, Seal};
-use tidewatch_protocol::message::Message;
+use tidewatch_protocol::message::{Hello, Message};
 use tidewatch_protocol::vote::Statement;
 use tidewatch_protocol::{Input, Phase};
 use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, reading};
@@ -87,4 +87,47 @@ fn a_seal_that_only_lost_or_silent_nodes_signed_stops_the_way_out_though_a_later
         node.wait_ms(TRUST_MS);
         assert_eq!((node.status().phase, node.status().sealed_round), (Phase::CatchingUp, JOINED + 50));
     }
+}
+
+/// A node that has been trusted, and still waits for a second one.
+fn trusted_first() -> (Puppet, Vec<NodeId>) {
+    let (mut node, peers) = trusted();
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    node.answer(&peers[..PARAMS.quorum() - 1], 0, false);
+    node.wait_ms(TRUST_MS);
+    assert_eq!((node.status().phase, node.status().journal_lost), (Phase::Asking, false));
+    (node, peers)
+}
+
+#[test]
+fn a_trusted_signer_denies_no_seal_to_a_node_that_starts_after_it() {
+    let (mut second, peers) = trusted();
+    let greeting =
+        |(_, message): &(NodeId, Message)| if let Message::Hello(it) = message { Some(*it) } else { None };
+    let hello: Hello = second.said.iter().rev().find_map(greeting).unwrap();
+    let (mut first, _) = trusted_first();
+    first.said.clear();
+    first.hear(peers[0], &Message::Hello(hello)).unwrap();
+    first.wait_ms(100);
+    for (_, message) in &first.said {
+        if let Message::Answer(_) | Message::Certificate(_) = message {
+            second.hear(peers[0], message).unwrap();
+        }
+    }
+    second.answer(&peers[1..PARAMS.quorum() - 1], 0, false);
+    show(&mut second, later(50), &peers[..PARAMS.quorum()]);
+    second.wait_ms(TRUST_MS);
+    assert_eq!(second.status().sealed_round, JOINED + 50);
+}
+
+#[test]
+fn a_trusted_signer_denies_no_seal_after_its_own_restart() {
+    let (mut node, peers) = trusted_first();
+    node.power_cut();
+    let signers = [&[node.me], &peers[..PARAMS.quorum() - 1]].concat();
+    node.answer(&signers[1..], 0, false);
+    show(&mut node, later(50), &signers);
+    node.answer(&signers[1..], JOINED, true);
+    node.wait_ms(TRUST_MS);
+    assert_eq!(node.status().sealed_round, JOINED + 50);
 }
