@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-A liar now adds about 25 rounds in each minute of an outage, where it added about 150. After five minutes the pile has 190 rounds and not 745. It still has no bound, and the valley can still take over 5 s to resume.
+A liar now adds about 25 rounds in each minute of an outage, where it added about 150. After five minutes the pile has 190 rounds and not 745. It is now [bounded only far deeper](#a-bound-on-memory), and the valley can still take over 5 s to resume.
 A further rule, backing, did bound it in valleys of up to 128. It brought stalls that need no liar, and [was undone](#backing-was-tried-and-undone).
 
 ## How it showed
@@ -138,6 +138,22 @@ Without that cap, one liar of four had 158 rounds in seven minutes and not 229, 
 
 The reader agrees with the undoing, as a close call. Against liars the program is now worse than `edfd33b8`: their pile has no bound again, and three liars of ten made the valley miss the 5 s in three runs of four.
 But that harm grows slowly. After an hour with one liar of four, in one run, 1,225 rounds had piled up, a node held 8.9 MB, and the valley resumed in 2.1 s.
+
+## A bound on memory
+
+Each round of a pile adds 4 ms to the period, so a pile grows with the square root of time. At about 6 kB a round, arithmetic gives 128 MB after some ten days of this attack.
+We tried a period that also doubles as the pile grows, with one appealing liar of four, on real machines in memory:
+
+| The period doubles | Rounds after 10 minutes | After 25 |
+|---|--:|--:|
+| Never | 261 | not run |
+| With every 16 rounds | 160 | 180 |
+
+Those valleys resumed in 2.0 s, since a round was open. But one that needs three further rounds would then wait for minutes, and a storm can bring such a pile with no liar.
+So the doubling begins only past 4,096 rounds, which take nine hours, and comes with every 256. A pile now stays under 8,400 rounds for ten years, as `ten_years_of_rounds_that_are_never_sealed_fit_in_memory` reckons. That is about 50 MB among four nodes.
+Nothing changes in a shorter outage. After a day of the attack a round takes about 4 minutes, where it took 26 s. No run was that long.
+
+Heats, and a vertex that stands for the failed rounds below it, would keep the pile low and the resumption quick. Each needs a new kind of vote and a new ordering rule, and neither has been built.
 
 ## What it cost
 

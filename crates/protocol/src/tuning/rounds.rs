@@ -10,6 +10,11 @@ pub(crate) const SLOWED_PACE_MAX: Duration = Duration::from_millis(400);
 /// Each 16 rounds past those that may carry entries lengthen the period by a pace, or by this if the pace is quicker.
 pub(crate) const PILED_PACE_MIN: Duration = Duration::from_millis(64);
 
+/// Past so many such rounds, which take nine hours at the least, the period also doubles with each so many more. A pile then
+/// stays under 8,400 rounds for ten years.
+pub(crate) const PILED_ROUNDS_DEEP: Round = 4_096;
+pub(crate) const PILED_ROUNDS_PER_DOUBLING: f64 = 256.0;
+
 /// A call with no entry is answered this long after the last seal. Liars can call at will, so this is how often they can
 /// have a round for nothing. A follower's view is stale after 5 s, and needs a new seal in about half of that.
 pub(crate) const REST_MIN: Duration = Duration::from_millis(1500);
