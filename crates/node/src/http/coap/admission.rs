@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use tidewatch_proof::{Addressee, SensorId, Tagger};
 
+use super::renewals::{Renewals, Serial};
 use crate::http::client::address_of;
 
 /// An Echo value is given out for this long, and accepted for as long again.
@@ -41,6 +42,8 @@ const EARNED_ENTRIES: u32 = 8;
 const EARNING_PERIOD: Duration = Duration::from_secs(1);
 /// It can save up so many, for the receipts of an interval.
 const EARNED_ENTRIES_MAX: u32 = 1024;
+/// A tag that may have been overheard cannot spend the last so many of those.
+const RESERVED_ENTRIES: u32 = 256;
 
 pub(super) type Echo = [u8; 8];
 
@@ -64,6 +67,8 @@ pub(super) struct Sender {
     pub(super) is_proved: bool,
     /// Its pass, if it has proved itself with the tag of the sensor that it speaks for.
     pub(super) tagged: Option<Pass>,
+    /// Whether that tag is [renewed](super::renewals), and comes for the first time.
+    pub(super) is_unheard: bool,
     /// Whose earnings pay for the request, if its address cannot.
     pub(super) earner: Option<Pass>,
     /// Whether its Echo value is in its last period.
@@ -77,6 +82,7 @@ pub(super) struct Admission {
     proved: Vec<Duration>,
     /// At most 18 for each sensor in the roster, and two unless it has made tags for several nodes.
     known: HashMap<Pass, Known>,
+    renewals: Renewals,
     pub(super) tagger: Option<Tagger>,
     /// When a proved sender was last turned away.
     pub(super) crowded_at: Option<Duration>,
@@ -99,6 +105,7 @@ impl Admission {
             unproved: Duration::ZERO,
             proved: vec![Duration::ZERO; ALLOWANCES],
             known: HashMap::new(),
+            renewals: Renewals::default(),
             tagger: None,
             crowded_at: None,
         }
@@ -106,7 +113,15 @@ impl Admission {
 
     /// The value with which `peer` can prove itself.
     fn echo(&self, now: Duration, peer: SocketAddr) -> Echo {
-        self.hash(period(now), peer)
+        self.hash(period(now), self.renewals.newest(peer), peer)
+    }
+
+    /// All the values that prove `peer`, each with its serial and whether it is in its last period.
+    fn echoes(&self, now: Duration, peer: SocketAddr) -> impl Iterator<Item = (Echo, Serial, bool)> {
+        let of = move |serial| {
+            (0..2).map(move |age| (self.hash(period(now) - age, serial, peer), serial, age > 0))
+        };
+        self.renewals.valid(peer).flat_map(of)
     }
 
     /// A tag costs a gauge time and bytes, so the key is offered only for a period after a refusal.
@@ -119,10 +134,16 @@ impl Admission {
     }
 
     pub(super) fn identify(&self, now: Duration, peer: SocketAddr, echo: Option<Echo>) -> Sender {
-        let is_of = |period| echo.is_some_and(|echo| is_same(echo, self.hash(period, peer)));
-        let is_fresh = is_of(period(now));
-        let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
-        Sender { peer, is_proved: is_fresh || needs_fresh_echo, tagged: None, earner: None, needs_fresh_echo }
+        let found = echo.and_then(|echo| self.echoes(now, peer).find(|it| is_same(echo, it.0)));
+        let needs_fresh_echo = found.is_some_and(|(.., is_old)| is_old);
+        Sender {
+            peer,
+            is_proved: found.is_some(),
+            tagged: None,
+            is_unheard: false,
+            earner: None,
+            needs_fresh_echo,
+        }
     }
 
     /// The sender, if `tag` is the sensor's of an Echo value that holds for `peer`.
@@ -133,15 +154,24 @@ impl Admission {
         tag: Echo,
         sensor: SensorId,
     ) -> Option<Sender> {
-        let echoes = [0, 1].map(|age| self.hash(period(now) - age, peer));
+        let echoes = Vec::from_iter(self.echoes(now, peer));
         let tagger = self.tagger.as_mut().filter(|_| self.crowded_at.is_some())?;
-        let (age, addressee) =
-            (0..2).find_map(|age| Some((age, tagger.addressee(sensor, echoes[age], tag)?)))?;
-        let pass = Pass::Tagged(sensor, addressee);
+        let (addressee, serial, needs_fresh_echo) =
+            echoes.into_iter().find_map(|(echo, serial, is_old)| {
+                Some((tagger.addressee(sensor, echo, tag)?, serial, is_old))
+            })?;
+        let (pass, is_unheard) = (Pass::Tagged(sensor, addressee), self.renewals.spend(peer, serial));
         // It starts with full savings, for a backlog. Its debts follow it from port to port.
         let fresh = Known { peer, number: 0, arrival: 0, spent_until: now };
         self.known.entry(pass).or_insert(fresh);
-        Some(Sender { peer, is_proved: true, tagged: Some(pass), earner: None, needs_fresh_echo: age > 0 })
+        Some(Sender { peer, is_proved: true, tagged: Some(pass), is_unheard, earner: None, needs_fresh_echo })
+    }
+
+    /// Has a sender whose allowances are spent get a new Echo value, if a new tag would reach its reserve. Returns whether it does.
+    pub(super) fn renew(&mut self, now: Duration, sender: Sender) -> bool {
+        let has_reserve =
+            |pass: &Pass| self.known.get(pass).is_some_and(|it| it.spent_until < earning_time(now));
+        sender.tagged.filter(has_reserve).map(|pass| self.renewals.begin(pass, sender.peer)).is_some()
     }
 
     /// The ways in which the sender has shown that it is this sensor's gauge.
@@ -178,8 +208,10 @@ impl Admission {
 
     /// Whether the sender's allowance has room, which these entries then take.
     pub(super) fn admit(&mut self, now: Duration, sender: Sender, entries: usize) -> bool {
+        let may_be_rogue = matches!(sender.earner, Some(Pass::Tagged(..))) && !sender.is_unheard;
+        let reserve = EARNING_PERIOD * RESERVED_ENTRIES * u32::from(may_be_rogue);
         let has_room = match sender.earner.and_then(|pass| self.known.get(&pass)) {
-            Some(known) => known.spent_until < earning_time(now),
+            Some(known) => known.spent_until + reserve < earning_time(now),
             None => *self.allowance(sender).0 < now + BURST,
         };
         if has_room {
@@ -220,16 +252,18 @@ impl Admission {
             return (&mut self.unproved, UNPROVED_PER_S);
         }
         let owner = (address_of(sender.peer.ip()), 0);
-        let hash = u64::from_le_bytes(self.hash(u64::MAX, owner.into()));
+        let hash = u64::from_le_bytes(self.hash(u64::MAX, 0, owner.into()));
         (&mut self.proved[hash as usize % ALLOWANCES], PROVED_PER_S)
     }
 
-    fn hash(&self, period: u64, peer: SocketAddr) -> [u8; 8] {
+    fn hash(&self, period: u64, serial: Serial, peer: SocketAddr) -> [u8; 8] {
         let address = match peer {
             SocketAddr::V4(peer) => peer.ip().to_ipv6_mapped(),
             SocketAddr::V6(peer) => *peer.ip(),
         };
-        let input = [&period.to_le_bytes()[..], &address.octets(), &peer.port().to_le_bytes()].concat();
+        let input =
+            [&period.to_le_bytes()[..], &serial.to_le_bytes(), &address.octets(), &peer.port().to_le_bytes()]
+                .concat();
         let hash = blake3::keyed_hash(&self.key, &input);
         std::array::from_fn(|at| hash.as_bytes()[at])
     }
@@ -283,6 +317,7 @@ mod tests {
                     peer: peer(host(turn), turn as u16),
                     is_proved,
                     tagged: None,
+                    is_unheard: false,
                     earner: None,
                     needs_fresh_echo: false,
                 };

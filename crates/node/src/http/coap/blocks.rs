@@ -2,7 +2,7 @@
 //!
 //! A transfer takes memory, so each of its requests needs a proved address.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const OWN: usize = 4;
 const OPEN_MAX: usize = 2 * SHARED;
 /// The most bytes of all kept answers.
 const KEPT_BYTES_MAX: usize = 8 << 20;
+/// A transfer knows so many of its last blocks again. A body has 72 at most.
+const SEEN_MAX: usize = 128;
 /// The option of RFC 9175 that tells one body's blocks from another's.
 const REQUEST_TAG: CoapOption = CoapOption::Unknown(292);
 
@@ -34,6 +36,7 @@ pub(super) struct Blocks {
     request: Option<Block>,
     answer: Option<Block>,
     name: [u8; 32],
+    id: u16,
 }
 
 #[derive(Default)]
@@ -47,6 +50,8 @@ pub(super) struct Transfers {
 #[derive(Default)]
 struct Transfer {
     body: Vec<u8>,
+    /// The message IDs of its last blocks, each with a short hash of its bytes.
+    seen: VecDeque<(u16, [u8; 2])>,
     answer: Option<(ResponseType, Vec<u8>)>,
     used_at: Duration,
 }
@@ -85,13 +90,18 @@ impl Blocks {
     /// `None` for a request that has neither option.
     pub(super) fn of(packet: &Packet) -> Option<Self> {
         let [request, answer] = [CoapOption::Block1, CoapOption::Block2].map(|it| Block::of(packet, it));
-        request.or(answer).map(|_| Self { request, answer, name: name(packet) })
+        request.or(answer).map(|_| Self { request, answer, name: name(packet), id: packet.header.message_id })
     }
 
     /// For a request whose answer is cut into blocks even if it has not asked for that.
     pub(super) fn for_long_answer(packet: &Packet) -> Self {
         let [request, answer] = [CoapOption::Block1, CoapOption::Block2].map(|it| Block::of(packet, it));
-        Self { request, answer: answer.or(Some(Block::FIRST_LARGEST)), name: name(packet) }
+        Self {
+            request,
+            answer: answer.or(Some(Block::FIRST_LARGEST)),
+            name: name(packet),
+            id: packet.header.message_id,
+        }
     }
 
     /// Whether the request needs no other to be understood.
@@ -103,6 +113,19 @@ impl Blocks {
 fn name(packet: &Packet) -> [u8; 32] {
     let options = [CoapOption::UriPath, REQUEST_TAG].map(|it| packet.get_option(it));
     blake3::hash(format!("{options:?}").as_bytes()).into()
+}
+
+impl Transfer {
+    /// Notes a block, and returns whether it has come before.
+    fn has_seen(&mut self, id: u16, payload: &[u8]) -> bool {
+        let &[first, second, ..] = blake3::hash(payload).as_bytes();
+        let is_copy = self.seen.contains(&(id, [first, second]));
+        if !is_copy {
+            self.seen.truncate(SEEN_MAX - 1);
+            self.seen.push_front((id, [first, second]));
+        }
+        is_copy
+    }
 }
 
 impl Transfers {
@@ -136,8 +159,12 @@ impl Transfers {
         } else if place.start > transfer.body.len() {
             return Err(incomplete());
         }
-        // A late copy of a block must not drop those after it.
+        // A late copy of a block must not drop those after it, nor become part of a later body.
+        let is_copy = transfer.has_seen(blocks.id, payload);
         if transfer.body.get(place.clone()) != Some(payload) {
+            if is_copy {
+                return Err(incomplete());
+            }
             transfer.body.splice(place.start.., payload.drain(..));
         }
         if block.has_more() {
