@@ -14,10 +14,12 @@ A `Roster` keeps the newest seal that has verified under it, which includes thos
 
 The seal is kept in the roster and not in the client, since programs make a client for each thread, or each call. It is posted from a thread of its own, so that a liar who always asks for it delays no reading.
 
+An independent test of this fix still got a fork under `watch` and `follow`. A node holds their requests until the fork's first seal, and so its header too. So a client that fails to reach a node now knocks there until it answers, [as followers do](bug-witnesses-too-late-or-forgetful.md), for up to a minute after its own last try.
+
 ## What it costs, and what is left
 
-There is at most one more request in 0.5 s to a node that asks. A program that asks nothing in the nodes' first 2 s is no witness. Nor is one that has restarted, unless it verifies its last receipt first.
+There is at most one more request in 0.5 s to a node that asks. A program that has asked nothing since the outage began is no witness. Nor is one that has restarted, unless it verifies its last receipt first.
 
 ## The test
 
-`test_nodes_that_have_forgotten_a_clients_receipt_are_shown_it` failed without the change. Its first version started all four nodes, which then stopped for an operator where they had forked. That raced against their 2 s, so the kept version starts only two.
+`test_nodes_that_have_forgotten_a_clients_receipt_are_shown_it` failed without the change. Its first version started all four nodes, which then stopped for an operator where they had forked. That raced against their 2 s, so the kept version starts only two. `test_a_client_that_has_met_an_outage_is_a_witness_with_no_further_request` failed without the knocks.

@@ -21,9 +21,8 @@ def knows_of_its_loss(url: str) -> bool:
     return False
 
 
-def test_nodes_that_have_forgotten_a_clients_receipt_are_shown_it(
-    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def forget_a_receipt(nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch) -> Sensor:
+    """It leaves all nodes stopped."""
     weir = Sensor.load(roster, "sensors/0.key")
     Client(roster).submit(weir.reading(1, LEVEL))
     stop(nodes)
@@ -36,9 +35,30 @@ def test_nodes_that_have_forgotten_a_clients_receipt_are_shown_it(
     for node in range(NODES):
         shutil.rmtree(f"node-{node}/data")
     put_back(monkeypatch)
+    return weir
+
+
+def test_nodes_that_have_forgotten_a_clients_receipt_are_shown_it(
+    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    weir = forget_a_receipt(nodes, roster, monkeypatch)
     start(nodes, [0, 1])
     deadline = time.monotonic() + 60
     while not all(map(knows_of_its_loss, roster.urls[:2])):
         assert time.monotonic() < deadline, "they would fork the log with node 3"
         with pytest.raises(TimeoutError):
             Client(roster, patience=1, timeout=1).submit(weir.reading(3, LEVEL))
+
+
+def test_a_client_that_has_met_an_outage_is_a_witness_with_no_further_request(
+    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A node holds a follower's next request until the fork's first seal."""
+    forget_a_receipt(nodes, roster, monkeypatch)
+    with pytest.raises(TimeoutError):
+        next(Client(roster, node=0, timeout=0).watch([0]))
+    start(nodes, [0])
+    deadline = time.monotonic() + 60
+    while not knows_of_its_loss(roster.urls[0]):
+        assert time.monotonic() < deadline, "it would fork the log with nodes 1 and 3"
+        time.sleep(0.1)

@@ -28,7 +28,7 @@ class Roster:
 
     def __init__(self, toml: str) -> None:
         self._closings: list[MarkReceipt] = []
-        self._newest: Seal | None = None
+        self.newest_seal: Seal | None = None
         self._changing = RLock()
         with decoding("roster"):
             file = tomllib.loads(toml)
@@ -123,13 +123,13 @@ class Roster:
     def note_verified(self, seal: Seal) -> None:
         """Keeps the newest seal, against nodes that forget it."""
         with self._changing:
-            if not self._newest or seal.round > self._newest.round:
-                self._newest = seal
+            if not self.newest_seal or seal.round > self.newest_seal.round:
+                self.newest_seal = seal
 
     def seal_after(self, sealed: int) -> Seal | None:
         """The newest verified seal of this round's epoch, if it is of a later round."""
         epoch = epoch_of(sealed)
-        seal = self._closings[epoch - 1].seal if 1 <= epoch <= len(self._closings) else self._newest
+        seal = self._closings[epoch - 1].seal if 1 <= epoch <= len(self._closings) else self.newest_seal
         return seal if seal and seal.round > sealed and epoch_of(seal.round) == epoch else None
 
     def require_named(self, mark: Mark) -> None:
