@@ -12,6 +12,8 @@ Each logged reading cut its gauge's savings to what could have been earned since
 
 A node's steady clock knows how long the gauge has logged nothing. What that silence earned is kept for half as long again, and ten minutes at most, whatever the dates. With the whole length, each report of a regular gauge would have prolonged the last one's grace, and its thief would have found a day's savings.
 
+An independent test of this fix still waited 19 s after a restart of the nodes or a change of the roster, which begin that clock anew. So for its first ten minutes a node goes by its books alone, whatever the dates. A thief could get as much before, by old dates. `such_a_backlog_also_passes_after_a_blackout_of_the_nodes` failed without that.
+
 ## What is left
 
 A node whose clock has stood still sees a quick restart, and then readings that are dated ahead. A thief can show it just that. To believe those dates would bring back [a day's allowance for each restart](bug-allowances-renewed-by-a-restart.md), so that backlog still drains at its allowance until the clocks are set. It has an expected failure.

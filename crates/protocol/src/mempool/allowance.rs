@@ -237,7 +237,9 @@ impl Account {
         let unspent = self.trusted_up_to(clock).saturating_sub(last) as f64;
         // A backlog that spans the start has spent the credit for its later part on its earlier one.
         let since_start = (burst + SPARE_ENTRIES).max(self.credit.per_s * age.as_secs_f64());
-        let saved = if age > uptime + BURST_TIME { unspent } else { unspent.min(since_start) };
+        // The books limit a backlog whose dates say nothing.
+        let may_be_backlog = age > uptime + BURST_TIME || self.booked.is_some() && uptime < DRAIN_TIME_MAX;
+        let saved = if may_be_backlog { unspent } else { unspent.min(since_start) };
         self.trust.min(burst.max(saved).max(0.0))
     }
 
@@ -339,6 +341,18 @@ mod tests {
             for (part, now_s) in dates.chunks(100).zip(3610..) {
                 assert_eq!(log(&mut allowances, 0, now_s, part.iter().copied()), part.len(), "{now_s}");
             }
+        }
+    }
+
+    #[test]
+    fn such_a_backlog_also_passes_after_a_blackout_of_the_nodes() {
+        let mut before = allowances();
+        assert_eq!(log(&mut before, 0, 100, [100]), 1);
+        let books = before.draw_up(|_| 0, Time::from_secs(100), START - Time::from_secs(3600)).unwrap();
+        for dates in [Vec::from_iter((-3600..0).rev()), Vec::from_iter(0..3600)] {
+            let mut after = allowances();
+            after.recall(&books);
+            assert_eq!(log(&mut after, 0, 0, dates), 3600);
         }
     }
 
