@@ -12,6 +12,8 @@ Only the file's first certificate was read.
 
 It is the earliest of all in the file. A spare link that has expired now raises the alarm too, until it is taken out.
 
+An independent test of this fix had a node refuse to start on an intermediate with an overlong serial number, which clients accept. A link that cannot be parsed is now passed over.
+
 ## The test
 
 `a_certificate_is_renewed_without_a_restart_and_a_bad_one_is_not_taken` gained a last step, which failed before the change.

@@ -55,11 +55,13 @@ impl ServerTls {
             builder.with_no_client_auth()
         };
         let identity = files::identity(cert, key)?;
-        let mut expiry_s = u64::MAX;
-        for link in &identity.cert {
-            let link = Certificate::from_der(link).map_err(|error| FileError::at(cert, error))?;
-            expiry_s = expiry_s.min(link.tbs_certificate.validity.not_after.to_unix_duration().as_secs());
-        }
+        let end_s = |der: &[u8]| {
+            Certificate::from_der(der)
+                .map(|it| it.tbs_certificate.validity.not_after.to_unix_duration().as_secs())
+        };
+        let own_s = end_s(&identity.cert[0]).map_err(|error| FileError::at(cert, error))?;
+        // Clients take some intermediates that this parser does not.
+        let expiry_s = identity.cert.iter().filter_map(|link| end_s(link).ok()).fold(own_s, u64::min);
         let mut config = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         config.alpn_protocols = HTTP_PROTOCOLS.map(Vec::from).into();
         // No session is resumed, so nothing of a client outlasts its connection.

@@ -159,7 +159,12 @@ fn a_certificate_is_renewed_without_a_restart_and_a_bad_one_is_not_taken() {
 
     // A chain ends with its first link that does.
     site.issue("long", "next", 30);
-    site.shell("cat long.pem new.pem > chain.pem && mv chain.pem tls.pem && mv long.key tls.key");
+    // Clients take a serial number that is longer than the standard allows.
+    site.shell(&format!(
+        "openssl req -x509 -key next.key -subj /CN=odd -set_serial 0x{} -out odd.pem",
+        "7f".repeat(32)
+    ));
+    site.shell("cat long.pem new.pem odd.pem > chain.pem && mv chain.pem tls.pem && mv long.key tls.key");
     let uses = |site: &mut Site| {
         site.node(0).lines().iter().filter(|it| it.contains("certificate is in use")).count()
     };
