@@ -28,15 +28,17 @@ struct EpochStore {
 }
 
 impl Store {
+    /// The changes of the roster that the folder holds, from the first on.
+    pub fn transitions(&self) -> io::Result<Vec<Transition>> {
+        let log = self.reader();
+        (1..).map_while(|epoch| read(log.files(), &transition_name(epoch)).transpose()).collect()
+    }
+
     /// All that a node needs of its disk across epochs. `runner` saves changes, and reads the log for learners.
     pub fn into_disk(mut self, recovered: Recovered, runner: Option<Box<dyn Runner>>) -> io::Result<Disk> {
         let recovered = self.with_remains(recovered)?;
-        let (log, mut changes) = (self.reader(), Changes::default());
-        while let Some(transition) =
-            read(log.files(), &transition_name(changes.transitions.len() as u32 + 1))?
-        {
-            changes.transitions.push(transition);
-        }
+        let (log, mut changes) =
+            (self.reader(), Changes { transitions: self.transitions()?, ..Changes::default() });
         for (slot, staging) in changes.stagings.iter_mut().enumerate() {
             *staging = read(log.files(), &staging_name(slot))?;
         }

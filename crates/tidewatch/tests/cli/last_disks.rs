@@ -40,3 +40,16 @@ fn all_before_a_last_disks_rot_is_copied_and_another_disk_bridges_it() {
     guided.restore();
     assert_eq!(guided.site.get(0, "/v1/receipts/5631")["entry"], hex::encode(log.entries[5631].bytes()));
 }
+
+#[test]
+fn a_copy_from_a_disk_has_the_changes_that_only_its_folder_knows() {
+    let (mut guided, ..) = Guided::with_history(|log| log.grow_to(10, 1..7));
+    let site = &mut guided.site;
+    let index = site.submit(1, "level=9.9")["index"].as_u64();
+    site.wait_for_status(0, |it| Some(it.status.log_size) > index);
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    site.run("archive copy --once --roster first.toml --from-node node-0/node.toml east", "");
+    site.run("audit --roster first.toml east", "");
+    assert!(site.run("archive export --roster first.toml east", "").contains("level=9.9"));
+}

@@ -19,7 +19,7 @@ pub(super) struct StoppedNode {
 }
 
 impl StoppedNode {
-    pub(super) fn open(config: &Path, roster: Arc<Roster>) -> anyhow::Result<Self> {
+    pub(super) fn open(config: &Path, mut roster: Arc<Roster>) -> anyhow::Result<Self> {
         let node = Node::load(config)?;
         ensure!(node.config.data.is_dir(), "its node has no data folder");
         let (store, recovered) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
@@ -28,6 +28,13 @@ impl StoppedNode {
             "its node was not stopped cleanly, so its newest readings may be only in its journal. Start it, stop it with \
              SIGTERM once it has started, and copy again"
         );
+        for transition in store.transitions()?.iter().skip(roster.transitions().count()) {
+            roster = Arc::new(
+                roster
+                    .follow(transition)
+                    .context("its folder has a change that this roster does not lead to")?,
+            );
+        }
         let seal = store.reader().seal().context("its log is empty")?;
         seal.verify(&roster).context("its newest seal does not verify under this roster")?;
         Ok(Self { store, roster, seal })
