@@ -130,6 +130,14 @@ impl Member {
             }
             if is_needed {
                 self.want_log(post, &mut wanted);
+            } else if let Some(Role::Learner(learner)) = &mut self.role
+                && let Some(seal) = self.chain.opening_seal().filter(|seal| !learner.holds(seal))
+                && learner.log().frontier().size() == seal.head.size
+                && learner.target().is_none()
+            {
+                // A restore has left it the log without this seal, and those who take its place need its proofs.
+                learner.aim(seal);
+                post.is_due(post.now + PING_PAUSE);
             }
         }
         let (now, epoch) = (post.now, self.chain.epoch());
