@@ -5,14 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use tidewatch_proof::{
-    ChangeText, Closing, Directory, Hash, Roster, Seal, Staged, Successor, Terms, Transition, epoch_of,
+    Change, ChangeText, Closing, Directory, Hash, Roster, Seal, Staged, Successor, Terms, Transition,
+    epoch_of,
 };
 
 use crate::machine::edge::Opening;
 use crate::wire::envelope::Subject;
 use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
-use crate::{Changes, EpochStorage, Keys, STAGING_SLOTS};
+use crate::{Changes, EpochStorage, Fork, Keys, STAGING_SLOTS};
 
 pub(super) type TextParts = Vec<(Vec<u8>, Vec<Hash>)>;
 
@@ -56,9 +57,21 @@ impl Chain {
     /// Goes on from the disk's newest roster. If the `given` one is newer, the node walks there, since its journal may
     /// hold entries that only a machine of their own epoch can log.
     pub(super) fn recover(
-        given: Arc<Roster>,
+        mut given: Arc<Roster>,
         Changes { transitions, stagings }: Changes,
     ) -> io::Result<Self> {
+        let root = |it: &Transition| it.closing.mark.seal.head.root;
+        let parting =
+            transitions.iter().zip(given.transitions()).find(|(own, rival)| root(own) != root(rival));
+        if let Some((own, rival)) = parting {
+            // Unless the disk's is a later restore, which has undone the file's, the disk is of a log that was lost.
+            let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
+            if date(own) <= date(rival) {
+                let [own, rival] = [own, rival].map(|it| it.closing.mark.seal.clone());
+                return Err(io::Error::other(Fork { own, rival }));
+            }
+            given = Arc::new(given.first());
+        }
         let later = (1..).zip(given.transitions()).skip(transitions.len());
         let supplied =
             BTreeMap::from_iter(later.map(|(epoch, transition)| (epoch, Arc::new(transition.clone()))));

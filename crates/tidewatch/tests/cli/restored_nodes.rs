@@ -1,9 +1,6 @@
 //! Nodes that leave with a restore, and disks that turn up after one.
 
-use tidewatch_proof::Roster;
-
 use crate::changes::{check_everywhere, enact, pilot, prepare_newcomer};
-use crate::harness::eventually;
 use crate::restores::restore_by_the_archives_roster;
 use crate::retention::Guided;
 
@@ -28,4 +25,52 @@ fn a_restore_can_replace_every_node() {
     site.write("nodes.toml", &site.read("roster.toml"));
     (0..8).for_each(|node| site.start_node(node));
     check_everywhere(&site, &[flood, site.submit(1, "level=1")]);
+}
+
+/// A restore has undone so many changes. Node 3 is stopped, and has its disk from before. `lost.toml` has those changes.
+fn with_an_old_disk(changes: usize) -> Guided {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    site.write("before.toml", &site.read("roster.toml"));
+    (0..changes).for_each(|gauge| _ = enact(site, &format!("revoke gauge-{}", 5 + gauge)));
+    site.write("lost.toml", &site.read("roster.toml"));
+    let index = site.submit(1, "level=2")["index"].as_u64();
+    site.wait_for_status(3, |it| Some(it.status.log_size) > index);
+    site.node(3).stop();
+    site.shell("mv node-3/data old; mkdir node-3/data");
+    restore_by_the_archives_roster(&mut guided);
+    guided.site.node(3).stop();
+    guided.site.shell("rm -r node-3/data node-3/node.key.*; mv machine other; mv old node-3/data");
+    guided
+}
+
+#[test]
+fn an_old_disk_with_a_lost_change_reports_the_fork_and_a_file_with_one_misleads_no_restored_node() {
+    let site = &mut with_an_old_disk(1).site;
+    site.start_node(3);
+    assert!(
+        site.node(3).exit_code() == Some(1) && site.node(3).has_said("forked"),
+        "{:#?}",
+        site.node(3).lines()
+    );
+
+    site.node(0).stop();
+    site.write("nodes.toml", &site.read("lost.toml"));
+    site.start_node(0);
+    site.submit(5, "level=1");
+}
+
+/// Its epoch is above the restored valley's, so it takes its peers for stale, and clients take its changes for news.
+#[test]
+#[should_panic(expected = "a lost change has spread")]
+fn known_issue_an_old_disk_with_its_old_roster_gives_no_client_the_changes_that_were_lost() {
+    let site = &mut with_an_old_disk(2).site;
+    site.write("nodes.toml", &site.read("before.toml"));
+    site.start_node(3);
+    site.wait_for_status(3, |it| it.uptime_ms > 10_000);
+    site.nodes[..3].fill_with(|| None);
+    site.output("roster update --roster before.toml", "");
+    assert!(!site.read("before.toml").contains("revoked"), "a lost change has spread");
 }
