@@ -41,3 +41,8 @@ A file's time also moves if it is touched, or written anew with the same rows. I
 
 All of `source/tests/dates.rs` failed before, as did `a_named_pipe_on_standard_input_has_its_row_dated_by_which_side_has_waited`. `a_row_without_a_time_that_waits_for_10_ms_while_no_gauge_runs_is_not_dated_late` is the first expected failure again, with its own limits.
 `a_row_of_unknown_age_has_a_gap_behind_it` covers the gap.
+
+## A fault of the fix
+
+An independent test killed a gauge just after a burst of tips, and more came in the restart. Those got the last look as their date, and then the very milliseconds over which the first had been spread. The rules took them for copies, and said `clear` at 40 mm.
+The spool had kept the last date that it gave only in memory, which the old margin had hidden. It now stores it. `rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has` failed before.

@@ -92,6 +92,8 @@ pub(super) struct Hot {
     pub(super) key: u64,
     /// Whether that key has had another sensor's id.
     pub(super) has_moved: bool,
+    /// The date of the last row that has the gauge's own time.
+    pub(super) given_ms: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -51,7 +51,7 @@ impl Spool {
         slack: u32,
     ) -> io::Result<()> {
         let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
-        let (now_ms, mut newest, mut given_ms) = (now_ms(), self.newest, self.given_ms);
+        let (now_ms, mut newest) = (now_ms(), self.newest);
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
@@ -87,7 +87,7 @@ impl Spool {
                 match verdict {
                     Verdict::New(mut row) => {
                         if self.spreads_rain && !row.is_dated {
-                            spread(&mut row, &mut given_ms);
+                            spread(&mut row, &mut next.hot.given_ms);
                         }
                         newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
                         next.push(Stored(row));
@@ -110,7 +110,7 @@ impl Spool {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;
         }
-        (self.newest, self.given_ms) = (newest, given_ms);
+        self.newest = newest;
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));

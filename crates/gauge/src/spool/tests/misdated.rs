@@ -67,3 +67,17 @@ fn known_issue_rain_without_times_that_has_waited_for_a_day_is_not_all_of_one_mi
     let [first, last] = [0, 95].map(|nth| found.rows.rows[nth].sample.time_ms);
     assert!(last - first > 60_000, "it is all of one minute");
 }
+
+#[test]
+fn rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has() {
+    let (disk, mut tip) = (MemoryDisk::new(), row(0, 1, false));
+    tip.sample.measurements = vec![Measurement { kind: Kind::RAIN, exponent: 0, value: 1 }];
+    for _ in 0..2 {
+        let mut spool = open(&disk);
+        spool.spreads_rain = true;
+        give(&mut spool, message(vec![tip.clone(); 3])).unwrap();
+    }
+    let date = |held| if let Held::Reading { sample, .. } = held { Some(sample.time_ms) } else { None };
+    let dates = Vec::from_iter(open(&disk).hand_out(9, false).unwrap().into_iter().filter_map(date));
+    assert!(dates.len() == 6 && dates.is_sorted_by(|one, next| one < next), "{dates:?}");
+}
