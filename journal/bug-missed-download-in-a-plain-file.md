@@ -4,10 +4,10 @@ An independent test of the gauges gave overlapping downloads of dated rain, and 
 
 **The cause.** [That rule](bug-rain-between-files-left-no-gap.md) was only in the follower of files, and only in its memory.
 
-**The fix.** The spool remembers whether the last input that brought new rain began with old rain. If it did, and the next begins with new rain, a gap goes before that. It is in the spool because a pipe has no name, and each download may have a new one.
+**The fix.** The spool remembers whether the last input that brought new rain began with old rain. If it did, and the next begins with new rain, a gap goes before that. It is in the spool because a pipe has no name, and each download may have a new one. The follower's own copy of the rule is gone, which a restart used to wipe.
 
 **What was weighed.** To judge by the rows' period would guess, and tips have none. An input that only repeats shows no habit, so a file that is given twice costs nothing.
 
 **What it costs.** One needless gap when downloads stop overlapping but miss nothing. Downloads with their newest row first are still not judged.
 
-**Test.** `a_missed_download_leaves_a_gap_in_a_plain_file_and_in_a_pipe` failed before.
+**Tests.** `a_missed_download_leaves_a_gap_in_a_plain_file_and_in_a_pipe` and `a_missed_download_leaves_a_gap_in_a_followed_file_just_after_a_restart` failed before.

@@ -59,7 +59,7 @@ pub(crate) struct Rows {
     pub(crate) may_be_older: bool,
     /// Whether another declaration has read their bytes. Any rain that it gave stands, or both would add up.
     pub(crate) is_read_again: bool,
-    /// Whether they are the first of a pipe, or of a file that is read once.
+    /// Whether they are the first of a pipe, or of a file that no rotation has begun.
     pub(crate) are_first: bool,
 }
 

@@ -1,6 +1,6 @@
 //! A download of dated rain that is the first not to overlap the one before it. Others may have been missed in between.
 //!
-//! This is for inputs that are read once, which may have a new name each time, or none.
+//! The spool keeps this, since a download may have a new name each time, or none.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;

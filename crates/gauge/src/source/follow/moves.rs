@@ -185,7 +185,6 @@ impl Follower {
         let mut open = OpenFile::from(file, 0)?.growing(self.patience);
         self.keep_trail(survey, Rows::default());
         self.lines.begin();
-        self.began_with_repeat = None;
         if std::mem::take(&mut self.was_cut) {
             self.lines.line.doubt = Doubt::Headless;
             open.place.is_spent = true;
@@ -259,7 +258,8 @@ impl Follower {
     /// There may have been rows between the old file and the next, unless that begins with a repeat. A follower that has kept
     /// watch has seen them all, unless its files are downloads, which overlap.
     fn doubt_seam(&self, rows: &mut Rows) {
-        if !self.seen.watch.is_some_and(Watch::is_kept) || self.began_with_repeat == Some(true) {
+        rows.are_first = true;
+        if !self.seen.watch.is_some_and(Watch::is_kept) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: Some(0), what: Missing::Value });
         }
     }

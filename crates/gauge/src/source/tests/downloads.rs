@@ -126,3 +126,15 @@ fn known_issue_a_row_without_a_time_that_is_added_at_a_files_top_is_stored() {
     assert!(stored.contains("gap"));
     assert!(stored.ends_with(" 201"), "a new row is lost");
 }
+
+#[test]
+fn a_missed_download_leaves_a_gap_in_a_followed_file_just_after_a_restart() {
+    let file = |seconds: [u32; 2]| seconds.map(|it| format!("time=170000000{it},rain={it}\n")).concat();
+    let mut rig = Rig::new();
+    assert_eq!(rig.follow_downloads(false, [[1, 2], [2, 3]].map(file)), "1 2 3");
+    let mut follower = rig.follower("rows");
+    rig.catch_up(&mut follower);
+    rig.download(&file([6, 7]));
+    rig.catch_up(&mut follower);
+    assert_eq!(rig.rain(), "gap 6 7");
+}
