@@ -58,5 +58,7 @@ With no stall their p99 is 0.7 s. Readings that are signed 15 to 20 s after the 
 A stall of 20 s drained in 9.8 and 6.4 s, where the table has 34 s. One of 8 s drained in 3.4 s. Nodes still closed 115,000 to 140,000 connections in the longer one, and the simulated test still fails.
 At `bc6f872f`, on a machine without AVX-512 that ran other drills too, the stall of 20 s drained in 17.8, 24.1 and 15.0 s. The difference was not traced.
 
+A later trace found why a valley could get ever slower: [connections were closed half served](bug-connections-closed-half-served.md). With that mended, four nodes on one core still close 60,000 connections after a stall of 8 s, and take 14 s or more to drain. Gauges that have brought a reading fill most of a node's room, so one that only asks for old receipts is closed within a few tenths of a second.
+
 Nothing is lost, since gauges keep their readings until they have receipts. A node should have [a fast core and a little of another](../docs/operating.md), as in [T12](bug-t12-too-few-cores.md).
 A program that speaks for thousands of gauges should share one `Http` between them, and so one connection to each node.

@@ -45,6 +45,15 @@ impl<Key: Ord + Copy, Item> FairQueue<Key, Item> {
         }
     }
 
+    /// Puts a flow's newest item ahead of its others. Other flows lose nothing by that.
+    pub(super) fn promote_last(&mut self, key: Key) {
+        if let Some(flow) = self.flows.get_mut(&key)
+            && let Some(item) = flow.items.pop_back()
+        {
+            flow.items.push_front(item);
+        }
+    }
+
     /// Takes the next item. Its flow stays out of the queue until it is charged, which must come before any push.
     pub(super) fn pop(&mut self) -> Option<(Key, Item)> {
         let Some(((tag, _), key)) = self.order.pop_first() else {
