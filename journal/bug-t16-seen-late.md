@@ -69,3 +69,19 @@ Three more trials, of six seeds each, left every seed over the limit: a hushed n
 A follower asks several nodes, so one late node does not delay a gate.
 
 [Sync-only mode](laggards.md) has since replaced the hush, at every size. The median of three seeds of `large-and-thin` fell from 9.7 to 3.6 s, and two of them still miss. `flapping` is as it was, with one miss in ten seeds.
+
+## Six more trials
+
+We traced seed 11 of `flapping`, at 4.9 s. The node's downlink overflowed, and its retry stayed at 47 ms for 2.5 s more. So it gave each piece to another peer every tenth of a second, dropped the late answers, and filled its own link.
+
+No cure for that gained anything in 18 seeds, where the mean p99 is 2.66 s. Release 0.1.0 has 2.46 s in the first 12, and misses in one of them, as we do.
+
+| Trial | Mean p99 | Seeds that miss |
+|---|--:|--:|
+| None | 2.66 s | 1 |
+| Take fragments from peers that have timed out | 2.63 s | 1 |
+| Shrink the window on leaving the rounds | 2.61 s | 2 |
+| Add no target while the first piece is failing | 2.61 s | 2 |
+| Double a piece's wait at each failure | 2.65 s | 3 |
+| Lengthen all waits at the first late answer | 2.62 s | 1 |
+| Give the first piece parity only on long paths | 2.79 s | 5 |

@@ -28,3 +28,7 @@ The node errs on the safe side. It signs nothing while it fetches, readings wait
 ## The test
 
 [`needed-laggard`](../scenarios/known-issues/needed-laggard.toml) is an expected failure.
+
+## A later trace
+
+In seed 1 of `needed-laggard`, the node fetches 83,000 entries in 6.3 s. At about 80 bytes each and 10% loss, its 10 Mbit/s need 5.3 to 5.9 s for those. So no wait or retry is to blame. Only a vote before it has caught up could save the 2 s that are missing, and a node must not cast one.
