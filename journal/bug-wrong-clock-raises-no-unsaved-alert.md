@@ -9,7 +9,8 @@ Anyone can pass a signed reading on at any time, so an unsaved one had to be dat
 ## The fix
 
 A reading also counts if it is recent by its gauge's own clock, which is taken to be as far out as in its last saved reading. It must still be newer than all that are saved.
-The document's expiry allows for a clock that is behind, or it would have expired when it was written.
+The document's time, expiry and ration go by the date with that error taken out.
+At first we only added the clock's lag to each expiry. A test of this fix then got an alert that lasted a year after a backfill, and a clock that was a month ahead used up its ration.
 
 To go by numbers alone would need no clock. But a follower that has just started knows no gauge's last number, and a stranger could then sound a siren with any old preview.
 

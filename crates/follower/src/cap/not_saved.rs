@@ -18,8 +18,8 @@ pub(crate) struct Showing<'a> {
     pub(crate) signed: &'a Unsealed,
     pub(crate) reading: &'a Reading,
     pub(crate) figure: Millionths,
-    /// How far its gauge's clock is behind.
-    pub(crate) lag_ms: u64,
+    /// Its date, with any known error of its gauge's clock taken out.
+    pub(crate) made_ms: u64,
 }
 
 /// The readings that a document carries, unchecked, if it says that they are not saved.
@@ -36,9 +36,9 @@ pub(crate) fn life_ms(rule: &Rule) -> u64 {
 }
 
 pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Vec<Showing>) -> Message {
-    shown.sort_by_key(|it| std::cmp::Reverse(it.reading.time_ms));
-    let (&Reading { sensor, number, time_ms, .. }, network) =
-        (shown[0].reading, hex::encode(roster.params().network));
+    shown.sort_by_key(|it| std::cmp::Reverse(it.made_ms));
+    let (&Reading { sensor, number, .. }, time_ms, network) =
+        (shown[0].reading, shown[0].made_ms, hex::encode(roster.params().network));
     let alert = Alert {
         gauge: rule.agree.is_none().then_some(sensor),
         at: Moment { index: u64::MAX - 1, row: 0, time_ms },
@@ -56,9 +56,8 @@ pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Ve
     );
     let signed = json(Vec::from_iter(shown.iter().take(EVIDENCE_MAX).map(|it| it.signed)));
     let parameters = [("network", network), ("rule", rule.name.clone()), (PARAMETER, signed)];
-    let made_ms = shown.iter().map(|it| it.reading.time_ms + it.lag_ms).max();
     let info = Info {
-        expires: made_ms.map(|ms| cap_time(ms + life_ms(rule))),
+        expires: Some(cap_time(time_ms + life_ms(rule))),
         headline: headline.clone(),
         parameter: parameters.map(|(name, value)| Parameter { value_name: name.into(), value }).into(),
         ..Info::new(rule, &description, Area::of(roster, rule, Some(&draft)))

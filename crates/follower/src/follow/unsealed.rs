@@ -48,7 +48,7 @@ pub(super) struct Lookout {
     tasks: JoinSet<()>,
 }
 
-/// A subject's documents. All times are readings' dates.
+/// A subject's documents. All times are those at which readings were made.
 #[derive(Default)]
 struct Told {
     /// The last of the present flood.
@@ -66,9 +66,16 @@ struct High {
     /// The `kind` and the `take` of its rule. Earlier releases did not keep them.
     #[serde(default)]
     measure: Option<(u8, u8)>,
+    /// How far its date is ahead of the true time.
+    #[serde(default)]
+    lead_ms: i64,
 }
 
 impl High {
+    fn made_ms(&self) -> u64 {
+        self.reading.time_ms.saturating_sub_signed(self.lead_ms)
+    }
+
     /// Whether it shows as much under the rule as that now is.
     fn holds_under(&self, rule: &Rule) -> bool {
         let is_comparable = self.measure.is_none_or(|it| it == measure(rule));
@@ -196,7 +203,10 @@ impl Lookout {
                         self.unjudged.insert(sensor);
                         continue;
                     }
+                    let error =
+                        |lead: &i64| readings[place].time_ms.abs_diff(now_ms.saturating_add_signed(*lead));
                     let high = High {
+                        lead_ms: std::cmp::min_by_key(0, watch.clock_lead_ms(sensor), error),
                         signed: signed[place].clone(),
                         reading: readings[place].clone(),
                         millionths,
@@ -213,8 +223,7 @@ impl Lookout {
         let (rule, all) = (watch.rule(), Vec::from_iter(high.values()));
         while self.tasks.try_join_next().is_some() {}
         for subject in all.chunks(if rule.agree.is_some() { all.len() } else { 1 }) {
-            let (sensor, date) =
-                (subject[0].reading.sensor, subject.iter().map(|it| it.reading.time_ms).max());
+            let (sensor, date) = (subject[0].reading.sensor, subject.iter().map(|it| it.made_ms()).max());
             let gauge = rule.agree.is_none().then_some(sensor);
             let told = self.told.entry(rule.name.clone()).or_default();
             let told = told.entry(gauge).or_default();
@@ -226,7 +235,7 @@ impl Lookout {
                     signed: &it.signed,
                     reading: &it.reading,
                     figure: Millionths(it.millionths),
-                    lag_ms: watch.clock_lead_ms(it.reading.sensor).min(0).unsigned_abs(),
+                    made_ms: it.made_ms(),
                 });
                 let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());

@@ -24,8 +24,8 @@ fn cut_off(site: &mut Site) {
     (1..4).for_each(|node| site.node(node).signal(Signal::STOP));
 }
 
-fn preview(site: &Site, sensor: u32, number: u64, age_s: u64, value: &str) -> Unsealed {
-    let time_ms = UNIX_EPOCH.elapsed().expect("a clock").as_millis() as u64 - 1000 * age_s;
+fn preview(site: &Site, sensor: u32, number: u64, age_s: i64, value: &str) -> Unsealed {
+    let time_ms = (UNIX_EPOCH.elapsed().expect("a clock").as_millis() as i64 - 1000 * age_s) as u64;
     let reading = Reading {
         sensor: SensorId(sensor),
         number,
@@ -223,6 +223,22 @@ fn an_unsaved_alert_does_not_outlast_its_threshold() {
 
 #[test]
 fn a_gauge_whose_clock_is_a_day_behind_raises_an_unsaved_alert_that_has_not_expired() {
+    expect_an_unsaved_alert_for_an_hour(-86_400, -86_400);
+}
+
+#[test]
+fn the_unsaved_alert_of_a_clock_that_is_a_month_ahead_lasts_an_hour() {
+    expect_an_unsaved_alert_for_an_hour(30 * 86_400, 30 * 86_400);
+}
+
+#[test]
+fn an_unsaved_alert_after_a_backfill_lasts_an_hour() {
+    expect_an_unsaved_alert_for_an_hour(-86_400, 0);
+}
+
+/// The last saved reading and the flood are each dated so many seconds ahead.
+#[cfg(test)]
+fn expect_an_unsaved_alert_for_an_hour(saved_ahead: i64, flood_ahead: i64) {
     let (mut site, now) = (Site::start(), UNIX_EPOCH.elapsed().unwrap());
     let mut follower = site.spawn(FOLLOW);
     // No gate is clear until the log has a time.
@@ -231,15 +247,18 @@ fn a_gauge_whose_clock_is_a_day_behind_raises_an_unsaved_alert_that_has_not_expi
         site.output("gate close-the-gate --state state", "").status.success().then_some(())
     };
     eventually(|| "a time".into(), is_clear);
-    log_levels(&site, [(UNIX_EPOCH.elapsed().unwrap().as_secs() - 86_400, 1)]);
+    log_levels(&site, [(UNIX_EPOCH.elapsed().unwrap().as_secs().saturating_add_signed(saved_ahead), 1)]);
     eventually(|| "a later view".into(), is_clear);
 
     cut_off(&mut site);
-    let flood = json!({ "unsealed": [preview(&site, 0, 2, 86_400, "level=4")] });
+    let flood = json!({ "unsealed": [preview(&site, 0, 2, -flood_ahead, "level=4")] });
     let is_wanted = || (post(&site, "/v1/unsealed", flood.clone())["wanted"] == true).then_some(());
     eventually(|| "the follower to ask".into(), is_wanted);
     let path = site.path(&file_of(&follower.wait_for("notsaved.0.2-ford-high")));
     let xml = eventually(|| "its file".into(), || fs::read_to_string(&path).ok());
-    let began = humantime::format_rfc3339_seconds(UNIX_EPOCH + now).to_string();
-    assert!(xml.split_once("<expires>").unwrap().1 > &*began, "{xml}");
+    let [soonest, latest] = [(now, 45), (UNIX_EPOCH.elapsed().unwrap(), 75)].map(|(time, minutes)| {
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + time + std::time::Duration::from_mins(minutes))
+            .to_string()
+    });
+    assert!((&*soonest..&*latest).contains(&xml.split_once("<expires>").unwrap().1), "{xml}");
 }
