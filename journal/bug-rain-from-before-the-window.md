@@ -8,15 +8,17 @@ A row's rain was spread over the time since the row before only if that was with
 
 ## The fix
 
-Toward an alert, such rain is spread over the whole step, or over one period if it follows a gap. With no known period, only a row at the very start is left out. The figure for `clear` is as it was. This is part of version 6 of the rules.
+Toward an alert, such rain is spread over the shortest of the gauge's last 16 steps, or over the roster's period if that is shorter. The figure for `clear` is as it was. This is part of version 6 of the rules.
 
 We first spread a gauge's very first row over its learned period too. Two stories of true floods lost their alerts, so only the roster's period does that.
-To have the gauge share a counter's step out over invented rows would make the log false for other readers.
 
-## What it costs
+## The counter's case was undone
 
-A cloudburst in the one row that ends a silence leaves the log of a counter's drizzle. It gives `unknown` and no alert, unless more rain, a gap or the missing rows show it. We judged counters that go unheard to be far more common.
-One older story had such a row, and now has enough rain for either reading.
+We also spread a row over the whole silence before it, unless a gap lay between. A test of this fix then had a logger that leaves out most of its zeros. Each storm lost nearly all of its first row, and 42 mm in 45 minutes raised no alert.
+The counter's false alert also came back by three other ways. A missed alert is worse than a false one, so we took that out.
+
+A counter's drizzle over two days, and a cloudburst that ends two silent days, leave the same log. Only the gauge knows which it is, and a reading has no field for that. To share the step out over invented rows would make the log false.
+That is `known_issue_a_counters_drizzle_over_a_long_silence_raises_no_alert`.
 
 ## The tests
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidewatch_proof::{Roster, SensorId, Steps};
 
 use crate::gauge::millis;
-use crate::pace::{Habit, Pace};
+use crate::pace::{Habit, Pace, Sampling};
 use crate::{LAG_MS, Rule, Rules, Take};
 
 /// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
@@ -37,7 +37,7 @@ pub(crate) struct Enrolled {
 pub(crate) struct Period {
     /// By the roster.
     pub(crate) stated: Option<i64>,
-    /// By its dates, unless the rule has a `silent_after`.
+    /// The shortest of its recent steps, since a logger may leave out its zeros.
     pub(crate) learned: Option<i64>,
 }
 
@@ -118,9 +118,14 @@ impl Rule {
         is_known.then(|| self.is_paced_by_gauges && step > self.due_ms(sensor, index, pace))
     }
 
-    pub(crate) fn period(&self, sensor: SensorId, index: u64, pace: &dyn Habit) -> Period {
-        let learned = self.is_paced_by_gauges.then(|| pace.usual_ms()).filter(|ms| *ms > 0);
-        Period { stated: self.period_ms(sensor, index), learned }
+    /// Whether such a step is the usual one between the long bursts of a gauge with no period.
+    pub(crate) fn is_rest(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64) -> bool {
+        let rest_ms = Some(pace.rest_ms()).filter(|ms| *ms > 0 && self.version >= 6);
+        self.period_ms(sensor, index).is_none() && rest_ms.is_some_and(|ms| step <= ms + GRACE_MS)
+    }
+
+    pub(crate) fn period(&self, sensor: SensorId, index: u64, sampling: &Sampling) -> Period {
+        Period { stated: self.period_ms(sensor, index), learned: sampling.shortest_ms() }
     }
 
     /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.

@@ -86,6 +86,13 @@ impl Pace {
         self.last.1
     }
 
+    /// The longest pause between dates that three of its arrivals have had, or 0.
+    pub(crate) fn rest_ms(&self) -> i64 {
+        let mut pauses = self.arrivals.map(|it| it.pauses_ms[0]);
+        pauses.sort_unstable();
+        pauses[ARRIVALS - 3].into()
+    }
+
     /// The longest between the dates of its last arrival.
     pub(crate) fn last_pause_ms(&self) -> i64 {
         self.arrivals[0].pauses_ms[0].into()
@@ -124,6 +131,10 @@ impl Sampling {
             self.count = (self.count + 1).min(ARRIVALS as u8);
         }
         self.steps_ms[0] = self.steps_ms[0].max(bounded(date - last));
+    }
+
+    pub(crate) fn shortest_ms(&self) -> Option<i64> {
+        self.steps_ms[..self.count.into()].iter().min().filter(|_| self.is_shown()).map(|ms| i64::from(*ms))
     }
 
     fn is_shown(&self) -> bool {

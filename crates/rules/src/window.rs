@@ -225,18 +225,18 @@ impl Window<'_> {
     }
 
     /// The rain that the figure counts whole for want of the reading before it, and that may well have fallen before the start.
-    /// It fell over one `stated` or `learned` period. But if no gap tells of lost readings, it may be a counter's for them all.
+    /// It fell over one `stated` or `learned` period.
     pub(crate) fn doubtful_rain(&self, Period { stated, learned }: Period) -> i64 {
         let counts_whole = self.rule.take == Take::Sum && self.rain_before_start().is_none();
         let is_doubted = |it: &&Bucket| counts_whole && it.first.at >= self.start() && self.rule.version >= 6;
-        let Some(Bucket { first, follows_gap, .. }) = self.inside.clone().next().filter(is_doubted) else {
+        let Some(Bucket { first, .. }) = self.inside.clone().next().filter(is_doubted) else {
             return 0;
         };
-        let span = match (self.before.map(|before| first.at - before.at), stated.or(learned)) {
-            (Some(step), Some(period)) if *follows_gap => period.clamp(1, step),
-            (Some(step), Some(_)) => step,
-            (Some(_), None) => 1,
-            (None, _) => stated.unwrap_or(0),
+        let span = match self.before {
+            Some(before) => {
+                learned.into_iter().chain(stated).min().unwrap_or(0).clamp(1, first.at - before.at)
+            }
+            None => stated.unwrap_or(0),
         };
         let outside = (span - (first.at - self.start())).max(0);
         (i128::from(first.value.max(0)) * i128::from(outside) / i128::from(span.max(1))) as i64

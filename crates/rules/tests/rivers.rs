@@ -39,7 +39,7 @@ fn simply(
     // Rain that counts whole against `clear` raises an alert only by the share that is sure to be in the window.
     let doubtful = |pair: &[Row]| {
         let step = pair[1].0 - pair[0].0;
-        let span = period.map_or(1.0, |period| if pair[1].3[0] { period.min(step) } else { step });
+        let span = period.map_or(1.0, |period| period.min(step));
         pair[1].2 * (1.0 - (pair[1].0 - (now - window)) / span).max(0.0)
     };
     let sure = figure - spans().filter(|it| rule.take == Take::Sum && is_gap(it)).map(doubtful).sum::<f64>();
@@ -90,9 +90,9 @@ fn sorted_pauses(rows: &[Row]) -> Vec<u64> {
     pauses
 }
 
-fn usual_step(rows: &[Row]) -> Option<f64> {
+fn shortest_step(rows: &[Row]) -> Option<f64> {
     let pauses = sorted_pauses(rows);
-    (pauses.len() >= 2).then(|| pauses[(pauses.len() - 1) / 2] as f64)
+    (pauses.len() >= 2).then(|| pauses[0] as f64)
 }
 
 fn paced_ms(rows: &[Row]) -> u64 {
@@ -184,7 +184,7 @@ fn compare(is_paced: bool) {
             }
             let silent =
                 [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], is_paced, now.unix_ms().unwrap()));
-            let period = usual_step(&rivers[gauge][..count]).filter(|_| is_paced);
+            let period = shortest_step(&rivers[gauge][..count]);
             for (place, rule) in rules.rules.iter().enumerate() {
                 let [least, most] = [0, 1].map(|longer| {
                     let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;

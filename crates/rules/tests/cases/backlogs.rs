@@ -91,12 +91,11 @@ fn a_wild_timestamp_and_a_backlog_from_before_many_silences_give_no_all_clear() 
     for minute in (1_000..).step_by(25).take(7) {
         log.at_minute(minute).minutes(&[(minute, 0.0)]);
     }
-    // It is too much even if it has fallen over the whole silence.
-    assert_eq!(log.at_minute(1_500).minutes(&[(1_500, 210.0), (1_900, 0.0)]), "!.");
+    assert_eq!(log.at_minute(1_500).minutes(&[(1_500, 35.0), (1_900, 0.0)]), "!.");
     log.minutes(&Vec::from_iter((801..1_500).step_by(2).map(|minute| (minute, 0.0))));
     let story = log.at_minute(1_505).minutes(&[(1_505, 0.0)]);
     assert_ne!(log.answer(), Answer::Clear, "the gate is open");
-    assert_eq!(story, ".", "the cloudburst got an all-clear");
+    assert_eq!(story, ".", "35 mm in five minutes got an all-clear");
 }
 
 #[test]

@@ -42,3 +42,28 @@ fn a_gauge_that_reads_in_bursts_is_clear_however_it_uploads_them() {
         assert_eq!(log.answer(), Clear, "every {uploads_every} s");
     }
 }
+
+#[test]
+fn holes_that_are_close_together_do_not_vouch_for_each_other_against_a_period() {
+    assert_eq!(answers(&[(60, 60)], |it| it > 20 && (1..6).contains(&(it % 10)))[1], Unknown);
+}
+
+/// The dates are those of a gauge that has begun to read in bursts.
+#[test]
+#[should_panic(expected = "readings are missing")]
+fn known_issue_holes_that_are_close_together_do_not_vouch_for_each_other_without_a_period() {
+    let [answer, _] = answers(&[(60, 60)], |it| it > 20 && (1..6).contains(&(it % 10)));
+    assert_eq!(answer, Unknown, "readings are missing");
+}
+
+#[test]
+fn a_logger_that_uploads_long_bursts_has_its_all_clear() {
+    for uploads_every in [600, 1_200] {
+        let (mut log, mut story) = (Log::new(RISE), String::new());
+        for second in (0..=12_000_u64).step_by(5).filter(|it| (it + 119) % 600 < 120) {
+            let level = if second < 6_000 { "level=1" } else { "level=2" };
+            story += &log.at_second(second.next_multiple_of(uploads_every)).story(&[(0, second, level)]);
+        }
+        assert_eq!((&*story.replace('.', ""), log.answer()), ("!o", Clear), "every {uploads_every} s");
+    }
+}
