@@ -8,8 +8,9 @@ A station's age is that of its level. Its period was learned from the levels amo
 
 ## The fix
 
-Each gauge also keeps the dates of its last three levels, however far back they lie. The search that looks for a level behind other readings goes on until it has them.
+Each gauge also keeps the dates of its last nine levels, however far back they lie, and goes by their middle step. The search that looks for a level behind other readings goes on until it has them.
 
+We first kept three. A test of this fix had a failed probe give two stray levels, five hours apart, and its station was then `on_time`.
 To fall back on the usual 15 minutes would have been less code. But a quick gauge whose level has failed would then turn from `silent` back to `on_time`.
 
 ## What it costs

@@ -349,6 +349,12 @@ fn an_outage_or_a_backfill_changes_no_period() {
 }
 
 #[test]
+fn the_stray_levels_of_a_failed_probe_teach_no_period() {
+    let value = |minute| if minute < 10 || minute % 100 == 0 { "level=1" } else { "battery=12" };
+    assert_eq!(after(&Vec::from_iter((1..300).map(|it| (it, it, value(it))))).1, Some(60));
+}
+
+#[test]
 fn dates_that_are_far_ahead_teach_no_period() {
     let dates = [101, 102, 103, 2_000, 105, 6_000, 107, 108];
     let rows = Vec::from_iter(dates.into_iter().zip(101..).map(|(dated, logged)| (dated, logged, "level=1")));

@@ -9,8 +9,6 @@ use super::track::{Moment, Standing, Track};
 
 /// So many readings, up to the newest, show a gauge's period and which kinds it measures at present.
 const RECENT_READINGS: usize = 32;
-/// Earlier levels are added until there are so many, which show a period.
-const LEVELS_MIN: usize = 3;
 /// The steps between readings from which a period is learned.
 const STEPS: usize = 8;
 /// Unread rows can be so much newer than even a timely reading: clocks may be two minutes ahead, and log time lags.
@@ -64,9 +62,16 @@ impl Gauge {
     pub fn period_s(&self) -> Option<u32> {
         let Paced { row, dates } = self.readings.as_ref()?.newest();
         // Any that is later than the newest reading's is wrong, and would hide the true ones behind it.
-        let dates = dates.iter().rev().filter(|it| it.0 <= row.1.time_ms);
-        usual_step_s(dates.clone().filter(|it| it.1).map(|it| it.0))
-            .or_else(|| usual_step_s(dates.map(|it| it.0)))
+        let steps = |dates: &[(u64, bool)], of_all: bool| {
+            sorted_steps_s(
+                dates.iter().rev().filter(|it| it.0 <= row.1.time_ms && (it.1 || of_all)).map(|it| it.0),
+            )
+        };
+        // The longest may be an outage.
+        let recent = |of_all| steps(recent_of(dates), of_all).into_iter().nth_back(1);
+        // Levels that are so rare may be the strays of a probe that has failed, so most of their steps must agree.
+        let rare = || Some(steps(dates, false)).filter(|it| it.len() > 1).map(|it| it[(it.len() - 1) / 2]);
+        recent(false).or_else(rare).or_else(|| recent(true))
     }
 
     /// Whether the search has made sure of its newest reading, its period and the values that it has met.
@@ -76,8 +81,9 @@ impl Gauge {
 
     /// Whether it has the newest value of this kind, and for a level also its period.
     pub(super) fn has_found(&self, kind: Kind) -> bool {
-        let is_paced = |track: &Track<Paced>| has_levels(&track.newest().dates);
-        self.is_sure_of(kind) && (kind != Kind::LEVEL || self.readings.as_ref().is_some_and(is_paced))
+        let is_paced = |Paced { dates, .. }: &Paced| levels_in(dates) > STEPS;
+        self.is_sure_of(kind)
+            && (kind != Kind::LEVEL || self.readings.as_ref().map(Track::newest).is_some_and(is_paced))
     }
 
     fn is_sure_of(&self, kind: Kind) -> bool {
@@ -212,23 +218,27 @@ impl Gauge {
     }
 }
 
-/// The second longest of the last steps, since the longest may be an outage.
-fn usual_step_s(dates: impl Iterator<Item = u64>) -> Option<u32> {
+/// The last steps, shortest first.
+fn sorted_steps_s(dates: impl Iterator<Item = u64>) -> Vec<u32> {
     let mut rising = Vec::from_iter(dates);
     rising.dedup_by(|date, highest| date <= highest);
     let mut steps = Vec::from_iter(rising.windows(2).rev().take(STEPS).map(|pair| pair[1] - pair[0]));
     steps.sort_unstable();
-    steps.iter().nth_back(1).map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+    steps.iter().map(|step_ms| step_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX)).collect()
 }
 
 fn add_earlier(dates: &mut Vec<(u64, bool)>, date @ (_, is_level): (u64, bool)) {
-    if dates.len() < RECENT_READINGS || is_level && !has_levels(dates) {
+    if dates.len() < RECENT_READINGS || is_level && levels_in(dates) <= STEPS {
         dates.push(date);
     }
 }
 
-fn has_levels(dates: &[(u64, bool)]) -> bool {
-    dates.iter().filter(|it| it.1).nth(LEVELS_MIN - 1).is_some()
+fn recent_of(dates: &[(u64, bool)]) -> &[(u64, bool)] {
+    &dates[..dates.len().min(RECENT_READINGS)]
+}
+
+fn levels_in(dates: &[(u64, bool)]) -> usize {
+    dates.iter().filter(|it| it.1).count()
 }
 
 fn date_of(reading: &Reading) -> (u64, bool) {
