@@ -17,7 +17,9 @@ The trace showed a second fault. Rules that had outgrown their memory began anew
 A run keeps what it has read, and can stop after any one rule's share of any round. It does a little work before it looks at the clock, so that a thread which was held up does not call a short log "behind".
 Smaller pages would not do, since one round of a large valley has thousands of entries. A longer limit would leave the page blind, since it gives up after 15 s.
 
-Rules that begin anew for want of memory now begin at the log's end, with each gauge's newest reading. That alone still missed the flood: the run that reads back used up the room first, and the word on memory hid that the other was behind. So the newest readings now go first.
+Rules that begin anew for want of memory now begin one step from the log's end, with each gauge's newest reading. That alone still missed the flood: the run that reads back used up the room first, and the word on memory hid that the other was behind. So the newest readings now go first.
+
+A test of this fix found that such rules never saw a rise, since they still began anew at each request. They now go on for a page of entries, which is as much as they had held before.
 
 ## What it costs
 

@@ -7,7 +7,7 @@ use crate::harness::eventually;
 use crate::retention::Guided;
 
 /// Many rules over few gauges stand in for a few over a whole valley.
-fn river_under(count: usize) -> Value {
+fn river_under(count: usize) -> (Value, Guided) {
     let (mut guided, ..) = Guided::with_history(|log| {
         log.seconds += 10 * 86_400 - 15_100;
         log.log(&[(SensorId(0), 1_000 * log.seconds, 9_000)]);
@@ -18,31 +18,33 @@ fn river_under(count: usize) -> Value {
     let site = &mut guided.site;
     let rule = |name, rest| format!("[[rule]]\nname = 'r{name}'\nkind = 'level'\nabove = 3\n{rest}\n");
     let sums = String::from_iter((1..count).map(|name| rule(name, "take = 'sum'\nwindow = '6h'")));
-    site.write("rules.toml", &format!("sender = 'a@b'\n{}{sums}", rule(0, "")));
+    let rise = rule(count, "take = 'rise'\nwindow = '15m'");
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}{sums}{rise}", rule(0, "")));
     site.node(0).stop();
     let config = site.read("node-0/node.toml").replace("memory_mb = 80", "memory_mb = 16");
     site.write("node-0/node.toml", &format!("rules = '../rules.toml'\n{config}"));
     site.start_node(0);
     site.wait_until_serving();
-    eventually(
+    let river = eventually(
         || "the rules to have read back".into(),
         || {
             Some(site.get(0, "/page/river.json")).filter(|river| {
                 river["is_reading_back"] == false && !river["fault"].to_string().contains("behind")
             })
         },
-    )
+    );
+    (river, guided)
 }
 
 #[test]
 fn rules_that_outgrow_the_memory_limit_read_back_with_rougher_windows() {
-    let river = river_under(16);
+    let (river, _) = river_under(16);
     assert_eq!((&river["fault"], river["rules"][0]["answer"].as_str()), (&Value::Null, Some("alert")));
 }
 
 #[test]
 fn rules_that_outgrow_it_even_so_say_so_and_keep_their_alerts() {
-    let river = river_under(400);
+    let (river, guided) = river_under(400);
     assert!(river["fault"].as_str().is_some_and(|fault| fault.contains("memory_mb")), "{}", river["fault"]);
     assert_eq!(river["rules"][0]["answer"], "alert");
     assert_eq!(
@@ -50,4 +52,8 @@ fn rules_that_outgrow_it_even_so_say_so_and_keep_their_alerts() {
         json!([0, 7]),
         "one flood is old, and the other is the newest entry"
     );
+
+    let risen = || guided.site.get(0, "/page/river.json")["rules"][400]["high"].as_array().cloned();
+    guided.site.submit(3, "level=5");
+    eventually(|| "a new rise".into(), || risen().filter(|high| high.contains(&json!(3))));
 }

@@ -26,7 +26,9 @@ const STEP_WORK_MIN: usize = 1 << 14;
 const ROOM_BYTES_MIN: usize = 12 << 20;
 /// The buckets to a window that the rules fall back on, one after another, while they run out of memory.
 const ROUGH_BUCKETS: [usize; 3] = [15, 5, 2];
-/// Once even the last has, they do not read back for this long.
+/// A run that has read fewer entries goes on though memory is short. A new one would free little, and know no rise.
+const YOUNG_ENTRIES: u64 = 4_096;
+/// Once even the roughest have run out, they do not read back for this long.
 const SHORT_FOR: Duration = Duration::from_secs(300);
 
 /// The rules file, and the runs of its rules.
@@ -70,7 +72,9 @@ impl Lookout {
     /// Takes in any change of the file or the roster, and the log's new entries.
     pub(super) fn look(&mut self, log: &Reader, newest: &Newest, roster: &Roster) {
         self.give_way();
-        if self.is_short() || self.outgrown_at.take_if(|then| then.elapsed() > SHORT_FOR).is_some() {
+        let is_young = |run: &Run| self.outgrown_at.is_some() && run.dater.end() < run.start + YOUNG_ENTRIES;
+        let must_shrink = self.is_short() && !self.current.as_ref().is_some_and(is_young);
+        if must_shrink || self.outgrown_at.take_if(|then| then.elapsed() > SHORT_FOR).is_some() {
             self.current.iter_mut().for_each(|run| run.is_spent = true);
         }
         self.fault =
@@ -173,8 +177,9 @@ impl Lookout {
 
     fn begin(&mut self, log: &Reader, newest: &Newest, rules: &Rules) -> Result<(), ReadError> {
         let reach_ms = rules.rules.iter().map(|rule| rule.look_back_ms().unsigned_abs()).max().unwrap_or(0);
-        // A run that outgrows its room on the way would never come to the newest readings.
-        let back = if self.outgrown_at.is_some() { 0 } else { NEAR_ENTRIES };
+        // A run that outgrows its room on the way would never come to the newest readings, so it gets one step's worth.
+        let step = (STEP_WORK_MIN / (rules.rules.len() + 2)) as u64;
+        let back = if self.outgrown_at.is_some() { step } else { NEAR_ENTRIES };
         let near = newest.size().saturating_sub(back).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
         self.deeper = (far < near && self.outgrown_at.is_none()).then(|| Run::new(newest, rules, far));
