@@ -20,3 +20,8 @@ Each state is 143 bytes longer, and takes one signature.
 ## The test
 
 `a_gate_cannot_speak_for_its_follower`, in `cli/gates.rs`.
+
+## What is left
+
+Gates that are still given `--secret` know nothing that the others lack, so a state from one of them has the very bytes of their follower's. No check can tell the two apart.
+A signing key that does not come from the secret would protect only the gates that have been set up anew, and a new secret does that already. It would also be one more file whose loss closes every gate. So we built none.

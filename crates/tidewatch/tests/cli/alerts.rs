@@ -227,3 +227,10 @@ fn the_alert_that_version_3_gave_for_a_late_reading_is_verified_in_a_valley_of_i
         assert_eq!(verdicts_on_an_early_expiry(site, options), verdicts.map(Some));
     }
 }
+
+/// A follower that nobody has upgraded writes what a forger would.
+#[test]
+#[should_panic(expected = "unverified")]
+fn known_issue_the_alert_that_version_3_gives_for_a_late_reading_is_verified_under_protocol_2() {
+    assert_eq!(verdicts_on_an_early_expiry(Site::start(), "")[2], Some(0), "unverified");
+}

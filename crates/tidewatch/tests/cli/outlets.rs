@@ -207,3 +207,14 @@ fn a_document_that_the_broker_refused_keeps_its_wording_through_edits() {
         follower.wait_for("the broker gets no document");
     }
 }
+
+#[test]
+#[should_panic(expected = "it waits")]
+fn known_issue_a_folder_of_alerts_that_is_moved_aside_is_made_again() {
+    let site = Site::start();
+    let mut follower = site.spawn("follow --rules rules.toml --alerts alerts");
+    follower.wait_for("fresh:");
+    std::fs::rename(site.path("alerts"), site.path("old-alerts")).unwrap();
+    site.submit(0, "level=4");
+    assert!(site.path(&file_of(&follower.wait_for("-ford-high:"))).exists(), "it waits for the folder");
+}
