@@ -18,6 +18,10 @@ To exempt millimetres alone was simpler. It would still have signed 0.999 m stra
 
 A true leap of over a tenth to exactly 999 is skipped and named, until the value moves. A sensor that fails while it stands near 999 is wrong by a tenth at most.
 
+## What a test of the fix found
+
+We had kept the last value by kind, so a second level vouched for the first, or spoke against it. It is now kept for each place, as `each_instrument_passes_through_999_by_its_own_values` shows.
+
 ## The test
 
 `a_conversion_lets_999_pass_only_where_the_values_come_near_it` failed before the change.

@@ -12,6 +12,10 @@ The correction was dropped as a repeat, so 13 seemed to follow a reset.
 
 A last total that comes again lower, but no lower than the one before it, is one more place from which the counter may have gone on. The nearest of those is taken, as after a glitch. The 40 mm that the logger first claimed stay in the log.
 
+## What a test of the fix found
+
+Two corrected totals still passed for a reset. A correction below the total before it now counts too, behind a gap.
+
 ## The test
 
 `the_total_after_a_corrected_one_is_no_reset` failed before the change.

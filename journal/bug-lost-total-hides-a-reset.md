@@ -20,6 +20,10 @@ The plain rule alone would have signed a new gap for each download that repeats 
 
 One `NAN` in such a counter puts its rules in doubt for their window, even if no reset fell there.
 
+## What a test of the fix found
+
+A counter of 128 tips went all the way round among two lost totals. One that wraps within 200 mm is now treated as one that is reset, as `lost_totals_may_hide_a_whole_turn_of_a_small_counter` shows.
+
 ## The test
 
 `a_lost_total_may_hide_a_reset_and_the_rain_before_it` and `a_lost_total_that_comes_again_in_each_download_has_one_gap` failed before the change. Two cases of `a_failure_code_is_no_total` now demand the gap.

@@ -12,6 +12,10 @@ An independent test of the gauge found it on real nodes. A logger restarted with
 
 An unknown word on a value is refused if the value before it had none. To refuse all such words would have stopped loggers that always write `12tips`. One that begins to write so loses one row. A single letter still passes, since weather stations use those as flags.
 
+## What a test of the fix found
+
+A second cut value passed, since the first had made its word known. And another station's rows made a logger's usual word new. A word must now come five times in a row, in this gauge's own rows.
+
 ## The test
 
 `a_message_that_cuts_a_labelled_value_short_is_no_unit` failed before the change.

@@ -16,7 +16,11 @@ A number with decimals and no quotes is refused, since TOML has turned `2.10` in
 
 ## What it costs
 
-A declaration that relied on `"44"` for `00044` now matches nothing, which the gauge reports. The changelog has the step.
+A declaration that relied on `"0.5"` for `0.50` now matches nothing, which the gauge reports. The changelog has the step.
+
+## What a test of the fix found
+
+`"44"` had matched `00044`, and after the upgrade all its rows were passed over in silence, since the spool remembered that it had once matched. So whole numbers match with or without zeros again, in quotes too, and that memory is cleared once.
 
 ## The test
 

@@ -14,6 +14,10 @@ If the last message overlapped the one before it, or ran backwards, the next is 
 
 Our first version judged the order anew from a message whose first row it had just set aside, and so still misplaced one hourly row.
 
+## What a test of the fix found
+
+One repeated message of a single row passed for an overlap, and cost both hours. Only messages of several rows count now, as `one_repeated_message_costs_no_row_as_the_clocks_go_back` shows. The very first overlap can still be misplaced, and so can overlapping downloads that are appended to one file. Both are the same rows as those of clocks that go back.
+
 ## The test
 
 `messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours` failed before the change.

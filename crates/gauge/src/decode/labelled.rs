@@ -8,9 +8,12 @@ use super::unit::Unit;
 use super::{BadInput, Pass, digest};
 use crate::encode;
 
+/// A new word on so many values in a row has become the logger's habit.
+const SUFFIX_DOUBTS: u8 = 4;
+
 pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let declaration = pass.declaration;
-    let mut cells = Vec::new();
+    let (mut cells, doubts) = (Vec::new(), pass.state.added.suffix_doubts.clone());
     for field in &declaration.fields {
         let mut places = behind_label(field, line);
         let Some(rest) = places.next() else { continue };
@@ -27,6 +30,11 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
         let why =
             "it has none of the declared labels: if that is as it should be, list its start in `ignore`";
         return pass.refuse(BadInput::Form(why.into()), line);
+    }
+    for kind in cells.iter().filter_map(|cell| cell.role.kind()) {
+        if ![None, Some(kind)].iter().all(|&it| pass.is_wanted(it, &cells)) {
+            pass.state.added.suffix_doubts.insert(kind, doubts.get(&kind).copied().unwrap_or(0));
+        }
     }
     check_rain(pass, &cells, line);
     pass.take_row(cells, Origin::Other(&line));
@@ -81,9 +89,17 @@ fn value<'a>(pass: &mut Pass<'_>, kind: Kind, text: &'a str) -> Cell<'a> {
     let (role, (word, rest)) = (Role::Value(kind), first_word(text));
     let number = word.trim_end_matches(|letter: char| letter.is_alphabetic() || "°%/".contains(letter));
     let suffix = &word[number.len()..];
-    // An unknown word that the last value lacked may be a message, which has cut this one short.
+    // An unknown word that recent values lacked may be a message, which has cut this one short.
     let is_unknown = !number.is_empty() && suffix.len() > 1 && Unit::named(suffix).is_none();
-    let is_new = pass.state.added.had_suffix.insert(kind, is_unknown) == Some(false);
+    let doubts = pass.state.added.suffix_doubts.entry(kind).or_default();
+    let is_new = *doubts > 0;
+    *doubts = if is_unknown {
+        doubts.saturating_sub(1)
+    } else if number.is_empty() {
+        *doubts
+    } else {
+        SUFFIX_DOUBTS
+    };
     let (number, unit) = match suffix {
         _ if number.is_empty() || is_unknown && is_new => (word, None),
         "" => (number, unit_at(pass.declaration, role, rest.trim_start())),

@@ -82,6 +82,8 @@ struct Pass<'a> {
     decoded: Decoded,
     /// Whether some row's own time has been read.
     has_dated: bool,
+    /// How many rows have had a time, whether or not it could be read.
+    times: usize,
 }
 
 impl Decoder {
@@ -132,7 +134,7 @@ impl Decoder {
         if let Some(why) = refusal {
             return Decoded::refused(why, record.bytes, record.now_ms);
         }
-        let is_out_of_line = self.state.added.messages_overlap || self.state.trend.runs_backwards();
+        let is_out_of_line = self.state.added.messages_overlap;
         if record.topic.is_some() {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
@@ -142,6 +144,9 @@ impl Decoder {
             if is_out_of_line {
                 self.state.trend.break_off();
             }
+        }
+        if !self.declaration.conditions.is_empty() {
+            self.state.forget_old_matches();
         }
         if self.declaration.has_counter() {
             self.mind_instrument();
@@ -153,12 +158,13 @@ impl Decoder {
             record,
             decoded,
             has_dated: false,
+            times: 0,
         };
         pass.read_bytes(record.bytes);
-        let decoded = pass.decoded;
-        let has_unplaced =
-            record.topic.is_some() && decoded.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
-        self.state.added.messages_overlap |= is_out_of_line && has_unplaced;
+        let (is_batch, decoded) = (record.topic.is_some() && pass.times > 1, pass.end());
+        let has_unplaced = decoded.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
+        let is_still = self.state.trend.runs_backwards() || is_out_of_line && has_unplaced;
+        self.state.added.messages_overlap = is_batch && (self.state.added.messages_overlap || is_still);
         if decoded.rows.iter().any(|row| !row.is_dated) {
             self.state.retained.note(&record);
         }

@@ -12,7 +12,7 @@ use super::declaration::Role;
 use super::time::offset_in;
 use super::unit::Unit;
 use super::value::{NEAR_999, not_a_number, number, ungrouped, with_point, with_unit};
-use super::{BadInput, Missing, Pass, Row, Sample, SetAside};
+use super::{BadInput, Decoded, Missing, Pass, Row, Sample, SetAside, digest};
 
 /// One field of a row.
 pub(super) struct Cell<'a> {
@@ -119,6 +119,7 @@ impl Pass<'_> {
         let header =
             cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
         let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
+        self.times += 1;
         let before = self.state.trend.clone();
         let time_ms =
             self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms)?;
@@ -196,19 +197,20 @@ impl Pass<'_> {
         }
         let stated = [cell.unit, unit, cell.unit_field].into_iter().flatten();
         let has_known = rule.unit.is_some() && stated.clone().any(|unit| Unit::leading(unit, kind).is_some());
+        let declared = rule.unit.map_or(0, |unit| digest(&[unit.name().as_bytes()]) as u16);
         let had_known = &mut self.state.added.had_known_unit;
         for unit in stated {
-            rule.check_unit(kind, unit, !has_known && had_known.contains(&(kind, nth)))?;
+            rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, nth)) == Some(&declared))?;
         }
-        had_known.extend(has_known.then_some((kind, nth)));
+        had_known.extend(has_known.then_some(((kind, nth), declared)));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        rule.check_code(raw, self.state.added.near_999.get(&kind).copied())?;
+        rule.check_code(raw, self.state.added.near_999.get(&(kind, nth)).copied())?;
         if rule.keeps_digits(kind) {
             return rule.check_range(raw).map(Some);
         }
         let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
         if !rule.counter {
-            self.state.added.near_999.insert(kind, NEAR_999.contains(&raw.to_f64()));
+            self.state.added.near_999.insert((kind, nth), NEAR_999.contains(&raw.to_f64()));
             return rule.convert(kind, value).map(Some);
         }
         if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
@@ -254,8 +256,12 @@ impl Pass<'_> {
                 Ok(false) => {
                     if let Some(pause) = pause.filter(|_| !raw.is_failure_code()) {
                         note_passed(&mut self.state.added.passed_total, pause, (time_ms, total));
-                        if time_ms == pause[1].0 && (pause[0].1..pause[1].1).contains(&total) {
+                        if time_ms == pause[1].0 && total < pause[1].1 {
                             self.state.added.doubts.entry(kind).or_default().note_correction(total);
+                            // So far down, it may as well follow a reset.
+                            if total < pause[0].1 {
+                                self.decoded.lose(kind, Some(time_ms), Missing::Value);
+                            }
                         }
                     }
                     self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
@@ -279,6 +285,18 @@ impl Pass<'_> {
             self.decoded.lose(kind, time_ms, Missing::Rain);
         }
         Ok(Some(step?.measurement))
+    }
+
+    /// A message on a topic of rain is lost rain if all of it is set aside, whatever it says.
+    pub(super) fn end(mut self) -> Decoded {
+        let kind = self.record.topic.and_then(|topic| Role::named(topic.rsplit('/').next()?).ok()?.kind());
+        let is_ours = |it: &SetAside| !matches!(it.why, BadInput::OtherTopic);
+        if let Some(kind) = kind.filter(|_| self.decoded.rows.is_empty() && self.decoded.losses.is_empty())
+            && self.decoded.set_aside.iter().any(is_ours)
+        {
+            self.decoded.lose(kind, None, Missing::Value);
+        }
+        self.decoded
     }
 
     /// Names each fault, and keeps the row once.

@@ -1,7 +1,7 @@
 //! What a decoder remembers. It is stored as a version and then in Borsh, so a change to any type in it needs a new
 //! version. A test holds the bytes of this one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -68,18 +68,21 @@ pub(super) struct Added {
     pub(super) rain_pause: Option<Pause>,
     /// For the last few tables of a file that has several, a hash of what names each, and its last row's width.
     pub(super) widths: Vec<(u32, u32)>,
-    /// Of each kind that is converted, whether its last value was [`NEAR_999`](super::value::NEAR_999).
-    pub(super) near_999: BTreeMap<Kind, bool>,
-    /// The values, by kind and place among that kind, for which the input has named the declared unit.
-    pub(super) had_known_unit: BTreeSet<(Kind, u8)>,
-    /// Whether each labelled kind's last value ended in an unknown word.
-    pub(super) had_suffix: BTreeMap<Kind, bool>,
+    /// Of each value that is converted, by its kind and its place among that kind, whether the last was
+    /// [`NEAR_999`](super::value::NEAR_999).
+    pub(super) near_999: BTreeMap<(Kind, u8), bool>,
+    /// In the same way, a hash of the declared unit if the input has named that.
+    pub(super) had_known_unit: BTreeMap<(Kind, u8), u16>,
+    /// How many more values of each labelled kind are refused if they end in an unknown word.
+    pub(super) suffix_doubts: BTreeMap<Kind, u8>,
     /// The highest total of rain that was no repeat, and was passed over for its time.
     pub(super) passed_total: Option<Decimal>,
     /// Hashes of the place in the input and of the topic from which the counters' totals came, or 0 if that is not known.
     pub(super) counted_from: [u32; 2],
-    /// Whether the last message began with rows of the one before it.
+    /// Whether the last message had several rows, and began with some of the one before it or ran backwards.
     pub(super) messages_overlap: bool,
+    /// False if `matches` may be of an earlier release, which compared all numbers by their value.
+    compares_names: bool,
 }
 
 impl State {
@@ -90,6 +93,13 @@ impl State {
                 Self { added: Added::deserialize_reader(&mut padded).unwrap_or_default(), ..state }
             }
             _ => Self { fingerprint, ..Self::default() },
+        }
+    }
+
+    /// So that an `only` which has matched under an earlier release, and no longer does, is reported.
+    pub(super) fn forget_old_matches(&mut self) {
+        if !std::mem::replace(&mut self.added.compares_names, true) {
+            self.added.matches = Matches::default();
         }
     }
 

@@ -22,6 +22,8 @@ use super::{Columns, digest};
 
 /// The most fields that a row is read for. It bounds the decoder's state.
 pub(super) const FIELDS_MAX: usize = 32;
+/// So much rain may fall among a few lost rows.
+const STORM_MM: u8 = 200;
 
 /// How to read an input. It is parsed from TOML, and is cheap to clone. The default reads the gauge's own forms.
 #[derive(Debug, Clone)]
@@ -100,9 +102,12 @@ impl Declaration {
         self.values.values().any(|rule| rule.counter)
     }
 
-    /// Whether rain is a running total, so that the next row holds that of a lost one. A reset may fall in between.
+    /// Whether rain is a running total, so that the next row holds that of a lost one. A reset may fall in between,
+    /// and so may a whole turn of a small counter.
     pub(crate) fn counts_rain(&self) -> bool {
-        self.rule(Kind::RAIN).counter && !self.rule(Kind::RAIN).resets
+        let rule = self.rule(Kind::RAIN);
+        let turn_mm = rule.wraps_at.and_then(|size| rule.converted(Kind::RAIN, size.0));
+        rule.counter && !rule.resets && turn_mm.is_none_or(|mm| mm > STORM_MM.into())
     }
 
     pub(crate) fn keeps_repeats(&self) -> bool {

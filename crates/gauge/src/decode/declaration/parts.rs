@@ -92,8 +92,9 @@ impl TryFrom<Value> for Names {
         if all.iter().any(Value::is_float) {
             return Err("write a number that has decimals in quotes, just as the input has it");
         }
-        let numbers = all.iter().filter_map(Value::as_integer).map(Decimal::from).collect();
-        Ok(Self { texts: Texts::try_from(value)?, numbers })
+        let texts = Texts::try_from(value)?;
+        let numbers = texts.0.iter().filter_map(|it| it.parse::<i64>().ok()).map(Decimal::from).collect();
+        Ok(Self { texts, numbers })
     }
 }
 

@@ -138,6 +138,9 @@ fn the_total_after_a_corrected_one_is_no_reset() {
     let downloads = [rows(&[10, 11, 51]), rows(&[10, 11, 12, 13, 15])];
     let outcome = read_each("columns = 'time,rain'\nrain = { counter = true, resets = true }", &downloads);
     assert_eq!(outcome.rain.join(" "), "1 40 1 2");
+    let downloads = [rows(&[10, 11, 51, 52]), rows(&[10, 11, 12, 13, 14])];
+    let outcome = read_each("columns = 'time,rain'\nrain = { counter = true, resets = true }", &downloads);
+    assert_eq!(outcome.rain.join(" "), "1 40 1 gap 1");
 }
 
 #[test]
@@ -161,4 +164,10 @@ fn a_counter_begins_anew_with_another_instrument() {
         }
         assert_eq!(outcome.rain, ["1", "gap", "2"], "{declaration}");
     }
+}
+
+#[test]
+fn lost_totals_may_hide_a_whole_turn_of_a_small_counter() {
+    assert_eq!(steps("scale = 0.2, wraps_at = 128", "9 10 NAN NAN 22"), "0.2 gap 2.4");
+    assert_eq!(steps("scale = 0.2, wraps_at = 4096", "9 10 NAN NAN 22"), "0.2 2.4");
 }

@@ -105,6 +105,21 @@ fn a_message_that_cuts_a_labelled_value_short_is_no_unit() {
     for rule in ["unit = 'mm'", "scale = 0.001"] {
         let declaration = format!("format = 'labelled'\nlevel = {{ from = 'R', {rule} }}");
         read(&declaration, "R4510\nR45Boot\nR4514\n").is(&["level=4.51", "level=4.514"], &["`45Boot`"]);
+        read(&declaration, "R4510\nR45Boot\nR4Boot\n").is(&["level=4.51"], &["Boot"; 2]);
+        read(&format!("{declaration}\nonly.S = 1"), "S 1;R4510cts\nS 2;R7\nS 1;R4514cts\n")
+            .is(&["level=4.51", "level=4.514"], &[]);
         read(&declaration, "R4510cts\nR4514cts\n").is(&["level=4.51", "level=4.514"], &[]);
     }
+}
+
+#[test]
+fn a_newly_declared_unit_vouches_for_an_unknown_text_again() {
+    let (mut state, mut outcome) = (Vec::new(), Outcome::default());
+    for (unit, rows) in [("cm", "N,X (cm)\n1,450\n"), ("m", "N,X (masl)\n2,4.51\n")] {
+        let declaration = format!("time.format = 'arrival'\nlevel = {{ from = 'X', unit = '{unit}' }}");
+        let mut decoder = Decoder::new(declaration.parse().unwrap(), &state);
+        outcome.add(decoder.decode(Record::line(rows.as_bytes(), NOW_MS)));
+        state = decoder.state();
+    }
+    outcome.is(&["level=4.5", "level=4.51"], &[]);
 }

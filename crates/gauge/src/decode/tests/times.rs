@@ -232,3 +232,13 @@ fn messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours(
         }
     }
 }
+
+#[test]
+fn one_repeated_message_costs_no_row_as_the_clocks_go_back() {
+    let times = "00:00 00:30 00:30 01:00 01:30 01:00 01:30 02:00".split(' ');
+    let messages = Vec::from_iter(times.map(|time| format!("2026-10-25 {time},1")));
+    let messages = Vec::from_iter(messages.iter().map(|it| ("weir", &**it)));
+    let outcome = receive("columns = 'time,rain'\ntime.zone = 'Europe/London'", false, &messages);
+    let read = Vec::from_iter(outcome.rows.iter().map(|row| &row[11..16])).join(" ");
+    assert_eq!(read, "23:00 23:30 23:30 00:00 00:30 01:00 01:30 02:00");
+}

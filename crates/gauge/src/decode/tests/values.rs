@@ -111,3 +111,9 @@ fn a_conversion_lets_999_pass_only_where_the_values_come_near_it() {
         .is(&["level=4.5", "level=1.05", "level=0.999", "level=0.999"], &[]);
     column("level", "scale = 0.01, offset = -9", "1001.3 999.9").is(&["level=1.013", "level=0.999"], &[]);
 }
+
+#[test]
+fn each_instrument_passes_through_999_by_its_own_values() {
+    read("columns = 'level,level'\nlevel.unit = 'mm'", "998,4500\n999,4500\n950,999\n")
+        .is(&["level=0.998 level=4.5", "level=0.999 level=4.5", "level=0.95"], &["usual code"]);
+}

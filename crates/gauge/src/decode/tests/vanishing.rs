@@ -94,7 +94,7 @@ fn rain_that_is_null_or_lies_under_a_power_cuts_zeros_leaves_a_gap() {
 #[test]
 fn only_takes_no_other_station_whose_name_is_an_equal_number() {
     let only = |site| format!("time.format = 'arrival'\nonly.Site = {site}\nlevel.from = 'Stage'");
-    for (declared, own, other) in [("'2.1'", "2.1", "2.10"), ("'0010'", "0010", "10"), ("10", "0010", "01E1")]
+    for (declared, own, other) in [("'2.1'", "2.1", "2.10"), ("'10'", "0010", "1E1"), ("10", "0010", "01E1")]
     {
         read(&only(declared), format!("Site,Stage\n{own},4.5\n{other},0.8\n")).is(&["level=4.5"], &[]);
     }
@@ -103,7 +103,7 @@ fn only_takes_no_other_station_whose_name_is_an_equal_number() {
 
 #[test]
 fn a_word_on_a_topic_of_rain_is_lost_rain_and_no_header() {
-    for word in ["ERR", "unavailable", "null"] {
+    for word in ["ERR", "unavailable", "null", "error, timeout", "no data in buffer"] {
         let outcome = receive("", false, &["1", word, "3"].map(|payload| ("weir/rain", payload)));
         assert_eq!(outcome.rain, ["1", "gap", "3"], "{word}");
     }
