@@ -25,7 +25,7 @@ And a trusted journal looks like one that was never lost, so it counted as sound
 
 ## The fix
 
-Besides those two, trust counts only in the epoch in which it was taken, unless the node has served there. A change that is in force proves itself, so handing one in needs no login.
+Besides those two, trust outlasts a restart or an epoch only once a quorum has answered the node. A change that is in force proves itself, so handing one in needs no login.
 
 ## What it costs, and what is left
 
@@ -35,3 +35,6 @@ Nodes that have lost their whole machines, are given an old roster, and hear no 
 ## Tests
 
 The three in `cli/old_trust.rs` failed on the old program.
+
+At first every journal from an earlier epoch counted as lost while the setting was on, since we took that to be harmless. An independent test showed that it stopped a restore, and a change whose newcomers had copied the line.
+Only trust that was really taken is now withheld. `a_restored_node_keeps_its_journal_though_the_line_of_trust_is_left_in_its_config` failed before that.

@@ -366,9 +366,6 @@ impl Member {
             horizon.is_none_or(|round| epoch_of(round) >= old.params().epoch),
             "a horizon holds for one epoch"
         );
-        // Trusted nodes are each other's quorum, though none may know how far the valley had come.
-        let has_served = matches!(&self.role, Some(Role::Seated(it)) if it.machine().height().is_some());
-        let horizon = horizon.filter(|_| has_served || !self.trust_lost_journal);
         self.is_witness |=
             horizon.zip(closed_in).is_some_and(|(horizon, closed_in)| precedes_closing(horizon, closed_in));
         let mut learner = match self.role.take() {

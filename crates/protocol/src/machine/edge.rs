@@ -93,13 +93,6 @@ impl Opening {
                 _ => kept.push(bytes),
             }
         }
-        // Trust that was taken under an earlier roster has not waited for this one's nodes and archives.
-        if setup.trust_lost_journal
-            && !self.is_witness
-            && matches!(memory, Memory::Above(it) if it < setup.params.base())
-        {
-            memory = Memory::Lost;
-        }
         kept.push(Record::Memory(self.memory(memory, setup.params.base())).encode());
         Ok(Recovered::Sound(kept))
     }
@@ -188,7 +181,7 @@ impl Machine {
     pub(crate) fn into_legacy(self) -> Legacy {
         assert!(self.life == Life::Stopped, "a machine ends only once its log is durable");
         Legacy {
-            recovered: Recovered::Sound(vec![Record::Memory(self.rejoin.restart().memory()).encode()]),
+            recovered: Recovered::Sound(vec![Record::Memory(self.rejoin.lasting_memory()).encode()]),
             waiting: self.mempool.runs().flat_map(|(_, run)| run.mine()).cloned().collect(),
             storage: self.storage,
             estimates: Some(Box::new(Estimates { cx: self.cx, clock: self.clock })),

@@ -4,6 +4,7 @@ use crate::applying::start_newcomers;
 use crate::changes::{enact, pilot};
 use crate::harness::{Site, eventually};
 use crate::restore_guards::{name_archives, trust_two, wait_for_objection};
+use crate::retention::Guided;
 
 /// As if the nodes' machines had been lost with their disks.
 const FORGET: &str = "rm -rf machine node-?/node.key.*";
@@ -78,4 +79,17 @@ fn trust_that_was_taken_under_an_earlier_roster_does_not_pass_over_the_archives(
     (0..2).for_each(|node| _ = site.wait_for_status(node, |it| !it.protocol.journal_lost));
     site.start_node(3);
     wait_for_objection(&site, "not trusted yet, since archive \"north\" cannot be read");
+}
+
+#[test]
+fn a_restored_node_keeps_its_journal_though_the_line_of_trust_is_left_in_its_config() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    name_archives(site);
+    site.submit(1, "level=9.9");
+    site.run("archive copy --once north", "");
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| site.configure(node, "trust_lost_journal = true"));
+    guided.restore();
+    guided.site.submit(1, "level=1");
 }

@@ -33,6 +33,8 @@ pub(in crate::http) async fn hear_before_trust(api: Arc<Api>, notes: RosterNotes
             let mut remotes = api.archives.remotes();
             remotes.retain(|remote| !api.archives.lost.contains(&remote.record.name));
             remotes.sort_by(|a, b| a.record.name.cmp(&b.record.name));
+            // A new epoch has no seal of its own yet.
+            let sealed_size = sealed_size.max(api.bridge.place().standing.roster.first_index());
             let answers = join_all(remotes.iter().map(|remote| hear(&api, remote, sealed_size))).await;
             objection = remotes.iter().zip(answers).find_map(|(remote, answer)| {
                 Some(format!(
