@@ -27,3 +27,5 @@ A copy that ends early now rests on the closing of its own epoch, as one from ru
 ## Test
 
 `last_disks::all_before_a_last_disks_rot_is_copied_and_another_disk_bridges_it` failed on the old program.
+
+An independent test then found that rot in the closing's own piece still left nothing, since the proof to that closing needs the piece. A later seal now takes its place, which `rot_beside_the_closing_of_an_epoch_spares_what_comes_before_it_too` shows.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidewatch_proof::Entry;
+use tidewatch_proof::{Change, Entry};
 
 use crate::harness::Site;
 use crate::retention::Guided;
@@ -52,4 +52,19 @@ fn a_copy_from_a_disk_has_the_changes_that_only_its_folder_knows() {
     site.run("archive copy --once --roster first.toml --from-node node-0/node.toml east", "");
     site.run("audit --roster first.toml east", "");
     assert!(site.run("archive export --roster first.toml east", "").contains("level=9.9"));
+}
+
+#[test]
+fn rot_beside_the_closing_of_an_epoch_spares_what_comes_before_it_too() {
+    let (mut guided, log, ()) = Guided::with_history(|log| {
+        log.grow_to(2200, 1..7);
+        log.enact(&Change::to(&log.valley.roster));
+        log.grow_to(5000, 1..7);
+    });
+    let site = &mut guided.site;
+    site.node(0).stop();
+    rot(site, 0, log.entries[2100..].iter().find(|it| it.is_of_sensor()).unwrap());
+    let said = site.fail("archive copy --once --from-node node-0/node.toml east", "");
+    assert!(said.contains("only 2048 of"), "{said}");
+    site.run("audit east", "");
 }

@@ -63,10 +63,15 @@ impl Source for StoppedNode {
 
     async fn prefix(&self, tree: &Frontier) -> Result<Prefix> {
         // Under its own epoch's closing, a copy that ends early verifies without the later changes.
-        let mut closings = self.roster.transitions().map(|it| &it.closing.mark.seal);
-        let covers = |it: &&Seal| (tree.size()..self.seal.head.size).contains(&it.head.size);
-        let seal = closings.find(covers).unwrap_or(&self.seal).clone();
-        let proof = self.store.reader().consistency(tree.size(), seal.head.size).map_err(unreadable)?;
+        let closings = self.roster.transitions().map(|it| &it.closing.mark.seal);
+        let prove =
+            |seal: &Seal| Ok((self.store.reader().consistency(tree.size(), seal.head.size)?, seal.clone()));
+        // The proof of a closing needs its piece, which may be the damaged one.
+        let (proof, seal) = closings
+            .map(prove)
+            .find(Result::is_ok)
+            .unwrap_or_else(|| prove(&self.seal))
+            .map_err(unreadable)?;
         let prefix = Prefix { tree: tree.clone(), proof, seal };
         prefix
             .verify_path()
