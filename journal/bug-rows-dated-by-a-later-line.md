@@ -28,7 +28,7 @@ A growing file and a named pipe that is read to its end now store their last loo
 
 ## What it costs
 
-- Of rows that waited, all but the last are dated early, so a level that has another line behind it is `unknown` until the next. A job that reads rain without times less often than once a minute gets a gap whenever any row but the last is wet.
+- A level that has waited with another kind of line behind it is dated early, and so `unknown` until the next. Such rain gets a gap, if it may be over a minute early.
 - A job that starts its writer before its gauge on a lasting named pipe has its rows dated at the run before. That is the very history of a writer that has waited.
 - `echo 1 | tidewatch gauge` is dated at its pipe's making, which the kernel's coarse clock puts up to about 7 ms before the command.
 - Each run on a growing file or a named pipe takes one more commit.
@@ -46,3 +46,8 @@ All of `source/tests/dates.rs` failed before, as did `a_named_pipe_on_standard_i
 
 An independent test killed a gauge just after a burst of tips, and more came in the restart. Those got the last look as their date, and then the very milliseconds over which the first had been spread. The rules took them for copies, and said `clear` at 40 mm.
 The spool had kept the last date that it gave only in memory, which the old margin had hidden. It now stores it. `rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has` failed before.
+
+The same test showed that we were wrong to think an early date safe for every level. Two levels waited in a file, and only the second got its true time. The step between them was so stretched that a rise of 1.9 m counted as 0.1 m, and a hold ended 10 s too soon.
+Rows whose kinds all have a newer value in the last line now share its date again, as before this fix. They cannot pass for the present, and rain among them needs no gap. `rows_that_the_last_line_outdates_share_its_date` failed before.
+
+Any other level that is dated early still stretches the step to the next, which an expected failure shows. A gap behind each would mend that. But by the rules' code, a job that reads a file now and then would never be `clear` again, and each restart would put all windows in doubt.

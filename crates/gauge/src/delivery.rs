@@ -7,7 +7,7 @@ use tidewatch_proof::Kind;
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
 use crate::source::Lead;
-use crate::watch::Fit;
+use crate::watch::{Arrival, Fit};
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -176,6 +176,23 @@ impl Rows {
             Fit::Exact | Fit::Near => {}
             Fit::Early => self.early = self.rows.len(),
             Fit::Unknown => self.may_be_older |= self.rows[from..].iter().any(|row| !row.is_dated),
+        }
+    }
+
+    /// Gives the first `count` the date of the last line, if that has a newer value of all their kinds. They cannot then
+    /// pass for the present, and an early date would flatten a rise or lengthen a hold.
+    pub(crate) fn share_last_date(&mut self, count: usize, arrival: Arrival) {
+        let ((earlier, last), last_ms) = (self.rows.split_at_mut(count), arrival.last().time_ms);
+        let has_date = |row: &Row, time_ms| !row.is_dated && row.sample.time_ms == time_ms;
+        let newer = last.iter().filter(|row| has_date(row, last_ms)).flat_map(|row| &row.sample.measurements);
+        let kinds = Vec::from_iter(newer.map(|it| it.kind));
+        if earlier.iter().flat_map(|row| &row.sample.measurements).all(|it| kinds.contains(&it.kind)) {
+            let waited = earlier.iter_mut().filter(|row| has_date(row, arrival.time_ms));
+            let mut kept = count;
+            for row in waited {
+                (row.sample.time_ms, kept) = (last_ms, kept - 1);
+            }
+            (self.early, self.may_be_older) = (self.early.min(kept), false);
         }
     }
 

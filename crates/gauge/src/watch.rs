@@ -2,7 +2,8 @@
 //!
 //! **It gets the earliest time at which it can have reached the input,** since an old level that passed for the present one
 //! could open a gate. While the gauge watches, that is when the row is read. Otherwise it is the gauge's last look, or the
-//! input's making if it has never looked. The time of an input's last write speaks only for its very last line.
+//! input's making if it has never looked. The time of an input's last write speaks only for its very last line, and
+//! for rows just before that which it outdates.
 
 use std::time::Duration;
 

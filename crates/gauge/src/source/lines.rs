@@ -164,8 +164,12 @@ impl Lines {
                     return bytes.len() - rest.len();
                 }
                 Frame::Record(length) => {
-                    let arrival = if length == rest.len() { arrival.last() } else { arrival };
-                    self.record(&rest[..length], arrival, rows);
+                    let (is_last, count) =
+                        (length == rest.len() && arrival.last_after_ms.is_some(), rows.rows.len());
+                    self.record(&rest[..length], if is_last { arrival.last() } else { arrival }, rows);
+                    if is_last {
+                        rows.share_last_date(count, arrival);
+                    }
                     length
                 }
                 Frame::TooLong => {

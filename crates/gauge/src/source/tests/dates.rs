@@ -60,13 +60,13 @@ fn a_row_that_waits_in_a_file_is_not_dated_by_a_later_line() {
 }
 
 #[test]
-fn the_last_row_that_waits_in_a_file_is_dated_by_its_write_and_the_others_by_the_last_look() {
+fn the_last_row_that_waits_in_a_file_is_dated_by_its_write_and_other_kinds_by_the_last_look() {
     let mut rig = Rig::new();
     rig.log("1\n");
     rig.read(true);
     let looked_from = between();
     rig.read(true);
-    let [first, last] = ["2\r\n", "3\r\n"].map(|row| rig.log(row));
+    let [first, last] = ["2\r\n", "battery=3\r\n"].map(|row| rig.log(row));
     rig.read(true);
     let dates = rig.dates();
     assert!([looked_from, dates[1], first, dates[2], last].is_sorted(), "{dates:?}");
@@ -137,4 +137,32 @@ fn a_writer_that_comes_just_after_a_named_pipes_reader_has_its_row_dated_then() 
         rig.read_pipe(&ended_pipe(), usize::MAX);
         assert!(rig.dates()[0] >= written_from);
     }
+}
+
+/// An early date would stretch the step between them, which flattens a rise and lengthens a hold.
+#[test]
+fn rows_that_the_last_line_outdates_share_its_date() {
+    let mut rig = Rig::new();
+    rig.log("1\n");
+    rig.read(true);
+    let [written_from, _] = ["2\n", "3\n"].map(|row| rig.log(row));
+    rig.read(true);
+    let dates = rig.dates();
+    assert!(dates[1] == dates[2] && dates[2] >= written_from, "{dates:?}");
+}
+
+/// The same file comes from a logger that wrote its row just after the last look.
+#[test]
+#[should_panic(expected = "the step is stretched")]
+fn known_issue_a_level_that_is_dated_early_does_not_stretch_the_step_to_the_next() {
+    let mut rig = Rig::new();
+    rig.log("1\n");
+    rig.read(true);
+    let written_from = between();
+    rig.log("2\n# Battery low\n");
+    rig.read(true);
+    rig.log("3\n");
+    rig.read(true);
+    let dates = rig.dates();
+    assert!(dates[2] - dates[1] <= dates[2] - written_from, "the step is stretched");
 }
