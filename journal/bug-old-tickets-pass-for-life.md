@@ -21,3 +21,12 @@ It costs nothing.
 ## The test
 
 `a_node_that_catches_up_does_not_take_the_holder_of_an_old_ticket_for_alive`.
+
+## What is left
+
+That was one cause among several. In 63 seeds, `far-regroup` missed in 7 before this and the other cures, and in 9 after them. The median went from 4.3 to 4.2 s.
+
+A third copy of each request on long paths left 4 misses, which may be chance. It is not in the product.
+
+Seed 19 takes 6.5 s either way. An author lost its newest vertex in the power cut, and wrote another for that slot, though its peers still had the first. So it passed for a liar, the echoes were split, and the log waited 2.5 s for an anchor.
+It might wait for its own vertices from its peers while it is fenced anyway. We have not tried that.

@@ -248,6 +248,14 @@ mod tests {
         assert!(pieces > 80, "{pieces}");
     }
 
+    /// Ten minutes of the full load are 1.2 million entries. The link could carry them twice over in the promised 30 s.
+    #[test]
+    #[should_panic(expected = "entries in 10 s")]
+    fn known_issue_a_learner_on_lossy_links_fetches_ten_minutes_of_the_log_in_time() {
+        let entries = download(Time::from_micros(100)).0 as u64 * crate::PIECE_ENTRIES;
+        assert!(entries >= 400_000, "{entries} entries in 10 s");
+    }
+
     #[test]
     fn a_radio_modem_is_asked_for_few_pieces_at_once() {
         let (pieces, width) = download(Time::from_millis(10));

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewatch_proof::{Receipt, Roster};
 
@@ -44,6 +44,26 @@ impl Stream {
         let enough = receipts(&self.gauge).len() + 50;
         let lines = || format!("more than {:#?}", self.gauge.lines().last());
         eventually(lines, || (receipts(&self.gauge).len() >= enough).then_some(()));
+    }
+
+    /// The longest time without a new receipt while this is done.
+    pub(crate) fn longest_pause_in(&self, work: impl FnOnce()) -> Duration {
+        thread::scope(|scope| {
+            let (working, ended) = channel::<()>();
+            let watch = scope.spawn(move || {
+                let (mut count, mut since, mut longest) = (0, Instant::now(), Duration::ZERO);
+                while ended.recv_timeout(PERIOD) == Err(RecvTimeoutError::Timeout) {
+                    longest = longest.max(since.elapsed());
+                    if std::mem::replace(&mut count, self.gauge.lines().len()) < count {
+                        since = Instant::now();
+                    }
+                }
+                longest
+            });
+            work();
+            drop(working);
+            watch.join().expect("it does not panic")
+        })
     }
 
     /// Ends the input. Each row must then have a true receipt, in order, and the nodes' logs must agree.
