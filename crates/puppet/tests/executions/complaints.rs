@@ -335,3 +335,20 @@ fn the_anchor_of_any_slot_of_a_dismissed_author_is_readied() {
     certify_round(&mut node, NEXT + OVERLAP);
     wait_until(&mut node, |node| node.vote(Stage::Ready, slot(NEXT + OVERLAP, 1)).is_some());
 }
+
+/// On quick links each round is sealed long before the next begins, and that is when nodes find a censor out.
+#[test]
+fn votes_against_a_censor_count_while_no_round_is_open() {
+    let mut node = Puppet::serving(JOINED);
+    let (before, complaint) = (node.status(), timeout_vote(slot(NEXT + OVERLAP, 0), 0));
+    assert!(before.round <= JOINED && before.terms[0] == 0);
+    for peer in node.peers() {
+        node.hear(peer, &Message::Vote(complaint.clone(), VoteSignature([0; 48]))).unwrap();
+    }
+    wait_until(&mut node, |node| {
+        node.said
+            .iter()
+            .any(|(_, said)| matches!(said, Message::Certificate(it) if it.statement == complaint))
+            || node.has_signed(&complaint)
+    });
+}
