@@ -323,6 +323,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 - [The failure code 999 was signed under any conversion](bug-999-under-any-conversion.md)
 - [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
+- [No document is filed while the folder of alerts is away](bug-alerts-folder-is-not-made-again.md)
 - [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
 - [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
 - [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
@@ -339,23 +340,36 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
 - [The end of a broken document was signed as a row](bug-broken-document-passes-for-rows.md)
 - [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
+- [A broker's crash, or its second use of an identifier, lost rain with no gap](bug-brokers-silent-losses.md)
+- [Taking out `silent_after = "20m"` was not seen as an edit](bug-cache-outlives-an-edit-of-silent-after.md)
 - [`10M` was ten months](bug-capital-m-is-months.md)
 - [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
 - [A signed change of the roster never expired](bug-changes-never-expire.md)
+- [Links that turned long, or recovered, passed for slow authors and queues](bug-changing-links-pass-for-faults.md)
 - [A gate said `clear` while its agreement's alert had no all-clear](bug-clear-while-an-agreement-stands.md)
 - [Nodes that were put back forked the log beside clients that knew better](bug-clients-seals-were-not-heard.md)
 - [CoAP gave strangers a private log's readings](bug-coap-gives-a-private-log-away.md)
+- [On long links, CoAP never refused a wrong key for good](bug-coap-never-refuses-on-long-links.md)
+- [After a stall, a busy node closed its gauges' connections half served](bug-connections-closed-half-served.md)
 - [An archive of another log said that it was level](bug-copier-of-another-log-says-level.md)
+- [A copy from a stopped node left out the changes of the roster](bug-copy-from-a-disk-lacks-changes.md)
 - [Corrected rain was added to the old value](bug-corrected-rain-is-added-up.md)
+- [The total after a corrected one was signed whole](bug-corrected-total-passes-for-a-reset.md)
 - [A counter's rain was signed again after another input had filled a hole](bug-counter-doubled-after-a-backfill.md)
 - [A change of a counter's unit was signed as rain](bug-counter-outlasts-its-unit.md)
+- [A new instrument's total was counted from the old one's](bug-counter-outlives-its-instrument.md)
 - [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
 - [A crash and an edit left an alert with no end](bug-crash-and-edit-orphan-an-alert.md)
 - [A node that was cut off denied an epoch's end over CoAP](bug-cut-off-node-denies-an-epochs-end.md)
 - [A download that broke off behind a dry row had half a value signed](bug-cut-row-behind-a-zero.md)
+- [A file's last value was signed though it had lost whole digits](bug-cut-whole-number.md)
+- [One damaged segment in one of two archives shut out every empty node](bug-damaged-archive-shuts-out-empty-nodes.md)
 - [The way out of lost journals dropped readings that a disk still held](bug-damaged-journal-drops-readings.md)
+- [Dead authors were waited for too long](bug-dead-authors-waited-for.md)
 - [A gauge whose probe had never worked was listed as on time](bug-dead-probe-is-on-time.md)
 - [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
+- [Deleted last rows cost as many new ones](bug-deleted-rows-cost-new-ones.md)
+- [A node forgot in a cut that a peer's first roster differed](bug-differing-roster-is-forgotten.md)
 - [In an upgraded valley, an empty node could not rejoin once history was dropped](bug-drop-before-the-first-mark.md)
 - [A gauge that drowned before its third reading stayed `clear` for 20 minutes](bug-drowned-before-its-pace.md)
 - [Drowned gauges stayed `clear` for 20 minutes](bug-drowned-gauges-stay-clear.md)
@@ -363,18 +377,24 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [After an edit, a flood had no document](bug-edit-revives-an-identifier.md)
 - [`verify` passed a late alert that was edited to have expired](bug-edited-expiry-passes-offline.md)
 - [Rows without times were logged again after an edit, or a download that was slow or broke off](bug-edits-and-broken-downloads-double-rows.md)
+- [An empty node could take hours to vote](bug-empty-node-checks-for-hours.md)
 - [A file of equal tips got a gap at each rotation or download, and dated tips were doubled](bug-equal-tips-get-needless-gaps.md)
 - [Equal tips of a bucket were logged as one, in silence](bug-equal-tips-logged-as-one.md)
+- [An expired change could still come into force](bug-expired-change-comes-into-force.md)
+- [The metric of a certificate's expiry overlooked its chain](bug-expiry-of-an-intermediate.md)
 - [An export lost an entry after a full disk](bug-export-after-half-a-line.md)
 - [A full disk or an unread pipe stopped a gate's state](bug-export-stops-the-state.md)
 - [Two reads that failed at a start were taken for missing data](bug-failed-reads-cost-a-journal.md)
 - [Faults added up in a spool through a long outage](bug-faults-add-up-in-a-waiting-spool.md)
 - [A file that was given again had its rows doubled, or gave nothing to a new declaration](bug-file-given-again.md)
 - [A file in another encoding vanished without a word](bug-file-in-another-encoding-vanishes.md)
+- [Rain was lost or doubled in silence where two histories of a file look alike](bug-files-that-look-alike-left-no-gap.md)
 - [Firmware told no node of a flood that began during an outage](bug-firmware-hides-a-flood-in-an-outage.md)
+- [Firmware that knew better let the log fork](bug-firmware-shows-no-seal.md)
 - [`verify` leaves some documents of 0.1.0 `UNVERIFIED`](bug-first-releases-documents-unverified.md)
 - [The first tip that was taken for a repeat left no gap](bug-first-twin-left-no-gap.md)
 - [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
+- [A download's fixed end hid its new rows](bug-fixed-ends-hide-new-rows.md)
 - [Some floods give `unknown` and no alert](bug-flood-gives-only-unknown.md)
 - [A flood from many addresses shrank the share of followers](bug-floods-shrink-readers-share.md)
 - [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
@@ -390,35 +410,45 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
 - [A gauge stalled after a restore, for a minute or for good](bug-gauge-stalls-after-a-restore.md)
 - [On a private log, a gauge with no token waited for ever if all its input was saved already](bug-gauge-without-a-token-never-ends.md)
+- [A growing file hid a mistyped `only`](bug-growing-file-ends-in-silence.md)
 - [Half a row was signed at the start of a pipe, or joined to the next writer's](bug-half-rows-in-pipes.md)
 - [The demo's test of a hangup failed under `nohup`](bug-hangup-test-under-nohup.md)
 - [A low reading that was held back until its wrong date gave `clear`](bug-held-back-low-reading.md)
+- [A history said "none left out" of readings that it had not searched for](bug-history-claims-too-much.md)
 - [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
 - [A history that was continued at a node that was cut off ended too soon](bug-history-ends-at-a-stale-node.md)
 - ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
+- [Readings that were missing from uploads left a window `clear`](bug-holes-in-uploads-vouch-for-each-other.md)
 - [One hung archive held up every old receipt](bug-hung-archive-holds-receipts.md)
+- [One hung node dropped a relay under a long `--stale-after`](bug-hung-node-holds-a-patient-follower.md)
 - [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
 - [Retained messages were dropped if a broker stopped speaking MQTT 5 as its gauge was upgraded](bug-inherited-session-drops-retained-messages.md)
+- [A value that an edit had made invalid kept its gauge high](bug-invalid-value-stays-high-through-an-edit.md)
 - [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
 - [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
 - [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
 - [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
+- [A late copy of a block made a true reading a forgery](bug-late-block-makes-a-forgery.md)
 - [A gauge of a config never started if its key came late](bug-late-mount-loses-a-gauge.md)
 - [A storm long after a counter's fall was taken for its return](bug-late-return-of-a-counter.md)
 - [A node that had missed a change of the roster fetched one piece at a time](bug-learner-takes-loss-for-a-queue.md)
 - [A liar kept a follower fresh on a lost log](bug-liar-feeds-a-lost-log.md)
 - [With a liar's help, stolen gauge keys passed their allowances without end](bug-liars-bring-thieves-past-the-doors.md)
 - [Liars and laggards could set log time back while every clock was right](bug-liars-set-log-time-back.md)
+- [A liar could keep a light follower fresh on a lost log, by skipping marks](bug-light-follower-skips-its-proofs.md)
 - [A light follower could not get past a long import in a large valley](bug-light-follower-stuck-at-an-import.md)
 - [`--logged-by` listed a reading that was measured later](bug-logged-by-claims-too-much.md)
 - [A follower that had lost its cache lacked the alert that the others had](bug-lost-cache-skips-an-alert.md)
 - [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
 - [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
 - [Rows that a restore had lost stayed lost, if their numbers were used again or their spool was old](bug-lost-rows-hidden-after-a-restore.md)
+- [A seal that one way out gave up stopped the next](bug-lost-seal-stops-a-second-way-out.md)
 - [A daily total lost its rain at the reset, with no gap](bug-lost-total-hides-a-reset.md)
 - [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
 - [A node's memory in an overload, and under very large allowances](bug-memory-in-an-overload.md)
+- [A labelled value that a message had cut short was signed](bug-message-cuts-a-labelled-value.md)
 - [One misdated total hid the rain that followed it](bug-misdated-total-hides-rain.md)
+- [A missed download left no gap under `--file` or on standard input](bug-missed-download-in-a-plain-file.md)
 - [A known miss could grow without failing any test](bug-misses-without-ceilings.md)
 - [Missing readings left a window whole](bug-missing-readings-leave-a-window-whole.md)
 - [Mistyped addresses passed `apply`, and stopped the valley](bug-mistyped-addresses-stop-the-valley.md)
@@ -430,22 +460,35 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Two named rows that had run together were signed as one](bug-named-rows-run-together.md)
 - [After a start with a fast clock, a new folder counted as old](bug-new-folder-old-after-a-fast-clock.md)
 - [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
+- [Where an earlier release had dropped the history of 0.1.0, an empty node waited for weeks](bug-no-snapshot-has-a-mark.md)
 - [A dropped backlog had no proofs of time](bug-no-time-proof-in-a-dropped-backlog.md)
 - [A valley that knew of a lost reading could never go on without an archive](bug-no-way-on-without-an-archive.md)
 - [A node ended at a snapshot if its program had been replaced](bug-node-ends-once-its-program-is-replaced.md)
+- [With TLS as the guide set it up, nodes could not show a peer the changes that it had missed](bug-nodes-lack-their-peers-ca.md)
 - [A lying node could use its readers' tokens at other nodes](bug-nodes-learn-tokens.md)
 - [A node refused readings as `not_ready` just after it had shown a current log](bug-not-ready-after-a-proof.md)
 - [Rain that was null, or lay under a power cut's zeros, left no gap](bug-null-rain-left-no-gap.md)
 - [Three habits of the storage library broke archives](bug-object-store-defaults.md)
+- [An old disk that knew a lost change made its node panic](bug-old-disk-with-a-lost-change.md)
 - [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
 - [A crashed broker's old queue was logged twice, if the gauge had been restarted too](bug-old-queue-doubled-after-a-restart.md)
+- [A spool of an earlier release took a restore for harmless](bug-old-spool-misses-a-restore.md)
+- [A node that was catching up asked a dead author for the log](bug-old-tickets-pass-for-life.md)
+- [After a pause, one node took every lane](bug-one-node-takes-every-lane.md)
+- [`only` took the rows of another station](bug-only-takes-another-station.md)
+- [Whoever overheard a tag could spend its gauge's allowance](bug-overheard-tag.md)
+- [Overlapping messages had rain signed twice as the clocks went back](bug-overlapping-messages-in-the-repeated-hour.md)
 - [A gauge with `--pack` stopped saving soon after a restore](bug-packing-gauge-stops-after-a-restore.md)
 - [With 4,000 gauges the page showed `unknown` for an alert](bug-page-outgrows-its-memory.md)
+- [The page answered 503 while many rules read the log](bug-page-waits-for-a-whole-page-of-entries.md)
+- [A file that a link had passed was not read until the logger's next row](bug-passed-file-waits-for-the-next-row.md)
+- [Totals with no newer time lost their rain at a reset](bug-passed-over-totals-and-a-reset.md)
 - [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
 - [A pressure was signed as a level](bug-pressure-signed-as-a-level.md)
 - [A Python client let nodes forget its own receipt](bug-python-was-no-witness.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
 - [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
+- [Rain from before a window raised false alerts](bug-rain-from-before-the-window.md)
 - [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
 - [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
 - [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
@@ -457,6 +500,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A rekeyed gauge was left out of its config until the next start](bug-rekeyed-gauge-left-out-of-a-config.md)
 - [Renaming a gauge stopped followers, and made true alerts false](bug-rename-stops-rules.md)
 - [A repeated row was signed an hour later as the clocks went back](bug-repeat-in-the-repeated-hour.md)
+- [A node that had lost its disk a few times never caught up again](bug-repeated-catch-up-stops.md)
 - [Datagrams can be replayed, and read by whoever steals a key later](bug-replayed-datagrams.md)
 - [A line of a broken JSON document was signed as a row](bug-rest-of-a-broken-document.md)
 - [A restore dropped saved readings that its archive held](bug-restore-drops-half-a-round.md)
@@ -464,16 +508,22 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A restore overlooked a running node that held more](bug-restore-overlooks-a-running-node.md)
 - [A restore voided readings that its second archive held](bug-restore-passes-over-a-longer-archive.md)
 - [`restore propose` refused a right clock](bug-restore-refuses-a-right-clock.md)
+- [A restore whose change replaced every restored node never started](bug-restore-that-replaces-every-node.md)
 - [Retired nodes' keys could forge what `verify` passed](bug-retired-keys-forge-evidence.md)
 - [Revoked certificates still read](bug-revoked-certificates-still-read.md)
 - [A revoked gauge raised an alert of silence](bug-revoked-gauge-is-silent.md)
 - [Root's `tail` took a roster from its service](bug-roster-loses-its-owner.md)
 - [Rosters that differed were one network](bug-rosters-that-differ-are-one-network.md)
 - [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
+- [One rotten byte on the last disk left nothing to restore](bug-rot-on-the-last-disk.md)
 - [Two kinds of rot in an archive showed only at the restore](bug-rot-that-no-archive-checked.md)
 - [A whole file was lost in silence if its rotated name had no known form](bug-rotated-names-of-no-known-form.md)
 - [The end of a row that a rotation had cut was signed](bug-rotation-moves-the-cells.md)
+- [A copier that had restarted did not mend a rotten change of the roster](bug-rotten-change-and-a-restart.md)
+- [One flipped bit in an archive spread to all later segments, and shut out every empty node](bug-rotten-first-mark-spreads.md)
 - [Synced votes could vanish from a journal that passed for sound](bug-rotten-last-batch.md)
+- [A row that a script wrote to a named pipe in two openings was set aside](bug-row-in-two-openings.md)
+- [An old row without a time was dated by a later line, or by its pipe's opening](bug-rows-dated-by-a-later-line.md)
 - [A low row from a clock that was ahead passed for a new one, once it had waited until its date](bug-rows-held-until-their-date.md)
 - [Two rows that had run together were signed in a file of several tables](bug-rows-of-two-tables-run-together.md)
 - [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
@@ -494,7 +544,10 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
 - [A liar could slow every document](bug-slow-receipts-delay-documents.md)
 - [A small glitch of a counter was signed as rain](bug-small-glitch-is-rain.md)
+- [One stray echo stalled a bare quorum for seconds](bug-split-echoes-stall-a-bare-quorum.md)
+- [A gauge refused its own spool after a restore had undone its enrolment](bug-spool-refused-under-a-new-id.md)
 - [A node that was behind refused a rekeyed gauge's question for good](bug-stale-node-refuses-a-signed-question.md)
+- [CoAP gave a sensor's state before its seal was synced](bug-state-before-its-seal-is-synced.md)
 - [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
 - [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
 - [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
@@ -502,25 +555,38 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A test's logger counted up to a failure code on a slow machine](bug-test-logger-counts-to-a-failure-code.md)
 - [A time's own zone was ignored, and `115` was 11:05](bug-times-own-zone-ignored.md)
 - [A bucket's tips made its station `silent`](bug-tips-make-a-level-silent.md)
+- [Thirty rows of rain made a station `silent`](bug-tips-make-a-station-silent.md)
 - [`verify` called a follower's own all-clear false after an edit](bug-true-all-clear-is-called-false.md)
+- [True alerts of the last release had become `UNVERIFIED`](bug-true-late-alerts-unverified.md)
 - [Trusted nodes forked from an archive whose copier was stopped](bug-trust-forks-from-a-stopped-archive.md)
 - [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
 - [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
+- [The way out of lost journals forked the log if a node's roster was old](bug-trust-under-an-old-roster.md)
 - [Of two CAs with one name, only the first let its clients read](bug-two-cas-of-one-name.md)
+- [Two gauges took each other's rows from one named pipe](bug-two-gauges-share-a-pipe.md)
+- [Two tries at a restore could have one date, and both tries' receipts verified](bug-two-restores-with-one-date.md)
 - [A row with two units was signed in the last](bug-two-units-of-one-name.md)
 - [After a restore by an earlier release, lost receipts still verified](bug-undated-restores.md)
 - [Feet, psi and per cent were signed as metres](bug-units-that-were-not-checked.md)
 - [Rows under an unknown word were read by the header before it](bug-unknown-header-of-one-word.md)
+- [An unknown unit passed for the declared one](bug-unknown-unit-under-a-declared-one.md)
 - [An export lost an entry at a kill, if the follower might not read its file](bug-unreadable-export-loses-an-entry.md)
 - [First rosters of an earlier release could differ unseen](bug-unsalted-rosters-differ-unseen.md)
 - [A gate with `--unsealed` said `alert` with the river low](bug-unsaved-alert-for-a-past-flood.md)
 - [An unsaved alert outlived its threshold](bug-unsaved-alert-outlives-an-edit.md)
 - [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
+- [With an old roster, `verify` passed what retired keys had forged](bug-verify-trusts-an-old-roster.md)
+- [An edit of a rule reworded the documents that waited](bug-waiting-document-is-reworded.md)
 - [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
+- [The way out of lost journals never ended if an archive was gone too](bug-way-out-with-a-lost-archive.md)
+- [Clients that knew better let the log fork](bug-witnesses-too-late-or-forgetful.md)
+- [A word on a topic of rain left no gap](bug-word-on-a-rain-topic.md)
+- [A gauge with a wrong clock raised no unsaved alert](bug-wrong-clock-raises-no-unsaved-alert.md)
+- [Two wrong dates kept a dead gauge `on_time`](bug-wrong-dates-keep-a-dead-gauge-on-time.md)
 - [Two wrong dates kept a drowned gauge `clear`](bug-wrong-dates-teach-a-pace.md)
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
 - [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
 - [What the second batch of fixes costs](cost-of-the-second-fixes.md)
 - [Tests of the protocol that had been loosened](loosened-tests-of-the-protocol.md)
-- [Three cures for late readings, which are not in the product yet](three-cures-on-trial.md)
+- [Three cures for late readings were held back for a fault that was not theirs](three-cures-on-trial.md)
 - [Three unexplained events, tried again](three-unexplained-events.md)

@@ -19,9 +19,10 @@ def now_ms() -> int:
     return int(time.time() * 1000)
 
 
-def seconds_until(rule: str, code: int, state: str = "state") -> float:
+def seconds_until(rule: str, code: int, state: str = "state", *options: str) -> float:
     began = time.time()
-    while valley.run("gate", rule, "--state", state).returncode != code and time.time() < began + 20:
+    words = ["gate", rule, "--state", state, *options]
+    while valley.run(*words).returncode != code and time.time() < began + 20:
         time.sleep(0.05)
     return time.time() - began
 
@@ -64,9 +65,10 @@ def flapping() -> None:
     while thief.is_alive():
         number += 1
         valley.save([reading(0, number, now_ms(), (1, 0, 5 - 5 * (number % 2)))])
-        waited = seconds_until("r0", 10 - 10 * (number % 2), "whole-state")
+        # This times the state, so the gate must not wait for a view that is newer than its question.
+        waited = seconds_until("r0", 10 - 10 * (number % 2), "whole-state", "--trust-clock")
         valley.need(waited < 1.5, "rations", f"another rule's state took {waited:.1f} s")
-        waited += seconds_until("r0", 10 - 10 * (number % 2))
+        waited += seconds_until("r0", 10 - 10 * (number % 2), "state", "--trust-clock")
         valley.need(waited < 2.5, "rations", f"at a light follower it took {waited:.1f} s")
         time.sleep(0.3)
     time.sleep(3)
