@@ -3,15 +3,16 @@
 import shutil
 import subprocess
 from collections.abc import Iterable
-from itertools import islice
+from itertools import combinations, islice
 from pathlib import Path
+from typing import Any
 
 import pytest
 from test_light import up_to_now
 from test_valley import NODES, change, nodes, roster, tidewatch
 
 from tidewatch import Client, Forked, Invalid, Roster
-from tidewatch.merkle import range_root
+from tidewatch.merkle import leaf_hash, range_root, require_prefix
 
 __all__ = ["nodes", "roster"]
 
@@ -110,6 +111,37 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
         next(logs[1])
 
 
+def test_a_liar_passes_no_lost_log_off_as_fresh_to_a_watcher_that_was_behind(
+    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 1)
+    stop(nodes)
+    back_up()
+    start(nodes)
+    report(1, 150)
+    request, lost = Client._request, dict[str, Any]()
+
+    def lie(client: Client, node: int, path: str, *more: Any, **options: Any) -> Any:
+        """The valley seals each nonce, but steps are answered as they were the first time."""
+        if not path.startswith("/v1/updates") or "nonce=" in path:
+            return request(client, node, path, *more, **options)
+        if path not in lost:
+            lost[path] = request(client, node, path, *more, **options)
+        return lost[path]
+
+    monkeypatch.setattr(Client, "_request", lie)
+    assert len(up_to_now(Client(roster).watch([0]))[0]) == 1
+    stop(nodes)
+    for node in range(NODES):
+        shutil.rmtree(f"node-{node}/data")
+    put_back(monkeypatch)
+    start(nodes)
+    tidewatch("submit --key sensors/0.key level=9.9")
+    with pytest.raises((TimeoutError, Forked)):
+        up_to_now(Client(Roster.load("roster.toml"), timeout=15).watch([0]))
+
+
 def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() -> None:
     leaves = [bytes([it]) * 32 for it in range(7)]
 
@@ -119,3 +151,21 @@ def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() ->
     proof = [root(2, 3), root(0, 2), root(6, 7)]
     for size in range(3, 7):
         assert range_root(3, leaves[3:6], proof, 7, size) == root(0, size)
+
+
+def test_a_nodes_consistency_proofs_tie_each_two_sizes_and_no_other_roots(
+    roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 12)
+    client = Client(roster)
+    entries = (entry for page in client._pages(0) for entry in page.entries)
+    leaves = list(map(leaf_hash, islice(entries, 12)))
+    trees = [(size, range_root(0, leaves[:size], [], size)) for size in range(1, 13)]
+    for old, new in combinations(trees, 2):
+        answer = client._request(client.node, f"/v1/consistency?from={old[0]}&to={new[0]}")
+        proof = list(map(bytes.fromhex, answer["proof"]))
+        require_prefix(old, new, proof)
+        for false in ((old[0], bytes(32)), new), (old, (new[0], bytes(32))):
+            with pytest.raises(Invalid):
+                require_prefix(*false, proof)

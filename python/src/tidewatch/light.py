@@ -6,15 +6,17 @@ import secrets
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import takewhile
 from typing import TYPE_CHECKING
 from urllib.parse import urlencode
 
 from .entry import Entry
-from .errors import Invalid, require
+from .errors import Invalid, decoding, require
 from .held import Held
 from .marks import Mark
-from .proofs import FreshnessProof
+from .merkle import require_prefix
+from .proofs import FreshnessProof, MarkReceipt, Seal
 from .updates import Cursor, Update, parse_answer
 
 if TYPE_CHECKING:
@@ -52,12 +54,15 @@ class LightFollower:
 
     def views(self) -> Iterator[View]:
         while True:
-            as_of, size, entries = self._client._retry(self._draw)
+            as_of, proved, entries = self._client._retry(self._draw)
+            size = proved.index + 1 if proved else 0
             while self._cursor is None or self._cursor.next < size:
                 entries = self._client._retry(self._step)
                 yield from self._unmarked()
                 if self._next < size:
                     yield self._view(entries)
+            if proved and self._held.seal:
+                self._client._retry(partial(self._tie, proved.seal, self._held.seal))
             apart = min(self._bytes / _BYTES_PER_S, _DRAWS_APART_S_MAX)
             due = max(time.monotonic() + _PAUSE_S, as_of + apart)
             yield self._view(entries, as_of)
@@ -66,18 +71,26 @@ class LightFollower:
     def _view(self, entries: list[tuple[int, Entry]], as_of: float | None = None) -> View:
         return View([row for index, entry in entries for row in entry.unpack(index)], self._next, as_of)
 
-    def _draw(self) -> tuple[float, int, list[tuple[int, Entry]]]:
-        """A moment, a size that takes in all that was saved by then, and the entries that came with it."""
+    def _draw(self) -> tuple[float, MarkReceipt | None, list[tuple[int, Entry]]]:
+        """A moment, and either a mark that follows all that was saved by then, or those very entries."""
         drawn, nonce = time.monotonic(), secrets.token_bytes(32)
         answer = self._ask(self._cursor, nonce=nonce.hex(), limit=128 + 4 * len(self._sensors))
         if isinstance(answer, FreshnessProof):
             answer.verify(self._client._roster, nonce)
             self._held.check_nonce(answer.mark.index)
-            return drawn, answer.mark.index + 1, []
+            return drawn, answer.mark, []
         if not (self._cursor and answer.states):
             raise Invalid("its entries have no proof")
         answer.require_nonce(nonce)
-        return drawn, 0, self._move(answer, *self._cursor.after(answer, self._next))
+        return drawn, None, self._move(answer, *self._cursor.after(answer, self._next))
+
+    def _tie(self, proved: Seal, read: Seal) -> None:
+        """A liar could have the present log seal the nonce, and then lead the way along one that was lost."""
+        old, new = sorted((seal.size, seal.root) for seal in (proved, read))
+        if old != new:
+            answer = self._client._request(self._client.node, f"/v1/consistency?from={old[0]}&to={new[0]}")
+            with decoding("answer"):
+                require_prefix(old, new, list(map(bytes.fromhex, answer["proof"])))
 
     def _step(self) -> list[tuple[int, Entry]]:
         """Reads from one node up to a proof that is of use. The time for that doubles when it runs out."""

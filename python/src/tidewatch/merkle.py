@@ -36,7 +36,7 @@ def range_root(
             right, left = walk(middle, high), sibling()
         else:
             left, right = walk(low, middle), walk(middle, high)
-        return left if prefix and prefix <= middle else hashlib.sha256(b"\x01" + left + right).digest()
+        return left if prefix and prefix <= middle else _parent(left, right)
 
     root = walk(0, size)
     require(not unused, "the proof is too long")
@@ -58,12 +58,39 @@ def extend(known: Peaks, leaves: dict[int, bytes], proof: Sequence[bytes], size:
         if low >= start and bisect_left(indices, low) == bisect_left(indices, high):
             require(unused, "the proof is too short")
             return hashes.setdefault((low, high), unused.pop())
-        children = walk(low, _middle(low, high)) + walk(_middle(low, high), high)
-        return hashes.setdefault((low, high), hashlib.sha256(b"\x01" + children).digest())
+        children = walk(low, _middle(low, high)), walk(_middle(low, high), high)
+        return hashes.setdefault((low, high), _parent(*children))
 
     root, end = walk(0, size), indices[-1] + 1
     peaks = [(end >> bit + 1 << bit + 1, end >> bit << bit) for bit in range(64) if end >> bit & 1]
     return root, {peak: walk(*peak) for peak in peaks}
+
+
+def require_prefix(old: tuple[int, bytes], new: tuple[int, bytes], proof: Sequence[bytes]) -> None:
+    """Raises `Invalid` unless a consistency proof ties these two trees, each a size and a root."""
+    (size, root), unused = old, list(proof)
+    require(0 < size <= new[0], "the older log is empty, or the longer")
+
+    def take() -> bytes:
+        require(unused, "the proof is too short")
+        return unused.pop()
+
+    def walk(low: int, high: int) -> tuple[bytes, bytes]:
+        if high == size:
+            shared = take() if low else root
+            return shared, shared
+        middle, sibling = _middle(low, high), take()
+        if size <= middle:
+            then, now = walk(low, middle)
+            return then, _parent(now, sibling)
+        then, now = walk(middle, high)
+        return _parent(sibling, then), _parent(sibling, now)
+
+    require(walk(0, new[0]) == (root, new[1]) and not unused, "the two seals are not of one log")
+
+
+def _parent(left: bytes, right: bytes) -> bytes:
+    return hashlib.sha256(b"\x01" + left + right).digest()
 
 
 def _middle(low: int, high: int) -> int:
