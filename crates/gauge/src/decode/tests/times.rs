@@ -242,3 +242,12 @@ fn one_repeated_message_costs_no_row_as_the_clocks_go_back() {
     let read = Vec::from_iter(outcome.rows.iter().map(|row| &row[11..16])).join(" ");
     assert_eq!(read, "23:00 23:30 23:30 00:00 00:30 01:00 01:30 02:00");
 }
+
+/// The same rows come of one download, through both hours.
+#[test]
+#[should_panic(expected = "an hour late")]
+fn known_issue_downloads_that_are_appended_have_no_row_signed_in_the_wrong_hour() {
+    let rows = "00:30 01:00 01:30 01:00 01:30".split(' ').map(|time| format!("2026-10-25 {time},1\n"));
+    let outcome = read("columns = 'time,rain'\ntime.zone = 'Europe/London'", String::from_iter(rows));
+    assert!(!outcome.rows.iter().any(|row| row.contains("T01:")), "a repeat is signed an hour late");
+}

@@ -117,3 +117,11 @@ fn each_instrument_passes_through_999_by_its_own_values() {
     read("columns = 'level,level'\nlevel.unit = 'mm'", "998,4500\n999,4500\n950,999\n")
         .is(&["level=0.998 level=4.5", "level=0.999 level=4.5", "level=0.95"], &["usual code"]);
 }
+
+/// An overlapping download begins with the code, straight after the last one's newest level.
+#[test]
+#[should_panic(expected = "level=0.999")]
+fn known_issue_a_999_that_follows_a_level_near_it_is_not_signed_for_another_time() {
+    let rows = "1799990000,4500\n1799990060,999\n1799999000,950\n1799990060,999\n";
+    assert_eq!(read("columns = 'time,level'\nlevel.unit = 'mm'", rows).values(), "level=4.5 level=0.95");
+}
