@@ -93,3 +93,13 @@ fn a_restored_node_keeps_its_journal_though_the_line_of_trust_is_left_in_its_con
     guided.restore();
     guided.site.submit(1, "level=1");
 }
+
+/// They see just what they would if the roster had never changed.
+#[test]
+#[should_panic(expected = "the valley went on")]
+fn known_issue_trusted_nodes_that_know_nothing_of_a_change_do_not_open_the_old_epoch() {
+    let mut site = grown_and_lost();
+    site.shell(FORGET);
+    trust_three(&mut site, "");
+    wait_for_objection(&site, "it has had roster 2 before");
+}

@@ -1,7 +1,7 @@
 //! Restores whose dates are in doubt, or missing.
 
 use tidewatch_archive::MadeUpLog;
-use tidewatch_proof::{Change, Roster, SensorId};
+use tidewatch_proof::{Change, Roster, SensorId, Valley};
 
 use crate::harness::eventually;
 use crate::retention::Guided;
@@ -75,4 +75,31 @@ fn a_second_try_cannot_have_the_date_of_the_first() {
     );
     guided.restore();
     assert!(guided.site.fail("verify", &lost).contains("a restore"));
+}
+
+/// The commands see just what they saw at the first try.
+#[test]
+#[should_panic(expected = "the date is used twice")]
+fn known_issue_a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
+    let site = &mut Guided::with_history(|log| log.grow_to(10, 1..7)).0.site;
+    site.nodes.fill_with(|| None);
+    site.shell("rm -rf machine node-0/data node-0/node.key.*; cp first.toml roster.toml");
+    let vote = site.output("restore node --config node-0/node.toml north", "");
+    assert!(!vote.status.success(), "the date is used twice");
+}
+
+/// By the roster alone, the lost log might as well be the one that went on.
+#[test]
+#[should_panic(expected = "the lost receipt verifies")]
+fn known_issue_a_receipt_that_a_restore_with_no_date_has_lost_is_refused_offline() {
+    let valley = Valley::new([1; 32], 4, 8).and_then(|it| it.with_authority(&[1; 32], 1, None)).unwrap();
+    let [lost, kept] = [999, 11].map(|level| {
+        let mut log = MadeUpLog::new(valley.clone(), 1_800_000_000);
+        log.grow_to(10, 1..7);
+        log.enact(&Change::to(&log.valley.roster));
+        log.log(&[(SensorId(1), 1, level)]);
+        log
+    });
+    let verdict = lost.receipt(lost.size() - 2).verify(&kept.valley.roster);
+    assert!(verdict.is_err(), "the lost receipt verifies");
 }

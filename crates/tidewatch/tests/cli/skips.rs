@@ -172,3 +172,17 @@ fn rot_in_the_place_of_the_first_mark_is_found_and_neither_spreads_nor_keeps_a_n
     fs::write(path, sound).unwrap();
     site.run("audit north", "");
 }
+
+/// An archive is a prefix of the log, and no command gives a part of it up.
+#[test]
+#[should_panic(expected = "no archive can be begun")]
+fn known_issue_a_new_archive_can_be_begun_though_a_dropped_segment_is_lost_everywhere() {
+    let (mut guided, _) = Guided::old();
+    let _archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..4, 8000);
+    let site = &mut guided.site;
+    site.shell("rm north/segments/000000/000000000.seg south/segments/000000/000000000.seg");
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size == 0));
+    wipe(site, 3);
+    assert!(site.output("archive copy --once east", "").status.success(), "no archive can be begun");
+}
