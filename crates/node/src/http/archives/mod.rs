@@ -9,6 +9,7 @@ mod checks;
 mod floors;
 mod history;
 mod keeper;
+mod looks;
 mod mend;
 mod remote;
 mod trust;
