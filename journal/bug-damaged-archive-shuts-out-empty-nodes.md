@@ -27,3 +27,5 @@ A node still waits if the damage is in that very snapshot, or in entries of whic
 ## Test
 
 `skips::an_empty_node_joins_though_an_archive_has_noted_damage_at_or_below_its_peers_floor` failed on the old program.
+
+An independent test showed that a node which lacks its peers' CA still stayed out, since it took their silence to mean that they had dropped nothing. If too few answer, it now goes by whether its own fetch has stalled. `an_empty_node_joins_beside_old_damage_though_it_cannot_ask_its_peers_what_they_have_dropped` shows that.

@@ -173,6 +173,24 @@ fn rot_in_the_place_of_the_first_mark_is_found_and_neither_spreads_nor_keeps_a_n
     site.run("audit north", "");
 }
 
+#[test]
+fn an_empty_node_joins_beside_old_damage_though_it_cannot_ask_its_peers_what_they_have_dropped() {
+    let (mut guided, _) = Guided::old();
+    let _archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..3, 8000);
+    let site = &mut guided.site;
+    site.shell("rm north/segments/000000/000000002.seg");
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).any(|it| it.size == 1024));
+    // No handshake with a peer succeeds, as under a CA that it lacks.
+    let roster = site.read("roster.toml");
+    let over_tls = |text: String, node| {
+        text.replace(&format!("http://{}", site.address(node)), &format!("https://{}", site.address(node)))
+    };
+    site.write("tls.toml", &(0..4).fold(roster, over_tls));
+    site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "tls.toml"));
+    wipe(site, 3);
+}
+
 /// An archive is a prefix of the log, and no command gives a part of it up.
 #[test]
 #[should_panic(expected = "no archive can be begun")]

@@ -11,8 +11,8 @@ use tokio::time::timeout;
 const ASKED_AT_ONCE: usize = 32;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// The entries that some correct node has dropped. It is 0 if too few answer.
-pub(super) async fn peers_floor(roster: &Roster) -> u64 {
+/// The entries that some correct node has dropped, unless too few answer.
+pub(super) async fn peers_floor(roster: &Roster) -> Option<u64> {
     let (params, mut nodes) = (roster.params(), Vec::from_iter(roster.nodes()));
     nodes.shuffle(&mut rand::rng());
     let ask = async |node| {
@@ -20,7 +20,8 @@ pub(super) async fn peers_floor(roster: &Roster) -> u64 {
         Some(timeout(ANSWER_TIME_MAX, http.roster_status(NodeId(0))).await.ok()?.ok()?.floor)
     };
     let answers = stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE).filter_map(future::ready);
-    vouched(answers.collect().await, params.faults())
+    let floors: Vec<u64> = answers.collect().await;
+    (floors.len() > params.faults()).then(|| vouched(floors, params.faults()))
 }
 
 fn vouched(mut floors: Vec<u64>, liars: usize) -> u64 {

@@ -160,13 +160,13 @@ impl Keeper {
     /// Whether the node is blank, or its peers do not give it what follows its log.
     async fn has_given_up(&mut self, retention: &Retention) -> bool {
         let log = &self.api.log;
-        if log.floor() == 0 && log.size() == 0 {
-            return true;
-        }
         let status = self.api.status().await.ok().map(|status| status.protocol);
         let size = status.filter(|it| it.log_size < it.sealed_size).map(|it| it.log_size);
         self.stall =
             size.map(|size| self.stall.filter(|(old, _)| *old == size).unwrap_or((size, Instant::now())));
+        if log.floor() == 0 && log.size() == 0 {
+            return true;
+        }
         let logged_s = log.newest_mark().and_then(|(_, mark)| mark.time.seconds()).unwrap_or(0);
         let is_old = logged_s + retention.keep_s() <= self.api.clock.wall_ms() / 1000;
         self.stall.is_some_and(|(_, since)| since.elapsed() >= if is_old { OLD_STALL_MAX } else { STALL_MAX })
@@ -180,21 +180,25 @@ impl Keeper {
         retention: &Retention,
         skipping_from: Option<u64>,
     ) -> Option<()> {
-        let known_floor = OnceCell::new_with(skipping_from.filter(|&from| from > 0));
+        let known_floor = OnceCell::new_with(skipping_from.filter(|&from| from > 0).map(Some));
         let peers_floor = async || *known_floor.get_or_init(|| peers_floor(roster)).await;
+        let own = self.api.status().await.ok()?.protocol.log_size;
+        // Peers that cannot be asked over HTTP show it by giving nothing.
+        let has_stalled = self.stall.is_some_and(|(_, since)| since.elapsed() >= OLD_STALL_MAX);
+        let is_dropped =
+            async |index| peers_floor().await.map_or(has_stalled && index <= own, |floor| index < floor);
         for place in 0..looks.len() {
             if let Some(end) = looks[place].end_past_damage().await
                 // Otherwise the node can begin before the damage, and get a further copy of it from its peers.
-                && shared_end(looks, looks[place].size()) < peers_floor().await
+                && is_dropped(shared_end(looks, looks[place].size())).await
             {
                 looks[place].past_damage = Some(end);
             }
         }
-        let own = self.api.status().await.ok()?.protocol.log_size;
         let left = retention.archives.iter().filter(|it| !self.api.archives.lost.contains(&it.name)).count();
         // A lost archive can be made anew only once the valley runs. An empty node gives up no copy meanwhile.
         let must_make_do =
-            left < retention.copies_needed() && own <= self.api.log.floor() && own < peers_floor().await;
+            left < retention.copies_needed() && own <= self.api.log.floor() && is_dropped(own).await;
         let needed = if must_make_do { left.max(1) } else { retention.copies_needed() };
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
         let vouched = vouched(looks, needed, |_| true);
@@ -203,7 +207,7 @@ impl Keeper {
             agreed_snapshot(looks, roster, needed, vouched.filter(|&it| it > own)?).await?;
         let size = Some(prefix.tree.size()).filter(|&size| size > own)?;
         let snapshot = match snapshot.entries.is_empty() {
-            true if peers_floor().await <= own => return None,
+            true if !is_dropped(own).await => return None,
             true => self.work_out(looks, &prefix.tree).await?,
             false if must_make_do && !proves_first_mark(looks, &prefix.tree, snapshot.first_mark?).await => {
                 return None;
@@ -212,7 +216,7 @@ impl Keeper {
         };
         // Otherwise its peers could fill its disk again, long before the check ends.
         self.api.log.hold_back(true);
-        let from = peers_floor().await;
+        let from = peers_floor().await.unwrap_or(0);
         let Outcome { passed, under_way } = self
             .check(looks, self.api.log.floor()..own, from.min(size - 1)..size, &prefix.tree, |_| true)
             .await;
