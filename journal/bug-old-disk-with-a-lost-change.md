@@ -9,6 +9,7 @@ A node compared only the number of changes on its disk with that in its file. Bo
 ## The fix
 
 A node now compares the closings at its start. If they differ and the disk's is the later restore, it goes by the disk. Otherwise it reports the fork, as the guide promises. To guard the index that panicked would have left the node running on the lost log.
+At first we compared only the dates of the two changes that differed. An independent test showed that a first try's disk then overruled a second try from a longer archive, so each side's last restore now counts.
 
 ## What is left
 

@@ -64,9 +64,9 @@ impl Chain {
         let parting =
             transitions.iter().zip(given.transitions()).find(|(own, rival)| root(own) != root(rival));
         if let Some((own, rival)) = parting {
-            // Unless the disk's is a later restore, which has undone the file's, the disk is of a log that was lost.
+            // Unless the disk has a later restore than the file, it is of a log that was lost.
             let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
-            if date(own) <= date(rival) {
+            if transitions.iter().filter_map(date).max().unwrap_or(0) <= given.params().restored_at {
                 let [own, rival] = [own, rival].map(|it| it.closing.mark.seal.clone());
                 return Err(io::Error::other(Fork { own, rival }));
             }

@@ -74,3 +74,25 @@ fn known_issue_an_old_disk_with_its_old_roster_gives_no_client_the_changes_that_
     site.output("roster update --roster before.toml", "");
     assert!(!site.read("before.toml").contains("revoked"), "a lost change has spread");
 }
+
+#[test]
+fn a_disk_of_a_first_try_at_a_restore_does_not_overrule_the_second() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    enact(site, "revoke gauge-5");
+    site.submit(1, "level=2");
+    site.run("archive copy --once longer", "");
+    restore_by_the_archives_roster(&mut guided);
+    guided.site.wait_for_status(3, |it| it.uptime_ms > 1000);
+    guided.site.node(3).stop();
+    guided.site.shell("mv node-3/data old; mkdir node-3/data; rm -r north; mv longer north");
+    restore_by_the_archives_roster(&mut guided);
+
+    let site = &mut guided.site;
+    site.node(3).stop();
+    site.shell("rm -r node-3/data; mv old node-3/data");
+    site.start_node(3);
+    site.node(3).wait_for("forked");
+}
