@@ -27,3 +27,8 @@ What it skips stays in arrears until two archives are sound. A node that waits f
 ## Test
 
 `skips::the_way_out_makes_do_with_the_last_archive_and_takes_nothing_on_its_word` failed on the old program.
+
+## What is left
+
+A second independent test found three more forms. With one disk left, too few peers had a floor to be believed, so a fetch that has stalled now counts too.
+A node that holds old entries still waits, since it would give up one of two copies. So does an empty one if the last archive lacks the log's first mark. Both have expected failures, and both go on once a copy of that archive is served in the lost one's place.

@@ -630,7 +630,7 @@ fn private_archives_serve_the_nodes_and_no_stranger() {
 }
 
 /// Gives a node the first entries of the log, as if it had slept since.
-fn put_an_old_log(site: &Site, node: u16) {
+pub(crate) fn put_an_old_log(site: &Site, node: u16) {
     use tidewatch_protocol::Log;
     let page: tidewatch_client::api::Page =
         serde_json::from_value(site.get(1, "/v1/log?limit=1009")).expect("a page");

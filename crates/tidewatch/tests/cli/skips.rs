@@ -204,3 +204,55 @@ fn known_issue_a_new_archive_can_be_begun_though_a_dropped_segment_is_lost_every
     wipe(site, 3);
     assert!(site.output("archive copy --once east", "").status.success(), "no archive can be begun");
 }
+
+#[test]
+fn trusted_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
+    let (mut guided, _) = Guided::old();
+    let mut archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(3..4, 8000);
+    let site = &mut guided.site;
+    let index = site.submit(1, "level=9.9")["index"].as_u64();
+    site.wait_for_status(3, |it| Some(it.status.log_size) > index);
+    archives.stop_north();
+    (0..4).for_each(|node| site.node(node).stop());
+    site.shell("rm -r node-[012]/data");
+    (0..2).for_each(|node| site.configure(node, "trust_lost_journal = true\nlost_archives = ['north']"));
+    (0..4).for_each(|node| site.start_node(node));
+    (0..2).for_each(|node| drop(site.node(node).wait_for("from a snapshot")));
+}
+
+/// The north is gone and given up, and node 3 must catch up from the south alone.
+fn start_with_the_last_archive(site: &mut Site, mut archives: Archives) {
+    archives.stop_north();
+    site.configure(3, "lost_archives = ['north']");
+    site.start_node(3);
+    let status = site.wait_for_status(3, |it| it.status.serving || it.uptime_ms > 30_000);
+    assert!(status.status.serving, "it stays out");
+}
+
+/// It would give up one of two copies of what it holds.
+#[test]
+#[should_panic(expected = "it stays out")]
+fn known_issue_a_node_that_slept_through_a_drop_catches_up_from_the_last_archive() {
+    let (mut guided, _) = Guided::old();
+    let archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..3, 8000);
+    guided.site.nodes[3] = None;
+    guided.site.shell("rm -r node-3/data");
+    crate::retention::put_an_old_log(&guided.site, 3);
+    start_with_the_last_archive(&mut guided.site, archives);
+}
+
+/// Nothing else proves where the log's first mark is.
+#[test]
+#[should_panic(expected = "it stays out")]
+fn known_issue_an_empty_node_catches_up_from_a_last_archive_that_lacks_its_oldest_segment() {
+    let (mut guided, _) = Guided::old();
+    let archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(0..3, 8000);
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    site.shell("rm -r node-3/data south/segments/000000/000000000.seg");
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).any(|it| it.size == 0));
+    start_with_the_last_archive(site, archives);
+}

@@ -197,8 +197,9 @@ impl Keeper {
         }
         let left = retention.archives.iter().filter(|it| !self.api.archives.lost.contains(&it.name)).count();
         // A lost archive can be made anew only once the valley runs. An empty node gives up no copy meanwhile.
-        let must_make_do =
-            left < retention.copies_needed() && own <= self.api.log.floor() && is_dropped(own).await;
+        let must_make_do = left < retention.copies_needed()
+            && own <= self.api.log.floor()
+            && (has_stalled || is_dropped(own).await);
         let needed = if must_make_do { left.max(1) } else { retention.copies_needed() };
         // An archive is stuck while the nodes serve nobody, which may be for want of this one.
         let vouched = vouched(looks, needed, |_| true);
@@ -292,8 +293,8 @@ impl Keeper {
             )
         });
         let lack = self.lacks_archives.then(|| {
-            "If its peers have dropped history, it needs more archives to catch up: start them, or name one that is gone \
-             for good in `lost_archives`."
+            "If its peers have dropped history, it needs more archives to catch up. Start them, or serve a copy of one's \
+             files in the place of one that is gone. An empty node can instead give that up by `lost_archives`."
                 .into()
         });
         *lock(&self.api.archives.progress) = progress.or(lack).or(arrears);
