@@ -29,6 +29,8 @@ These are real nodes of a development build, four on a core, under `tidewatch-lo
 | The first rule | 2 | 19 and 27 | 1.2 and 1.7 |
 | Both | 2 | 18 and 22 | 1.1 and 1.3 |
 
+We then ran the first case again on release builds. The old nodes left a request for their metrics unanswered until the tool gave up. The new ones drained in 11 s in one run. In another they took over 30 s, but went on giving about 3,000 receipts a second. One more run of each is left out, since its stall began late.
+
 ## What else we tried
 
 - **To accept nobody while turns are due** did best. It drained in 10 and 15 s at 1,200 readings a second, where the old nodes did not within 14 and 16 s, and it halved the closings. But the kernel's queue knows no addresses, so any stranger who kept a node busy could keep gauges out.
