@@ -19,3 +19,5 @@ Bookmarks have a new format, and are larger by the rules file while a document w
 ## The test
 
 `a_document_that_the_broker_refused_keeps_its_wording_through_edits`, in `cli/outlets.rs`.
+
+A test of this fix renamed the rule while its all-clear waited, and that was then never sent. It now goes out by the kept text. A waiting alert of such a rule does not, since nothing would end it. The test is `an_all_clear_that_waits_goes_out_though_its_rule_is_renamed`.

@@ -146,7 +146,12 @@ mod tests {
             let Bookmark { next, told, mut outbox, unexported, .. } = kept;
             assert_eq!((next, unexported), (Some(8), 8));
 
-            let send = || outbox.start(&rules).inspect(|it| outbox.sent(&it.draft)).map(|it| it.draft);
+            let send = || {
+                outbox
+                    .start(&rules, &Default::default())
+                    .inspect(|it| outbox.sent(&it.draft))
+                    .map(|it| it.draft)
+            };
             let waiting =
                 std::iter::from_fn(send).map(|it| (it.evidence, it.clears.first().map(|at| at.index)));
             let expected = [(vec![6, 5], None), (vec![0], None), (vec![1], Some(0)), (vec![4], None)];

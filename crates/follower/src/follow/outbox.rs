@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
 use tidewatch_rules::{Alert, Moment, Rule};
 
+use super::wordings::Wordings;
 use crate::cap::Draft;
 
 /// The documents that a subject may have at once, and the most of its files that are kept.
@@ -89,12 +90,17 @@ impl Outbox {
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).
-    pub(super) fn start(&mut self, rules: &[Rule]) -> Option<Delivery> {
+    /// Of a rule that is gone only an all-clear may, since nothing would end its alert.
+    pub(super) fn start(&mut self, rules: &[Rule], wordings: &Wordings) -> Option<Delivery> {
         let is_ready = |it: &Subject| {
             !it.is_sending && !it.waiting.is_empty() && it.spent < ALLOWANCE + usize::from(it.may_borrow)
         };
         let has_rule = |name: &str| rules.iter().any(|rule| rule.name == name);
-        let ready = self.subjects.iter_mut().filter(|((name, _), it)| is_ready(it) && has_rule(name));
+        let is_owed = |draft: &Draft| !draft.clears.is_empty() && wordings.of(draft).is_some();
+        let ready = self
+            .subjects
+            .iter_mut()
+            .filter(|((name, _), it)| is_ready(it) && (has_rule(name) || is_owed(&it.waiting[0].0)));
         let subject = ready.map(|(_, it)| it).min_by_key(|subject| subject.spent + subject.waiting.len())?;
         subject.is_sending = true;
         let (draft, left_out) = subject.waiting[0].clone();
@@ -143,7 +149,9 @@ mod tests {
         for (gauge, index) in (0..1_000).map(|index| (0, index)).chain([(1, 1_000)]) {
             outbox.push(draft(gauge, index));
         }
-        let send = |outbox: &mut Outbox| outbox.start(&rules()).inspect(|it| outbox.sent(&it.draft));
+        let send = |outbox: &mut Outbox| {
+            outbox.start(&rules(), &Wordings::default()).inspect(|it| outbox.sent(&it.draft))
+        };
         let sent = std::iter::from_fn(|| send(&mut outbox)).map(|it| it.draft.at.index);
         assert!(sent.eq([1_000].into_iter().chain(0..256)));
         outbox.refill();
@@ -171,7 +179,7 @@ mod tests {
                 }
                 outbox.refill();
                 let before = count;
-                while let Some(Delivery { draft, .. }) = outbox.start(&rules()) {
+                while let Some(Delivery { draft, .. }) = outbox.start(&rules(), &Wordings::default()) {
                     outbox.sent(&draft);
                     standing.retain(|at| !draft.clears.contains(at));
                     standing.extend(draft.clears.is_empty().then_some(draft.at));
@@ -190,13 +198,22 @@ mod tests {
         for index in 1..=3 {
             before.push(draft(0, index));
         }
-        assert_eq!((before.start(&rules()).is_some(), before.start(&rules()).is_some()), (true, false));
+        assert_eq!(
+            (
+                before.start(&rules(), &Wordings::default()).is_some(),
+                before.start(&rules(), &Wordings::default()).is_some()
+            ),
+            (true, false)
+        );
         let mut after: Outbox = borsh::from_slice(&borsh::to_vec(&before).unwrap()).unwrap();
         for index in 1..=3 {
-            let draft = after.start(&rules()).unwrap().draft;
-            assert_eq!((draft.at.index, after.start(&rules()).is_some()), (index, false));
+            let draft = after.start(&rules(), &Wordings::default()).unwrap().draft;
+            assert_eq!(
+                (draft.at.index, after.start(&rules(), &Wordings::default()).is_some()),
+                (index, false)
+            );
             after.sent(&draft);
         }
-        assert!(after.start(&rules()).is_none());
+        assert!(after.start(&rules(), &Wordings::default()).is_none());
     }
 }

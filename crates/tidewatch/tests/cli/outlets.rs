@@ -218,3 +218,16 @@ fn known_issue_a_folder_of_alerts_that_is_moved_aside_is_made_again() {
     site.submit(0, "level=4");
     assert!(site.path(&file_of(&follower.wait_for("-ford-high:"))).exists(), "it waits for the folder");
 }
+
+#[test]
+fn an_all_clear_that_waits_goes_out_though_its_rule_is_renamed() {
+    let site = Site::start();
+    let (broker, _siren, mut follower) = refuse_an_alert(&site);
+    site.submit(0, "level=1");
+    let ended = follower.wait_for("ENDED");
+    follower.wait_for("the broker gets no document");
+    follower.stop();
+    site.write("rules.toml", &site.read("rules.toml").replace("ford-high", "ford"));
+    let follow = format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address);
+    assert_eq!(site.spawn(&follow).wait_for("ENDED"), ended);
+}
