@@ -23,7 +23,7 @@ A logger that reads at uneven times and uploads in batches now has the holes tha
 
 With no period, a pause that has come twice in 16 steps still passes for a habit. Those are the very dates of a gauge that reads in bursts. With a period, over half of the steps must be that long.
 
-A test of this fix found that bursts of over 16 readings pushed their pause out, so that such a logger's alert never ended. With no period, a pause between dates that three of the last 16 uploads have had is therefore a habit too.
+A test of this fix found that bursts of over 16 readings pushed their pause out, so that such a logger's alert never ended. With no period, a pause between dates that three of the last 16 uploads have had is therefore a habit too. Three slow uploads do not fit in that memory, as a further test showed, so two will do for a pause that lies between uploads.
 
 ## The tests
 

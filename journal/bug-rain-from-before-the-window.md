@@ -11,6 +11,7 @@ A row's rain was spread over the time since the row before only if that was with
 Toward an alert, such rain is spread over the shortest of the gauge's last 16 steps, or over the roster's period if that is shorter. The figure for `clear` is as it was. This is part of version 6 of the rules.
 
 We first spread a gauge's very first row over its learned period too. Two stories of true floods lost their alerts, so only the roster's period does that.
+A further test lost the alert of one wet row among zeros that were six hours apart. So a row counts whole until a later one shows the pace, unless it is just one roster's period after the last.
 
 ## The counter's case was undone
 

@@ -250,7 +250,9 @@ impl Gauge {
         let is_hole = rule
             .is_hole(sensor, it.sample.index, before, step)
             .or_else(|| rule.is_hole(sensor, it.sample.index, after, step.max(heard.last_pause_ms())));
-        if is_hole == Some(true) && !rule.is_rest(sensor, it.sample.index, &heard, step) && rule.version >= 5
+        if is_hole == Some(true)
+            && !rule.is_rest(sensor, it.sample.index, &heard, step, it.logged)
+            && rule.version >= 5
         {
             self.calm.skip(rule, it.logged);
             self.ebb.break_off();

@@ -86,11 +86,11 @@ impl Pace {
         self.last.1
     }
 
-    /// The longest pause between dates that three of its arrivals have had, or 0.
-    pub(crate) fn rest_ms(&self) -> i64 {
+    /// The longest pause between dates that so many of its arrivals have had, or 0.
+    pub(crate) fn rest_ms(&self, arrivals: usize) -> i64 {
         let mut pauses = self.arrivals.map(|it| it.pauses_ms[0]);
         pauses.sort_unstable();
-        pauses[ARRIVALS - 3].into()
+        pauses[ARRIVALS - arrivals].into()
     }
 
     /// The longest between the dates of its last arrival.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::enrolled::Period;
-use crate::{Millionths, Rule, Take};
+use crate::{Millionths, Rule, SLACK_MS, Take};
 
 /// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.
 pub(crate) const BUCKETS: usize = 60;
@@ -232,10 +232,11 @@ impl Window<'_> {
         let Some(Bucket { first, .. }) = self.inside.clone().next().filter(is_doubted) else {
             return 0;
         };
-        let span = match self.before {
-            Some(before) => {
-                learned.into_iter().chain(stated).min().unwrap_or(0).clamp(1, first.at - before.at)
-            }
+        let span = match self.before.map(|before| first.at - before.at) {
+            Some(step) if stated.is_some_and(|period| (step - period).abs() <= SLACK_MS) => step,
+            // Only a later row shows how often a logger that leaves out its zeros reports in rain.
+            _ if first.at >= self.tested.at => 0,
+            Some(step) => learned.into_iter().chain(stated).min().unwrap_or(0).clamp(1, step),
             None => stated.unwrap_or(0),
         };
         let outside = (span - (first.at - self.start())).max(0);

@@ -39,7 +39,7 @@ fn simply(
     // Rain that counts whole against `clear` raises an alert only by the share that is sure to be in the window.
     let doubtful = |pair: &[Row]| {
         let step = pair[1].0 - pair[0].0;
-        let span = period.map_or(1.0, |period| period.min(step));
+        let span = period.filter(|_| pair[1].0 < now).map_or(1.0, |period| period.min(step));
         pair[1].2 * (1.0 - (pair[1].0 - (now - window)) / span).max(0.0)
     };
     let sure = figure - spans().filter(|it| rule.take == Take::Sum && is_gap(it)).map(doubtful).sum::<f64>();

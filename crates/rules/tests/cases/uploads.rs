@@ -58,11 +58,12 @@ fn known_issue_holes_that_are_close_together_do_not_vouch_for_each_other_without
 
 #[test]
 fn a_logger_that_uploads_long_bursts_has_its_all_clear() {
-    for uploads_every in [600, 1_200] {
+    for (uploads_every, takes) in [(600, 0), (1_200, 0), (600, 40)] {
         let (mut log, mut story) = (Log::new(RISE), String::new());
         for second in (0..=12_000_u64).step_by(5).filter(|it| (it + 119) % 600 < 120) {
             let level = if second < 6_000 { "level=1" } else { "level=2" };
-            story += &log.at_second(second.next_multiple_of(uploads_every)).story(&[(0, second, level)]);
+            let logged = second.next_multiple_of(uploads_every) + (second + 119) % 600 * takes / 120;
+            story += &log.at_second(logged - logged % 5).story(&[(0, second, level)]);
         }
         assert_eq!((&*story.replace('.', ""), log.answer()), ("!o", Clear), "every {uploads_every} s");
     }

@@ -35,6 +35,15 @@ fn the_first_row_of_a_storm_counts_whole_after_a_silence() {
     assert_eq!(Log::new(SUM).live(0, &[(0, 0.0), (15, 0.0), (30, 0.0), (300, 35.0)]), "...!");
     let few_zeros = [(0, 0.0), (360, 0.0), (720, 0.0), (1_000, 20.0), (1_015, 14.0)];
     assert_eq!(Log::new(SUM).live(0, &few_zeros), "....!");
+    for mut log in [Log::new(SUM), with_period(360)] {
+        assert_eq!(log.live(0, &[(0, 0.0), (360, 0.0), (720, 0.0), (1_000, 60.0)]), "...!");
+    }
+}
+
+#[test]
+fn one_extra_row_does_not_shorten_the_period_of_those_that_are_on_time() {
+    let rows = [(0, 0.0), (1, 0.0), (60, 0.0), (120, 24.0), (150, 12.0)];
+    assert_eq!(with_period(60).live(0, &rows), ".....");
 }
 
 /// The log is that of a cloudburst which ends a silence.
