@@ -259,15 +259,16 @@ fn half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed() {
     assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
 }
 
-/// So it is with an instrument that answers at once when the port is opened.
+/// So it is with an instrument that answers at once when the port is opened. `1250` and `251` give the same bytes.
 #[test]
-#[should_panic(expected = "a whole row was set aside")]
-fn known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside() {
+fn a_whole_row_that_comes_as_a_serial_port_is_opened_is_named_and_kept() {
     let (site, (logger, port)) = (Site::start(), serial_port());
     let mut logger = File::from(logger);
     logger.write_all(b"250\n251\n").unwrap();
-    let _gauge = Program::spawn_on(&mut site.command(GAUGE), port);
-    assert_eq!(logged(&site, 1)[0], "250", "a whole row was set aside");
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port);
+    assert_eq!(logged(&site, 1), ["251"]);
+    gauge.wait_for("its beginning may be missing");
+    assert!(site.read("spool/skipped").ends_with(": 250\n"));
 }
 
 /// So it is if another program opens a serial port in the middle of a row.

@@ -166,3 +166,14 @@ fn known_issue_a_level_that_is_dated_early_does_not_stretch_the_step_to_the_next
     let dates = rig.dates();
     assert!(dates[2] - dates[1] <= dates[2] - written_from, "the step is stretched");
 }
+
+/// To the gauge, this is just a row that was written at the later time.
+#[test]
+#[should_panic(expected = "it is dated late")]
+fn known_issue_a_last_row_that_waits_is_not_dated_by_a_rewrite_of_its_file() {
+    let mut rig = Rig::new();
+    let written_by = rig.log("1\n");
+    fs::write(rig.path("rows"), "1\n").unwrap();
+    rig.read(true);
+    assert!(rig.dates()[0] <= written_by, "it is dated late");
+}

@@ -119,12 +119,9 @@ fn a_growing_file_names_an_only_that_matches_nothing() {
 
 /// To the gauge, this is just an edit of the file's first rows.
 #[test]
-#[should_panic(expected = "a new row is lost")]
-fn known_issue_a_row_without_a_time_that_is_added_at_a_files_top_is_stored() {
+fn a_row_without_a_time_that_is_added_at_a_files_top_leaves_a_gap() {
     let file = |last| String::from_iter((101..=last).rev().map(|it| format!("rain={it}\n")));
-    let stored = Rig::new().follow_downloads(false, [200, 201].map(file));
-    assert!(stored.contains("gap"));
-    assert!(stored.ends_with(" 201"), "a new row is lost");
+    assert!(Rig::new().follow_downloads(false, [200, 201].map(file)).ends_with(" 102 101 gap"));
 }
 
 #[test]

@@ -187,13 +187,19 @@ fn a_file_that_was_rotated_unseen_to_a_name_of_no_known_form_leaves_a_gap() {
 }
 
 #[test]
-fn all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time() {
-    let mut rig = Rig::new();
-    rig.write("rows", &tips(2_000));
-    std::thread::sleep(Duration::from_millis(2_100));
-    let mut follower = rig.follower("rows");
-    while follower.step().unwrap() {}
-    assert!(!follower.out.iter().filter_map(Delivery::message).any(|it| it.rows.early > 0));
+fn a_long_backlog_in_a_file_counts_as_dated_early_only_after_a_long_absence_and_never_at_its_end() {
+    for (absence_ms, is_early) in [(3_000, false), (3_600_000, true)] {
+        let rig = Rig::new();
+        let watch = crate::watch::Watch::resume(Some(crate::now_ms() - absence_ms));
+        fs::write(rig.path("rows"), tips(2_000)).unwrap();
+        let mut open = file::OpenFile::from(File::open(rig.path("rows")).unwrap(), 0).unwrap();
+        open.date_waiting_rows(watch, None).unwrap();
+        let (mut lines, mut reads) = (Lines::after(Declaration::default(), &Saved::default()), Vec::new());
+        while let file::Next::Rows(rows) = open.next(&mut lines).unwrap() {
+            reads.push(rows.early > 0);
+        }
+        assert_eq!(reads, [is_early, is_early, is_early, false]);
+    }
 }
 
 #[test]
@@ -290,4 +296,16 @@ fn known_issue_a_new_file_that_begins_with_the_only_row_of_the_last_is_logged_or
     rig.download(&counted([1, 2]));
     rig.catch_up(&mut follower);
     assert_ne!(rig.rain(), "1 2", "rain is lost with no gap");
+}
+
+/// To the gauge, this is just a file that has gained one tip.
+#[test]
+#[should_panic(expected = "rain is lost with no gap")]
+fn known_issue_more_equal_tips_that_are_written_over_the_last_in_place_are_logged_or_leave_a_gap() {
+    let mut rig = Rig::new();
+    for count in 1..=2 {
+        rig.write("rows", &tips(count));
+        rig.read(true);
+    }
+    assert_ne!(rig.rain(), "1 1", "rain is lost with no gap");
 }
