@@ -50,4 +50,5 @@ The spool had kept the last date that it gave only in memory, which the old marg
 The same test showed that we were wrong to think an early date safe for every level. Two levels waited in a file, and only the second got its true time. The step between them was so stretched that a rise of 1.9 m counted as 0.1 m, and a hold ended 10 s too soon.
 Rows whose kinds all have a newer value in the last line now share its date again, as before this fix. They cannot pass for the present, and rain among them needs no gap. `rows_that_the_last_line_outdates_share_its_date` failed before.
 
-Any other level that is dated early still stretches the step to the next, which an expected failure shows. A gap behind each would mend that. But by the rules' code, a job that reads a file now and then would never be `clear` again, and each restart would put all windows in doubt.
+Any other level that may be over a minute early now has a gap behind it, as rain has. `a_level_that_may_have_come_long_after_its_date_has_a_gap_behind_it` failed before. So windows and holds begin anew after such an absence, at a broker too.
+A shorter stretch is left, which an expected failure shows. A gap for that would put all windows in doubt at each restart.

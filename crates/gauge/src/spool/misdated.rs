@@ -16,8 +16,8 @@ const TOLERANCE_MS: u64 = 60_000;
 /// What is added to that, since the clock is not looked at all the time: when a date comes round, and when it is ahead.
 const SLACK_MS: (u64, u64) = (2_000, 10_000);
 
-pub(super) const EARLY_RAIN: Notice =
-    Notice::Misleading("nothing shows when the rain fell that came while the gauge was away");
+pub(super) const DATED_EARLY: Notice =
+    Notice::Misleading("nothing shows when the rows were measured that came while the gauge was away");
 pub(super) const UNKNOWN_AGE: Notice =
     Notice::Misleading("nothing shows how old the rows without times are that the file already had");
 const HELD_UNTIL_DATE: Notice =
@@ -25,22 +25,23 @@ const HELD_UNTIL_DATE: Notice =
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Misdated {
-    /// The date of rain that may have fallen at any time up to the next row's. It would leave its windows too soon.
-    early_rain_ms: Option<u64>,
+    /// The date of a row that may be of any time up to the next row's. Its rain would leave its windows too soon, and its
+    /// level would flatten a rise or lengthen a hold.
+    early_ms: Option<u64>,
     /// The last row that was seen to be dated ahead, and its date. If it waits until then, it passes for a new one.
     ahead: Option<(u64, u64)>,
 }
 
 impl State {
     /// To be called before each row is stored. It tells whether a gap has gone before that.
-    pub(super) fn close_early_rain(&mut self, row: &Row, may_be_newer: bool) -> bool {
+    pub(super) fn close_early_rows(&mut self, row: &Row, may_be_newer: bool) -> bool {
         if row.is_dated {
             return false;
         }
-        let (early_ms, time_ms) = (&mut self.hot.misdated.early_rain_ms, row.sample.time_ms);
+        let (early_ms, time_ms) = (&mut self.hot.misdated.early_ms, row.sample.time_ms);
         let needs_gap = early_ms.take_if(|early_ms| time_ms > *early_ms + TOLERANCE_MS).is_some();
-        let is_wet = row.sample.measurements.iter().any(|it| it.kind == Kind::RAIN && it.value != 0);
-        *early_ms = early_ms.or(is_wet.then_some(time_ms)).filter(|_| may_be_newer);
+        let misleads = row.sample.measurements.iter().any(|it| it.kind != Kind::RAIN || it.value != 0);
+        *early_ms = early_ms.or(misleads.then_some(time_ms)).filter(|_| may_be_newer);
         if needs_gap {
             self.push_gap();
         }

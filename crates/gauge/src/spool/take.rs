@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
-use super::misdated::{EARLY_RAIN, UNKNOWN_AGE, spread};
+use super::misdated::{DATED_EARLY, UNKNOWN_AGE, spread};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
@@ -62,8 +62,8 @@ impl Spool {
             refused += &message.rows.kept;
             let mut early = 0..message.rows.early;
             for item in message.rows.with_losses() {
-                if item.is_ok_and(|row| next.close_early_rain(row, early.next().is_some())) {
-                    notices.push(EARLY_RAIN);
+                if item.is_ok_and(|row| next.close_early_rows(row, early.next().is_some())) {
+                    notices.push(DATED_EARLY);
                 }
                 let verdict = item.map(|row| {
                     let mut offered = row.clone();

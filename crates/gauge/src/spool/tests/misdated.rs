@@ -81,3 +81,14 @@ fn rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has() {
     let dates = Vec::from_iter(open(&disk).hand_out(9, false).unwrap().into_iter().filter_map(date));
     assert!(dates.len() == 6 && dates.is_sorted_by(|one, next| one < next), "{dates:?}");
 }
+
+/// The step to the next would flatten a rise, or lengthen a hold.
+#[test]
+fn a_level_that_may_have_come_long_after_its_date_has_a_gap_behind_it() {
+    let (mut spool, mut early) = (open(&MemoryDisk::new()), message([row(1, 1, false)]));
+    early.rows.rows[0].sample.measurements[0].kind = Kind::LEVEL;
+    early.rows.early = 1;
+    give(&mut spool, early).unwrap();
+    take(&mut spool, 600..602, false).unwrap();
+    assert_eq!(settled(&mut spool), ["1=1", "2..=2", "3=600", "4=601"]);
+}
