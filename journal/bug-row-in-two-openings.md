@@ -4,11 +4,11 @@ An independent test of [the fix for dead writers](bug-half-rows-in-pipes.md) fou
 
 **The cause.** Any row that spanned two writers counted as torn, since `1` of a dead writer and `1.27` of the next had been signed as 11.27.
 
-**The fix.** The gauge asks whether a dead writer can explain the bytes. It cannot if the parts meet at a separator, give a faultless row together, and the later part has not the form of a row by itself. Nor can it if they make one whole JSON object, or meet behind a name's `=`. Any other row is still set aside, with its reason.
-A read's label now tells a new writer from a new gauge, since bytes can be lost only with the second.
+**What we tried.** We joined parts that meet at a separator and give a faultless row together, if the later part is no row by itself. We thought that each writer begins with a whole row.
+A second test restarted a relay from a serial line, which had ended behind `4.5,` and began again with the `75` of `0.75`. The gauge signed 75 mm. Those are the very bytes and openings of the script, so the fix is undone.
 
-**What was weighed.** To join parts that come within a second guesses at how fast a service is restarted. To join whatever gives a good row is the old bug.
+To join only parts that come within a second would guess at how fast a service is restarted.
 
-**What is left.** `printf 4 > pipe; echo > pipe` is also what a writer leaves that died within `4.5`, if the next begins with a newline. It is set aside.
+**What holds.** Such a row is named and kept, with a gap for rain. A script can put its writes in braces, so that they share one opening.
 
-**Test.** `a_row_that_comes_in_several_openings_of_a_named_pipe_is_signed_unless_a_dead_writer_could_have_left_it` failed before.
+**Test.** `a_row_that_comes_in_two_openings_of_a_named_pipe_is_named_and_not_signed` failed with the attempt.

@@ -94,8 +94,6 @@ pub(super) enum Joint {
     PortOpened,
     /// A port's bytes are missing, up to what may be the middle of a row.
     WithinRow,
-    /// A named pipe's writer has gone, and no byte is lost.
-    NextWriter,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

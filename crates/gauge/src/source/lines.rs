@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
-use super::seam::is_one_row;
 use super::sketch::Sketch;
 use super::tally::Tally;
 use super::tips::Tips;
@@ -33,8 +32,6 @@ pub(crate) struct Lines {
     pub(super) footer_lines: u64,
     pub(super) tally: Tally,
     begun: Option<(u32, Arrival)>,
-    /// Where the next record has changed its writer, if nothing else has torn it.
-    seams: Vec<usize>,
 }
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
@@ -89,7 +86,6 @@ impl Lines {
             tally: Tally::default(),
             keeps_repeats,
             begun: None,
-            seams: Vec::new(),
             has_lost_count: false,
         }
     }
@@ -139,16 +135,6 @@ impl Lines {
         self.tips = Tips::default();
         (self.footer_lines, self.tally) = Default::default();
         self.begun = None;
-    }
-
-    /// The record that has begun may not go on in the next bytes. With a `seam`, no byte is lost at that place in it.
-    pub(super) fn tear(&mut self, seam: Option<usize>) {
-        match (seam, self.line.doubt) {
-            (Some(seam), Doubt::None) => self.seams = vec![seam],
-            (Some(seam), Doubt::Torn) if !self.seams.is_empty() => self.seams.push(seam),
-            _ => self.seams.clear(),
-        }
-        self.line.doubt = self.line.doubt.max(Doubt::Torn);
     }
 
     /// Decodes the whole records that `bytes` begins with, and gives their length.
@@ -249,16 +235,14 @@ impl Lines {
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, what: Missing::Rain });
         }
-        let (seams, count, mut has_rows) = (std::mem::take(&mut self.seams), self.line.count, false);
+        let (count, mut has_rows) = (self.line.count, false);
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}
-            Doubt::Torn if !is_one_row(bytes, &seams, &self.decoder, now_ms) => {
-                rows.skip(&self.place(), BadInput::Torn, bytes, now_ms);
-            }
+            Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),
             Doubt::Headless if self.decoder.may_misread_tail(bytes) => {
                 rows.skip(&self.place(), BadInput::Headless, bytes, now_ms);
             }
-            Doubt::Torn | Doubt::Headless | Doubt::None => {
+            Doubt::Headless | Doubt::None => {
                 let mut decoded = self.decode(bytes, now_ms);
                 if !decoded.rows.is_empty() {
                     self.line.ending = match (self.line.ending, Ending::of(bytes)) {

@@ -12,7 +12,6 @@ mod once;
 mod outlet;
 mod pump;
 mod reads;
-mod seam;
 mod sketch;
 mod stream;
 mod tally;

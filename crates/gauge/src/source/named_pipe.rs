@@ -14,7 +14,6 @@ use rustix::pipe::{SpliceFlags, tee};
 use tokio::time::Instant;
 
 use super::about;
-use super::intake::Joint;
 use super::stream::Stream;
 use crate::blocking;
 use crate::watch::Watch;
@@ -68,7 +67,6 @@ impl NamedPipe {
 pub(super) fn open(path: &Path) -> io::Result<Stream> {
     let (had_reader, (_out, scratch), now) = (has_reader(path), io::pipe()?, Watch::now());
     let mut pipe = Stream::new(open_now(path)?)?;
-    Stream::claim(&pipe.input)?;
     // This takes nothing, and gives 0 only if the pipe has neither bytes nor a writer.
     let is_unused = tee(&pipe.input, scratch, 1, SpliceFlags::NONBLOCK) == Ok(0);
     (pipe.watch, pipe.freed_at) = (is_unused.then_some(now), (!is_unused && !had_reader).then(Watch::now));
@@ -81,9 +79,6 @@ pub(super) fn outlast_writers(pipe: &mut Stream) -> io::Result<()> {
         let same = Stream::new(open_now(Path::new(&format!("/proc/self/fd/{}", pipe.input.as_raw_fd())))?)?;
         let old = std::mem::replace(pipe, same);
         (pipe.id, pipe.watch, pipe.freed_at) = (old.id, old.watch, old.freed_at);
-        pipe.joint = if old.joint == Joint::Nothing { Joint::NextWriter } else { old.joint };
-        drop(old);
-        Stream::claim(&pipe.input).ok();
     }
     Ok(())
 }

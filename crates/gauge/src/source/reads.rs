@@ -92,7 +92,7 @@ impl Reads {
         }
         let is_within_row = std::mem::take(&mut self.has_hole) || about.joint == Joint::WithinRow;
         if !begun.is_empty() && (is_within_row || about.joint != Joint::Nothing) {
-            lines.tear((!is_within_row && about.joint == Joint::NextWriter).then_some(begun.len()));
+            lines.line.doubt = lines.line.doubt.max(Doubt::Torn);
         } else if is_within_row {
             lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
         }
@@ -100,7 +100,7 @@ impl Reads {
             // A port keeps nothing while it is closed.
             rows.losses.push(Lost { after: 0, time_ms: None, what: Missing::Value });
         }
-        if lines.line.count == 0 || matches!(about.joint, Joint::PipeOpened | Joint::NextWriter) {
+        if lines.line.count == 0 || about.joint == Joint::PipeOpened {
             self.first_line = Some(lines.line.count);
         }
         let has_ended = bytes.is_empty() && !is_damaged;

@@ -2,15 +2,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FlockOperation, Mode, OFlags, flock};
-use rustix::io::{Errno, ioctl_fionread};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::ioctl_fionread;
 use rustix::pipe::fcntl_getpipe_size;
 use rustix::termios::{ControlModes, OptionalActions, isatty, tcgetattr, tcgetsid, tcsetattr};
 use tokio::io::Interest;
@@ -90,7 +90,6 @@ impl Stream {
         let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let port = rustix::fs::open(path, flags, Mode::empty())?;
         let mut settings = tcgetattr(&port)?;
-        Self::claim(&port)?;
         let framing = settings.control_modes;
         settings.make_raw();
         settings.control_modes = framing | ControlModes::CLOCAL | ControlModes::CREAD;
@@ -100,14 +99,6 @@ impl Stream {
         tcsetattr(&port, OptionalActions::Now, &settings)?;
         // A port keeps nothing while it is closed.
         Self::new(port.into()).map(|port| Self { watch: port.is_port.then(Watch::now), ..port })
-    }
-
-    /// Keeps other gauges off it, each of which would get only some of its rows.
-    pub(super) fn claim(input: impl AsFd) -> io::Result<()> {
-        match flock(input, FlockOperation::NonBlockingLockExclusive) {
-            Err(Errno::WOULDBLOCK) => Err(io::Error::other("another program is reading it")),
-            _ => Ok(()),
-        }
     }
 
     /// Gives the watch, if the stream is seen to hold nothing.

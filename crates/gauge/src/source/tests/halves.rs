@@ -56,33 +56,18 @@ async fn the_row_of_a_named_pipes_dead_writer_is_not_joined_to_the_next_writers(
     assert_eq!(values, ["1.25", "1.28"]);
 }
 
+/// A script may write a row so. But a relay that ends within one row and starts within another gives the same bytes.
 #[test]
-fn a_row_that_comes_in_several_openings_of_a_named_pipe_is_signed_unless_a_dead_writer_could_have_left_it() {
+fn a_row_that_comes_in_two_openings_of_a_named_pipe_is_named_and_not_signed() {
     use super::intake::{Joint, Read};
 
-    for (columns, parts, expected) in [
-        ("level,rain", "3.1,|0.1\n", "3.1 0.1"),
-        ("time,level,rain", "1700000000|,3.1|,|0.1\n", "3.1 0.1"),
-        ("level", "rain=|0.1\n", "0.1"),
-        ("level", "{\n|\"level\": 3.1\n|}\n", "3.1"),
-        ("level", "1|1.27\n", ""),
-        ("level", "1|\n1.27\n", "1.27"),
-        ("level", "-|1.27\n", ""),
-        ("level", "level=1,|level=2,rain=3\n", ""),
-        ("level", "rain=|rain=3\n", ""),
-        ("level,rain", "3.1,|3.2,0.2\n", ""),
-        ("level,rain", "3.1,|ERR\n", ""),
-        ("level,rain", "3|,0.2\n", ""),
-        ("level,rain", "3|3.2,|0.2\n", ""),
-    ] {
-        let mut reads = Reads::new(format!("columns = '{columns}'").parse().unwrap(), Saved::default());
+    for parts in [["4.5,", "75\n"], ["level=", "2\n"], ["{\"level\":1", ".52}\n"]] {
+        let mut reads = Reads::new("columns = 'level,rain'".parse().unwrap(), Saved::default());
         let mut rows = Rows::default();
-        for part in parts.split('|') {
-            let about = reads.next(1, Joint::NextWriter, crate::watch::Arrival::now());
+        for part in parts {
+            let about = reads.next(1, Joint::PipeOpened, crate::watch::Arrival::now());
             rows.append(reads.decode(Read { about, bytes: part.into(), is_damaged: false }).rows);
         }
-        let values = rows.rows.iter().flat_map(|row| &row.sample.measurements).map(|it| it.decimal());
-        assert_eq!(Vec::from_iter(values).join(" "), expected, "{parts}");
-        assert!(!expected.is_empty() || !rows.skipped.is_empty(), "{parts}");
+        assert_eq!((rows.rows.len(), rows.skipped.len(), rows.losses.len()), (0, 1, 1), "{parts:?}");
     }
 }
