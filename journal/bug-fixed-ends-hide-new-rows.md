@@ -13,7 +13,7 @@ The gauge took a file for an edit of the last if their last *bytes* were the sam
 
 ## The fix
 
-Equal bytes now vouch for a place only if whole records in them are a series: some kind comes again in a row that differs. A change in a file's middle likewise needs a row behind it. The count of lines leaves out those behind the last row.
+Equal bytes now vouch for a place only if the file is a series, in which some kind comes again. We first demanded rows that differ in those very bytes, and a further test had a trimmed file's rain doubled on a dry day. A change in a file's middle likewise needs a row behind it. The count of lines leaves out those behind the last row.
 
 Under `keep_repeats`, the cursor keeps the count of the file's rows, a sum of their digests, and their newest time. If a new file has just those rows up to that time, in any order, they are passed over with no gap. That holds for `--file` too.
 
@@ -29,7 +29,7 @@ An edited file is decoded once more, and so is a download under `keep_repeats`. 
 
 ## What is left
 
-Rows without times that are added at a file's top are passed over, with a message and a gap for rain. That is also an edit. Under `keep_repeats`, a download that drops its oldest rows and has a footer is logged whole, as the guide says of rows that are read twice.
+Rows without times that are added at a file's top are passed over, with a message and a gap for rain. That is also an edit. So are batches of several rows without times, if each ends in the same 256 bytes. Under `keep_repeats`, a download that drops its oldest rows and has a footer is logged whole, as the guide says of rows that are read twice.
 
 ## Tests
 

@@ -4,7 +4,7 @@ An independent test of the gauges gave overlapping downloads of dated rain, and 
 
 **The cause.** [That rule](bug-rain-between-files-left-no-gap.md) was only in the follower of files, and only in its memory.
 
-**The fix.** The spool remembers whether the last input that brought new rain began with old rain. If it did, and the next begins with new rain, a gap goes before that. It is in the spool because a pipe has no name, and each download may have a new one. The follower's own copy of the rule is gone, which a restart used to wipe.
+**The fix.** The spool remembers whether the last input that brought new rain began with old rain. If it did, and the next begins with new rain, a gap goes before that. It is in the spool because a pipe has no name, and each download may have a new one. We removed the follower's own rule, which a restart wipes. A further test showed that only that one sees an overlap without repeated rain, so a followed file has both.
 
 **What was weighed.** To judge by the rows' period would guess, and tips have none. An input that only repeats shows no habit, so a file that is given twice costs nothing.
 

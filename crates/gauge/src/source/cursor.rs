@@ -35,8 +35,6 @@ pub(crate) struct Cursor {
     pub(crate) sketch: Sketch,
     /// How much of the next record has been seen, and when the last of that came.
     pub(crate) begun: Option<(u32, Arrival)>,
-    /// The least length, short of the place, at which the file has rested behind a whole line.
-    pub(crate) cut: Option<u64>,
     /// Whether the file before this one went without leaving a copy.
     pub(crate) was_emptied: bool,
     /// How many of the last lines were no rows, as in a footer.

@@ -21,7 +21,7 @@ const READ_BYTES: usize = 4096;
 /// The most rows that are read ahead, and so share a commit.
 pub(super) const BATCH_ROWS: usize = 8192;
 /// So many of the first and the last bytes that were read are checked again with each read.
-const WINDOW_BYTES: u64 = 1024;
+pub(super) const WINDOW_BYTES: u64 = 1024;
 /// A run of so many zeros is a hole, as a power cut leaves, or a logger whose file was emptied under it.
 const HOLE_BYTES_MIN: usize = 4;
 
@@ -216,6 +216,15 @@ impl OpenFile {
     pub(super) fn ends_as(&self, file: &File) -> io::Result<bool> {
         let last = &self.windows[1];
         Ok(last.starts_with(&read_at(file, self.place.position.saturating_sub(WINDOW_BYTES), last.len())?))
+    }
+
+    /// How far `file` has the very lines that were read, from an offset among the last of them.
+    pub(super) fn end_of_old_lines(&self, file: &File, from: u64) -> io::Result<u64> {
+        let last = &self.windows[1];
+        let old = &last[last.len().saturating_sub(self.place.position.saturating_sub(from) as usize)..];
+        let same =
+            old.iter().zip(read_at(file, from, old.len())?).take_while(|(old, new)| *old == new).count();
+        Ok(from + old[..same].iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |at| at as u64 + 1))
     }
 
     /// If only the middle of what was read has changed, and rows follow that, this takes the new bytes for read.

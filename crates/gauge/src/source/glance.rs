@@ -68,12 +68,13 @@ impl Glance {
         values.any(|it| *first.entry(it.kind.0).or_insert(it) != it)
     }
 
-    /// Whether they are a series, in which some kind comes again in a row that differs.
+    /// Whether they are a series, in which some kind comes again.
     pub(super) fn are_series(&self) -> bool {
         let mut first = BTreeMap::new();
-        self.rows
-            .iter()
-            .any(|row| row.sample.measurements.iter().any(|it| *first.entry(it.kind.0).or_insert(row) != row))
+        let mut kinds = (0..)
+            .zip(&self.rows)
+            .flat_map(|(nth, row)| row.sample.measurements.iter().map(move |it| (it.kind.0, nth)));
+        kinds.any(|(kind, nth)| *first.entry(kind).or_insert(nth) != nth)
     }
 
     pub(super) fn are_equal_rain(&self) -> bool {

@@ -120,7 +120,6 @@ impl Lines {
             watched_ms: self.watched_ms,
             sketch: Sketch::default(),
             begun: self.begun,
-            cut: None,
             was_emptied: self.was_emptied,
             footer_lines: self.footer_lines,
             tally: self.tally.clone(),
@@ -192,21 +191,21 @@ impl Lines {
     /// Whether a file's last row, which has no newline, ends as the rows before it did. What is left of `12.52` may
     /// be `1`, while a logger is writing or after a download broke off. So a value there must have its decimals.
     pub(super) fn looks_whole(&self, last: &[u8], now_ms: u64) -> bool {
-        let ending = Ending::of(last);
-        !last.ends_with(b".")
-            && ending >= self.line.ending
-            && !(matches!(ending, Ending::Digits(_)) && self.signs_last_digit(last, now_ms))
-    }
-
-    /// Whether that is a part of a value, and not of a time or of a cell that is ignored.
-    fn signs_last_digit(&self, line: &[u8], now_ms: u64) -> bool {
-        let mut changed = line.to_vec();
+        // Another last digit shows whether that is a part of a value, of a time, or of a cell that is ignored.
+        let (ending, mut changed) = (Ending::of(last), last.to_vec());
         changed.iter_mut().rfind(|byte| byte.is_ascii_digit()).into_iter().for_each(|digit| *digit ^= 1);
-        let [own, other] = [line, &changed].map(|it| self.decoder.clone().decode(Record::line(it, now_ms)));
-        let values = |it: Decoded| Vec::from_iter(it.rows.into_iter().map(|row| row.sample.measurements));
+        let [own, other] = [last, &changed].map(|it| self.decoder.clone().decode(Record::line(it, now_ms)));
+        let values = |it: &Decoded| Vec::from_iter(it.rows.iter().map(|row| row.sample.measurements.clone()));
         let is_time = other.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
         // A counter's first total gives no value, but the next step depends on it.
-        own.losses.iter().any(|lost| lost.what == Missing::Rain) || !is_time && values(own) != values(other)
+        let is_value = own.losses.iter().any(|lost| lost.what == Missing::Rain)
+            || !is_time && values(&own) != values(&other);
+        let is_ignored =
+            ending != Ending::NoNumber && !is_value && !own.rows.is_empty() && own.rows == other.rows;
+        is_ignored
+            || !last.ends_with(b".")
+                && ending >= self.line.ending
+                && !(matches!(ending, Ending::Digits(_)) && is_value)
     }
 
     /// Sets aside the end of an input, unless it holds no value.

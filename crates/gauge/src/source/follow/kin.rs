@@ -11,7 +11,7 @@ use super::Follower;
 use super::rotation::Survey;
 use crate::delivery::Rows;
 use crate::source::cursor::{Cursor, FilePlace, Identity, Place, modified};
-use crate::source::file::{OpenFile, begins_with, hashed, read_at};
+use crate::source::file::{OpenFile, WINDOW_BYTES, begins_with, hashed, read_at};
 use crate::source::glance::Glance;
 use crate::source::sketch::END_BYTES;
 use crate::source::tally::take_up;
@@ -102,13 +102,14 @@ impl Follower {
         if has_nothing_new && rows.changes() > 0 {
             let rests =
                 !is_patient && matches!(read_at(own, length.saturating_sub(1), 1)?[..], [b'\n' | b'\r']);
-            let cut = self.cut.into_iter().chain(rests.then_some(length)).min();
-            if (self.sketch.short_length, self.cut) != (Some(length), cut) {
-                (self.sketch.short_length, self.cut) = (Some(length), cut);
+            // Only where the old bytes are known can it be seen whether they come back.
+            let is_known = self.open.is_some() && place.position - length <= WINDOW_BYTES;
+            self.cut = self.cut.into_iter().chain((rests && is_known).then_some(length)).min();
+            if self.sketch.short_length.replace(length) != Some(length) {
                 let cursor = self.lines.cursor(Place::File(place.clone()));
                 self.store(
                     Rows::default(),
-                    Cursor { sketch: self.sketch.clone(), cut, ..cursor }.progress(self.input),
+                    Cursor { sketch: self.sketch.clone(), ..cursor }.progress(self.input),
                 );
             }
         }
@@ -133,10 +134,21 @@ impl Follower {
     pub(super) fn accept_edit(&mut self, own: &File, place: &FilePlace) -> io::Result<bool> {
         let is_telling = Glance::of(self.sketch.head.clone(), &self.lines).changes() >= TELLING_CHANGES;
         let lines = is_telling.then_some(self.lines.line.count.saturating_sub(self.lines.footer_lines));
-        // Bytes vouch for a place only by the rows in them. A footer or a device's details end every download.
+        // Equal bytes vouch for a place only in a series. A device's details end each of its status documents.
+        let is_series = |end| {
+            let first = Glance::up_to(end, own, &self.lines)?;
+            io::Result::Ok(
+                first.are_series() || Glance::before(end, END_BYTES as u64, own, &self.lines)?.are_series(),
+            )
+        };
+        let cut = self
+            .cut
+            .zip(self.open.as_ref())
+            .map(|(cut, open)| open.end_of_old_lines(own, cut))
+            .transpose()?;
         let found = match self.sketch.find_end(own, None, None)? {
-            Some(end) if Glance::before(end, END_BYTES as u64, own, &self.lines)?.are_series() => Some(end),
-            _ => self.sketch.without_tail().find_end(own, lines, self.cut)?,
+            Some(end) if is_series(end)? => Some(end),
+            _ => self.sketch.without_tail().find_end(own, lines, cut)?,
         };
         let Some(position) = found else { return Ok(false) };
         let mut place = FilePlace { start: 0, position, ..place.clone() };

@@ -55,8 +55,11 @@ pub(super) struct Follower {
     lost: Option<FilePlace>,
     trail: Option<Trail>,
     sketch: Sketch,
-    /// As in the [`Cursor`].
+    /// The least length, just short of the place, at which the file has rested behind a whole line.
     cut: Option<u64>,
+    /// The time of the newest dated row, and whether the first of this file was older than the newest before it.
+    newest_ms: Option<u64>,
+    began_with_repeat: Option<bool>,
     /// What the spool had at the start, until a place is found.
     saved: Saved,
     /// Zero if it reads only to the file's present end.
@@ -103,6 +106,8 @@ impl Follower {
             trail: None,
             sketch: Sketch::default(),
             cut: None,
+            newest_ms: None,
+            began_with_repeat: None,
             saved: saved.clone(),
             patience: Duration::ZERO,
             left: None,
@@ -124,7 +129,7 @@ impl Follower {
         // Earlier releases noted no looks.
         let written = Some(place.modified).filter(|it| it.0 > 0).max(place.identity.birth());
         self.lines.watched_ms = cursor.watched_ms.or_else(|| Watch::of_file(written?).time_ms());
-        (self.sketch, self.cut) = (cursor.sketch.clone(), cursor.cut);
+        self.sketch = cursor.sketch.clone();
         (self.lost, self.trail) = (Some(place.clone()), Trail::of(input, &self.saved));
         Some(cursor)
     }
@@ -283,6 +288,12 @@ impl Follower {
 
     fn deliver(&mut self, rows: Rows) {
         self.has_told_absence = false;
+        let mut times = rows.rows.iter().filter(|row| row.is_dated).map(|row| row.sample.time_ms);
+        let newest_ms = self.newest_ms.max(times.clone().max());
+        // A download with its newest row first begins with a new one, whether or not it overlaps.
+        let is_repeat = |first| Some(first) <= self.newest_ms && Some(first) < newest_ms;
+        self.began_with_repeat = self.began_with_repeat.or(times.next().map(is_repeat));
+        self.newest_ms = newest_ms;
         if let Some(open) = &self.open {
             (self.sketch, self.cut) = (open.sketch(), None);
             self.store(rows, open.progress(self.input, &self.lines));

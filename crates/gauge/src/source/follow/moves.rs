@@ -185,6 +185,7 @@ impl Follower {
         let mut open = OpenFile::from(file, 0)?.growing(self.patience);
         self.keep_trail(survey, Rows::default());
         self.lines.begin();
+        self.began_with_repeat = None;
         if std::mem::take(&mut self.was_cut) {
             self.lines.line.doubt = Doubt::Headless;
             open.place.is_spent = true;
@@ -259,7 +260,7 @@ impl Follower {
     /// watch has seen them all, unless its files are downloads, which overlap.
     fn doubt_seam(&self, rows: &mut Rows) {
         rows.are_first = true;
-        if !self.seen.watch.is_some_and(Watch::is_kept) {
+        if !self.seen.watch.is_some_and(Watch::is_kept) || self.began_with_repeat == Some(true) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: Some(0), what: Missing::Value });
         }
     }

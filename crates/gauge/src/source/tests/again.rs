@@ -70,6 +70,7 @@ fn a_last_row_without_a_newline_is_set_aside_if_its_last_value_may_have_lost_who
         ("rain 0.25 0.5 0.7", "0.25 0.5 gap"),
         ("rain 0.25 0.5 0.75", "0.25 0.5 0.75"),
         ("rain,- 3,7 1,8", "3 1"),
+        ("rain,- 3,7.25 2,7.5 1,7.5", "3 2 1"),
         ("rain,time 3,1700000000 1,1700000060", "3 1"),
     ] {
         let mut rig = Rig::new();

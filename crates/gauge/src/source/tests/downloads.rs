@@ -135,3 +135,35 @@ fn a_missed_download_leaves_a_gap_in_a_followed_file_just_after_a_restart() {
     rig.catch_up(&mut follower);
     assert_eq!(rig.rain(), "gap 6 7");
 }
+
+#[test]
+fn a_file_that_ends_in_numbered_dry_rows_doubles_no_rain_when_it_is_trimmed() {
+    let mut rig = Rig::new();
+    rig.declaration = "columns = '-,rain'".parse().unwrap();
+    let file = |first| String::from_iter((first..200).map(|it| format!("{it},{}\n", u8::from(it == 50))));
+    assert_eq!(rig.follow_downloads(false, [0, 10].map(file)).matches('1').count(), 1);
+}
+
+#[test]
+fn a_download_with_a_footer_that_stalls_behind_a_whole_line_doubles_no_row() {
+    for (last, is_restarted) in [(60, false), (60, true), (600, false)] {
+        let rows = |last| String::from_iter((1..=last).map(|it| format!("level={it}\n")));
+        let mut rig = Rig::new();
+        let mut follower = rig.follower("rows");
+        for text in [rows(last) + "# End\n", rows(10), rows(last + 1) + "# End\n"] {
+            rig.write("rows", &text);
+            if is_restarted {
+                follower = rig.follower("rows");
+            }
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.stored(), levels(&Vec::from_iter(1..=last + 1)));
+    }
+}
+
+#[test]
+fn a_missed_download_leaves_a_gap_in_a_followed_file_whose_overlap_has_no_rain() {
+    let row = |it| format!("time=170000000{it},{}={it}\n", if it == 2 { "level" } else { "rain" });
+    let stored = Rig::new().follow_downloads(false, [[1, 2], [2, 3], [6, 7]].map(|it| it.map(row).concat()));
+    assert_eq!(stored, "1 level=2 3 gap 6 7");
+}

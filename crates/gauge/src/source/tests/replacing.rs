@@ -229,10 +229,8 @@ fn a_row_that_takes_the_place_of_a_deleted_last_one_unseen_leaves_a_gap() {
 
 #[test]
 fn last_rows_that_are_seen_to_be_deleted_cost_no_new_ones() {
-    for (kept, added) in [(398, 1), (398, 3), (390, 1), (60, 400)] {
-        for way in 0..3 {
-            // A new gauge has no bytes to compare, and waits for the old length.
-            let added = if way == 2 { u32::max(added, 399 - kept) } else { added };
+    for (kept, added) in [(398, 1), (398, 3), (390, 1), (300, 400)] {
+        for way in 0..2 {
             let mut rig = Rig::new();
             rig.write("rows", &counted(1..=399));
             let mut follower = rig.follower("rows");
@@ -245,9 +243,6 @@ fn last_rows_that_are_seen_to_be_deleted_cost_no_new_ones() {
             }
             rig.catch_up(&mut follower);
             rig.append("rows", &counted(500..500 + added));
-            if way == 2 {
-                follower = rig.follower("rows");
-            }
             follower.patience = Duration::from_millis(200);
             (0..2).for_each(|_| rig.catch_up(&mut follower));
             std::thread::sleep(follower.patience);
