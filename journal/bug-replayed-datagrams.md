@@ -13,7 +13,7 @@ The same note now goes to one address once in 50 ms. A limit for each peer would
 ## Shares, and secrecy
 
 A replayed request is charged to its sender, so replays can use up a peer's share and slow its catching up. `known_issue_replayed_requests_leave_a_peer_its_share` shows it.
-Links' keys follow from the roster's, as `known_issue_a_key_that_is_stolen_later_opens_no_recorded_datagram` shows. We worked through these cures, and built none:
+Links' keys follow from the roster's, as `known_issue_a_key_that_is_stolen_later_opens_no_recorded_datagram` shows. We worked through these cures, and later tried only the first:
 
 | Option | Why not |
 |---|---|
@@ -23,4 +23,15 @@ Links' keys follow from the roster's, as `known_issue_a_key_that_is_stolen_later
 | A counter in each datagram | It cures the replays. But datagrams are full, and a node that has restarted or lost its disk must first agree on its counter with each peer |
 | Keys that each pair draws at a start | It cures both. It puts a round trip before the first vote after a blackout, where the fence leaves 1 s of the 3, and needs a new version of the wire |
 
-The last is the one to build. Whoever can record a link can often drop its datagrams too, which slows a node as much.
+In that trial a node dropped a request for the log if it had lately seen the same. Recordings were replayed in turn, 100 a second for 5 s, and then the peer asked:
+
+| The node remembers for | 1 or 10 recordings | 100 | 400 |
+|---|---|---|---|
+| 1 s | It is served | Its share is gone | Gone |
+| 60 s | Served | Served | Gone |
+
+So the filter would pass the expected failure, which has one recording, and stop no listener who has a few hundred. And a correct peer repeats the very same bytes when an answer is lost, so it would wait as long as the node remembers. We did not keep it.
+
+Secrecy has no cure on today's wire. A node that has only its key and the roster can open any datagram that is meant for it, with no exchange before. A thief with the same key and a recording has the same inputs.
+
+The last row is the one to build. Whoever can record a link can often drop its datagrams too, which slows a node as much.

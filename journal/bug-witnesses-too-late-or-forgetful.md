@@ -42,6 +42,8 @@ Three tests in `witnesses.rs` failed on the earlier program: a restarted gauge, 
 
 ## Who is still no witness
 
+[Firmware](bug-firmware-shows-no-seal.md) has its own limits.
+
 - A gauge with nothing to hand in does not know of the outage. To be in time it would have to ask every second, for ever, on a battery or a metered link. It becomes a witness with its first reading in the outage.
 - Commands that run once, and followers with no bookmark after their own restart, have nowhere to keep a seal.
 - A client may be cut off, or too slow for the 2 s. A dead machine refuses no connection, so the kernel's own retries can take that long.

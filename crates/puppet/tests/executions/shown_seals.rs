@@ -131,3 +131,16 @@ fn a_trusted_signer_denies_no_seal_after_its_own_restart() {
     node.wait_ms(TRUST_MS);
     assert_eq!(node.status().sealed_round, JOINED + 50);
 }
+
+/// An earlier way out gave the seal up, and all its signers have lost their disks again. A true seal looks just the same.
+#[test]
+#[should_panic(expected = "it waits for a log that was given up")]
+fn known_issue_a_seal_that_was_given_up_stops_no_way_out_though_all_its_signers_are_lost_again() {
+    let (mut node, peers) = trusted();
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    node.answer(&peers[1..], 0, false);
+    show(&mut node, later(50), &peers[1..]);
+    node.welcome(JOINED);
+    node.wait_ms(TRUST_MS);
+    assert_eq!(node.status().phase, Phase::Serving, "it waits for a log that was given up");
+}
