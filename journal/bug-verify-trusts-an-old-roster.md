@@ -11,6 +11,8 @@ Status: fixed where any node answers at one of that roster's addresses. Offline,
 `verify` was one of the few commands that never asked for a later roster. It now does, unless it has `--offline` or the valley has no authority. It gives the nodes 5 s for each change, and leaves the roster's file as it is.
 `a_seal_of_retired_nodes_counts_only_once_the_present_log_bears_it_out` now runs with the first roster too.
 
+At first it still read the rules under the file's roster. An independent test found that it then called true alerts of newer gauges false, as `an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified` shows.
+
 That costs a request to a quorum, or 5 s if the nodes are silent. A true receipt of nodes that have since been replaced now needs the present log, as it does under the newest roster.
 
 ## Erasing keys was tried

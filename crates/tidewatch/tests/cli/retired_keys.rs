@@ -4,7 +4,7 @@ use tidewatch_archive::MadeUpLog;
 use tidewatch_proof::SensorId;
 
 use crate::changes::{enact, pilot, prepare_newcomer};
-use crate::harness::Site;
+use crate::harness::{Site, eventually};
 
 /// Writes `forged.json`, the receipt of a log that the site's first nodes never kept.
 fn forge(site: &Site) {
@@ -38,6 +38,24 @@ fn a_seal_of_retired_nodes_counts_only_once_the_present_log_bears_it_out() {
     assert_eq!(codes(&site, "--roster old.toml"), [Some(0), Some(0), Some(1)]);
     let said = site.output("verify --offline true.json evidence.json", "").stdout;
     assert!(!String::from_utf8_lossy(&said).contains("verified"));
+}
+
+#[test]
+fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
+    let site = pilot();
+    site.write("old.toml", &site.read("roster.toml"));
+    site.write("new.toml", &site.run("keygen sensor --key new.key --name new", ""));
+    enact(&site, "add new.toml");
+    site.run("submit --key new.key level=9", "");
+    site.write(
+        "rules.toml",
+        "sender = 'floods@valley.example'\n[[rule]]\nname = 'any'\nkind = 'level'\nabove = 3\n",
+    );
+    let _follower = site.spawn("follow --from 0 --rules rules.toml --alerts alerts");
+    let is_alert = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "xml");
+    let find = || site.path("alerts").read_dir().ok()?.flatten().map(|it| it.path()).find(is_alert);
+    let alert = eventually(|| "an alert".into(), find);
+    site.run(&format!("verify --roster old.toml --rules rules.toml {}", alert.display()), "");
 }
 
 /// With the first roster alone and no node, a forgery by its nodes' keys has just the form of a true receipt.
