@@ -14,7 +14,7 @@ A last total that comes again lower, but no lower than the one before it, is one
 
 ## What a test of the fix found
 
-Two corrected totals still passed for a reset. A correction below the total before it now counts too, behind a gap.
+Two corrected totals still passed for a reset. A correction below the total before it now counts too, behind a gap. A total of 0 does not, since some loggers write their reset under the closing total's time.
 
 ## The test
 

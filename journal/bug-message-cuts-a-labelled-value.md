@@ -10,11 +10,11 @@ An independent test of the gauge found it on real nodes. A logger restarted with
 
 ## The fix
 
-An unknown word on a value is refused if the value before it had none. To refuse all such words would have stopped loggers that always write `12tips`. One that begins to write so loses one row. A single letter still passes, since weather stations use those as flags.
+An unknown word on a value is refused if the value before it had none. To refuse all such words would have stopped loggers that always write `12tips`. A single letter still passes, since weather stations use those as flags.
 
 ## What a test of the fix found
 
-A second cut value passed, since the first had made its word known. And another station's rows made a logger's usual word new. A word must now come five times in a row, in this gauge's own rows.
+A second cut value passed, since the first had made its word known. And another station's rows made a logger's usual word new. A word must now come three times in a row, in this gauge's own rows. We first asked for five, but a logger that appends `HIGH` in a flood loses those values. It still loses two, with a message.
 
 ## The test
 

@@ -20,7 +20,7 @@ A declaration that relied on `"0.5"` for `0.50` now matches nothing, which the g
 
 ## What a test of the fix found
 
-`"44"` had matched `00044`, and after the upgrade all its rows were passed over in silence, since the spool remembered that it had once matched. So whole numbers match with or without zeros again, in quotes too, and that memory is cleared once.
+`"44"` had matched `00044`, and after the upgrade all its rows were passed over in silence, since the spool remembered that it had once matched. So `"44"` matches with zeros again, and that memory is cleared once. We first let `"0010"` match `010` too, and a further test had another station signed that way.
 
 ## The test
 

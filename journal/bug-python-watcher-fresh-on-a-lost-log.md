@@ -12,6 +12,10 @@ A watcher that is behind gets its proof of freshness and its entries in separate
 
 It asks for the consistency proof between them, before it gives the view its `as_of`. If no node has one, it times out. That is one more request each time that it has had to catch up, and none while it is level. The follower in Rust avoids that request for the sake of thin links. This package opens a connection for each request anyway, so it takes the exact way.
 
+## What is left
+
+An independent test found the same mistake in `history` and `last_number`, and in the command `history`. Each needs the same proof, which we have not built yet. It has an expected failure.
+
 ## The test
 
 `test_a_liar_passes_no_lost_log_off_as_fresh_to_a_watcher_that_was_behind` failed before the change.

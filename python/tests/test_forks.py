@@ -3,16 +3,18 @@
 import shutil
 import subprocess
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import combinations, islice
 from pathlib import Path
 from typing import Any
 
 import pytest
 from test_light import up_to_now
-from test_valley import NODES, change, nodes, roster, tidewatch
+from test_valley import LEVEL, NODES, change, nodes, roster, tidewatch
 
-from tidewatch import Client, Forked, Invalid, Roster
+from tidewatch import Client, Forked, Invalid, Roster, Sensor
 from tidewatch.merkle import leaf_hash, range_root, require_prefix
+from tidewatch.proofs import StateProof
 
 __all__ = ["nodes", "roster"]
 
@@ -140,6 +142,30 @@ def test_a_liar_passes_no_lost_log_off_as_fresh_to_a_watcher_that_was_behind(
     tidewatch("submit --key sensors/0.key level=9.9")
     with pytest.raises((TimeoutError, Forked)):
         up_to_now(Client(Roster.load("roster.toml"), timeout=15).watch([0]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is not tied to the nonce's log")
+def test_known_issue_a_liar_passes_no_state_of_a_lost_log_off_as_fresh(
+    nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 1)
+    stop(nodes)
+    back_up()
+    start(nodes)
+    client, other = Client(roster), Sensor.load(roster, "sensors/1.key")
+    for number in range(1, 200):
+        client.submit(other.reading(number, LEVEL))
+    lost = client._retry(lambda: client._fresh_state(0))
+    stop(nodes)
+    for node in range(NODES):
+        shutil.rmtree(f"node-{node}/data")
+    put_back(monkeypatch)
+    start(nodes)
+    tidewatch("submit --key sensors/0.key level=9.9")
+    monkeypatch.setattr(StateProof, "from_json", lambda _: lost)
+    with suppress(TimeoutError):
+        assert Client(Roster.load("roster.toml"), timeout=30).last_number(0) == 2
 
 
 def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() -> None:

@@ -8,8 +8,8 @@ use super::unit::Unit;
 use super::{BadInput, Pass, digest};
 use crate::encode;
 
-/// A new word on so many values in a row has become the logger's habit.
-const SUFFIX_DOUBTS: u8 = 4;
+/// A new word on more values in a row than this has become the logger's habit.
+const SUFFIX_DOUBTS: u8 = 2;
 
 pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let declaration = pass.declaration;

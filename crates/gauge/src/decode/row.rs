@@ -256,7 +256,7 @@ impl Pass<'_> {
                 Ok(false) => {
                     if let Some(pause) = pause.filter(|_| !raw.is_failure_code()) {
                         note_passed(&mut self.state.added.passed_total, pause, (time_ms, total));
-                        if time_ms == pause[1].0 && total < pause[1].1 {
+                        if time_ms == pause[1].0 && total < pause[1].1 && !total.is_zero() {
                             self.state.added.doubts.entry(kind).or_default().note_correction(total);
                             // So far down, it may as well follow a reset.
                             if total < pause[0].1 {

@@ -93,7 +93,12 @@ impl TryFrom<Value> for Names {
             return Err("write a number that has decimals in quotes, just as the input has it");
         }
         let texts = Texts::try_from(value)?;
-        let numbers = texts.0.iter().filter_map(|it| it.parse::<i64>().ok()).map(Decimal::from).collect();
+        let numbers = texts
+            .0
+            .iter()
+            .filter_map(|it| it.parse::<i64>().ok().filter(|plain| plain.to_string() == *it))
+            .map(Decimal::from)
+            .collect();
         Ok(Self { texts, numbers })
     }
 }

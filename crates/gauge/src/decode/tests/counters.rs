@@ -126,6 +126,7 @@ fn totals_that_are_passed_over_for_their_times_leave_a_gap_only_if_a_reset_takes
         assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 43)]), "1 1 31");
     }
     assert_eq!(steps(&[(0, 10), (1, 11), (2, 0), (0, 10), (1, 11), (2, 0), (3, 2)]), "1 0 2");
+    assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (2, 0), (3, 2)]), "1 1 2");
 }
 
 #[test]

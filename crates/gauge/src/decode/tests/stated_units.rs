@@ -108,6 +108,8 @@ fn a_message_that_cuts_a_labelled_value_short_is_no_unit() {
         read(&declaration, "R4510\nR45Boot\nR4Boot\n").is(&["level=4.51"], &["Boot"; 2]);
         read(&format!("{declaration}\nonly.S = 1"), "S 1;R4510cts\nS 2;R7\nS 1;R4514cts\n")
             .is(&["level=4.51", "level=4.514"], &[]);
+        read(&declaration, "R4510\nR4511HIGH\nR4512HIGH\nR4513HIGH\n")
+            .is(&["level=4.51", "level=4.513"], &["HIGH"; 2]);
         read(&declaration, "R4510cts\nR4514cts\n").is(&["level=4.51", "level=4.514"], &[]);
     }
 }

@@ -94,7 +94,8 @@ fn rain_that_is_null_or_lies_under_a_power_cuts_zeros_leaves_a_gap() {
 #[test]
 fn only_takes_no_other_station_whose_name_is_an_equal_number() {
     let only = |site| format!("time.format = 'arrival'\nonly.Site = {site}\nlevel.from = 'Stage'");
-    for (declared, own, other) in [("'2.1'", "2.1", "2.10"), ("'10'", "0010", "1E1"), ("10", "0010", "01E1")]
+    for (declared, own, other) in
+        [("'2.1'", "2.1", "2.10"), ("'10'", "0010", "1E1"), ("'0010'", "0010", "010"), ("10", "0010", "01E1")]
     {
         read(&only(declared), format!("Site,Stage\n{own},4.5\n{other},0.8\n")).is(&["level=4.5"], &[]);
     }
