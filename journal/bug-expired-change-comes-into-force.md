@@ -28,7 +28,10 @@ The request is an existing letter with a part's number that no text has, so earl
 
 ## What it costs, and what is left
 
-A node that has missed the staging echoes one round trip later. A wrong clock can delay a change for the first seconds after its node's start.
+A node that has missed the staging echoes one round trip later.
+We had thought that a wrong clock could matter only for seconds after a start. An independent test showed a bare quorum in which it kept the log from being dated, so that every round timed out for 55 s.
+An unchecked clock therefore withholds echoes only in the rounds up to the node's fence, which still costs that valley about a second. That rule alone let a stall just after a start through, so the clock also counts for a date that it passes while the node runs. After a blackout, a liar has the moments from the fence until the log is dated.
+Builds of protocol 2 from before this fix decline the request, so among those a node that has missed the staging echoes nothing that carries the order. No release is such a build.
 An order that a quorum had echoed before its date is decided, and comes into force whenever the valley resumes. Under protocol 1 nodes only stop carrying an expired order.
 
 ## Tests

@@ -32,17 +32,27 @@ impl Expiry {
         logged_s.max(clock.map(|clock| clock.as_secs().min(latest)))
     }
 
-    /// How the `staged` changes and those that were heard of stand at a date.
+    /// Whether the log's time bounds that clock yet.
+    pub(super) fn checks_clock(&self) -> bool {
+        self.lead_s.is_some()
+    }
+
+    /// How the `staged` changes and those that were heard of stand, by the dates for carrying and for echoing an order
+    /// that expires at a given second.
     pub(super) fn orders(
         &self,
         staged: impl Iterator<Item = (Terms, Option<u64>)>,
-        date: impl Fn() -> Option<u64>,
+        dates: impl Fn(u64) -> [Option<u64>; 2],
     ) -> Orders {
-        let unexpired =
-            |(terms, at): (Terms, Option<u64>)| (at.is_none() || at >= date()).then_some(terms.roster);
-        let open = Vec::from_iter(staged.filter_map(unexpired));
-        let heard = self.heard.iter().copied().filter_map(unexpired);
-        Orders { unexpired: heard.chain(open.iter().copied()).collect(), open }
+        let mut orders = Orders::default();
+        for ((terms, at), is_staged) in
+            staged.map(|it| (it, true)).chain(self.heard.iter().map(|&it| (it, false)))
+        {
+            let [is_carried, is_echoed] = at.map_or([true; 2], |at| dates(at).map(|date| Some(at) >= date));
+            orders.open.extend((is_staged && is_carried).then_some(terms.roster));
+            orders.unexpired.extend(is_echoed.then_some(terms.roster));
+        }
+        orders
     }
 
     pub(super) fn has_heard(&self, terms: Terms) -> bool {

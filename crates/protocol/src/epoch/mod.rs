@@ -228,7 +228,17 @@ impl Member {
     fn orders(&self) -> Orders {
         let logged_s = || self.with_log(|log| log.state().mark.as_ref()?.1.time.seconds());
         let clock = || self.running()?.machine().wall_time(self.now);
-        self.expiry.orders(self.chain.staged(), || self.expiry.date(self.now, logged_s(), clock()))
+        let dates = |expires_at| {
+            // A withheld echo can hold up every round. So an unchecked clock decides only on the rounds from before the
+            // node's start, and on a date that it has passed since.
+            let counts = |clock: &Time| {
+                self.expiry.checks_clock()
+                    || !self.is_prepared()
+                    || expires_at >= clock.saturating_sub(self.now).as_secs()
+            };
+            [clock(), clock().filter(counts)].map(|clock| self.expiry.date(self.now, logged_s(), clock))
+        };
+        self.expiry.orders(self.chain.staged(), dates)
     }
 
     /// The orders that wait for its echo until it knows their dates, with the numbers of the peers that carry them.

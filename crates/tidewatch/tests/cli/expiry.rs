@@ -6,13 +6,14 @@ use std::time::UNIX_EPOCH;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_client::api::{OrderSubmission, path};
-use tidewatch_node::{Node, Parts};
-use tidewatch_proof::{Change, Purpose, Staged, Staging, Successor};
+use tidewatch_node::{Condition, Node, Parts};
+use tidewatch_proof::{Change, Purpose, Staged, Staging, Successor, Transition};
 use tidewatch_protocol::Input;
 use tidewatch_protocol::schedule::first_authors;
 
 use crate::changes::{enact, pilot};
 use crate::harness::{Site, eventually};
+use crate::log_time::start_node_ahead;
 
 fn wait_for_log_time(site: &Site, seconds: u64) {
     (0..4)
@@ -78,8 +79,14 @@ fn a_change_keeps_its_expiry_when_more_is_added_to_it() {
     assert_eq!(expiry("roster revoke gauge-3 --valid-for 1h --json"), expiry("roster revoke gauge-4 --json"));
 }
 
-/// Only one author has staged a change, and carries its order as if the change never expired.
-fn carried_by_one_author(expiry: u64, shows_true_text: bool, check: impl FnOnce(&mut Site, &[u16])) {
+/// Only one author has staged a change, and carries its order as if the change never expired. Another node's clock is
+/// `ahead_s`.
+fn carried_by_one_author(
+    expiry: u64,
+    shows_true_text: bool,
+    ahead_s: i64,
+    check: impl FnOnce(&mut Site, &[u16]),
+) {
     let mut site = Site::laid_out();
     site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
     site.write("roster.toml", &site.valley.roster.to_toml());
@@ -97,7 +104,17 @@ fn carried_by_one_author(expiry: u64, shows_true_text: bool, check: impl FnOnce(
     thread::spawn(move || node.bind().and_then(|socket| node.run(Parts::new(Box::new(socket), engine, log))));
     // The quorum needs the author, so no delay of its start can cost it its lane.
     let others = Vec::from_iter((0..4).filter(|&it| it != author));
-    others[..2].iter().for_each(|&node| site.start_node(node));
+    site.start_node(others[0]);
+    start_node_ahead(&mut site, others[1], ahead_s);
+    // No other author carries the order, so its one vertex must come after that node's fence.
+    site.wait_for_status(others[1].into(), |it| it.condition == Condition::Healthy);
+    eventually(
+        || "the fence".into(),
+        || {
+            site.submit(2, "level=1");
+            (site.get(others[1].into(), path::ROSTER)["prepared"] == true).then_some(())
+        },
+    );
     post(&site, author, path::ORDER, &json!(OrderSubmission { order }));
     check(&mut site, &others);
     stopper.stop();
@@ -105,7 +122,7 @@ fn carried_by_one_author(expiry: u64, shows_true_text: bool, check: impl FnOnce(
 
 #[test]
 fn an_order_that_no_correct_node_has_staged_expires_too() {
-    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false, |site, others| {
+    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false, 0, |site, others| {
         site.start_node(others[2]);
         (0..3).for_each(|_| _ = site.submit(1, "level=1"));
         assert_eq!(site.get(others[0].into(), path::ROSTER)["epoch"], 1);
@@ -114,7 +131,7 @@ fn an_order_that_no_correct_node_has_staged_expires_too() {
 
 #[test]
 fn nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds() {
-    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, |site, others| {
+    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, 0, |site, others| {
         site.wait_for_status(others[0].into(), |it| it.epoch == 2);
     });
 }
@@ -141,4 +158,14 @@ fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
     (2..4).for_each(|node| site.node(node).signal(Signal::CONT));
     (0..3).for_each(|_| _ = site.submit(1, "level=1"));
     assert_eq!(site.get(0, path::ROSTER)["epoch"], 1);
+}
+
+#[test]
+fn a_wrong_clock_in_a_bare_quorum_does_not_hold_an_order_up_until_the_log_is_dated() {
+    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, 86_400, |site, others| {
+        site.wait_for_status(others[0].into(), |it| it.epoch == 2);
+        let change: Transition =
+            serde_json::from_value(site.get(others[0].into(), "/v1/roster/changes/1")).unwrap();
+        assert_eq!(change.closing.mark.entry.mark().unwrap().time.seconds(), None);
+    });
 }

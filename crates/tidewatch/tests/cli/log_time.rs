@@ -47,6 +47,15 @@ fn spawn_with_clock(site: &Site, name: &str, words: &str) -> Program {
     Program::spawn(site.command(words).env("LD_PRELOAD", site.path("clock.so")).env("AHEAD", site.path(name)))
 }
 
+/// Starts a node whose clock is so many seconds ahead.
+pub(crate) fn start_node_ahead(site: &mut Site, node: u16, seconds: i64) {
+    site.write("clock.c", SETTABLE);
+    site.shell("cc -shared -fPIC -o clock.so clock.c");
+    set_clock(site, "clock", seconds);
+    let words = format!("node --config node-{node}/node.toml");
+    site.nodes[usize::from(node)] = Some(spawn_with_clock(site, "clock", &words));
+}
+
 fn valley(seconds: [i64; 4], silent_after: &str) -> Site {
     let mut site = Site::laid_out();
     let rule = "[[rule]]\nname = 'ford-high'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 2";
