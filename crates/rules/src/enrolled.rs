@@ -120,8 +120,8 @@ impl Rule {
 
     /// Whether such a step is the usual one between the long bursts of a gauge with no period.
     pub(crate) fn is_rest(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64, logged: i64) -> bool {
-        // Slow uploads fill its arrivals, so two will do if it was also unheard for much of the step.
-        let arrivals = if 2 * (logged - pace.heard_at()) >= step { 2 } else { 3 };
+        // Slow uploads fill its arrivals, so two will do for a step that lies between arrivals.
+        let arrivals = if logged > pace.heard_at() { 2 } else { 3 };
         let rest_ms = Some(pace.rest_ms(arrivals)).filter(|ms| *ms > 0 && self.version >= 6);
         self.period_ms(sensor, index).is_none() && rest_ms.is_some_and(|ms| step <= ms + GRACE_MS)
     }

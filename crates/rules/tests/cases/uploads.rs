@@ -68,3 +68,13 @@ fn a_logger_that_uploads_long_bursts_has_its_all_clear() {
         assert_eq!((&*story.replace('.', ""), log.answer()), ("!o", Clear), "every {uploads_every} s");
     }
 }
+
+#[test]
+fn a_backlog_of_long_bursts_that_drains_slowly_has_its_all_clear() {
+    let (mut log, mut story) = (Log::new(RISE), String::new());
+    for (nth, second) in (0..).zip((0..12_000_u64).step_by(5).filter(|it| it % 600 < 120)) {
+        let level = if second < 6_000 { "level=1" } else { "level=2" };
+        story += &log.at_second(12_000 + nth / 3 * 5).story(&[(0, second, level)]);
+    }
+    assert_eq!(story.replace('.', ""), "!o");
+}
