@@ -10,7 +10,7 @@ A station's age is that of its level. Its period was learned from the levels amo
 
 Each gauge also keeps the dates of its last nine levels, however far back they lie, and goes by their middle step. The search that looks for a level behind other readings goes on until it has them.
 
-We first kept three. A test of this fix had a failed probe give two stray levels, five hours apart, and its station was then `on_time`.
+We first kept three. A test of this fix had a failed probe give two stray levels, five hours apart, and its station was then `on_time`. A further test gave more strays, so such a period can now be about an hour at most.
 To fall back on the usual 15 minutes would have been less code. But a quick gauge whose level has failed would then turn from `silent` back to `on_time`.
 
 ## What it costs

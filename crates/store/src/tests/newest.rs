@@ -355,6 +355,14 @@ fn the_stray_levels_of_a_failed_probe_teach_no_period() {
 }
 
 #[test]
+fn neither_many_strays_nor_a_clock_that_was_just_set_right_lengthen_a_period() {
+    let value = |minute| if minute % 100 == 50 { "level=1" } else { "battery=12" };
+    let strays = Vec::from_iter((1..700).map(|it| (it, it, value(it))));
+    let set_right = Vec::from_iter((1..=30).map(|it| (if it < 29 { it + 60 } else { it }, it, "level=1")));
+    assert_eq!([strays, set_right].map(|rows| after(&rows).1), [Some(60); 2]);
+}
+
+#[test]
 fn dates_that_are_far_ahead_teach_no_period() {
     let dates = [101, 102, 103, 2_000, 105, 6_000, 107, 108];
     let rows = Vec::from_iter(dates.into_iter().zip(101..).map(|(dated, logged)| (dated, logged, "level=1")));

@@ -11,6 +11,8 @@ use super::track::{Moment, Standing, Track};
 const RECENT_READINGS: usize = 32;
 /// The steps between readings from which a period is learned.
 const STEPS: usize = 8;
+/// Levels that are further apart than about an hour, among many other readings, are taken for strays.
+const RARE_PERIOD_S_MAX: u32 = 4_000;
 /// Unread rows can be so much newer than even a timely reading: clocks may be two minutes ahead, and log time lags.
 const LEEWAY_MS: u64 = 180_000;
 
@@ -71,7 +73,11 @@ impl Gauge {
         let recent = |of_all| steps(recent_of(dates), of_all).into_iter().nth_back(1);
         // Levels that are so rare may be the strays of a probe that has failed, so most of their steps must agree.
         let rare = || Some(steps(dates, false)).filter(|it| it.len() > 1).map(|it| it[(it.len() - 1) / 2]);
-        recent(false).or_else(rare).or_else(|| recent(true))
+        // A fast clock may only just have been set right.
+        let unsifted =
+            || sorted_steps_s(recent_of(dates).iter().rev().map(|it| it.0)).into_iter().nth_back(1);
+        let of_levels = recent(false).or_else(|| rare().filter(|it| *it <= RARE_PERIOD_S_MAX));
+        of_levels.or_else(|| recent(true)).or_else(unsifted)
     }
 
     /// Whether the search has made sure of its newest reading, its period and the values that it has met.
