@@ -167,3 +167,13 @@ fn a_missed_download_leaves_a_gap_in_a_followed_file_whose_overlap_has_no_rain()
     let stored = Rig::new().follow_downloads(false, [[1, 2], [2, 3], [6, 7]].map(|it| it.map(row).concat()));
     assert_eq!(stored, "1 level=2 3 gap 6 7");
 }
+
+/// Half of it begins otherwise than the last, and so passes for a new file.
+#[test]
+#[should_panic(expected = "tips are doubled")]
+fn known_issue_a_slow_download_with_its_newest_tip_first_doubles_none_that_all_count() {
+    let mut rig = Rig::new();
+    rig.declaration = "keep_repeats = true".parse().unwrap();
+    let stored = rig.follow_downloads(false, [tips(12), tips(14).split_off(7), tips(14)].map(FORMS[1]));
+    assert_eq!(stored.matches('1').count(), 14, "tips are doubled");
+}

@@ -304,3 +304,17 @@ fn known_issue_more_equal_tips_that_are_written_over_the_last_in_place_are_logge
     }
     assert_ne!(rig.rain(), "1 1", "rain is lost with no gap");
 }
+
+/// To the gauge, this is just a file that has had one row since its rotation.
+#[test]
+#[should_panic(expected = "rain is lost with no gap")]
+fn known_issue_rain_that_a_file_gains_and_loses_unseen_after_a_rotation_leaves_a_gap() {
+    let mut rig = Rig::new();
+    rig.write("rows", "rain=1\n");
+    rig.read(true);
+    rig.rotate(true);
+    rig.read(true);
+    ["rain=20\n", "rain=3\n"].into_iter().for_each(|rows| rig.write("rows", rows));
+    rig.read(true);
+    assert_ne!(rig.rain(), "1 3", "rain is lost with no gap");
+}
