@@ -426,6 +426,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A value that an edit had made invalid kept its gauge high](bug-invalid-value-stays-high-through-an-edit.md)
 - [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
 - [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
+- [Any junk on a node's port blocked the way out of lost journals](bug-junk-blocks-the-way-out.md)
 - [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
 - [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
 - [A late copy of a block made a true reading a forgery](bug-late-block-makes-a-forgery.md)
@@ -486,6 +487,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
 - [A pressure was signed as a level](bug-pressure-signed-as-a-level.md)
 - [A Python client let nodes forget its own receipt](bug-python-was-no-witness.md)
+- [A liar could keep Python's `watch` fresh on a lost log](bug-python-watcher-fresh-on-a-lost-log.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
 - [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
 - [Rain from before a window raised false alerts](bug-rain-from-before-the-window.md)
@@ -587,6 +589,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
 - [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
 - [What the second batch of fixes costs](cost-of-the-second-fixes.md)
+- [What the third batch of fixes costs](cost-of-the-third-fixes.md)
 - [Tests of the protocol that had been loosened](loosened-tests-of-the-protocol.md)
 - [Three cures for late readings were held back for a fault that was not theirs](three-cures-on-trial.md)
 - [Three unexplained events, tried again](three-unexplained-events.md)

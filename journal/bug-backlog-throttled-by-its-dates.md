@@ -18,6 +18,8 @@ An independent test of this fix still waited 19 s after a restart of the nodes o
 
 A node whose clock has stood still sees a quick restart, and then readings that are dated ahead. A thief can show it just that. To believe those dates would bring back [a day's allowance for each restart](bug-allowances-renewed-by-a-restart.md), so that backlog still drains at its allowance until the clocks are set. It has an expected failure.
 
+A further test had a misdated backlog throttled when its gauge returned over ten minutes after the nodes. Those minutes should count from the gauge's first entry, and not from the node's start. That is not mended yet.
+
 ## The test
 
 `a_backlog_passes_at_once_though_it_comes_newest_first_or_from_a_clock_that_is_ahead` failed before the change. `what_a_silence_has_saved_is_gone_ten_minutes_after_it` guards the other side.
