@@ -176,14 +176,23 @@ impl View {
     pub(super) fn find(&self, sensor: SensorId, number: u64) -> Option<u64> {
         let pieces = (self.first_hot()..=self.stored).rev().filter_map(|at| Some((at, self.piece(at)?)));
         let mut later = None;
-        for (index, entry) in pieces.flat_map(|(at, piece)| piece.of_sensor(at, sensor).rev()) {
-            if entry.number() < number {
-                return later;
+        for (at, piece) in pieces {
+            // Numbers only rise, so a piece's first entry can rule out the rest. To walk through them all for each old
+            // number would keep the view locked for so long that the scan which looks for it on the disk would stand still.
+            let first = piece.of_sensor(at, sensor).next();
+            if first.is_none_or(|(_, first)| first.key_number() > number) {
+                later = first.map(|(index, _)| index).or(later);
+                continue;
             }
-            if entry.key_number() <= number {
-                return Some(index);
+            for (index, entry) in piece.of_sensor(at, sensor).rev() {
+                if entry.number() < number {
+                    return later;
+                }
+                if entry.key_number() <= number {
+                    return Some(index);
+                }
+                later = Some(index);
             }
-            later = Some(index);
         }
         None
     }
