@@ -138,9 +138,27 @@ fn an_entry_has_no_receipt_until_its_seal_is_synced() {
     rig.script().kept_size = Some(0);
     rig.script().waiting.push(run[0].clone());
     until(|| rig.script().status.log_size > 0);
-    assert_eq!(rig.submit(&run, 0).1.outcomes, [Outcome::Waiting]);
+    assert_eq!(rig.submit(&run, 0).1.outcomes, [Outcome::refused(Reason::Overloaded)]);
     rig.script().kept_size = None;
     assert_eq!(receipts(&rig, &rig.submit(&run, LONG).1)[0].entry, run[0]);
+}
+
+/// On a sound disk too, a seal can come too late in a wait to be synced within it.
+#[test]
+fn a_new_entry_whose_seal_is_not_synced_within_the_wait_is_not_refused() {
+    let rig = Rig::serving();
+    rig.script().kept_size = Some(0);
+    assert_eq!(rig.submit(&[rig.reading(0, 1, 5)], 5000).1.outcomes, [Outcome::Waiting]);
+}
+
+#[test]
+#[should_panic(expected = "the first line waited for the sync")]
+fn known_issue_a_first_line_comes_at_once_though_a_seal_is_not_synced() {
+    let rig = Rig::serving();
+    rig.script().kept_size = Some(0);
+    let (body, began) = (submission(&rig.fill(1)), Instant::now());
+    lines::<Submitted>(rig.post("?wait_ms=3000", LINES, &body)).next().unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2), "the first line waited for the sync");
 }
 
 #[test]
