@@ -18,8 +18,10 @@ pub(crate) const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const MARGIN_MS: i64 = 10_000;
 /// A file's time may be so far behind its write, as on FAT.
 const TIME_STEP_MS: i64 = 2_000;
-/// A date is near if its row cannot have come more than this after it.
-const NEAR_MS: u64 = 60_000;
+/// A date is near if its row cannot have come more than this after it, by its input's last write.
+pub(crate) const NEAR_MS: u64 = 10_000;
+/// The same for an input that shows no such time, where the gauge's own start and delays count too.
+const NEAR_BY_CLOCK_MS: u64 = 60_000;
 
 /// The time for rows that have none.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -69,8 +71,11 @@ impl Arrival {
     pub(crate) fn next(&mut self, is_last: bool) -> Self {
         self.time_ms += 1;
         self.last_after_ms = self.last_after_ms.map(|after_ms| after_ms.saturating_sub(1));
-        let span_ms = self.last_after_ms.map_or_else(|| now_ms().saturating_sub(self.time_ms), u64::from);
-        if self.fit == Fit::Near && span_ms > NEAR_MS {
+        let is_far = match self.last_after_ms {
+            Some(after_ms) => u64::from(after_ms) > NEAR_MS,
+            None => now_ms() > self.time_ms + NEAR_BY_CLOCK_MS,
+        };
+        if self.fit == Fit::Near && is_far {
             self.fit = Fit::Early;
         }
         Self { last_after_ms: self.last_after_ms.filter(|_| is_last), ..*self }

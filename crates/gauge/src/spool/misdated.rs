@@ -10,6 +10,7 @@ use super::state::State;
 use super::{Rain, Spool, is_full};
 use crate::Notice;
 use crate::decode::Row;
+use crate::watch::NEAR_MS;
 
 /// The rules believe a date that is this far ahead of its log time.
 const TOLERANCE_MS: u64 = 60_000;
@@ -25,8 +26,8 @@ const HELD_UNTIL_DATE: Notice =
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Misdated {
-    /// The date of a row that may be of any time up to the next row's. Its rain would leave its windows too soon, and its
-    /// level would flatten a rise or lengthen a hold.
+    /// A row may be of any time up to the next row's, which needs a gap if it is over a minute after this time. Its rain
+    /// would leave its windows too soon, and its level would flatten a rise or end a hold too soon.
     early_ms: Option<u64>,
     /// The last row that was seen to be dated ahead, and its date. If it waits until then, it passes for a new one.
     ahead: Option<(u64, u64)>,
@@ -34,14 +35,20 @@ pub(super) struct Misdated {
 
 impl State {
     /// To be called before each row is stored. It tells whether a gap has gone before that.
-    pub(super) fn close_early_rows(&mut self, row: &Row, may_be_newer: bool) -> bool {
+    pub(super) fn close_early_rows(&mut self, row: &Row, may_be_newer: bool, now_ms: u64) -> bool {
         if row.is_dated {
             return false;
         }
         let (early_ms, time_ms) = (&mut self.hot.misdated.early_ms, row.sample.time_ms);
         let needs_gap = early_ms.take_if(|early_ms| time_ms > *early_ms + TOLERANCE_MS).is_some();
-        let misleads = row.sample.measurements.iter().any(|it| it.kind != Kind::RAIN || it.value != 0);
-        *early_ms = early_ms.or(misleads.then_some(time_ms)).filter(|_| may_be_newer);
+        let limits = row.sample.measurements.iter().filter_map(|it| match it.kind {
+            Kind::LEVEL | Kind::FLOW | Kind::VELOCITY => {
+                Some((time_ms + NEAR_MS).saturating_sub(TOLERANCE_MS))
+            }
+            Kind::RAIN if it.value == 0 => None,
+            _ => (now_ms > time_ms + TOLERANCE_MS).then_some(time_ms),
+        });
+        *early_ms = limits.chain(*early_ms).min().filter(|_| may_be_newer);
         if needs_gap {
             self.push_gap();
         }

@@ -62,7 +62,7 @@ impl Spool {
             refused += &message.rows.kept;
             let mut early = 0..message.rows.early;
             for item in message.rows.with_losses() {
-                if item.is_ok_and(|row| next.close_early_rows(row, early.next().is_some())) {
+                if item.is_ok_and(|row| next.close_early_rows(row, early.next().is_some(), now_ms)) {
                     notices.push(DATED_EARLY);
                 }
                 let verdict = item.map(|row| {

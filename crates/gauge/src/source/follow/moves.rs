@@ -12,7 +12,7 @@ use super::rotation::{Later, Survey};
 use super::trail::{Done, Gains};
 use crate::decode::{BadInput, Lost, Missing};
 use crate::delivery::{Delivery, Rows, Saved};
-use crate::source::cursor::{FilePlace, modified};
+use crate::source::cursor::{FilePlace, Identity, modified};
 use crate::source::file::{Next, OpenFile, read_at};
 use crate::source::glance::Glance;
 use crate::source::lines::{Doubt, Line, Lines};
@@ -111,6 +111,9 @@ impl Follower {
         }
         self.doubt_seam(&mut rows);
         self.lines.was_emptied = true;
+        // A file that it has waited for got no row before it was made.
+        let made = Identity::of(&next.metadata()?).birth().filter(|_| self.has_told_absence);
+        self.lines.watched_ms = self.lines.watched_ms.max(made.and_then(|it| Watch::of_file(it).time_ms()));
         self.begin(next, survey, rows).map(|()| true)
     }
 
@@ -150,6 +153,11 @@ impl Follower {
         let mut has_moved_on = own.as_ref().map_or(Ok(false), |own| self.has_row(own))?;
         for file in &later.files {
             has_moved_on = has_moved_on || self.has_row(&file.open()?)?;
+        }
+        // No row waits anywhere, so it keeps watch from now on, even if it has only just started.
+        if !has_moved_on && later.files.is_empty() && own.as_ref().map_or(Ok(true), ends_between_lines)? {
+            let is_read = old.metadata()?.len() == place.position;
+            self.seen.watch = is_read.then(Watch::now).or(self.seen.watch);
         }
         let next = later.files.first().map(|next| next.open()).transpose()?.or(own).filter(|_| has_moved_on);
         let Some(next) = next else { return Ok(false) };
@@ -295,6 +303,10 @@ impl Follower {
     fn repeats_rain(&self, file: &File) -> io::Result<bool> {
         Ok(Glance::at(file, &self.lines)?.are_equal_rain())
     }
+}
+
+fn ends_between_lines(file: &File) -> io::Result<bool> {
+    Ok(matches!(read_at(file, file.metadata()?.len().saturating_sub(1), 1)?[..], [] | [b'\n' | b'\r']))
 }
 
 #[cfg(test)]

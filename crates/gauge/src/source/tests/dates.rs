@@ -25,6 +25,11 @@ impl Rig {
         rustix::fs::mkfifoat(rustix::fs::CWD, self.path("rows"), rustix::fs::Mode::RWXU).unwrap();
     }
 
+    fn shell(&self, script: &str) {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", script]).current_dir(self.path("")).status().unwrap().success());
+    }
+
     /// Runs a script, and returns once that waits for the named pipe to have a reader.
     fn waiting_writer(&self, script: &str) -> std::process::Child {
         let mut shell = std::process::Command::new("sh");
@@ -176,4 +181,81 @@ fn known_issue_a_last_row_that_waits_is_not_dated_by_a_rewrite_of_its_file() {
     fs::write(rig.path("rows"), "1\n").unwrap();
     rig.read(true);
     assert!(rig.dates()[0] <= written_by, "it is dated late");
+}
+
+/// To the gauge, this is just a writer that has waited ever since the pipe was made.
+#[test]
+#[should_panic(expected = "it is dated early")]
+fn known_issue_a_new_row_in_an_old_named_pipe_that_is_read_to_its_end_is_not_dated_early() {
+    let mut rig = Rig::new();
+    rig.make_pipe();
+    sleep(Duration::from_millis(2_100));
+    let written_from = now_ms() - 1_000;
+    let mut writer = rig.waiting_writer("echo 1 > rows");
+    rig.read(false);
+    writer.wait().unwrap();
+    assert!(rig.dates()[0] >= written_from, "it is dated early");
+}
+
+#[test]
+fn a_fresh_row_is_not_dated_early_though_its_file_was_absent_or_had_no_row_at_the_start() {
+    for change in
+        ["rm rows", "mv rows rows.1", "mv rows rows.1; : > rows", "mv rows rows.1; echo level > rows"]
+    {
+        let mut rig = Rig::new();
+        rig.log("1\n");
+        rig.read(true);
+        rig.shell(change);
+        let mut follower = rig.follower("rows");
+        rig.catch_up(&mut follower);
+        let looked_from = between();
+        rig.catch_up(&mut follower);
+        rig.log("2\n# Battery low\n");
+        rig.catch_up(&mut follower);
+        // Of a deleted file's successor, only the time of its making tells.
+        let can_tell = rig.path("rows").metadata().unwrap().created().is_ok() || change != "rm rows";
+        assert_eq!(rig.dates()[1] >= looked_from, can_tell, "{change}");
+    }
+}
+
+#[test]
+fn an_old_row_is_not_dated_late_though_its_file_was_absent_or_it_had_no_newline_at_the_start() {
+    for (before, after) in [
+        ("echo 2 >> rows; mkdir away; mv rows away", "mv away/rows ."),
+        ("mv rows rows.1; printf 2 > rows", "echo >> rows"),
+    ] {
+        let mut rig = Rig::new();
+        rig.log("1\n");
+        rig.read(true);
+        rig.shell(before);
+        let (written_by, mut follower) = (between(), rig.follower("rows"));
+        rig.catch_up(&mut follower);
+        rig.shell(after);
+        rig.log("# no echo\n");
+        rig.catch_up(&mut follower);
+        assert!(rig.dates()[1] <= written_by, "{before}");
+    }
+}
+
+#[test]
+fn a_level_that_may_be_over_10_s_early_has_a_gap_behind_it_and_rain_only_after_a_minute() {
+    for (absence_ms, rows, expected) in [
+        (11_000, "2\n# Battery low\n", "level=2 gap level=3"),
+        (11_000, "rain=1\n2\nbattery=12\n", "1 level=2 gap battery=12 level=3"),
+        (11_000, "1\n2\n", "level=1 level=2 level=3"),
+        (11_000, "rain=1,battery=12\n# Battery low\n", "1 battery=12 level=3"),
+        (61_000, "rain=1\n# Battery low\n", "1 gap level=3"),
+    ] {
+        let mut rig = Rig::new();
+        let watch = crate::watch::Watch::resume(Some(now_ms() - absence_ms));
+        rig.log(rows);
+        let mut open = file::OpenFile::from(File::open(rig.path("rows")).unwrap(), 0).unwrap();
+        open.date_waiting_rows(watch, None).unwrap();
+        rig.log("3\n");
+        let mut lines = Lines::after(Declaration::default(), &Saved::default());
+        while let file::Next::Rows(rows) = open.next(&mut lines).unwrap() {
+            rig.spool.take(&[Delivery::Message(Message::new(rows, open.progress(0, &lines)))]).unwrap();
+        }
+        assert_eq!(rig.rain(), expected);
+    }
 }
