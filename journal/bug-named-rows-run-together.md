@@ -15,3 +15,4 @@ The row is set aside if a kind stands on both sides of its second time, or if a 
 ## The test
 
 `a_named_row_that_is_cut_anywhere_lends_nothing_to_the_next` failed before the change.
+`known_issue_a_named_row_that_is_cut_just_behind_a_comma_lends_nothing_to_the_next` shows what is left.

@@ -10,4 +10,4 @@ An independent test of [the fix for restores](bug-lost-rows-hidden-after-a-resto
 
 **What it costs.** One needless gap if the restore lost nothing of this gauge. The lost rows come back only through a new spool.
 
-**Test.** `a_spool_that_noted_no_numbers_signs_a_gap_after_a_restore` takes the place of the expected failure.
+**Test.** `a_spool_that_noted_no_numbers_signs_a_gap_after_a_restore` takes the place of the expected failure. It was not seen failing when it was written. We later took the gap out again, and it failed for the lack of one.

@@ -10,4 +10,4 @@ An independent test of the operator's tools enrolled two gauges, lost those chan
 
 **What it costs.** What the broker had queued under the old name is lost behind a gap. A spool must have been used by this release before the change of id.
 
-**Test.** `a_spool_goes_with_its_key_to_another_id_after_a_restore`. The independent test showed the failure on real processes.
+**Test.** `a_spool_goes_with_its_key_to_another_id_after_a_restore`. The independent test showed the failure on real processes. Ours was not seen failing when it was written. We later had the spool go by its id alone again, and it failed with "it belongs to another sensor".

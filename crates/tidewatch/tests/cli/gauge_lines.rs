@@ -50,6 +50,17 @@ fn a_regular_files_last_line_needs_no_newline() {
     assert!(site.fail(GAUGE, "rainfall\n12\n").contains("taken for a header"));
 }
 
+/// The same file comes from a download that has broken off within `25`.
+#[test]
+#[should_panic(expected = "line 3: it has no newline")]
+fn known_issue_a_regular_files_last_whole_number_needs_no_newline() {
+    let site = Site::start();
+    site.write("rows.csv", "level\r\n1\r\n2");
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
 #[test]
 fn a_row_that_ends_in_a_carriage_return_is_logged_before_the_next_comes() {
     let site = Site::start();
@@ -139,6 +150,16 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
 
 #[test]
 fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
+    add_to_a_file_between_starts("4.0");
+}
+
+#[test]
+#[should_panic(expected = "a row is set aside in \"1700000004,4\"")]
+fn known_issue_a_file_that_is_added_to_behind_a_whole_number_with_no_newline_is_logged_with_no_fault() {
+    add_to_a_file_between_starts("4");
+}
+
+fn add_to_a_file_between_starts(fourth: &str) {
     let mut site = Site::start();
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
@@ -150,16 +171,16 @@ fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
     gauge.stop();
     restart_nodes(&mut site);
     // Before all is saved and after, with nothing new, and behind a last row that had no newline.
-    for more in ["1700000003,3\n", "", "1700000004,4.0", "\n1700000005,5\n"] {
+    for more in ["1700000003,3\n", "", &format!("1700000004,{fourth}"), "\n1700000005,5\n"] {
         File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(more.as_bytes()).unwrap();
-        assert_eq!(start(&site).exit_code(), Some(0));
+        assert_eq!(start(&site).exit_code(), Some(0), "a row is set aside in {more:?}");
     }
     // A file that begins otherwise is a new one.
     let rows = String::from_iter((6..=11).map(|value| format!("{},{value}\n", 1_700_000_000 + value)));
     site.write("rows.csv", &format!("time,level\n{rows}"));
     assert_eq!(start(&site).exit_code(), Some(0));
     let mut expected = counted(11);
-    expected[3] += ".0";
+    expected[3] = fourth.into();
     assert_eq!(logged(&site, 11), expected, "the earlier rows were logged again");
 }
 
@@ -269,6 +290,16 @@ fn a_whole_row_that_comes_as_a_serial_port_is_opened_is_named_and_kept() {
     assert_eq!(logged(&site, 1), ["251"]);
     gauge.wait_for("its beginning may be missing");
     assert!(site.read("spool/skipped").ends_with(": 250\n"));
+}
+
+#[test]
+#[should_panic(expected = "a whole row was set aside")]
+fn known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_logged() {
+    let (site, (logger, port)) = (Site::start(), serial_port());
+    let mut logger = File::from(logger);
+    logger.write_all(b"250\n251\n").unwrap();
+    let _gauge = Program::spawn_on(&mut site.command(GAUGE), port);
+    assert_eq!(logged(&site, 1)[0], "250", "a whole row was set aside");
 }
 
 /// So it is if another program opens a serial port in the middle of a row.

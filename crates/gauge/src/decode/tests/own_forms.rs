@@ -361,3 +361,11 @@ fn a_named_row_that_is_cut_anywhere_lends_nothing_to_the_next() {
         }
     }
 }
+
+/// The same line comes from a station with two instruments.
+#[test]
+#[should_panic(expected = "two rows are signed as one")]
+fn known_issue_a_named_row_that_is_cut_just_behind_a_comma_lends_nothing_to_the_next() {
+    let outcome = read("", ["level=1.20,", "level=4.50,rain=7\n"].concat());
+    assert!(!outcome.values().starts_with("level=1.2"), "two rows are signed as one");
+}

@@ -24,6 +24,17 @@ fn a_file_of_equal_tips_that_may_have_grown_is_logged_anew_behind_a_gap() {
 }
 
 #[test]
+#[should_panic(expected = "rows are doubled")]
+fn known_issue_a_file_of_equal_rows_that_has_grown_doubles_none_though_it_is_not_said_to_grow() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        rig.append("rows", "rain=1\n");
+        rig.read(false);
+    }
+    assert_eq!(rig.rain(), "1 1", "rows are doubled");
+}
+
+#[test]
 fn a_dated_file_gives_the_values_that_a_new_declaration_adds() {
     let mut rig = Rig::new();
     rig.write("rows", "When,Stage (m),Precip (mm)\n1700000000,1,2\n");

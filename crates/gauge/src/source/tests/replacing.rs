@@ -19,25 +19,34 @@ impl Rig {
     }
 }
 
+/// What is stored of four equal tips, whose file is renamed or replaced by a longer copy.
+fn four_tips(is_download: bool, is_restarted: bool) -> String {
+    let mut rig = Rig::new();
+    rig.write("rows", "");
+    let mut follower = rig.follower("rows");
+    for count in 1..=4 {
+        if is_download {
+            rig.download(&tips(count));
+        } else {
+            rig.rotate(false);
+            rig.append("rows", &tips(1));
+        }
+        if is_restarted {
+            follower = rig.follower("rows");
+        }
+        rig.catch_up(&mut follower);
+    }
+    rig.rain()
+}
+
 #[test]
 fn equal_tips_are_each_stored_once_when_their_file_is_renamed_or_replaced_by_a_longer_copy() {
     for (is_download, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut rig = Rig::new();
-        rig.write("rows", "");
-        let mut follower = rig.follower("rows");
-        for count in 1..=4 {
-            if is_download {
-                rig.download(&tips(count));
-            } else {
-                rig.rotate(false);
-                rig.append("rows", &tips(1));
-            }
-            if is_restarted {
-                follower = rig.follower("rows");
-            }
-            rig.catch_up(&mut follower);
-        }
-        assert_eq!(rig.rain(), if is_download { "1 gap 1 gap 1 gap 1" } else { "1 1 1 1" }, "{is_restarted}");
+        assert_eq!(
+            four_tips(is_download, is_restarted),
+            if is_download { "1 gap 1 gap 1 gap 1" } else { "1 1 1 1" },
+            "{is_restarted}"
+        );
     }
 }
 
@@ -317,4 +326,50 @@ fn known_issue_rain_that_a_file_gains_and_loses_unseen_after_a_rotation_leaves_a
     ["rain=20\n", "rain=3\n"].into_iter().for_each(|rows| rig.write("rows", rows));
     rig.read(true);
     assert_ne!(rig.rain(), "1 3", "rain is lost with no gap");
+}
+
+/// The same files come from a logger that renames each batch of new tips over the last.
+#[test]
+#[should_panic(expected = "a download leaves a needless gap")]
+fn known_issue_equal_tips_leave_no_gap_when_their_file_is_replaced_by_a_longer_copy() {
+    for is_restarted in [false, true] {
+        assert_eq!(four_tips(true, is_restarted), "1 1 1 1", "a download leaves a needless gap");
+    }
+}
+
+/// To the gauge, this is just an edit of the last row.
+#[test]
+#[should_panic(expected = "a new row is lost")]
+fn known_issue_a_row_that_takes_the_place_of_a_deleted_last_one_is_stored() {
+    let mut rig = Rig::new();
+    for rows in [counted(1..=99), counted((1..=98).chain([200]))] {
+        rig.write("rows", &rows);
+        rig.read(true);
+    }
+    assert!(rig.rain().ends_with(" 200"), "a new row is lost");
+}
+
+#[test]
+fn all_reads_of_rows_that_have_waited_in_a_file_have_a_sure_time() {
+    let mut rig = Rig::new();
+    rig.write("rows", &tips(2_000));
+    std::thread::sleep(Duration::from_millis(2_100));
+    let mut follower = rig.follower("rows");
+    while follower.step().unwrap() {}
+    let reads = Vec::from_iter(follower.out.iter().filter_map(Delivery::message).map(|it| &it.rows));
+    assert_eq!(reads.iter().map(|it| it.rows.len()).sum::<usize>(), 2_000);
+    assert!(reads.iter().all(|it| it.early == 0));
+}
+
+#[test]
+fn rain_that_an_empty_growing_file_gains_and_loses_between_two_runs_leaves_a_gap() {
+    let mut rig = Rig::new();
+    let mut follower = rig.follower("rows");
+    for rows in ["rain=1\n", ""] {
+        rig.write("rows", rows);
+        rig.catch_up(&mut follower);
+    }
+    ["rain=20\n", "rain=3\n"].into_iter().for_each(|rows| rig.write("rows", rows));
+    rig.read(true);
+    assert_eq!(rig.rain(), "1 gap 3");
 }

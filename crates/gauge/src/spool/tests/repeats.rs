@@ -64,3 +64,15 @@ fn forgotten_rows_from_a_clock_that_was_ahead_do_not_hold_up_the_present() {
     take(&mut spool, now..now + 1, true).unwrap();
     assert_eq!(drain(&mut spool), [now]);
 }
+
+/// The same rows come from an old download that is given again.
+#[test]
+#[should_panic(expected = "the corrected value stays")]
+fn known_issue_a_correction_that_is_taken_back_is_logged() {
+    let (mut spool, mut corrected) = (open(&MemoryDisk::new()), row(5, 1, true));
+    corrected.sample.measurements[0].value = 6;
+    for row in [row(5, 1, true), corrected, row(5, 1, true)] {
+        give(&mut spool, message([row])).unwrap();
+    }
+    assert_eq!(drain(&mut spool), [5, 6, 5], "the corrected value stays");
+}
