@@ -14,7 +14,7 @@ It asks for the consistency proof between them, before it gives the view its `as
 
 ## What is left
 
-An independent test found the same mistake in `history` and `last_number`, and in the command `history`. Each needs the same proof, which we have not built yet. It has an expected failure.
+An independent test found the same mistake in `history` and `last_number`, and in the command `history`. [Each now asks for the same proof](bug-lost-logs-history-passes-as-current.md).
 
 ## The test
 

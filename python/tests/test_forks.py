@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from collections.abc import Iterable
 from contextlib import suppress
+from datetime import UTC, datetime
 from itertools import combinations, islice
 from pathlib import Path
 from typing import Any
@@ -144,8 +145,7 @@ def test_a_liar_passes_no_lost_log_off_as_fresh_to_a_watcher_that_was_behind(
         up_to_now(Client(Roster.load("roster.toml"), timeout=15).watch([0]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is not tied to the nonce's log")
-def test_known_issue_a_liar_passes_no_state_of_a_lost_log_off_as_fresh(
+def test_a_liar_passes_no_state_of_a_lost_log_off_as_fresh(
     nodes: Nodes, roster: Roster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
@@ -166,6 +166,9 @@ def test_known_issue_a_liar_passes_no_state_of_a_lost_log_off_as_fresh(
     monkeypatch.setattr(StateProof, "from_json", lambda _: lost)
     with suppress(TimeoutError):
         assert Client(Roster.load("roster.toml"), timeout=30).last_number(0) == 2
+    with suppress(TimeoutError):
+        history = Client(Roster.load("roster.toml"), timeout=5).history(0, datetime.fromtimestamp(0, UTC))
+        assert len(history.readings) == 2
 
 
 def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() -> None:

@@ -6,7 +6,7 @@ use tidewatch_proof::{SensorId, SensorSecret};
 use tokio::time::{sleep, timeout};
 
 use crate::api::{SensorLast, Submitted, path};
-use crate::reader::{NONCE_PATIENCE, Needs, unproven};
+use crate::reader::{NONCE_PATIENCE, Needs};
 use crate::{HttpError, ReadError, Reader};
 
 /// A valley that lags less is no reason for an entry to wait for seconds.
@@ -53,8 +53,7 @@ impl Reader {
                 Err(HttpError::Status { status: 401, .. }) => self.http.get_proof(node, signed).await?,
                 last => last?,
             };
-            let proof = last.state.as_ref().filter(|_| last.is_last(sensor, nonce, &*self.seals));
-            proof.map(|proof| proof.state.last).ok_or_else(unproven)
+            Ok(self.check_fresh_last(node, sensor, nonce, last).await?.map_or(0, |it| it.entry.number()))
         };
         Ok(self.survey(Needs::Any(NONCE_PATIENCE), ask).await?.swap_remove(0))
     }

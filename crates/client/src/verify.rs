@@ -186,7 +186,7 @@ impl Page {
 
 impl SensorLast {
     /// Whether this proves that the sensor had no number above its receipt's saved when `nonce` was drawn. The receipt itself is
-    /// not checked.
+    /// not checked, nor that the seals are of one log.
     pub fn is_last(&self, sensor: SensorId, nonce: &Hash, verifier: &dyn Verifier) -> bool {
         let (Some(state), Some(fresh)) = (&self.state, &self.fresh) else { return false };
         state.sensor == sensor

@@ -121,6 +121,14 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// The log up to and with its entry, in its seal's round, if its path is true.
+    pub fn head_at_entry(&self) -> Option<Head> {
+        let (head, leaf) = (self.seal.head, self.entry.leaf());
+        let mut tree = merkle::prefix_frontier(self.index, &[leaf], &self.path, head.size, &head.root)?;
+        tree.push(leaf);
+        Some(Head { size: tree.size(), root: tree.root(), ..head })
+    }
+
     /// Checks the path, the sensor's signature and the seal. A mark or an order rests on the seal alone.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
         self.verify_path()?;

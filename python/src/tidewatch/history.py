@@ -95,7 +95,10 @@ class Span:
 
 @dataclass(frozen=True)
 class Search:
-    """A question to one node. `get` asks it for a path, and `meet` learns the roster of a seal."""
+    """A question to one node. `get` asks it for a path.
+
+    `meet` learns the roster of a seal, and refuses one of another log than that of `newest`.
+    """
 
     roster: Roster
     get: Callable[[str], Any]

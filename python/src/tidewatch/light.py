@@ -12,11 +12,10 @@ from typing import TYPE_CHECKING
 from urllib.parse import urlencode
 
 from .entry import Entry
-from .errors import Invalid, decoding, require
+from .errors import Invalid, require
 from .held import Held
 from .marks import Mark
-from .merkle import require_prefix
-from .proofs import FreshnessProof, MarkReceipt, Seal
+from .proofs import FreshnessProof, MarkReceipt
 from .updates import Cursor, Update, parse_answer
 
 if TYPE_CHECKING:
@@ -62,7 +61,7 @@ class LightFollower:
                 if self._next < size:
                     yield self._view(entries)
             if proved and self._held.seal:
-                self._client._retry(partial(self._tie, proved.seal, self._held.seal))
+                self._client._retry(partial(self._client._tie, proved.seal, self._held.seal))
             apart = min(self._bytes / _BYTES_PER_S, _DRAWS_APART_S_MAX)
             due = max(time.monotonic() + _PAUSE_S, as_of + apart)
             yield self._view(entries, as_of)
@@ -83,14 +82,6 @@ class LightFollower:
             raise Invalid("its entries have no proof")
         answer.require_nonce(nonce)
         return drawn, None, self._move(answer, *self._cursor.after(answer, self._next))
-
-    def _tie(self, proved: Seal, read: Seal) -> None:
-        """A liar could have the present log seal the nonce, and then lead the way along one that was lost."""
-        old, new = sorted((seal.size, seal.root) for seal in (proved, read))
-        if old != new:
-            answer = self._client._request(self._client.node, f"/v1/consistency?from={old[0]}&to={new[0]}")
-            with decoding("answer"):
-                require_prefix(old, new, list(map(bytes.fromhex, answer["proof"])))
 
     def _step(self) -> list[tuple[int, Entry]]:
         """Reads from one node up to a proof that is of use. The time for that doubles when it runs out."""

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::Keep;
 use crate::api::{SENSOR_ENTRIES_MAX, SensorEntries, Side, path};
-use crate::reader::{ASKED_MAX, Needs, PATIENCE, unproven};
-use crate::{HttpError, ReadError, Reader, Verifier};
+use crate::reader::{ASKED_MAX, Needs, PATIENCE};
+use crate::{HttpError, ReadError, Reader};
 
 /// The sensor's numbers in a part, if the nodes have kept states that close together.
 const PART_NUMBERS: u64 = 4_096;
@@ -25,7 +25,7 @@ const FIRST_WAIT: Duration = Duration::from_secs(2);
 const DOUBLINGS_MAX: u32 = 10;
 
 pub(super) struct Filler<'a> {
-    reader: &'a Reader,
+    pub(super) reader: &'a Reader,
     span: TimeSpan,
     keep: Keep,
     /// The first few take turns, and one that fails goes last.
@@ -110,9 +110,8 @@ impl<'a> Filler<'a> {
             next = page.next.filter(|&next| next > from);
         }
         let unmarked = Vec::from_iter(part.unmarked_in(&span).map(|dated| dated.index));
-        let receipt = |index| async move {
-            self.reader.seals.receipt(http.receipt(node, index).await?).ok_or_else(unproven)
-        };
+        let receipt =
+            |index| async move { self.reader.checked(node, http.receipt(node, index).await?).await };
         part.receipts = stream::iter(unmarked).map(receipt).buffered(RECEIPTS_AT_ONCE).try_collect().await?;
         let roster = self.reader.roster();
         let check = tokio::task::spawn_blocking(move || part.check(sensor, &span, &roster).map(|()| part));

@@ -7,7 +7,7 @@ mod plan;
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
+use tidewatch_proof::{Evidence, Head, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
 
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
@@ -52,8 +52,9 @@ impl Reader {
         let mut answered = self.gather(sensors, span, keep).await?;
         for History { stretches, times, .. } in &mut answered.evidence.histories {
             for stretch in stretches {
+                let tied = self.tied_to(stretch.end.mark.seal.head);
                 times
-                    .extend(prove_early_gaps(&span, &stretch.entries, |index| self.time_proof(index)).await?);
+                    .extend(prove_early_gaps(&span, &stretch.entries, |index| tied.time_proof(index)).await?);
             }
         }
         Ok(answered)
@@ -65,8 +66,10 @@ impl Reader {
         let sample = own.iter().rev().step_by(own.len().div_ceil(TIME_PROOFS_MAX).max(1)).map(|it| it.index);
         let indices =
             BTreeSet::from_iter(sample.chain(span.crests(history.entries()).iter().map(|it| it.index)));
-        let other = self.clone().asking_the_next();
-        let prove = async |index| match self.time_proof(index).await? {
+        let Some(last) = history.stretches.last() else { return Ok(()) };
+        let tied = self.tied_to(last.end.mark.seal.head);
+        let other = tied.clone().asking_the_next();
+        let prove = async |index| match tied.time_proof(index).await? {
             proof if proof.later.is_some() => Ok(proof),
             _ => other.time_proof(index).await,
         };
@@ -78,23 +81,27 @@ impl Reader {
 
     /// A nonce waits for a round. So the log is read meanwhile, and what has come since is added.
     async fn gather(&self, sensors: &[SensorId], span: TimeSpan, keep: Keep) -> Result<Answered, ReadError> {
-        let filler = &Filler::new(self, span, keep);
-        let known = || {
-            let each = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
-            each.buffered(SENSORS_AT_ONCE).try_collect::<(Vec<History>, Vec<Receipt>)>()
-        };
-        let epoch = self.roster().params().epoch;
-        let (first, newest) = tokio::join!(known(), self.newest_mark());
+        let (epoch, mut filler) = (self.roster().params().epoch, Filler::new(self, span, keep));
+        let (first, newest) = tokio::join!(self.known_histories(sensors, span, &filler), self.newest_mark());
+        let fresh = newest.as_ref().ok().map(|mark| mark.seal.head);
+        let tied = &fresh.map_or_else(|| self.clone(), |head| self.tied_to(head));
+        filler.reader = tied;
         // The proof's roster may rule out a lost log that this was read from. A new log gets its first mark from the nonce.
         let holds =
             |it: &Receipt| self.roster().params().epoch == epoch || self.seals.seal(&it.seal).is_some();
-        let stands = first.as_ref().is_ok_and(|(all, _)| all.iter().flat_map(History::receipts).all(holds));
-        let (mut histories, marks) = if stands || newest.is_err() { first? } else { known().await? };
+        let stands = match (&first, fresh) {
+            (Ok((all, _)), Some(fresh)) => {
+                all.iter().flat_map(History::receipts).all(holds) && self.are_of_one_log(all, fresh).await
+            }
+            _ => fresh.is_none(),
+        };
+        let (mut histories, marks) =
+            if stands { first? } else { tied.known_histories(sensors, span, &filler).await? };
         let is_current = newest.is_ok();
         let as_of = newest.or_else(|why| marks.into_iter().max_by_key(|mark| mark.index).ok_or(why))?;
         for history in histories.iter_mut().filter(|it| it.check_reach(&span, &as_of).is_err()) {
             let last = history.stretches.last_mut().expect("a plan has a stretch");
-            let end = self.state_proof(history.sensor, as_of.index + 1).await?;
+            let end = tied.state_proof(history.sensor, as_of.index + 1).await?;
             let mut rest = Stretch::between(Some(std::mem::replace(&mut last.end, end.clone())), end);
             filler.fill(&mut rest).await?;
             last.entries.append(&mut rest.entries);
@@ -103,6 +110,23 @@ impl Reader {
         }
         let changes = self.roster().transitions().cloned().collect();
         Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
+    }
+
+    /// Whether any node proves each of their seals to be of the log that has this head.
+    async fn are_of_one_log(&self, histories: &[History], fresh: Head) -> bool {
+        let heads = BTreeSet::from_iter(histories.iter().flat_map(History::receipts).map(|it| it.seal.head));
+        let tie = |head| self.survey(Needs::Any(PATIENCE), move |node| self.tie(node, head, fresh));
+        stream::iter(heads).map(tie).buffer_unordered(PROOFS_AT_ONCE).all(async |tie| tie.is_ok()).await
+    }
+
+    async fn known_histories(
+        &self,
+        sensors: &[SensorId],
+        span: TimeSpan,
+        filler: &Filler<'_>,
+    ) -> Result<(Vec<History>, Vec<Receipt>), ReadError> {
+        let each = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
+        each.buffered(SENSORS_AT_ONCE).try_collect().await
     }
 
     /// A sensor's history as far as one node's log goes, and the mark at which that ends.
@@ -150,7 +174,7 @@ impl Reader {
             let Some(proof) = self.http.get::<PastState>(node, query).await?.proof else {
                 return if is_after { Err(unproven()) } else { Ok(None) };
             };
-            let proof = StateProof { mark: self.seals.receipt(proof.mark).ok_or_else(unproven)?, ..proof };
+            let proof = StateProof { mark: self.checked(node, proof.mark).await?, ..proof };
             let fits = |mark| proof.sensor == sensor && point.is_before(proof.mark.index, &mark) == is_after;
             proof.verify_past_paths().is_ok_and(fits).then_some(Some(proof)).ok_or_else(unproven)
         };

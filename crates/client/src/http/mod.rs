@@ -156,6 +156,11 @@ impl Http {
         Self { takes_old: true, ..self }
     }
 
+    /// Undoes that, so that a node which is a moment behind waits for the size that it is asked about.
+    pub(crate) fn waiting_for_laggards(self) -> Self {
+        Self { takes_old: false, ..self }
+    }
+
     /// The node's status.
     pub async fn status(&self, node: NodeId) -> Result<api::Status, HttpError> {
         self.get(node, path::STATUS).await
