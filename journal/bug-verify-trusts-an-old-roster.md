@@ -1,6 +1,6 @@
 # With an old roster, `verify` passed what retired keys had forged
 
-Status: fixed where any node answers at one of that roster's addresses. Offline, no fix is possible. An independent test also had a forgery pass on 256 kbit/s, where a change of 245 kB outlasts the 5 s. That should be a refusal, and is still open.
+Status: fixed where any node answers at one of that roster's addresses. Offline, no fix is possible. An independent test also had a forgery pass on 256 kbit/s, where a change of 245 kB outlasts the 5 s. [That is mended too](bug-verify-gives-up-on-a-slow-roster.md).
 
 ## How it showed
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewatch_proof::{NodeId, Roster};
-use tokio::time::timeout;
+use tidewatch_proof::{Hash, NodeId, Roster};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
@@ -37,19 +38,37 @@ pub enum Next {
     },
 }
 
+/// The newest roster that a node says it has.
+#[derive(Clone, Copy)]
+struct Claim {
+    epoch: u32,
+    hash: Hash,
+}
+
+impl Claim {
+    fn is_known_to(self, roster: &Roster) -> bool {
+        roster.edition(self.epoch).is_some_and(|it| it.hash == self.hash)
+    }
+}
+
 /// Asks a roster's nodes for the roster that follows it. No liar can lead this astray.
 pub async fn next(roster: &Roster) -> Next {
+    next_noting(roster, &|_| {}).await
+}
+
+/// The same, which tells `note` of each node's claim as it comes.
+async fn next_noting(roster: &Roster, note: &(impl Fn(Claim) + Sync)) -> Next {
     let params = roster.params();
     let http = &Http::of(roster.nodes()).in_network(params.network);
     let mut nodes = Vec::from_iter((0..params.nodes as u16).map(NodeId));
     nodes.shuffle(&mut rand::rng());
     let ask = |node| async move {
         let status = timeout(STATUS_TIME_MAX, http.roster_status(node)).await.ok()?.ok()?;
+        let claim = Claim { epoch: status.epoch, hash: status.roster };
+        note(claim);
         if status.epoch <= params.epoch {
             // A node that has yet to catch up may have forgotten a change. One with another roster has been restored.
-            let is_witness =
-                status.serving && roster.edition(status.epoch).is_some_and(|it| it.hash == status.roster);
-            return is_witness.then_some(None);
+            return (status.serving && claim.is_known_to(roster)).then_some(None);
         }
         timeout(TRANSITION_TIME_MAX, http.transition(node, params.epoch)).await.ok()?.ok().map(Some)
     };
@@ -71,6 +90,35 @@ pub async fn newest(mut roster: Roster) -> (Roster, usize) {
         match next(&roster).await {
             Next::Roster(next) => roster = *next,
             Next::Unknown { witnesses } => return (roster, witnesses),
+        }
+    }
+}
+
+/// The same walk, for a caller that must work with no node in reach. Each step gets only `patience`, unless a node has told of
+/// a roster that is still lacking.
+///
+/// Also returns whether the result is in doubt: such a roster could not be had, and no quorum denies that there is one.
+pub async fn newest_within(mut roster: Roster, patience: Duration) -> (Roster, bool) {
+    let claims = watch::Sender::new(Vec::<Claim>::new());
+    let note = |claim| claims.send_modify(|all| all.push(claim));
+    loop {
+        let lacks_one = || claims.borrow().iter().any(|claim| !claim.is_known_to(&roster));
+        let given_up = async {
+            sleep(patience).await;
+            if lacks_one() {
+                sleep(TRANSITION_TIME_MAX).await;
+            }
+        };
+        let next = tokio::select! {
+            next = next_noting(&roster, &note) => next,
+            () = given_up => Next::Unknown { witnesses: 0 },
+        };
+        match next {
+            Next::Roster(next) => roster = *next,
+            Next::Unknown { witnesses } => {
+                let is_in_doubt = lacks_one() && witnesses < roster.params().quorum();
+                return (roster, is_in_doubt);
+            }
         }
     }
 }

@@ -112,7 +112,7 @@ impl Alert {
         matches!(self.checked, Checked::Alone | Checked::Whole) && !self.is_expiry_in_doubt
     }
 
-    pub(super) fn verdict(&self) -> String {
+    pub(super) fn verdict(&self, are_seals_in_doubt: bool) -> String {
         let (name, claim) = (&self.name, &self.received.claim);
         let (rule, index, kind) =
             (&claim.rule, claim.at.index, if claim.clears.is_empty() { "alert" } else { "all-clear" });
@@ -136,6 +136,9 @@ impl Alert {
             _ if self.is_expiry_in_doubt => format!(
                 "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but it may expire too soon. It has the form \
                  of an earlier release, which does not prove when its reading was logged, and no node has shown that this was in time."
+            ),
+            _ if are_seals_in_doubt => format!(
+                "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but its receipts may be forged."
             ),
             Checked::Alone => format!(
                 "verified {name}: the rule {rule} gives this very alert at index {index}, unless its alert stood already. \

@@ -1,10 +1,13 @@
 //! What `verify` makes of old seals, once the nodes that could make them have all been replaced.
 
+use std::time::Duration;
+
 use tidewatch_archive::MadeUpLog;
 use tidewatch_proof::SensorId;
 
 use crate::changes::{enact, pilot, prepare_newcomer};
 use crate::harness::{Site, eventually};
+use crate::stand_ins::stand_in;
 
 /// Writes `forged.json`, the receipt of a log that the site's first nodes never kept.
 fn forge(site: &Site) {
@@ -40,13 +43,19 @@ fn a_seal_of_retired_nodes_counts_only_once_the_present_log_bears_it_out() {
     assert!(!String::from_utf8_lossy(&said).contains("verified"));
 }
 
-#[test]
-fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
-    let site = pilot();
-    site.write("old.toml", &site.read("roster.toml"));
-    site.write("new.toml", &site.run("keygen sensor --key new.key --name new", ""));
-    enact(&site, "add new.toml");
-    site.run("submit --key new.key level=9", "");
+/// Has `verify` ask the stand-ins until it ends with this code, since a busy machine can make them seem out of reach.
+/// Returns what it has printed.
+fn verify_until(site: &Site, words: &str, code: i32) -> String {
+    let verify = || site.output(&format!("verify --roster stand-ins.toml {words}"), "");
+    let output = eventually(
+        || format!("the exit code {code}, and not {:?}", verify()),
+        || Some(verify()).filter(|it| it.status.code() == Some(code)),
+    );
+    String::from_utf8_lossy(&output.stdout).into()
+}
+
+/// Has a follower file the alert for a level above 3, under `rules.toml`. Returns its path.
+fn file_alert(site: &Site) -> String {
     site.write(
         "rules.toml",
         "sender = 'floods@valley.example'\n[[rule]]\nname = 'any'\nkind = 'level'\nabove = 3\n",
@@ -54,8 +63,66 @@ fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
     let _follower = site.spawn("follow --from 0 --rules rules.toml --alerts alerts");
     let is_alert = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "xml");
     let find = || site.path("alerts").read_dir().ok()?.flatten().map(|it| it.path()).find(is_alert);
-    let alert = eventually(|| "an alert".into(), find);
-    site.run(&format!("verify --roster old.toml --rules rules.toml {}", alert.display()), "");
+    eventually(|| "an alert".into(), find).display().to_string()
+}
+
+#[test]
+fn a_later_roster_that_is_slow_to_fetch_is_waited_for() {
+    let site = pilot();
+    let _thin = stand_in(&site, 4, async |_, path: String, truth| {
+        if path.starts_with("/v1/roster/changes") {
+            tokio::time::sleep(Duration::from_secs(6)).await;
+        }
+        truth.await
+    });
+    enact(&site, "set-gauge 2 --name culvert");
+    let mut log = MadeUpLog::new(site.valley.clone(), 1_700_000_000);
+    log.grow_to(2_000, 1..7);
+    site.write("forged.json", &serde_json::to_string(&log.receipt(1)).expect("it is JSON"));
+    site.run("verify --roster stand-ins.toml --offline forged.json", "");
+    verify_until(&site, "forged.json", 1);
+}
+
+#[test]
+fn nothing_is_verified_while_a_later_roster_cannot_be_fetched() {
+    let site = pilot();
+    let _cut = stand_in(&site, 4, async |_, path: String, truth| {
+        truth.await.filter(|_| !path.starts_with("/v1/roster/changes"))
+    });
+    site.write("true.json", &site.submit(1, "level=9").to_string());
+    site.run("evidence 1 --out evidence.json", "");
+    let alert = format!("--rules rules.toml {}", file_alert(&site));
+    enact(&site, "set-gauge 2 --name culvert");
+    for words in ["true.json", "evidence.json", &alert] {
+        let said = verify_until(&site, words, 3);
+        assert!(said.contains("UNVERIFIED") && !said.contains("verified"), "{said}");
+        site.run(&format!("verify --roster stand-ins.toml --offline {words}"), "");
+    }
+}
+
+#[test]
+fn one_liar_that_tells_of_a_later_roster_keeps_nothing_from_being_verified() {
+    let site = pilot();
+    site.write("true.json", &site.submit(1, "level=9").to_string());
+    let _liar = stand_in(&site, 4, async |node, _, truth| {
+        let mut status = truth.await?;
+        match node.index() {
+            0 => status["epoch"] = 7.into(),
+            _ => tokio::time::sleep(Duration::from_millis(300)).await,
+        }
+        Some(status)
+    });
+    verify_until(&site, "true.json", 0);
+}
+
+#[test]
+fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
+    let site = pilot();
+    site.write("old.toml", &site.read("roster.toml"));
+    site.write("new.toml", &site.run("keygen sensor --key new.key --name new", ""));
+    enact(&site, "add new.toml");
+    site.run("submit --key new.key level=9", "");
+    site.run(&format!("verify --roster old.toml --rules rules.toml {}", file_alert(&site)), "");
 }
 
 /// With the first roster alone and no node, a forgery by its nodes' keys has just the form of a true receipt.

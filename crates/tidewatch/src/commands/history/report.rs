@@ -25,7 +25,7 @@ pub(in crate::commands) enum Format {
 pub(in crate::commands) struct Report {
     pub(in crate::commands) evidence: Evidence,
     pub(in crate::commands) roster: Arc<Roster>,
-    /// Whether only the keys of retired nodes vouch for it.
+    /// Whether only keys that have retired, or may have, vouch for it.
     pub(in crate::commands) is_doubted: bool,
     /// A file cannot show that.
     pub(super) is_current: Option<bool>,
@@ -97,7 +97,7 @@ impl Report {
         let has_earlier = |it: &History| it.stretches.iter().any(|stretch| stretch.first_state().last > 0);
         let searched_from = earliest.filter(|_| histories.iter().any(has_earlier));
         let verdict = match searched_from {
-            _ if self.is_doubted => "UNVERIFIED, as retired nodes sealed it",
+            _ if self.is_doubted => "UNVERIFIED, as retired nodes may have sealed it",
             Some(_) => "verified",
             None => "verified, with none left out",
         };
