@@ -23,3 +23,4 @@ A follower could instead fall back to whole pages. But a liar could then make on
 ## What is left
 
 Such a stretch that an earlier release has logged has no states, and still needs `--whole-log`. A node that fetches the log anew keeps them.
+`known_issue_a_light_follower_gets_through_a_long_import_that_has_no_states` shows it at full size, on a store whose files of states are emptied.

@@ -46,6 +46,7 @@ impl Verifier for AnySeal {
 struct World<'a> {
     valley: &'a Valley,
     random: StdRng,
+    disk: MemoryDisk,
     store: Store,
     log: Vec<Entry>,
     state: LogState,
@@ -58,11 +59,13 @@ struct World<'a> {
 impl<'a> World<'a> {
     fn new(valley: &'a Valley, seed: u64) -> Self {
         let owner = Owner { network: valley.roster.params().network, key: [3; 32], first_place: None };
-        let store = Store::create(MemoryDisk::new(), owner).expect("a store in memory");
+        let disk = MemoryDisk::new();
+        let store = Store::create(disk.clone(), owner).expect("a store in memory");
         let (random, (log, state, mark)) = (StdRng::seed_from_u64(seed), Default::default());
         let mut world = Self {
             valley,
             random,
+            disk,
             store,
             log,
             state,
@@ -114,6 +117,10 @@ impl<'a> World<'a> {
             step => self.second += 5 * (step % 3),
         }
         let time = LogTime::new(era, self.second).filter(|_| self.mark.round > 3).unwrap_or_default();
+        self.round_at(time, nonces);
+    }
+
+    fn round_at(&mut self, time: LogTime, nonces: Hash) {
         let dated = if time == self.mark.time { self.mark.dated } else { self.mark.round };
         self.mark = Mark { round: self.mark.round + 1, time, dated, nonces, ..Mark::default() };
         let mut entries = self.reports();
@@ -151,6 +158,17 @@ impl<'a> World<'a> {
         });
         let level = light_answers::level(&log, query, proof.as_ref()).transpose();
         Reply::Update(level.unwrap_or_else(|| light_answers::step(&log, query, None)).expect("an answer"))
+    }
+
+    /// Gives a nonce's proof alone, and leads past that proof's mark without showing it. Log time stands still meanwhile.
+    fn answer_skipping(&mut self, want: &Want) -> Reply {
+        let Want::Update(query) = want else { return self.answer(want) };
+        self.round_at(self.mark.time, query.nonce.map_or([0; 32], |nonce| nonce.0));
+        if query.nonce.is_none() {
+            return self.answer(&Want::Update(UpdateQuery { start: None, ..query.clone() }));
+        }
+        let mark = self.store.reader().receipt(self.log.len() as u64 - 1).expect("a mark");
+        Reply::Update(Updated::Proof(FreshProof { steps: Vec::new(), mark }.into()))
     }
 
     /// Changes one row, or leaves out a mark with a true proof of the others, or puts off the proof of a false update.
@@ -400,9 +418,74 @@ fn a_liar_that_skips_the_marks_of_the_proofs_keeps_no_follower_fresh_on_a_lost_l
     }
 }
 
+/// The follower has just read a proof's mark, so the next proofs count without theirs.
+#[test]
+#[should_panic(expected = "fresh on a lost log")]
+fn known_issue_a_liar_keeps_no_follower_fresh_on_a_log_that_was_lost_a_moment_ago() {
+    let valley = Valley::new([1; 32], 4, SENSORS + 1).unwrap();
+    let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
+    let mut follower =
+        Light::new(&[SensorId(SENSORS as u32)].into(), vec![NodeId(0)], FollowOptions::default());
+    let (mut now, mut random) = (Duration::ZERO, StdRng::seed_from_u64(99));
+    (0..20).for_each(|_| lost.round([0; 32]));
+    run(&mut follower, &mut lost, &mut now);
+    (0..lost.mark.round).for_each(|_| restored.round([1; 32]));
+    let restored_at = now;
+    while now < restored_at + Duration::from_secs(20) {
+        now = follower.deadline().max(now);
+        for ask in follower.poll(now, &mut random).0 {
+            now += Duration::from_millis(100);
+            let (world, other) = match ask.want {
+                Want::Update(UpdateQuery { wait: true, .. }) => continue,
+                Want::Update(UpdateQuery { nonce: Some(_), .. }) => (&mut restored, &mut lost),
+                _ => (&mut lost, &mut restored),
+            };
+            other.round_at(other.mark.time, [0; 32]);
+            follower.hear(now, &ask, Ok(world.answer_skipping(&ask.want)), &AnySeal);
+            assert!(follower.complete_at() <= Some(restored_at), "fresh on a lost log");
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_skips_the_marks_of_the_proofs_is_left_before_the_view_is_stale() {
+    let valley = Valley::new([1; 32], 4, SENSORS + 1).unwrap();
+    let (mut world, options) = (World::new(&valley, 0), FollowOptions::default());
+    let mut follower = Light::new(&[SensorId(SENSORS as u32)].into(), vec![NodeId(0), NodeId(1)], options);
+    let (mut now, mut random) = (Duration::ZERO, StdRng::seed_from_u64(99));
+    (0..20).for_each(|_| world.round([0; 32]));
+    run(&mut follower, &mut world, &mut now);
+    while now < Duration::from_secs(120) {
+        now = follower.deadline().max(now);
+        for ask in follower.poll(now, &mut random).0 {
+            let reply = match ask.want {
+                Want::Update(UpdateQuery { wait: true, .. }) => continue,
+                _ if ask.to == NodeId(0) => world.answer_skipping(&ask.want),
+                _ => world.answer(&ask.want),
+            };
+            now += Duration::from_millis(700);
+            let age = now - follower.complete_at().unwrap();
+            assert!(age < options.stale_after, "the view is {age:?} old after {now:?}");
+            follower.hear(now, &ask, Ok(reply), &AnySeal);
+        }
+    }
+}
+
 /// Nodes keep the states that prove entries further apart in a larger valley.
 #[test]
 fn a_light_follower_gets_through_a_long_import_in_a_valley_of_many_gauges() {
+    follow_a_long_import(true);
+}
+
+/// An earlier release kept no states within such an import.
+#[test]
+#[should_panic(expected = "it takes a correct node for a liar")]
+fn known_issue_a_light_follower_gets_through_a_long_import_that_has_no_states() {
+    follow_a_long_import(false);
+}
+
+#[cfg(test)]
+fn follow_a_long_import(has_states: bool) {
     let valley = Valley::new([1; 32], 4, SENSORS).unwrap();
     let (mut world, mut random) = (World::new(&valley, 0), StdRng::seed_from_u64(0));
     let gap = |sensor, number| {
@@ -418,6 +501,9 @@ fn a_light_follower_gets_through_a_long_import_in_a_valley_of_many_gauges() {
     }
     world.round([0; 32]);
     world.store.begin_checkpoint().unwrap();
+    for (name, _) in world.disk.files().iter().filter(|(name, _)| !has_states && name.contains("states")) {
+        world.disk.truncate(name, 0);
+    }
     let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
     let (mut follower, mut now) =
         (Light::new(&[SensorId(100)].into(), vec![NodeId(0)], options), Duration::ZERO);

@@ -100,12 +100,18 @@ impl Held {
     /// The latest moment at which all saved entries are proved to have had an index below `next`, for a follower that
     /// skips marks. Only a proof whose own mark it has read shows that it is on the valley's present log.
     pub(super) fn complete_at(&self, proofs: &Proofs, next: u64) -> Option<Duration> {
-        let is_read = |proof: &&Proof| {
-            let place = self.marks.binary_search_by_key(&proof.index, |it| it.index);
-            place.is_ok_and(|place| self.marks[place].mark == proof.mark)
-        };
-        let tied_until = proofs.iter().rfind(is_read)?.drawn_at + TIE_HOLDS_FOR;
+        let tied_until = proofs.iter().rfind(|proof| self.has_read(proof))?.drawn_at + TIE_HOLDS_FOR;
         Some(proofs.iter().rfind(|it| it.index < next && it.drawn_at <= tied_until)?.drawn_at)
+    }
+
+    /// How many of the newest proofs, among those drawn after `since`, have marks that it has not read.
+    pub(super) fn skipped_since(&self, proofs: &Proofs, since: Duration) -> usize {
+        proofs.iter().rev().take_while(|proof| proof.drawn_at > since && !self.has_read(proof)).count()
+    }
+
+    fn has_read(&self, proof: &Proof) -> bool {
+        let place = self.marks.binary_search_by_key(&proof.index, |it| it.index);
+        place.is_ok_and(|place| self.marks[place].mark == proof.mark)
     }
 
     /// Whether its epoch has ended short of it.

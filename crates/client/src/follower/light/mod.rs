@@ -24,6 +24,8 @@ use crate::api::{Nonce, Page, UpdateQuery, Updated};
 use crate::freshness::{PERIODS, Proofs, resize};
 
 const LAGS: &str = "it lags behind what other nodes have sealed";
+/// A node is left once it has led past the marks of so many proofs in a row. Such proofs soon cease to count.
+const SKIPS_MAX: usize = 3;
 
 /// A light follower's whole policy. Times count from any start, on a steady clock.
 pub struct Light {
@@ -34,6 +36,8 @@ pub struct Light {
     period: Duration,
     /// Its own node, and then the others in the order in which they help.
     nodes: VecDeque<NodeId>,
+    /// Since when its node has been its own.
+    chosen_at: Duration,
     /// The size that the log is known to have, which is 0 until a proof or the caller has shown one.
     owed: u64,
     /// When its node last brought a proof, and a helper that has brought one since.
@@ -93,6 +97,7 @@ impl Light {
             paging: Paging::default(),
             period,
             nodes: nodes.into(),
+            chosen_at: Duration::ZERO,
             owed: 0,
             served_at: Duration::ZERO,
             helper: None,
@@ -266,6 +271,9 @@ impl Light {
         if is_level || event.is_some() && self.course.is_settled() {
             self.end_turn(now, is_level);
         }
+        if is_level && self.course.held.skipped_since(&self.proofs, self.chosen_at) >= SKIPS_MAX {
+            self.change_node(now);
+        }
         if let Some((epoch, params)) = epoch.zip(verifier.params()) {
             self.await_roster(now, epoch > params.epoch);
         }
@@ -310,7 +318,7 @@ impl Light {
             self.served_at = now;
             self.helper = None;
             if self.turn.is_none() && self.thrift.is_too_slow(now, ask.at) {
-                self.change_node();
+                self.change_node(now);
             }
         } else if is_news && self.served_at <= ask.at && self.turn.is_none() {
             // After a slow round all answers come together.
@@ -327,7 +335,7 @@ impl Light {
         self.patience = (3 * took).max(self.period * 3 / 2);
         self.catching_up = if is_level { Duration::ZERO } else { self.catching_up + took };
         if self.catching_up >= 3 * self.period {
-            self.change_node();
+            self.change_node(now);
         }
     }
 
@@ -336,20 +344,21 @@ impl Light {
         let (since, due) = self.roster_due.unwrap_or((now, now + 2 * self.period));
         self.roster_due = is_lacking.then_some((since, if now < due { due } else { now + (now - since) }));
         if is_lacking && now >= due {
-            self.change_node();
+            self.change_node(now);
         }
     }
 
     fn leave(&mut self, now: Duration, why: &str) -> Event {
         let node = self.nodes[0];
-        self.change_node();
+        self.change_node(now);
         self.failures = self.failures.saturating_add(1);
         self.read_at = now + pause_after(self.failures);
         self.thrift.hurry();
         Event::Left { node, why: why.into() }
     }
 
-    fn change_node(&mut self) {
+    fn change_node(&mut self, now: Duration) {
+        self.chosen_at = now;
         self.nodes.rotate_left(1);
         self.course.change_node();
         self.read = None;
