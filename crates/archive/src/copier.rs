@@ -35,6 +35,8 @@ pub struct Copier {
     archive: Archive,
     /// How many of the rosters it has found or put in the archive.
     rosters: usize,
+    /// The epoch that the archive's changes should lead to. A later change is new to it, and was not lost.
+    kept_epoch: u32,
     tip: Tip,
     /// The entries since the last whole segment, and the tree before them.
     open: Vec<Entry>,
@@ -106,6 +108,7 @@ impl Copier {
             return Err(Error::Fork("the newest segment".into()));
         }
         Ok(Self {
+            kept_epoch: archive.roster().params().epoch,
             archive,
             rosters: 0,
             tip,
@@ -185,7 +188,9 @@ impl Copier {
         let changes = self.roster_checks % self.archive.roster().params().epoch;
         let is_due = changes < self.tip.epoch().max(self.rosters as u32);
         if let Some(mended) = self.archive.mend_roster(changes, is_due).await? {
-            return Ok(Some(mended));
+            let was_lost = changes < self.kept_epoch;
+            self.kept_epoch += u32::from(changes == self.kept_epoch);
+            return Ok(was_lost.then_some(mended));
         }
         let held = self.before.size()..self.stored;
         self.check_in = self.check_in.saturating_sub(1);
@@ -205,7 +210,7 @@ impl Copier {
         let roster = source.roster();
         let next = roster.transition(self.archive.roster().params().epoch);
         if next.is_some_and(|next| next.closing.mark.index <= self.tip.tree.size()) {
-            *self = Self::resume(self.archive.under(roster)).await?;
+            *self = Self { kept_epoch: self.kept_epoch, ..Self::resume(self.archive.under(roster)).await? };
         }
         if !self.is_clear {
             self.archive.move_lost_changes().await?;
@@ -228,6 +233,7 @@ impl Copier {
         let after = after?;
         self.archive.check_place().await?;
         self.archive.store_roster(source.roster(), &mut self.rosters, &mut self.mended).await?;
+        self.kept_epoch = self.rosters as u32;
         let (earlier, entries) = self.open.split_at((start - self.before.size()) as usize);
         let mut before = self.before.clone();
         earlier.iter().for_each(|entry| before.push(entry.leaf()));

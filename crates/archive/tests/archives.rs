@@ -289,3 +289,24 @@ async fn a_copier_that_has_restarted_writes_a_rotten_change_anew() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_change_that_is_fetched_after_its_entries_is_not_taken_for_damage() {
+    let (folder, mut log) = (TempDir::new().unwrap(), log());
+    revoke_the_last(&mut log);
+    log.grow_to(20, 0..5);
+    let mut unaware = log.clone();
+    unaware.valley.roster = log.valley.roster.first();
+    let mut copier = copier(folder.path(), &log, SEGMENT).await.unwrap();
+    copy(&mut copier, &unaware, log.size()).await.unwrap();
+    let name = "changes/00000001.json";
+    for expected in [vec![], vec![name]] {
+        copy(&mut copier, &log, log.size()).await.unwrap();
+        let mut mended = copier.take_mended();
+        for _ in 0..3 {
+            mended.extend(copier.check_recent(&log).await.unwrap());
+        }
+        assert_eq!(mended, expected);
+        fs::remove_file(folder.path().join(name)).unwrap();
+    }
+}
