@@ -23,6 +23,7 @@ We had thought that nothing marks such a restore. But its closing mark names no 
 In such a valley `verify` takes a round for each file, or waits up to 20 s for nodes that are out of reach, unless it is given `--offline`.
 At first it gave up without a quorum, which an independent test showed. One node that has as many entries is now enough.
 With no node it passes the receipt and says what it could not check. Given only the roster, the lost log might as well have been the one that went on. Python's `Receipt.verify` is offline too.
+It gets only the receipt and the roster, which are the same bytes whichever log went on, so no check in it can refuse one and pass the other. A Python program can compare the entry with that of `Client.prove_time(index)`.
 
 ## Test
 
