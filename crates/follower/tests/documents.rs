@@ -403,7 +403,7 @@ fn a_document_is_judged_by_the_version_of_the_rules_that_it_names() {
 fn an_agreement_with_a_gauge_that_kept_its_crest_through_an_edit_is_not_called_false() {
     let mut log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(0, 4.0), (1, 5.0)]);
     let mut told = log.watch.standing();
-    told.high = std::mem::take(&mut told.crests);
+    told.retain_votes(|it| it.figure.0 == 5_000_000);
     log.watch = Watch::new(log.rules.rules[0].clone(), log.entries.len() as u64);
     log.watch.take_over(told);
     log = log.read(1, &[(2, 4.0)]);

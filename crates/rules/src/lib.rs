@@ -16,6 +16,7 @@
 
 mod absence;
 mod calm;
+mod crests;
 pub mod dating;
 pub mod duration;
 mod ebb;

@@ -1,5 +1,6 @@
 //! One rule over its gauges: its answer, and its alerts and all-clears.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
@@ -9,14 +10,14 @@ use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
 
 use crate::gauge::{Gauge, Shown};
 use crate::silence::Heard;
-use crate::{Millionths, Moment, Rule, Take};
+use crate::{Millionths, Moment, Rule, Take, crests};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 13);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 14);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -60,8 +61,8 @@ pub struct Vote {
 pub struct Standing {
     /// The gauges that have gone above the threshold, and are not known to have come down.
     pub high: BTreeMap<SensorId, Vote>,
-    /// The highest figure since, of those that have risen further. An edit may put the threshold between the two.
-    pub crests: BTreeMap<SensorId, Vote>,
+    /// A few of their other figures above it, lowest first. An edit may leave only some of them standing.
+    pub crests: BTreeMap<SensorId, Vec<Vote>>,
     /// The alerts that have had no all-clear, by [`Alert::gauge`].
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     /// The number of alerts and all-clears.
@@ -114,8 +115,8 @@ struct Known {
     /// Under a rule on silence, the gauges that are not silent.
     heard: BTreeMap<SensorId, Heard>,
     high: BTreeMap<SensorId, Vote>,
-    /// See [`Standing::crests`]. One is kept until its gauge's next flood, since a fall can be taken back.
-    crests: BTreeMap<SensorId, Vote>,
+    /// See [`Standing::crests`]. They are kept until their gauge's next flood, since a fall can be taken back.
+    crests: BTreeMap<SensorId, Vec<Vote>>,
     /// Those of the high gauges that have ebbed since, and count toward no new alert until they rise again.
     ebbed: BTreeSet<SensorId>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
@@ -136,10 +137,9 @@ impl Known {
         self.high.insert(sensor, vote);
     }
 
-    fn note_crest(&mut self, sensor: SensorId, vote: Vote) {
-        let highest = self.crests.get(&sensor).or(self.high.get(&sensor));
-        if highest.is_some_and(|it| it.figure < vote.figure) {
-            self.crests.insert(sensor, vote);
+    fn note_crest(&mut self, rule: &Rule, sensor: SensorId, vote: Vote) {
+        if self.high.get(&sensor).is_some_and(|first| first.figure != vote.figure) {
+            crests::add(self.crests.entry(sensor).or_default(), rule, vote);
         }
     }
 }
@@ -162,6 +162,28 @@ impl Alert {
 }
 
 impl Standing {
+    /// The figures with which the gauges went high, and then their crests.
+    pub fn votes(&self) -> impl Iterator<Item = (SensorId, &Vote)> {
+        let crests = self.crests.iter().flat_map(|(gauge, all)| all.iter().map(|it| (*gauge, it)));
+        self.high.iter().map(|(gauge, it)| (*gauge, it)).chain(crests)
+    }
+
+    /// Takes one of those, in their order.
+    pub fn add_vote(&mut self, gauge: SensorId, vote: Vote) {
+        match self.high.entry(gauge) {
+            Entry::Vacant(first) => _ = first.insert(vote),
+            Entry::Occupied(_) => self.crests.entry(gauge).or_default().push(vote),
+        }
+    }
+
+    /// Keeps only those that pass a test. A gauge stays high while it has any.
+    pub fn retain_votes(&mut self, stands: impl Fn(&Vote) -> bool) {
+        let kept =
+            Vec::from_iter(self.votes().filter(|it| stands(it.1)).map(|(gauge, it)| (gauge, it.clone())));
+        (self.high, self.crests) = Default::default();
+        kept.into_iter().for_each(|(gauge, vote)| self.add_vote(gauge, vote));
+    }
+
     /// Takes a further document, unless it would raise an alert twice, or end other alerts than stand. Returns whether it has.
     pub fn add(&mut self, alert: &Alert) -> bool {
         let raised = self.raised.get(&alert.gauge).map_or(&[][..], |it| it);
@@ -355,7 +377,7 @@ impl Watch {
         let crests = self.known.crests.iter().filter(|(id, _)| self.known.high.contains_key(id));
         Standing {
             high: self.known.high.clone(),
-            crests: crests.map(|(id, vote)| (*id, vote.clone())).collect(),
+            crests: crests.map(|(id, votes)| (*id, votes.clone())).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
         }
@@ -364,14 +386,14 @@ impl Watch {
     /// Takes over from a watch that has `told` this of the log so far. A gauge stays high unless this one knows it to
     /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
-        for (sensor, inherited) in told.high {
+        for (&sensor, inherited) in &told.high {
             if !self.known.high.contains_key(&sensor) && !self.is_low(sensor) {
-                self.known.begin_flood(sensor, inherited);
+                self.known.begin_flood(sensor, inherited.clone());
                 self.known.ending.remove(&self.subject(sensor));
                 self.known.inherited.insert(self.subject(sensor));
             }
         }
-        told.crests.into_iter().for_each(|(sensor, vote)| self.known.note_crest(sensor, vote));
+        told.votes().for_each(|(sensor, vote)| self.known.note_crest(&self.rule, sensor, vote.clone()));
         self.known.raised.retain(|subject, _| {
             told.raised.contains_key(subject) || self.known.ending.remove(subject).is_none()
         });
@@ -476,7 +498,7 @@ impl Watch {
         if is_new || gauge.is_some() && !self.known.raised.contains_key(&gauge) {
             self.known.begin_flood(sensor, vote);
         } else {
-            self.known.note_crest(sensor, vote);
+            self.known.note_crest(&self.rule, sensor, vote);
         }
         let surplus = self
             .rule

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
-use tidewatch_proof::{Entry, SensorId, Steps};
-use tidewatch_rules::{Alert, Rule, Watch};
+use tidewatch_proof::{Entry, LogTime, Payload, SensorId, Steps};
+use tidewatch_rules::{Alert, Record, Rule, Standing, Vote, Watch};
 use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
 
@@ -28,6 +28,36 @@ pub(super) struct Found {
     pub(super) last: BTreeMap<Option<SensorId>, Alert>,
     /// All those in the stand-in's part of the log.
     pub(super) since_start: Vec<Alert>,
+    pub(super) cited: Cited,
+}
+
+/// The readings behind the figures that an edited rule has taken over.
+#[derive(Default)]
+pub(super) struct Cited {
+    /// The first index that the rule reads again.
+    from: u64,
+    all: BTreeSet<u64>,
+    invalid: BTreeSet<u64>,
+}
+
+impl Cited {
+    fn new(told: &Standing, from: u64) -> Self {
+        let all = told.votes().flat_map(|(_, it)| it.evidence.iter().copied()).collect();
+        Self { from, all, invalid: BTreeSet::new() }
+    }
+
+    fn look_at(&mut self, rule: &Rule, Record { index, payload, .. }: Record<'_>) {
+        if self.all.contains(&index)
+            && matches!(payload, Payload::Reading(it) if !rule.is_credible(it, LogTime::NONE))
+        {
+            self.invalid.insert(index);
+        }
+    }
+
+    /// Whether a figure rests on an invalid value. The rule must have read all its readings, and so know what the others show.
+    pub(super) fn belies(&self, Vote { evidence, .. }: &Vote) -> bool {
+        evidence.iter().all(|it| *it >= self.from) && evidence.iter().any(|it| self.invalid.contains(it))
+    }
 }
 
 pub(super) struct Rebuild {
@@ -60,10 +90,14 @@ impl Rebuild {
         })
     }
 
-    /// Begins as far back as these rules reach, but not before `start`.
-    pub(super) async fn reaching_back(mut source: Source, start: u64, rules: Vec<Rule>) -> Box<Self> {
+    /// Begins as far back as these rules reach, but not before `start`. Each comes with what it has taken over.
+    pub(super) async fn reaching_back(
+        mut source: Source,
+        start: u64,
+        rules: Vec<(Rule, Standing)>,
+    ) -> Box<Self> {
         let (end, reach_ms) =
-            (*source.head.borrow(), rules.iter().map(Rule::look_back_ms).max().unwrap_or(0));
+            (*source.head.borrow(), rules.iter().map(|(rule, _)| rule.look_back_ms()).max().unwrap_or(0));
         let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
         if from > start {
             let since_ms = source.time_before(end).await.saturating_sub(reach_ms as u64);
@@ -71,7 +105,10 @@ impl Rebuild {
                 from = from.saturating_sub((end - from) / 2).max(start);
             }
         }
-        Self::new(source, from, rules.into_iter().map(|rule| Watch::new(rule, from)).collect())
+        let begin = |(rule, told)| {
+            (Watch::new(rule, from), Found { cited: Cited::new(&told, from), ..Found::default() })
+        };
+        Box::new(Self { next: from, watches: rules.into_iter().map(begin).collect(), source })
     }
 
     /// Reads as far as the follower has by now.
@@ -114,7 +151,9 @@ impl Rebuild {
         let roster = self.source.reader.roster();
         for (watch, found) in &mut self.watches {
             watch.follow(&roster);
-            for alert in stretch.run(watch, self.next) {
+            for alert in
+                stretch.run_and_look(watch, self.next, |it, record| found.cited.look_at(it.rule(), record))
+            {
                 if alert.at.index >= self.source.start && found.since_start.len() < MISSED_MAX {
                     found.since_start.push(alert.clone());
                 }

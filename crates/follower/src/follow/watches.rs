@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewatch_proof::{Cursor, LogTime};
-use tidewatch_rules::{Alert, Rule, Take, Watch};
+use tidewatch_rules::{Alert, Rule, Standing, Take, Watch};
 
 use super::bookmark::{Bookmark, Told};
 use super::cache::Cache;
@@ -31,7 +31,8 @@ pub(super) struct Watches {
 pub(super) struct Behind {
     /// Those that the cache has, with the index that it had reached.
     pub(super) cached: (u64, Vec<Watch>),
-    pub(super) unknown: Vec<Rule>,
+    /// The others, each with what it takes over from the bookmark.
+    pub(super) unknown: Vec<(Rule, Standing)>,
 }
 
 impl Watches {
@@ -42,16 +43,18 @@ impl Watches {
         behind.cached.0 = cache.next;
         for rule in rules {
             let mut watch = Watch::new(rule.clone(), next);
+            let told = bookmark.told.get(&rule.name).map(|it| it.under(rule)).unwrap_or_default();
             match cache.watches.extract_if(.., |it| it.rule().name == rule.name).next() {
                 Some(cached) if behind.cached.0 == next => watch = cached,
                 Some(cached) => behind.cached.1.push(cached),
-                None if bookmark.start < next => behind.unknown.push(rule.clone()),
+                None if bookmark.start < next => behind.unknown.push((rule.clone(), told.clone())),
                 None => {}
             }
-            watch.take_over(bookmark.told.get(&rule.name).map(|it| it.under(rule)).unwrap_or_default());
+            watch.take_over(told);
             watches.all.push(watch);
         }
-        let rebuilt = behind.cached.1.iter().map(Watch::rule).chain(&behind.unknown);
+        let rebuilt =
+            behind.cached.1.iter().map(Watch::rule).chain(behind.unknown.iter().map(|(rule, _)| rule));
         watches.stand_ins = rebuilt.map(|rule| rule.name.clone()).collect();
         watches.cached = behind.cached.1.iter().map(|it| it.rule().name.clone()).collect();
         watches.time =
@@ -104,7 +107,7 @@ impl Watches {
     ) {
         let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
-        for (mut watch, Found { mut last, mut since_start }) in rebuild.watches {
+        for (mut watch, Found { mut last, mut since_start, cited }) in rebuild.watches {
             if self.time != LogTime::NONE {
                 last.extend(watch.pass(self.time).into_iter().map(|alert| (alert.gauge, alert)));
             }
@@ -118,6 +121,7 @@ impl Watches {
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let mut told = stand_in.standing();
+            told.retain_votes(|it| !cited.belies(it));
             for alert in since_start.iter().chain(last.values().filter(|it| it.is_all_clear())) {
                 if !is_used(alert) && told.add(alert) {
                     raise(watch.rule(), alert.clone());

@@ -145,3 +145,37 @@ fn a_gauge_does_not_stay_high_by_a_value_that_an_edit_has_made_invalid() {
         follower.stop();
     }
 }
+
+/// The nodes hold the log's start back, as if the flood were further back than the rules read.
+#[test]
+fn a_gauge_that_drowned_between_values_that_an_edit_has_made_invalid_stays_high() {
+    let site = Site::start();
+    let write = |keys| site.write("rules.toml", &format!("sender = 'a@b'\n{}", rule("r", keys)));
+    write("kind = 'level'; above = 3");
+    let mut follower = site.spawn(&format!("{FOLLOW} --json"));
+    _ = ["level=327.67", "level=5", "level=327.67"].map(|level| site.submit(0, level));
+    follower.places_up_to(&site, 2);
+    follower.stop();
+
+    let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
+    write("kind = 'level'; above = 3; valid = [-1, 12]");
+    let _follower = site.spawn(&format!("{FOLLOW}-edited --json --roster lying.toml"));
+    wait_for_answer(&site, "r --state state-edited", ALERT, "gauge-0");
+}
+
+#[test]
+fn a_sum_that_is_read_again_stays_high_only_by_the_values_that_are_still_valid() {
+    let site = Site::start();
+    _ = ["rain=0", "rain=327.67", "rain=20"].map(|rain| site.submit(0, rain));
+    for (most, answer) in [(400, ALERT), (100, UNKNOWN), (99, UNKNOWN)] {
+        let keys = format!("kind = 'rain'; take = 'sum'; window = '1h'; valid = [0, {most}]");
+        let rules =
+            [("wet", 10), ("flood", 30)].map(|(name, mm)| rule(name, &format!("{keys}; above = {mm}")));
+        site.write("rules.toml", &format!("sender = 'a@b'\n{}", rules.concat()));
+        let mut follower = site.spawn(&format!("{FOLLOW}{most}"));
+        let words = if answer == ALERT { "gauge-0" } else { "no gauge is high" };
+        wait_for_answer(&site, &format!("flood --state state{most}"), answer, words);
+        wait_for_answer(&site, &format!("wet --state state{most}"), ALERT, "gauge-0");
+        follower.stop();
+    }
+}
