@@ -84,6 +84,23 @@ fn a_gauge_whose_probe_has_never_worked_is_not_on_time() {
 }
 
 #[test]
+fn rows_of_other_values_do_not_put_a_station_on_time_whose_probe_has_never_worked() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    // The last is a rain gauge whose unused channel was switched off a day ago.
+    for (gauge, level_age_s, others) in [(0, 60, 1), (1, 600, 40), (2, 86_400, 40)] {
+        let level = reading(gauge, 1, now - level_age_s, "level=-7999");
+        let rain =
+            (1..=others).map(|nth| reading(gauge, 1 + nth, now - 10 * (others - nth) + 50, "rain=0.2"));
+        let rows = [level].into_iter().chain(rain);
+        seal(&rig, now, rows.map(|it| rig.sign(gauge, &Payload::Reading(it))).collect());
+    }
+    until(|| {
+        let (_, all) = decode::<Value>(rig.get("/v1/gauges"));
+        [0, 1, 2].map(|it| all["gauges"][it]["state"].clone()) == ["silent", "silent", "on_time"]
+    });
+}
+
+#[test]
 fn rules_follow_their_file_and_are_not_clear_while_it_is_broken_or_the_node_is_cut_off() {
     let ((rig, rules), now) = (with_rules(), now_s());
     report(&rig, 1, 1, now, "level=1");

@@ -362,6 +362,15 @@ fn neither_many_strays_nor_a_clock_that_was_just_set_right_lengthen_a_period() {
     assert_eq!([strays, set_right].map(|rows| after(&rows).1), [Some(60); 2]);
 }
 
+/// The log is that of a failed probe's strays, whose station must not be on time.
+#[test]
+#[should_panic(expected = "the pace of its battery")]
+fn known_issue_levels_that_are_hours_apart_among_other_rows_have_their_own_period() {
+    let value = |minute| if minute % 120 == 0 { "level=1" } else { "battery=12" };
+    let rows = Vec::from_iter((1..700).map(|it| (it, it, value(it))));
+    assert_eq!(after(&rows).1, Some(7_200), "its level is held to the pace of its battery");
+}
+
 #[test]
 fn dates_that_are_far_ahead_teach_no_period() {
     let dates = [101, 102, 103, 2_000, 105, 6_000, 107, 108];

@@ -42,6 +42,9 @@ pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
             Some(it) if it.may_be_backfill() && age_s.is_none_or(|age_s| age_s > AHEAD_S_MAX) => {
                 Reporting::Silent
             }
+            Some(it) if it.reading_of(Kind::LEVEL).is_none() && it.has_lately_given_level() => {
+                Reporting::Silent
+            }
             _ if timed_by.is_some_and(|(_, reading)| has_failed(reading)) => Reporting::Silent,
             _ => judge(age_s, period_s.into()),
         };
@@ -50,12 +53,8 @@ pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
     Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }
 }
 
-/// Whether its level is not plausible, or else none of its values.
 fn has_failed(Reading { measurements, .. }: &Reading) -> bool {
-    match measurements.iter().find(|it| it.kind == Kind::LEVEL) {
-        Some(level) => !level.is_plausible(),
-        None => !measurements.iter().any(|it| it.is_plausible()),
-    }
+    !measurements.iter().any(|it| it.is_plausible())
 }
 
 fn judge(age_s: Option<i64>, period_s: u64) -> Reporting {

@@ -80,6 +80,13 @@ impl Gauge {
         of_levels.or_else(|| recent(true)).or_else(unsifted)
     }
 
+    /// Whether it has given a level, plausible or not, among its recent readings or about an hour before its newest.
+    pub fn has_lately_given_level(&self) -> bool {
+        let Some(Paced { row, dates }) = self.readings.as_ref().map(Track::newest) else { return false };
+        let is_near = |date: u64| date.abs_diff(row.1.time_ms) <= 1_000 * u64::from(RARE_PERIOD_S_MAX);
+        levels_in(recent_of(dates)) > 0 || dates.iter().any(|it| it.1 && is_near(it.0))
+    }
+
     /// Whether the search has made sure of its newest reading, its period and the values that it has met.
     pub fn is_settled(&self) -> bool {
         self.has_recent_readings() && self.shown_kinds().all(|kind| self.is_sure_of(kind))
