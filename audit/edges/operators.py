@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from valley import PORT, Valley, dice, reading
 
@@ -55,22 +56,34 @@ def pace_and_freshness() -> None:
         valley.need(waited < 3.5, "fresh-again", f"{waited:.1f} s after an outage of {seconds} s")
 
 
+def seconds_at_both(code: int, *options: str) -> tuple[float, float]:
+    whole = seconds_until("r0", code, "whole-state", *options)
+    return whole, whole + seconds_until("r0", code, "state", *options)
+
+
 def flapping() -> None:
     flaps = [
         reading(1, number, now_ms() + number // 100, (1, 0, 5 * (number % 2))) for number in range(1, 30_000)
     ]
     thief = threading.Thread(target=valley.save, args=[flaps])
     thief.start()
-    number = 1
+    number, slowest_clear = 1, 0.0
     while thief.is_alive():
         number += 1
         valley.save([reading(0, number, now_ms(), (1, 0, 5 - 5 * (number % 2)))])
-        # This times the state, so the gate must not wait for a view that is newer than its question.
-        waited = seconds_until("r0", 10 - 10 * (number % 2), "whole-state", "--trust-clock")
-        valley.need(waited < 1.5, "rations", f"another rule's state took {waited:.1f} s")
-        waited += seconds_until("r0", 10 - 10 * (number % 2), "state", "--trust-clock")
-        valley.need(waited < 2.5, "rations", f"at a light follower it took {waited:.1f} s")
+        code = 10 - 10 * (number % 2)
+        with ThreadPoolExecutor() as pool:
+            trusting = pool.submit(seconds_at_both, code, "--trust-clock")
+            default = seconds_at_both(code)
+        for (whole, light), awaits_view in (trusting.result(), False), (default, code == 0):
+            valley.need(whole < 1.5, "rations", f"another rule's state took {whole:.1f} s")
+            if awaits_view:
+                slowest_clear = max(slowest_clear, light)
+            else:
+                valley.need(light < 2.5, "rations", f"at a light follower it took {light:.1f} s")
         time.sleep(0.3)
+    said = f"`clear` at a light follower took {slowest_clear:.1f} s"
+    valley.known_issue(slowest_clear < 2.5, slowest_clear < 4.5, "rations", said)
     time.sleep(3)
     for folder in ("alerts", "whole-alerts"):
         names = [file.name for file in (valley.dir / folder).glob("*.xml")]

@@ -84,6 +84,11 @@ def is_of_orderly(document: str) -> bool:
     return all(int(gauge) >= DISORDERLY for gauge in re.findall(r"gauge-(\d+)", document))
 
 
+def is_of_disorderly(file: str, document: str) -> bool:
+    """One agreement has gauges of both sorts."""
+    return not is_of_orderly(document) and not re.search(rf"-two-\d-{DISORDERLY - 1}\b", file)
+
+
 def is_derivable(file: str, document: str) -> bool:
     """It is not if it rests on the upgrade, or on 0.1.0's view of disorder."""
     if ">rulesVersion<" not in document:
@@ -161,6 +166,10 @@ with Valley(DISORDERLY + ORDERLY, maker=EARLIER) as valley:
     alerts = [re.findall(r"gauge-(\d+)", text)[0] for text in steady.values() if "<msgType>Alert<" in text]
     count = sum(int(gauge) < DISORDERLY for gauge in alerts)
     valley.need(count > 400, "same-alerts", f"only {count} alerts in disorder, so floods have shared them")
+    disorderly = [text for file, text in steady.items() if is_of_disorderly(file, text)]
+    cleared = sum("<msgType>Update<" in text for text in disorderly)
+    said = f"gauges in disorder have {len(disorderly)} documents, of which {cleared} are all-clears"
+    valley.known_issue(len(disorderly) > 500, len(disorderly) > 400, "same-alerts", said)
     valley.need(len(steady) - len(alerts) > 50, "same-alerts", "next to no all-clears")
     ended = sum("-two-" in file and "<msgType>Update<" in text for file, text in steady.items())
     print(f"{len(steady)} documents: {count} alerts in disorder, {ended} all-clears of agreements")

@@ -101,6 +101,11 @@ class Valley:
                 print(f"BROKEN {check}: {what}", flush=True)
         return bool(holds)
 
+    def known_issue(self, holds: object, is_no_worse: object, check: str, what: object) -> None:
+        """A check that is expected to fail, as docs/known-issues.md says. It must stay within its ceiling."""
+        if self.need(is_no_worse, check, what):
+            print(f"KNOWN ISSUE{', NOT SEEN' if holds else ''} {check}: {what}", flush=True)
+
     def run(self, *args: object, **options: Any) -> subprocess.CompletedProcess[str]:
         options = {
             "cwd": self.dir,

@@ -165,20 +165,51 @@ mod tests {
         );
     }
 
+    fn mark(round: u64, previous: u64) -> Mark {
+        Mark { round, previous: Some(previous), ..Mark::default() }
+    }
+
     /// A light follower has skipped the lost log's mark at that index, and the restored log has no later time yet.
-    #[test]
-    fn a_proof_from_another_log_does_not_count_among_marks_that_were_skipped() {
-        let mark = |round, previous| Mark { round, previous: Some(previous), ..Mark::default() };
+    fn past_a_skipped_proof() -> (Held, Proofs) {
         let (mut held, mut proofs) = (Held::default(), Proofs::default());
         held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
         held.pass(Duration::from_secs(5), [(99, &mark(20, 90).to_entry())].into_iter());
         proofs.add(Duration::from_secs(4), 50, mark(9, 40));
+        (held, proofs)
+    }
+
+    #[test]
+    fn a_proof_from_another_log_does_not_count_among_marks_that_were_skipped() {
+        let (held, mut proofs) = past_a_skipped_proof();
         assert_eq!(held.complete_at(&proofs, 100), None);
         proofs.add(Duration::from_secs(5), 99, mark(20, 90));
         for seconds in 6..60 {
             proofs.add(Duration::from_secs(seconds), 100 + seconds, mark(21, 99));
         }
         assert_eq!(held.complete_at(&proofs, 200), Some(Duration::from_secs(5) + TIE_HOLDS_FOR));
+    }
+
+    /// That proof keeps no view fresh, but neither is the fork reported. An honest valley can give the same marks.
+    #[test]
+    #[should_panic(expected = "no fork is seen")]
+    fn known_issue_a_proof_from_another_log_is_refused_among_marks_that_were_skipped() {
+        let (held, proofs) = past_a_skipped_proof();
+        assert_eq!(held.complete_at(&proofs, 100), None);
+        assert!(held.is_contradicted(&proofs), "no fork is seen");
+    }
+
+    /// The machines are put back just after a true proof, and a liar leads the follower past each later one.
+    #[test]
+    #[should_panic(expected = "it counts")]
+    fn known_issue_no_proof_from_another_log_counts_just_after_a_true_one() {
+        let (held, mut proofs) = past_a_skipped_proof();
+        proofs.add(Duration::from_secs(5), 99, mark(20, 90));
+        for seconds in 6..60 {
+            proofs.add(Duration::from_secs(seconds), 100 + seconds, mark(21, 99));
+        }
+        let complete_at = held.complete_at(&proofs, 200).unwrap();
+        assert!(complete_at <= Duration::from_secs(25), "for longer than 20 s");
+        assert_eq!(complete_at, Duration::from_secs(5), "it counts");
     }
 
     #[test]

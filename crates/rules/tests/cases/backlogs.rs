@@ -65,11 +65,12 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_open_no_gate() {
 fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        let mut log = Log::new(rule);
-        assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
-        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        for mut log in Log::paced_and_patient(rule) {
+            assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
+            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        }
     }
 }
 
@@ -77,11 +78,12 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
 fn a_wild_timestamp_among_readings_that_were_held_back_gives_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        let mut log = Log::new(rule);
-        assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
-        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        for mut log in Log::paced_and_patient(rule) {
+            assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
+            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        }
     }
 }
 
@@ -321,4 +323,16 @@ fn a_backlog_that_drains_at_about_the_speed_of_life_gives_no_all_clear() {
             }
         }
     }
+}
+
+/// Once dates have gone back, the flood may have been read as late as it was logged.
+#[test]
+#[should_panic(expected = "no all-clear in the backlog")]
+fn known_issue_a_flood_in_a_backlog_that_is_out_of_order_has_its_all_clear_in_that_backlog() {
+    let low = |minutes: std::ops::RangeInclusive<u64>| Vec::from_iter(minutes.map(|minute| (minute, 1.0)));
+    let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
+    assert_eq!(log.at_minute(240).minutes(&[(0, 1.0), (2, 1.0), (1, 1.0), (3, 4.0)]), "...!");
+    let (backlog, live) = (log.minutes(&low(4..=240)), log.live(0, &low(241..=251)));
+    assert_eq!(format!("{backlog}{live}").replace('.', ""), "o", "it takes over a hold and a reading more");
+    assert!(backlog.contains('o'), "no all-clear in the backlog");
 }
