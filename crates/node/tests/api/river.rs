@@ -167,16 +167,35 @@ fn the_list_of_newest_readings_looks_into_packs() {
     assert_eq!(decode::<Value>(rig.get("/v1/sensors")).1["readings"][0]["reading"], json!(rows[0]));
 }
 
-/// The rules are given only the newest reading from before the part of the log that they read.
-#[test]
-#[should_panic(expected = "it is forgotten")]
-fn known_issue_the_first_look_finds_the_rise_of_a_gauge_that_drowned_long_before() {
+/// The state of a rise over 15 minutes, for a gauge that gave these levels a day ago, each at a second.
+fn first_look_at(levels: impl IntoIterator<Item = (u64, u32)>) -> String {
     let ((rig, rules), now) = (with_rules(), now_s());
     std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'")).unwrap();
-    report(&rig, 2, 1, now - 86_400, "level=1");
-    report(&rig, 2, 2, now - 86_340, "level=5");
+    for (number, (second, level)) in (1..).zip(levels) {
+        report(&rig, 2, number, now - 86_400 + second, &format!("level={level}"));
+    }
     seal(&rig, now - 300, (1..17_000).map(|number| rig.reading(0, number, 0)).collect());
     report(&rig, 1, 1, now, "level=1");
     until(|| decode::<Value>(rig.get("/page/river.json")).1["is_reading_back"] == false);
-    assert_eq!(states(&rig)[1], "alert", "it is forgotten");
+    states(&rig)[1].clone()
+}
+
+#[test]
+fn the_first_look_finds_the_rise_of_a_gauge_that_drowned_long_before() {
+    assert_eq!(first_look_at([(0, 1), (60, 5)]), "alert");
+    assert_eq!(first_look_at((0..200).map(|nth| (10 * nth, if nth < 120 { 1 } else { 5 }))), "alert");
+}
+
+#[test]
+fn the_first_look_revives_no_rise_that_was_over_or_too_slow() {
+    assert_eq!(first_look_at([(0, 1), (600, 1), (1_200, 1), (1_260, 5), (1_320, 1)]), "unknown");
+    assert_eq!(first_look_at([(0, 1), (600, 3), (1_200, 5), (1_800, 6)]), "unknown");
+}
+
+/// Only so many of its readings are read.
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn known_issue_the_first_look_finds_a_rise_behind_any_number_of_a_drowned_gauges_readings() {
+    let levels = (0..200).map(|nth| (2 * nth, if nth < 20 { 1 } else { 5 }));
+    assert_eq!(first_look_at(levels), "alert", "it is forgotten");
 }

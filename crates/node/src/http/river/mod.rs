@@ -4,6 +4,7 @@
 
 mod gauges;
 mod hydrograph;
+mod lead_up;
 mod metrics;
 mod overview;
 mod rules;

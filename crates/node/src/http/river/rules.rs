@@ -14,6 +14,7 @@ use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watc
 use tidewatch_store::newest::{Newest, Row};
 use tidewatch_store::{ReadError, Reader};
 
+use super::lead_up::lead_up;
 use crate::heap;
 
 /// How far from the log's end the first run begins.
@@ -56,6 +57,8 @@ struct Run {
     is_spent: bool,
     /// The rules, by their places, and the gauges of which each was given a reading from before the start.
     seeded: BTreeSet<(usize, SensorId)>,
+    /// Those readings that still wait for their lead-up, each with its rule's place.
+    unled: VecDeque<(usize, Row)>,
     dater: Dater,
     /// What has been read, and how many of the rules have taken the first of it.
     unseen: VecDeque<Stretch>,
@@ -182,32 +185,46 @@ impl Lookout {
         let back = if self.outgrown_at.is_some() { step } else { NEAR_ENTRIES };
         let near = newest.size().saturating_sub(back).max(log.floor());
         let far = super::index_before(log, reach_ms.div_ceil(1_000))?.unwrap_or(near);
-        self.deeper = (far < near && self.outgrown_at.is_none()).then(|| Run::new(newest, rules, far));
-        self.current = Some(Run::new(newest, rules, near));
+        let far = far.min(near);
+        let has_dead =
+            rules.rules.iter().any(|it| it.window_ms > 0 && seeds(newest, it, far).next().is_some());
+        let goes_deeper = (far < near || has_dead) && self.outgrown_at.is_none();
+        self.deeper = goes_deeper.then(|| Run::new(newest, rules, far, true));
+        self.current = Some(Run::new(newest, rules, near, false));
         Ok(())
     }
 }
 
 impl Run {
     /// Each rule first takes its gauges' newest readings of its kind that lie before `start`, since a gauge that drowned is
-    /// still high, whatever else it has logged since.
-    fn new(newest: &Newest, rules: &Rules, start: u64) -> Self {
+    /// still high, whatever else it has logged since. The deeper run, for which no flood waits, also seeks their lead-up.
+    fn new(newest: &Newest, rules: &Rules, start: u64, is_deeper: bool) -> Self {
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), start)));
-        let mut seeded = BTreeSet::new();
+        let (mut seeded, mut unled) = (BTreeSet::new(), VecDeque::new());
         for (place, (watch, rule)) in watches.iter_mut().zip(&rules.rules).enumerate() {
             let mut seeds = Vec::from_iter(seeds(newest, rule, start));
             seeds.sort_unstable_by_key(|(index, _)| *index);
-            for (index, reading) in seeds {
-                seeded.insert((place, reading.sensor));
-                watch.take(Record {
-                    index: *index,
-                    logged: LogTime::NONE,
-                    payload: &Payload::Reading(reading.clone()),
-                });
+            for row in seeds {
+                seeded.insert((place, row.1.sensor));
+                if is_deeper && rule.window_ms > 0 {
+                    unled.push_back((place, row.clone()));
+                } else {
+                    seed(watch, row.clone());
+                }
             }
         }
         let (dater, unseen) = (Dater::new(start), VecDeque::new());
-        Self { start, is_spent: false, seeded, dater, unseen, seen_by: 0, watches, time: LogTime::NONE }
+        Self {
+            start,
+            is_spent: false,
+            seeded,
+            unled,
+            dater,
+            unseen,
+            seen_by: 0,
+            watches,
+            time: LogTime::NONE,
+        }
     }
 
     /// Whether the search has since found such a reading.
@@ -220,6 +237,13 @@ impl Run {
     /// Reads for a moment, and tells whether it has reached the log's end.
     fn step(&mut self, log: &Reader) -> Result<bool, ReadError> {
         let (began, size, mut work) = (Instant::now(), log.size(), 0);
+        while let Some((place, last)) = self.unled.pop_front() {
+            let watch = &mut self.watches[place];
+            lead_up(log, watch.rule(), &last).into_iter().chain([last]).for_each(|row| seed(watch, row));
+            if began.elapsed() >= STEP_TIME {
+                return Ok(false);
+            }
+        }
         while self.dater.end() < size || !self.unseen.is_empty() {
             if work >= STEP_WORK_MIN && began.elapsed() >= STEP_TIME {
                 return Ok(false);
@@ -244,6 +268,10 @@ impl Run {
         }
         Ok(true)
     }
+}
+
+fn seed(watch: &mut Watch, (index, reading): Row) {
+    watch.take(Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) });
 }
 
 fn seeds<'a>(newest: &'a Newest, rule: &Rule, start: u64) -> impl Iterator<Item = &'a Row> {
