@@ -54,7 +54,14 @@ enum Down {
 
 impl Calm {
     /// Takes a reading, and returns how far it shows the gauge to have come down. `crest` is the date of the last flood.
-    pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, is_high: bool, crest: i64) -> Option<Shown> {
+    pub(crate) fn take(
+        &mut self,
+        rule: &Rule,
+        it: &Judged,
+        is_high: bool,
+        crest: i64,
+        step_max: i64,
+    ) -> Option<Shown> {
         if self.is_in_run(rule, it) {
             return None;
         }
@@ -71,7 +78,7 @@ impl Calm {
             self.doubt(rule, it, false);
             return None;
         }
-        self.extend(rule, it, step);
+        self.extend(rule, it, step, step_max);
         // Readings from before the flood that come at the speed of life look just like those of a clock that was set back.
         let may_be_older = it.sample.at - crest <= rule.window_ms + rule.hold_ms && rule.version >= 4;
         if self.weigh(rule, it, is_high)? == Down::ByLogTime && may_be_older {
@@ -174,7 +181,7 @@ impl Calm {
     }
 
     /// Adds a new reading, which is dated `step` after the newest.
-    fn extend(&mut self, rule: &Rule, it: &Judged, step: i64) {
+    fn extend(&mut self, rule: &Rule, it: &Judged, step: i64, step_max: i64) {
         if let Some(lost) = self.lost.take_if(|lost| it.sample.at >= *lost - rule.reach_ms()) {
             self.whole_from = self.whole_from.max(lost);
             self.break_off();
@@ -187,7 +194,7 @@ impl Calm {
         if step < 0 {
             self.ordered.clear();
         }
-        if step < 0 || step > rule.silent_after_ms {
+        if step < 0 || step > step_max {
             self.skip(rule, it.logged);
         }
         self.ordered.add(rule, it.sample).follows_gap |= self.whole_since.is_none();

@@ -20,9 +20,9 @@ pub(crate) struct Ebb {
 }
 
 impl Ebb {
-    /// Takes a new reading's date and figure.
-    pub(crate) fn take(&mut self, rule: &Rule, date: i64, figure: Millionths) {
-        if self.run.is_some_and(|(_, last)| !(0..=rule.silent_after_ms).contains(&(date - last))) {
+    /// Takes a new reading's date and figure. Others are missing if it is over `step_max` after the last.
+    pub(crate) fn take(&mut self, rule: &Rule, date: i64, figure: Millionths, step_max: i64) {
+        if self.run.is_some_and(|(_, last)| !(0..=step_max).contains(&(date - last))) {
             self.break_off();
         }
         let first = self.run.map_or(date, |(first, _)| first);

@@ -115,7 +115,18 @@ impl Rule {
     pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &dyn Habit, step: i64) -> Option<bool> {
         let is_known =
             !self.is_paced_by_gauges || self.period_ms(sensor, index).or(pace.pause_ms()).is_some();
-        is_known.then(|| self.is_paced_by_gauges && step > self.due_ms(sensor, index, pace))
+        let most_ms = || self.due_ms(sensor, index, pace).max(self.on_time_ms(self.period_ms(sensor, index)));
+        is_known.then(|| self.is_paced_by_gauges && step > most_ms())
+    }
+
+    /// No window or hold outlasts a longer step between dates. By default, one of the roster's periods is never too long.
+    pub(crate) fn step_ms_max(&self, stated: Option<i64>) -> i64 {
+        self.silent_after_ms.max(self.on_time_ms(stated.filter(|_| self.is_paced_by_gauges)))
+    }
+
+    /// The longest step that is just one such period. It has the leeway that the default gives to 15 minutes.
+    pub(crate) fn on_time_ms(&self, period_ms: Option<i64>) -> i64 {
+        period_ms.filter(|_| self.version >= 6).map_or(0, |ms| ms + ms / 3)
     }
 
     /// Whether such a step is the usual one between the long bursts of a gauge with no period.

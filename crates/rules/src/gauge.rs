@@ -128,7 +128,8 @@ impl Gauge {
         if high.is_some() || is_wary && judged.class != Class::Sound {
             *alarm = Some(judged.logged);
         }
-        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.likely_crest);
+        let step_max = rule.step_ms_max(period.stated);
+        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.likely_crest, step_max);
         match judged.class {
             Class::Repeat { continues } => {
                 self.weigh_repeat(sample.at, continues, judged.logged + rule.window_ms + rule.hold_ms);
@@ -137,7 +138,11 @@ impl Gauge {
                 }
             }
             class if class == Class::Stray || judged.may_repeat => self.ebb.break_off(),
-            _ => self.ebb.take(rule, sample.at, self.detector.most(rule, sample)),
+            _ => {
+                // A gauge that is always too slow to be surely low must still tell one flood from the next.
+                let usual_max = step_max.max(rule.on_time_ms(Some(self.sampling.usual_ms())));
+                self.ebb.take(rule, sample.at, self.detector.most(rule, sample), usual_max);
+            }
         }
         if high.is_some() {
             self.ebb.rise(sample.at);

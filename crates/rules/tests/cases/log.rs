@@ -46,6 +46,13 @@ impl Log {
         Self::in_valley(&valley, keys.trim_start_matches("gauges = { gauge-0 = 0 }; "))
     }
 
+    /// For a gauge whose period in the roster is so many minutes.
+    pub(crate) fn with_period(minutes: u32, keys: &str) -> Self {
+        let valley =
+            Valley::with([1; 32], 4, 1, |file| file.sensors[0].period_s = (60 * minutes).try_into().ok());
+        Self::in_valley(&valley.expect("a sound valley"), keys)
+    }
+
     pub(crate) fn in_valley(valley: &Valley, keys: &str) -> Self {
         let rule = Rules::from_toml(&one_rule(keys), &valley.roster).expect("a sound rule").rules.remove(0);
         Self { watch: Watch::new(rule, 0), index: 0, now: 0, is_set: false, era: 0 }

@@ -9,6 +9,7 @@ mod paces;
 mod plain;
 mod repeats;
 mod silences;
+mod slow_gauges;
 mod unsealed;
 mod uploads;
 mod window_starts;

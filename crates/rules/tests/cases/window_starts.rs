@@ -1,21 +1,13 @@
 //! Rain that may have fallen before its window.
 
-use tidewatch_proof::Valley;
-
 use crate::log::*;
-
-fn with_period(minutes: u32) -> Log {
-    let valley =
-        Valley::with([1; 32], 4, 1, |file| file.sensors[0].period_s = (60 * minutes).try_into().ok());
-    Log::in_valley(&valley.expect("a sound valley"), SUM)
-}
 
 #[test]
 fn steady_rain_raises_an_alert_only_above_the_threshold_however_far_apart_its_rows_are() {
     for (minutes, lost) in [(60, 0), (30, 0), (15, 9)] {
         for (an_hour, story) in [(29.0, ""), (31.0, "!")] {
             let [paced, patient] = Log::paced_and_patient(SUM);
-            for (mut log, dry) in [(with_period(minutes), 0), (paced, 3), (patient, 3)] {
+            for (mut log, dry) in [(Log::with_period(minutes, SUM), 0), (paced, 3), (patient, 3)] {
                 let row = |nth: u64| {
                     if nth == lost {
                         log.gap();
@@ -35,7 +27,7 @@ fn the_first_row_of_a_storm_counts_whole_after_a_silence() {
     assert_eq!(Log::new(SUM).live(0, &[(0, 0.0), (15, 0.0), (30, 0.0), (300, 35.0)]), "...!");
     let few_zeros = [(0, 0.0), (360, 0.0), (720, 0.0), (1_000, 20.0), (1_015, 14.0)];
     assert_eq!(Log::new(SUM).live(0, &few_zeros), "....!");
-    for mut log in [Log::new(SUM), with_period(360)] {
+    for mut log in [Log::new(SUM), Log::with_period(360, SUM)] {
         assert_eq!(log.live(0, &[(0, 0.0), (360, 0.0), (720, 0.0), (1_000, 60.0)]), "...!");
     }
 }
@@ -43,7 +35,7 @@ fn the_first_row_of_a_storm_counts_whole_after_a_silence() {
 #[test]
 fn one_extra_row_does_not_shorten_the_period_of_those_that_are_on_time() {
     let rows = [(0, 0.0), (1, 0.0), (60, 0.0), (120, 24.0), (150, 12.0)];
-    assert_eq!(with_period(60).live(0, &rows), ".....");
+    assert_eq!(Log::with_period(60, SUM).live(0, &rows), ".....");
 }
 
 /// The log is that of a cloudburst which ends a silence.
