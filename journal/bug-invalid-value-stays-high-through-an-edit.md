@@ -14,8 +14,8 @@ To drop every high gauge at an edit of `valid` would forget those that have drow
 
 ## What is left
 
-The bookmark has figures and not their readings. So a sum stays high, as does a rise that valid values could also give, until the gauge reports low.
-A test of this fix had a probe give the invalid value, then a true flood, and then drown. If that lies further back than the rules read, the edit turns `alert` into `unknown`. That is rarer than the stuck probe, and opens no gate, so the fix stays.
+The bookmark has figures and not their readings. So [a sum stayed high](bug-invalid-sum-stays-high.md), as did a rise that valid values could also give.
+This fix also [forgot a true flood behind an invalid value](bug-edit-of-valid-forgets-a-true-crest.md), which was mended later.
 
 ## The test
 
