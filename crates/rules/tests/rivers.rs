@@ -125,6 +125,28 @@ fn payloads(sensor: SensorId, (time, level, rain, [is_gap, _]): Row) -> Vec<Payl
     gap.into_iter().chain([Payload::Reading(reading)]).collect()
 }
 
+/// Each row's gauge, and how many rows that has given with it.
+fn in_order(rivers: &[Vec<Row>; 4]) -> Vec<(usize, usize)> {
+    let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
+    log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
+    log
+}
+
+/// Those of one row, once log time has moved on.
+fn documents(watch: &mut Watch, index: u64, sensor: SensorId, row: Row) -> Vec<tidewatch_rules::Alert> {
+    let (payloads, logged) = (payloads(sensor, row), log_time(row.0 as u64));
+    let records = payloads.iter().map(|payload| Record { index, logged, payload });
+    let mut alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
+    alerts.extend(watch.pass(log_time(row.0 as u64 + 5_000)));
+    alerts
+}
+
+fn tally(rule: &Rule, vote: impl Fn(usize) -> Answer) -> Answer {
+    let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
+    votes.sort();
+    votes[votes.len() - rule.agree.unwrap_or(1)]
+}
+
 fn example(is_paced: bool, has_hold: bool) -> Rules {
     let limit = if is_paced { "" } else { "silent_after = '20m'" };
     let start = format!("[[rule]]\n{limit}\n{}", if has_hold { "hold = '40m'" } else { "" });
@@ -174,14 +196,12 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
         let (rules, rng) = (example(is_paced, seed >= 48), &mut StdRng::seed_from_u64(seed));
         let (rivers, period) = ([(); 4].map(|()| river(rng, seed)), knows_period.then(|| true_period(seed)));
         let with_holes = rivers.each_ref().map(|rows| if is_paced { mark_holes(rows) } else { rows.clone() });
-        let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
-        log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
         let (mut heard, mut raised) = ([0; 4], BTreeMap::<_, Vec<_>>::new());
         let (mut simple, mut answers) = ([[[(Unknown, None); 4]; 2]; 4], [Unknown; 4]);
         // Whether the simple rule has been unknown since its last alert, and never clear.
         let mut doubted = [None; 4];
-        for (index, (gauge, count)) in (0..).zip(log) {
+        for (index, (gauge, count)) in (0..).zip(in_order(&rivers)) {
             let row @ (time, level, ..) = rivers[gauge][count - 1];
             heard[gauge] = count;
             let is_agreed =
@@ -189,11 +209,8 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
             let was_lost =
                 is_overdue(&rivers[gauge][..count - 1], is_paced, logged(&rivers[gauge][count - 1]));
             let (mut begins, now) = ([false; 4], log_time(time as u64));
-            let payloads = payloads(SensorId(gauge as u32), row);
             for (place, watch) in watches.iter_mut().enumerate() {
-                let records = payloads.iter().map(|payload| Record { index, logged: now, payload });
-                let alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
-                for it in alerts.into_iter().chain(watch.pass(log_time(time as u64 + 5_000))) {
+                for it in documents(watch, index, SensorId(gauge as u32), row) {
                     let stood = raised.entry((place, it.gauge)).or_default();
                     misses.second_alerts += u32::from(!it.is_all_clear() && !stood.is_empty());
                     note(&it, stood, doubted[place].take_if(|_| !it.is_all_clear()) == Some(true), seed);
@@ -214,22 +231,16 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
                         let is_doubted = silent[id] || is_paced && rule.window_ms > 0 && heard[id] < 3;
                         simple[place][longer][id].0.max([Clear, Unknown][usize::from(is_doubted)])
                     };
-                    let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
-                    votes.sort();
-                    votes[votes.len() - rule.agree.unwrap_or(1)]
+                    tally(rule, vote)
                 });
                 if least != Alert {
                     doubted[place] = Some(doubted[place] != Some(false) && most != Clear);
                 }
                 let answer = watches[place].state(now).answer;
-                let is_missed =
-                    !knows_period && rule.take == Take::Sum && (least, answer) == (Alert, Unknown);
-                misses.answers += u32::from(is_missed);
-                assert!(
-                    (least <= answer || is_missed) && answer <= most,
-                    "{seed}, {} at {index}: {answer:?}",
-                    rule.name
-                );
+                let may_miss = !knows_period && rule.take == Take::Sum && least == Alert;
+                let allowed = if may_miss { Unknown } else { least }..=most;
+                assert!(allowed.contains(&answer), "{seed}, {} at {index}: {answer:?}", rule.name);
+                misses.answers += u32::from(answer < least);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());
                 assert!(
                     answer == Unknown || stands == (answer == Alert),
