@@ -18,3 +18,17 @@ The follower has then seen just what it sees when news overtakes a proof in a so
 ## Test
 
 `known_issue_a_liar_keeps_no_follower_fresh_on_a_log_that_was_lost_a_moment_ago`, in `crates/tidewatch/tests/light.rs`.
+
+## In the simulator
+
+We also counted only proofs whose own marks were read in six simulated runs of 30 s, with 32 followers, 20% loss, and two liars among seven nodes. That was before liars were left for skipping marks.
+
+| | As it is | The attempt |
+|---|--:|--:|
+| A view's age, p99 | 2.2 to 2.4 s | 2.2 to 2.8 s |
+| A reading's way to its follower, at worst | 2.5 to 2.8 s | 2.3 to 3.3 s |
+| Runs in which that took over 3 s | 0 | 2 |
+
+No view went stale, but these runs had no thin link, and no liar that races past each proved mark.
+
+`known_issue_a_proof_from_another_log_is_refused_among_marks_that_were_skipped` is an older demand, that the fork be reported too. An honest valley can give the same marks, so that needs a further request. Its ceiling is that the proof does not count.

@@ -198,20 +198,6 @@ mod tests {
         assert!(held.is_contradicted(&proofs), "no fork is seen");
     }
 
-    /// The machines are put back just after a true proof, and a liar leads the follower past each later one.
-    #[test]
-    #[should_panic(expected = "it counts")]
-    fn known_issue_no_proof_from_another_log_counts_just_after_a_true_one() {
-        let (held, mut proofs) = past_a_skipped_proof();
-        proofs.add(Duration::from_secs(5), 99, mark(20, 90));
-        for seconds in 6..60 {
-            proofs.add(Duration::from_secs(seconds), 100 + seconds, mark(21, 99));
-        }
-        let complete_at = held.complete_at(&proofs, 200).unwrap();
-        assert!(complete_at <= Duration::from_secs(25), "for longer than 20 s");
-        assert_eq!(complete_at, Duration::from_secs(5), "it counts");
-    }
-
     #[test]
     fn a_closing_cuts_off_only_a_longer_head_of_its_own_epoch() {
         let mut valley = Valley::new([0; 32], 4, 1).unwrap().with_authority(&[0; 32], 1, None).unwrap();
