@@ -16,7 +16,7 @@ To exempt millimetres alone was simpler. It would still have signed 0.999 m stra
 
 ## What it costs
 
-A true leap of over a tenth to exactly 999 is skipped and named, until the value moves. A sensor that fails while it stands near 999 is wrong by a tenth at most.
+A true leap of over a tenth to exactly 999 is skipped and named, until the value moves. A sensor that fails while it stands near 999 is wrong by a tenth at most, and gives the same rows as a river that has moved to 999.
 
 ## What a test of the fix found
 

@@ -14,6 +14,6 @@ A value with decimals must have as many as any row before it. That replaces the 
 
 **What it costs.** A whole file that ends in a whole number and no newline now has that row set aside, with exit code 1 and a gap for rain. So it is for a last `0`, which may have been `0.2`.
 
-**What is left.** `12.4` of `12.45` is signed if no earlier row had two decimals. It is wrong by less than its last digit.
+**What is left.** `12.4` of `12.45` is signed if no earlier row had two decimals. It is wrong by less than its last digit, and a whole file that ends in `12.4` has the same bytes.
 
 **Tests.** `a_last_row_without_a_newline_is_set_aside_if_its_last_value_may_have_lost_whole_digits` failed before. `a_regular_files_last_line_needs_no_newline` had the very bytes of the bug, so it now has decimals, and wants the message for its old input.

@@ -27,7 +27,7 @@ A node's turn in an outage takes up to 1.1 s longer, and five entries more.
 
 ## What is left
 
-The gauge visits the nodes of its list in turn, so a follower that reads one of 16 may wait about a minute. Firmware in the field behaves as before, since no node can pass on what it is not sent.
+The gauge visits the nodes of its list in turn, so a follower that reads one of 16 may wait about a minute. Firmware in the field behaves as before, since no node can pass on what it is not sent. So no test can show that without the old firmware: a stand-in that sends no flood would test only itself.
 
 ## Test
 

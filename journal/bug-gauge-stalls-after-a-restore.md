@@ -31,7 +31,7 @@ In an outage each gauge makes a small request every 2 s. Whoever steals a gauge'
 
 ## What is left
 
-A gauge of 0.1.0 knows nothing of restores, and only its key can sign the missing numbers, so no node can help it. Its rows wait until it is upgraded.
+A gauge of 0.1.0 knows nothing of restores, and only its key can sign the missing numbers, so no node can help it. Its rows wait until it is upgraded. No test can show that without the old program: one that only hands in a later number would demand that nodes log across a hole, which they must not.
 
 ## Tests
 

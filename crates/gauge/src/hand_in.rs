@@ -136,7 +136,7 @@ impl Gauge {
     async fn renumber(&mut self, numbers: RangeInclusive<u64>) -> std::io::Result<u64> {
         let number = *numbers.end();
         if number > self.spool.lock().counts().logged {
-            let logged = self.ask_known_number().await.unwrap_or(0).max(number);
+            let logged = self.ask_known_entry().await.flatten().map_or(0, |it| it.number()).max(number);
             self.with_spool(move |spool| spool.learn(logged)).await?;
         }
         self.with_spool(|spool| spool.renumber(numbers.count() as u64)).await

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewatch_client::ReadError;
+use tidewatch_proof::Entry;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -33,6 +34,12 @@ const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const TEND_PERIOD: Duration = Duration::from_secs(60);
 /// A gauge says that it is held up after the first of these, and again after each second.
 const HELD_UP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
+
+const IS_BEHIND: &str =
+    "has not signed its sensor's last reading: if it is an old copy, the rows since then may be logged again";
+
+/// The sensor's last entry, if it has any.
+type Last = Option<Entry>;
 
 /// The gauge's end of its source.
 struct Inlet {
@@ -62,6 +69,7 @@ impl Gauge {
             }
             let can_wait = source.can_wait();
             spool.counts_rain = declaration.counts_rain();
+            spool.has_rain_counter = declaration.has_rain_counter();
             spool.spreads_rain = !declaration.keeps_repeats();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
@@ -153,13 +161,16 @@ impl Gauge {
         }
     }
 
-    /// Takes what the nodes have said at the start of the sensor's last number.
-    async fn learn(&mut self, last: Option<u64>) -> io::Result<()> {
+    /// Takes what the nodes have said at the start of the sensor's last entry.
+    async fn learn(&mut self, last: Option<Last>) -> io::Result<()> {
         self.mind_restores().await?;
-        if last.is_some_and(|last| last < self.counts.logged) {
+        if last.as_ref().is_some_and(|last| last.as_ref().map_or(0, Entry::number) < self.counts.logged) {
             self.inquiry.want();
         }
-        self.with_spool(move |spool| spool.learn(last.unwrap_or(0))).await
+        if self.with_spool(move |spool| spool.meet_log(last.flatten().as_ref())).await? {
+            (self.tell)(Notice::Unsure(self.folder.clone(), IS_BEHIND));
+        }
+        Ok(())
     }
 
     async fn retry(&mut self, inlet: &mut Inlet, ahead: &mut Ahead) -> Result<(), Error> {
@@ -248,26 +259,26 @@ impl Gauge {
 
     /// A new spool may stand in for a lost one, so it gives no number until a quorum has said which was the last. An
     /// old one asks too, but does not depend on the link being up.
-    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<Option<u64>, ReadError>> {
+    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<Option<Last>, ReadError>> {
         if !self.counts.is_new {
-            return self.ask_known_number().map(Ok).boxed();
+            return self.ask_known_entry().map(Ok).boxed();
         }
-        let question = self.ask_last_number();
+        let question = self.ask_last_entry();
         sleep(pause).then(|()| question).map_ok(Some).boxed()
     }
 
-    /// The last number that was saved before the question, by a proof that no liar can feign.
-    fn ask_last_number(&self) -> impl Future<Output = Result<u64, ReadError>> + use<> {
+    /// The last entry that was saved before the question, by a proof that no liar can feign.
+    fn ask_last_entry(&self) -> impl Future<Output = Result<Last, ReadError>> + use<> {
         let (reader, sensor) = (self.reader.clone(), self.sensor);
-        async move { Ok(reader.last(sensor).await?.map_or(0, |receipt| receipt.entry.number())) }
+        async move { Ok(reader.last(sensor).await?.map(|receipt| receipt.entry)) }
     }
 
-    /// The last number that some node can show, if the nodes answer in good time.
-    pub(crate) fn ask_known_number(&self) -> impl Future<Output = Option<u64>> + use<> {
+    /// The last entry that some node can show, if the nodes answer in good time.
+    pub(crate) fn ask_known_entry(&self) -> impl Future<Output = Option<Last>> + use<> {
         let (reader, sensor) = (self.reader.clone(), self.sensor);
         async move {
             let answer = timeout(ASK_PATIENCE, reader.last_known(sensor)).await;
-            Some(answer.ok()?.ok()?.map_or(0, |receipt| receipt.entry.number()))
+            Some(answer.ok()?.ok()?.map(|receipt| receipt.entry))
         }
     }
 }

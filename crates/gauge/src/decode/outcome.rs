@@ -150,6 +150,9 @@ pub enum BadInput {
     /// The input ended before it did.
     #[error("it has no newline at its end, so it may be cut short")]
     CutShort,
+    /// It is a counter's step from a total that may be older than the last one that was logged.
+    #[error("its rain may be logged already, since this spool has not signed the log's last rain")]
+    StaleTotal,
     /// The gauge or its logger was restarted in the middle of it, on an input that keeps nothing meanwhile.
     #[error("the gauge or its logger was restarted in the middle of it, so a part may be missing")]
     Torn,

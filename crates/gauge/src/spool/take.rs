@@ -86,6 +86,12 @@ impl Spool {
                 let Ok((row, verdict)) = verdict else { continue };
                 match verdict {
                     Verdict::New(mut row) => {
+                        if let Some(step) = next.take_stale_step(&mut row) {
+                            notices.push(refuse(&step, BadInput::StaleTotal, &mut refused));
+                            if row.sample.measurements.is_empty() {
+                                continue;
+                            }
+                        }
                         if self.spreads_rain && !row.is_dated {
                             spread(&mut row, &mut next.hot.given_ms);
                         }
@@ -94,7 +100,9 @@ impl Spool {
                         next.note_ahead(newest, now_ms);
                     }
                     Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
-                    Verdict::Unsure(row) => notices.push(refuse_as_unsure(&row.sample, &mut refused)),
+                    Verdict::Unsure(row) => {
+                        notices.push(refuse(&row.sample, BadInput::Forgotten, &mut refused))
+                    }
                 }
             }
             if message.rows.may_be_older {
@@ -189,7 +197,7 @@ impl State {
         }
     }
 
-    fn advance(&mut self, progress: &Progress) {
+    pub(super) fn advance(&mut self, progress: &Progress) {
         let hot = &mut self.hot;
         if let Some(shelved) = progress.decoder.as_ref().and_then(|next| Saved::shelved(&hot.decoder, next)) {
             let cursors = &mut Arc::make_mut(&mut self.cold).cursors;
@@ -222,9 +230,9 @@ fn time_of(sample: &Sample) -> Timestamp {
 }
 
 /// Adds the row to `kept` in the gauge's own form.
-fn refuse_as_unsure(sample: &Sample, kept: &mut String) -> Notice {
+fn refuse(sample: &Sample, why: BadInput, kept: &mut String) -> Notice {
     let time = time_of(sample);
     let values = String::from_iter(sample.measurements.iter().map(|value| format!(",{value}")));
     *kept += &format!("time={time:.3}{values}\n");
-    Notice::Skipped { place: format!("the row of {time}"), why: BadInput::Forgotten }
+    Notice::Skipped { place: format!("the row of {time}"), why }
 }

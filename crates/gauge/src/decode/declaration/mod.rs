@@ -102,6 +102,10 @@ impl Declaration {
         self.values.values().any(|rule| rule.counter)
     }
 
+    pub(crate) fn has_rain_counter(&self) -> bool {
+        self.rule(Kind::RAIN).counter
+    }
+
     /// Whether rain is a running total, so that the next row holds that of a lost one. A reset may fall in between,
     /// and so may a whole turn of a small counter.
     pub(crate) fn counts_rain(&self) -> bool {
