@@ -48,12 +48,26 @@ impl Tally {
         old.newest_count -= u64::from(sample.time_ms == old.newest_ms);
         false
     }
+
+    /// The rows that are read, and those that were still awaited if the gauge was stopped within the file.
+    fn stored(&self) -> Option<Lot> {
+        self.read.into_iter().chain(self.awaited).reduce(|read, awaited| {
+            let newest_ms = read.newest_ms.max(awaited.newest_ms);
+            let newest = [read, awaited].into_iter().filter(|it| it.newest_ms == newest_ms);
+            Lot {
+                count: read.count + awaited.count,
+                sum: read.sum.wrapping_add(awaited.sum),
+                newest_ms,
+                newest_count: newest.map(|it| it.newest_count).sum(),
+            }
+        })
+    }
 }
 
 /// Begins `file` so that the rows which `lines` has read are passed over, if it has them all.
 pub(super) fn take_up(file: &File, lines: &mut Lines) -> io::Result<Option<OpenFile>> {
     // Tips that all have one time may be followed by a file of more.
-    let Some(old) = lines.tally.read.filter(|old| old.count > old.newest_count) else { return Ok(None) };
+    let Some(old) = lines.tally.stored().filter(|old| old.count > old.newest_count) else { return Ok(None) };
     let mut begun = lines.clone();
     begun.begin();
     begun.tally.awaited = Some(old);

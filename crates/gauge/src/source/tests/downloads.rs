@@ -177,3 +177,18 @@ fn known_issue_a_slow_download_with_its_newest_tip_first_doubles_none_that_all_c
     let stored = rig.follow_downloads(false, [tips(12), tips(14).split_off(7), tips(14)].map(FORMS[1]));
     assert_eq!(stored.matches('1').count(), 14, "tips are doubled");
 }
+
+#[test]
+fn tips_that_all_count_are_stored_once_though_the_next_download_comes_after_a_kill_in_the_last() {
+    for (nth, is_growing) in [(1, false), (1, true), (3, false), (3, true)] {
+        for deliveries in 0..6 {
+            let mut rig = Rig::new();
+            rig.declaration = "keep_repeats = true".parse().unwrap();
+            for (count, deliveries) in [(600, usize::MAX), (611, deliveries), (620, usize::MAX)] {
+                rig.download(&FORMS[nth](tips(count)));
+                rig.run_until(Source::File { path: rig.path("rows"), is_growing }, deliveries);
+            }
+            assert_eq!(rig.rain().matches('1').count(), 620, "form {nth}, {is_growing}, {deliveries}");
+        }
+    }
+}
