@@ -11,7 +11,7 @@ use super::misdated::{DATED_EARLY, UNKNOWN_AGE, spread};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
-use crate::decode::{BadInput, Lost, Missing, Sample};
+use crate::decode::{BadInput, Lost, Missing, Row, Sample};
 use crate::delivery::{Delivery, Message, Progress, Saved};
 use crate::{Notice, now_ms};
 
@@ -73,13 +73,7 @@ impl Spool {
                     (row, known.admit(offered))
                 });
                 let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
-                let missed = Lost { after: 0, time_ms: Some(0), what: Missing::Value };
-                let missed = item.is_ok_and(|row| next.hot.overlap.misses(row, new)).then_some(Err(&missed));
-                let gaps = missed
-                    .into_iter()
-                    .chain([item])
-                    .filter(|&it| next.hot.rain.needs_gap(it, new, self.counts_rain));
-                if gaps.count() > 0 {
+                if next.has_lost_rain(item, new, self.counts_rain) {
                     next.push(Stored::GAP);
                     notices.push(Notice::RainLost);
                 }
@@ -165,6 +159,15 @@ impl State {
             self.push(Stored::GAP);
         }
         needs_gap
+    }
+
+    /// Takes the input's next loss, or its next row and what is `new` of that, and tells whether a gap is due.
+    fn has_lost_rain(&mut self, item: Result<&Row, &Lost>, new: Option<&Row>, counts_rain: bool) -> bool {
+        let missed = Lost { after: 0, time_ms: Some(0), what: Missing::Value };
+        let missed = item.is_ok_and(|row| self.hot.overlap.misses(row, new)).then_some(Err(&missed));
+        let gaps =
+            missed.into_iter().chain([item]).filter(|&it| self.hot.rain.needs_gap(it, new, counts_rain));
+        gaps.count() > 0
     }
 
     /// Marks a broker's message as stored. False if it was already.
