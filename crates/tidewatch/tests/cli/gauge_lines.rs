@@ -163,8 +163,9 @@ fn add_to_a_file_between_starts(fourth: &str) {
     let mut site = Site::start();
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
-    let start =
-        |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    let start = |site: &Site| {
+        Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).expect("a file"))
+    };
     site.write("rows.csv", "time,level\n1700000001,1\n1700000002,2\n");
     let mut gauge = start(&site);
     eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
@@ -172,7 +173,12 @@ fn add_to_a_file_between_starts(fourth: &str) {
     restart_nodes(&mut site);
     // Before all is saved and after, with nothing new, and behind a last row that had no newline.
     for more in ["1700000003,3\n", "", &format!("1700000004,{fourth}"), "\n1700000005,5\n"] {
-        File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(more.as_bytes()).unwrap();
+        File::options()
+            .append(true)
+            .open(site.path("rows.csv"))
+            .expect("a file")
+            .write_all(more.as_bytes())
+            .expect("room");
         assert_eq!(start(&site).exit_code(), Some(0), "a row is set aside in {more:?}");
     }
     // A file that begins otherwise is a new one.
