@@ -18,7 +18,7 @@ An independent test of this fix still waited 19 s after a restart of the nodes o
 
 A node whose clock has stood still sees a quick restart, and then readings that are dated ahead. A thief can show it just that. To believe those dates would bring back [a day's allowance for each restart](bug-allowances-renewed-by-a-restart.md), so that backlog still drains at its allowance until the clocks are set. It has an expected failure.
 
-A further test had a misdated backlog throttled when its gauge returned over ten minutes after the nodes. Those minutes should count from the gauge's first entry, and not from the node's start. That is not mended yet.
+A further test had a misdated backlog throttled when its gauge returned over ten minutes after the nodes. That was [mended later](bug-late-backlog-after-a-restart.md).
 
 ## The test
 

@@ -151,7 +151,7 @@ impl Allowances {
     pub(crate) fn admits(&self, entry: &Entry, waiting: usize, now: Time, clock: Option<Time>) -> bool {
         let Some(account) = self.accounts.get(entry.sensor().index()) else { return true };
         let last = entry.first_number().saturating_sub(waiting as u64 + 1);
-        let trust = account.trust(age(entry, clock), last, now - self.started_at, clock);
+        let trust = account.trust(age(entry, clock), last, self.started_at, now, clock);
         // Other nodes lend from the same pool, and their loans have yet to reach the log.
         let loan =
             if account.may_borrow { self.pool.at(now, Time::ZERO).max(0.0) / self.nodes as f64 } else { 0.0 };
@@ -176,7 +176,7 @@ impl Allowances {
         for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
             let age = age(entry, clock);
             let Some(account) = self.accounts.get_mut(entry.sensor().index()) else { continue };
-            account.trust = account.trust(age, entry.first_number() - 1, now - self.started_at, clock);
+            account.trust = account.trust(age, entry.first_number() - 1, self.started_at, now, clock);
             let age = age.max(account.silence.end(now).saturating_sub(BURST_TIME));
             let Account { credit, trust, may_borrow, booked, .. } = account;
             if !entry.has_readings() {
@@ -232,13 +232,15 @@ impl Account {
     }
 
     /// What is left of its trust for an entry of this age, after its `last` number. The burst fades as true credit takes its place.
-    fn trust(&self, age: Time, last: u64, uptime: Time, clock: Option<Time>) -> f64 {
+    fn trust(&self, age: Time, last: u64, started_at: Time, now: Time, clock: Option<Time>) -> f64 {
+        let uptime = now - started_at;
         let burst = self.credit.per_s * (BURST_TIME.as_secs_f64() - uptime.as_secs_f64());
         let unspent = self.trusted_up_to(clock).saturating_sub(last) as f64;
         // A backlog that spans the start has spent the credit for its later part on its earlier one.
         let since_start = (burst + SPARE_ENTRIES).max(self.credit.per_s * age.as_secs_f64());
-        // The books limit a backlog whose dates say nothing.
-        let may_be_backlog = age > uptime + BURST_TIME || self.booked.is_some() && uptime < DRAIN_TIME_MAX;
+        // The books limit a backlog whose dates say nothing, however long after the start its gauge returns.
+        let follows_start = self.silence.beginning(now) < started_at + DRAIN_TIME_MAX;
+        let may_be_backlog = age > uptime + BURST_TIME || self.booked.is_some() && follows_start;
         let saved = if may_be_backlog { unspent } else { unspent.min(since_start) };
         self.trust.min(burst.max(saved).max(0.0))
     }
@@ -253,12 +255,15 @@ impl Account {
 }
 
 impl Silence {
+    /// Since when an entry that comes now may have waited.
+    fn beginning(&self, now: Time) -> Time {
+        if now < self.counts_until { self.began_at } else { self.logged_at }
+    }
+
     /// Takes an entry that is logged now, and tells how long that may have waited.
     fn end(&mut self, now: Time) -> Time {
+        self.began_at = self.beginning(now);
         let last = std::mem::replace(&mut self.logged_at, now);
-        if now >= self.counts_until {
-            self.began_at = last;
-        }
         self.counts_until = self.counts_until.max(now + ((now - last) / 2).min(DRAIN_TIME_MAX));
         now - self.began_at
     }
@@ -346,14 +351,58 @@ mod tests {
 
     #[test]
     fn such_a_backlog_also_passes_after_a_blackout_of_the_nodes() {
-        let mut before = allowances();
-        assert_eq!(log(&mut before, 0, 100, [100]), 1);
-        let books = before.draw_up(|_| 0, Time::from_secs(100), START - Time::from_secs(3600)).unwrap();
         for dates in [Vec::from_iter((-3600..0).rev()), Vec::from_iter(0..3600)] {
-            let mut after = allowances();
-            after.recall(&books);
-            assert_eq!(log(&mut after, 0, 0, dates), 3600);
+            assert_eq!(log(&mut after_a_blackout(), 0, 0, dates), 3600);
         }
+    }
+
+    /// Allowances that start after a blackout of an hour, before which sensor 0 had saved for 100 s.
+    fn after_a_blackout() -> Allowances {
+        let (mut before, mut after) = (allowances(), allowances());
+        assert_eq!(log(&mut before, 0, 100, [100]), 1);
+        after.recall(&before.draw_up(|_| 0, Time::from_secs(100), START - Time::from_secs(3600)).unwrap());
+        after
+    }
+
+    /// The journal may log one of the gauge's readings again at the start, which is no sign that it is back.
+    #[test]
+    fn such_a_backlog_also_passes_if_its_gauge_returns_long_after_the_nodes() {
+        for dates in [Vec::from_iter((-3600..900).rev()), Vec::from_iter(900..5400)] {
+            for again in 0..2 {
+                let mut after = after_a_blackout();
+                assert_eq!(log(&mut after, 0, 0, vec![-3601; again]), again);
+                for (part, now_s) in dates.chunks(100).zip(900..) {
+                    assert_eq!(log(&mut after, 0, now_s, part.iter().copied()), part.len(), "{now_s}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_thief_who_comes_long_after_a_blackout_gets_only_what_was_earned_whatever_times_it_gives() {
+        let now = Time::from_secs(900);
+        for time_ms in [0, (START + now).as_millis() as u64, u64::MAX] {
+            let mut after = after_a_blackout();
+            let passes = |&number: &u64| {
+                let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+                let reading = Reading { sensor: SensorId(0), number, time_ms, measurements };
+                let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
+                let is_admitted = after.admits(&entry, 0, now, Some(START + now));
+                after.charge(1, &[entry], now, Some(START + now));
+                is_admitted
+            };
+            let logged = (1..100_000).take_while(passes).count();
+            assert!(logged <= 100 + 3600 + 900 + SPARE_ENTRIES as usize, "{logged}");
+        }
+    }
+
+    #[test]
+    fn what_a_blackout_has_saved_is_gone_ten_minutes_after_a_late_return() {
+        let mut after = after_a_blackout();
+        for now_s in (5000..=5600).step_by(10) {
+            assert_eq!(log(&mut after, 0, now_s, [now_s as i64]), 1);
+        }
+        assert!(log(&mut after, 0, 5600, [-3600; 1000]) <= 42);
     }
 
     #[test]
