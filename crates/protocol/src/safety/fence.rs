@@ -104,6 +104,11 @@ impl Restart {
     }
 
     /// Whether this seal is of a round that had not begun when the node asked.
+    pub(crate) fn is_new(&self, sealed: Round) -> bool {
+        self.horizon.is_some_and(|horizon| sealed + OVERLAP > horizon)
+    }
+
+    /// The same while the fence stands. Once that is lifted, any seal counts.
     pub(crate) fn is_above_height(&self, sealed: Round) -> bool {
         sealed + OVERLAP > self.standing()
     }

@@ -99,13 +99,12 @@ fn trusted_first() -> (Puppet, Vec<NodeId>) {
     (node, peers)
 }
 
-#[test]
-fn a_trusted_signer_denies_no_seal_to_a_node_that_starts_after_it() {
+/// The round that a second trusted node takes as sealed, if it greets `first`, and is shown a seal which that one has signed.
+fn sealed_round_of_a_node_that_starts_after(mut first: Puppet) -> u64 {
     let (mut second, peers) = trusted();
     let greeting =
         |(_, message): &(NodeId, Message)| if let Message::Hello(it) = message { Some(*it) } else { None };
     let hello: Hello = second.said.iter().rev().find_map(greeting).unwrap();
-    let (mut first, _) = trusted_first();
     first.said.clear();
     first.hear(peers[0], &Message::Hello(hello)).unwrap();
     first.wait_ms(100);
@@ -117,7 +116,25 @@ fn a_trusted_signer_denies_no_seal_to_a_node_that_starts_after_it() {
     second.answer(&peers[1..PARAMS.quorum() - 1], 0, false);
     show(&mut second, later(50), &peers[..PARAMS.quorum()]);
     second.wait_ms(TRUST_MS);
-    assert_eq!(second.status().sealed_round, JOINED + 50);
+    second.status().sealed_round
+}
+
+#[test]
+fn a_trusted_signer_denies_no_seal_to_a_node_that_starts_after_it() {
+    assert_eq!(sealed_round_of_a_node_that_starts_after(trusted_first().0), JOINED + 50);
+}
+
+/// A stall lifts its fence, and only a new seal ends the way out.
+#[test]
+fn a_trusted_signer_that_serves_denies_no_seal_until_the_valley_has_a_new_one() {
+    for (newest, taken) in [(JOINED, JOINED + 50), (JOINED + 1, JOINED + 1)] {
+        let (mut first, peers) = trusted_first();
+        first.answer(&peers[..PARAMS.quorum() - 1], JOINED, true);
+        first.wait_ms(10_000);
+        assert_eq!(first.status().phase, Phase::Serving);
+        first.certify(Statement::Seal(head(newest, &[])));
+        assert_eq!(sealed_round_of_a_node_that_starts_after(first), taken);
+    }
 }
 
 #[test]
