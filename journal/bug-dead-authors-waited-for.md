@@ -22,4 +22,4 @@ Shards take direct ways in such a valley, so on round trips of over 350 ms the t
 
 ## What is left
 
-In a larger valley, one shard still earns the doubled wait. `all-far` still misses in every seed. Even with no change of author, its bare quorum takes about 4 s, since most rounds need a repair.
+In a larger valley, one shard still earns the doubled wait, as `known_issue_an_author_that_dies_in_the_middle_of_a_vertex_soon_fails_among_17_nodes` shows. `all-far` still misses in every seed. Even with no change of author, its bare quorum takes about 4 s, since most rounds need a repair.

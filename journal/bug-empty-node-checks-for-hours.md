@@ -29,4 +29,5 @@ The check is three times slower while the node votes, since it leaves room on th
 
 ## Tests
 
-`skips::an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed` failed on the old program. `drops::a_blank_node_skips_only_what_an_archive_has_served_it` asks for the same pieces as before, by the time that the status has stopped telling of the check.
+`skips::an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed` failed on the old program. `drops::a_blank_node_skips_only_what_an_archive_has_served_it` was loosened with this fix, to wait until the status had stopped telling of the check. It now asks again for all pieces before the node serves, which holds with quick archives.
+With a slow one it does not, as `known_issue_an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips` shows.

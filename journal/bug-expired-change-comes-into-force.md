@@ -36,5 +36,6 @@ An order that a quorum had echoed before its date is decided, and comes into for
 
 ## Tests
 
-`expiry::an_order_that_no_correct_node_has_staged_expires_too` and `an_order_that_waits_out_a_stall_has_expired_with_its_change` failed on the old program. The first replaces an expected failure that ran on a made-up log, where no node could have refused.
+`expiry::an_order_that_no_correct_node_has_staged_expires_too` and `an_order_that_waits_out_a_stall_has_expired_with_its_change` failed on the old program. The first had replaced `known_issue_an_order_that_no_node_has_staged_expires_too`, which asks more: that an expired order be void even once it is logged. That test is back unchanged. To meet it would change how heads are derived, and so the protocol.
 `nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds` is the honest case.
+The two tests `known_issue_a_liar_logs_no_…` show what is left, on real nodes. In a bare quorum the liar's own wrong clock keeps the log from being dated, so after a blackout it has more than moments.

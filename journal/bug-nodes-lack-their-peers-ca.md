@@ -22,3 +22,4 @@ It costs one request at each start, under TLS only. A valley that was set up by 
 ## Test
 
 `tls::a_node_that_lacks_its_peers_ca_says_so_before_it_is_needed` failed on the old program.
+`known_issue_nodes_that_lack_a_private_ca_show_a_sleeper_the_changes` shows what is left, and `nodes_that_are_given_a_private_ca_show_a_sleeper_the_changes` is its control.

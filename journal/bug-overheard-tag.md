@@ -27,3 +27,4 @@ The rogue is first whenever it hears a datagram that the node misses, and its fo
 
 The expected failure demanded that the very tag which the rogue had spent be taken. Its successor, `a_rogue_that_overhears_a_tag_leaves_room_for_its_gauge`, runs the real firmware for 50 requests, beside a rogue that forges under each tag or repeats each request until it is refused.
 `a_stolen_key_gains_no_allowance_by_renewed_tags` shows that a thief still has 21 forgeries checked, and one that changes its port now has 16.
+The successor asks less, so the old test is back unchanged, as `known_issue_a_gauge_is_admitted_under_the_very_tag_that_a_rogue_has_overheard`. Under one tag, only a check of the signature tells the gauge from the rogue, and those checks are what the allowance limits.

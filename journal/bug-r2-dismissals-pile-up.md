@@ -151,6 +151,7 @@ We tried a period that also doubles as the pile grows, with one appealing liar o
 
 Those valleys resumed in 2.0 s, since a round was open. But one that needs three further rounds would then wait for minutes, and a storm can bring such a pile with no liar.
 So the doubling begins only past 4,096 rounds, which take nine hours, and comes with every 256. A pile now stays under 8,400 rounds for ten years, as `ten_years_of_rounds_that_are_never_sealed_fit_in_memory` reckons. That is about 50 MB among four nodes.
+That test was not seen to fail when it was written. We later took the doubling out, and it failed with 397,089 rounds. It checks the formula, and measures no memory.
 Nothing changes in a shorter outage. After a day of the attack a round takes about 3 minutes, where it took 26 s. No run was that long.
 
 Heats, and a vertex that stands for the failed rounds below it, would keep the pile low and the resumption quick. Each needs a new kind of vote and a new ordering rule, and neither has been built.

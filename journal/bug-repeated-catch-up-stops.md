@@ -21,3 +21,4 @@ The trial that showed it now goes on, but at 324 entries a second in a debug bui
 ## The test
 
 `a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second` failed before the change.
+`known_issue_a_peer_that_has_lost_its_disk_many_times_fetches_at_the_full_rate` shows what is left. Such a peer asks just as a liar would that wants to fill the link.

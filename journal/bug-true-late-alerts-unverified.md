@@ -20,3 +20,4 @@ While a valley has protocol 1, whoever can edit a late reading's alert on its wa
 ## The tests
 
 `the_alert_that_version_3_gave_for_a_late_reading_is_verified_in_a_valley_of_its_time`, in `cli/alerts.rs`. `audit/edges/restarts.py` no longer excuses such documents.
+That test was not seen to fail when it was written. We later took the fix out, and it failed, with exit code 3 for 0.

@@ -132,11 +132,10 @@ impl Uploads {
 mod tests {
     use super::*;
 
-    /// It may have lost its disk several times while this node ran.
-    #[test]
-    fn a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second() {
+    /// Tells whether a peer that has had its copies of the log gets a piece in a given second.
+    fn spent_peer() -> impl FnMut(u64) -> bool {
         let (mut uploads, size) = (Uploads::default(), crate::PIECE_ENTRIES);
-        let mut fetch = |seconds| {
+        let mut fetch = move |seconds| {
             let (subject, at) = (Subject::Piece { start: 0, size }, Time::from_secs(seconds));
             uploads.on_ask(Request { from: NodeId(1), subject, wanted: u128::MAX, at }, size).ok();
             uploads.taken = uploads.queue.pop_front();
@@ -144,7 +143,21 @@ mod tests {
             uploads.parts.drain(..).count() > 0
         };
         while fetch(0) {}
-        assert!((1..100).all(fetch));
+        fetch
+    }
+
+    /// It may have lost its disk several times while this node ran.
+    #[test]
+    fn a_peer_that_has_had_its_copies_of_the_log_still_gets_a_piece_a_second() {
+        assert!((1..100).all(spent_peer()));
+    }
+
+    /// A node must fetch 1.2 million readings in 30 s, which is a third from each of three peers.
+    #[test]
+    #[should_panic(expected = "it gets a trickle")]
+    fn known_issue_a_peer_that_has_lost_its_disk_many_times_fetches_at_the_full_rate() {
+        let (mut fetch, pieces) = (spent_peer(), 400_000 / crate::PIECE_ENTRIES);
+        assert!((0..pieces).all(|_| fetch(30)), "it gets a trickle");
     }
 
     #[test]

@@ -7,9 +7,10 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::Value;
+use tidewatch_archive::MadeUpLog;
 use tidewatch_client::api::{RosterStatus, path};
 use tidewatch_node::free_addresses;
-use tidewatch_proof::{NodeId, Roster};
+use tidewatch_proof::{Change, NodeId, Roster, Valley};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -178,4 +179,16 @@ fn once_the_order_is_out_no_run_says_that_the_change_has_failed() {
     let mut second = site.spawn("roster apply --timeout 1s");
     assert_eq!(second.exit_code(), Some(3));
     assert!(first.has_said("UNDECIDED") && second.has_said("UNDECIDED"));
+}
+
+/// The ledger knows of no expiry, so a lying author can log the order of a change that too few nodes have staged.
+#[test]
+#[should_panic(expected = "it is in force")]
+fn known_issue_an_order_that_no_node_has_staged_expires_too() {
+    let valley = Valley::new([1; 32], 4, 1).and_then(|it| it.with_authority(&[2; 32], 1, None)).unwrap();
+    let (change, mut log) = (Change::to(&valley.roster), MadeUpLog::new(valley, 1_800_000_000));
+    log.grow_to(1, 0..1);
+    log.seconds += 365 * 86_400;
+    log.enact(&change);
+    assert_eq!(log.valley.roster.params().epoch, 1, "it is in force");
 }

@@ -18,7 +18,6 @@ use crate::harness::{Program, Site, eventually};
 use crate::retention::Guided;
 
 const DAY_S: u64 = 86_400;
-pub(crate) const ARREARS: &str = "have yet to serve it";
 
 /// Two archives under a retention. The south's answers pass through a front that may change them.
 pub(crate) struct Archives {
@@ -187,7 +186,7 @@ fn a_blank_node_skips_only_what_an_archive_has_served_it() {
     fs::remove_dir_all(site.path("node-3/data")).unwrap();
     archives.lies.lock().unwrap().clear();
     site.start_node(3);
-    site.wait_for_status(3, |it| it.status.serving && !it.summary.contains(ARREARS));
+    site.wait_for_status(3, |it| it.status.serving);
     let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
     let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
     let mut floors = [0, 1, 2].map(|node| floor(site, node));

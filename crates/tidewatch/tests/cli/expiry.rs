@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_client::api::{OrderSubmission, path};
 use tidewatch_node::{Condition, Node, Parts};
-use tidewatch_proof::{Change, Purpose, Staged, Staging, Successor, Transition};
+use tidewatch_proof::{Change, Purpose, Roster, Staged, Staging, Successor, Transition};
 use tidewatch_protocol::Input;
 use tidewatch_protocol::schedule::first_authors;
 
@@ -79,15 +79,28 @@ fn a_change_keeps_its_expiry_when_more_is_added_to_it() {
     assert_eq!(expiry("roster revoke gauge-3 --valid-for 1h --json"), expiry("roster revoke gauge-4 --json"));
 }
 
-/// Only one author has staged a change, and carries its order as if the change never expired. Another node's clock is
-/// `ahead_s`.
+#[derive(Default)]
+struct Conditions {
+    /// How far the clock of one of the author's peers is ahead.
+    ahead_s: i64,
+    /// Whether the author's clock is a day behind, which keeps a bare quorum's log from being dated. It then gets the order
+    /// only after the expiry.
+    is_author_behind: bool,
+    has_protocol_1: bool,
+}
+
+/// Only one author has staged a change, and carries its order as if the change never expired.
 fn carried_by_one_author(
     expiry: u64,
     shows_true_text: bool,
-    ahead_s: i64,
+    Conditions { ahead_s, is_author_behind, has_protocol_1 }: Conditions,
     check: impl FnOnce(&mut Site, &[u16]),
 ) {
     let mut site = Site::laid_out();
+    if has_protocol_1 {
+        let text = site.read("roster.toml").replace("protocol = 2", "protocol = 1");
+        site.valley.roster = Roster::from_toml(&text).expect("a sound roster");
+    }
     site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
     site.write("roster.toml", &site.valley.roster.to_toml());
     let timeless = Change::to(&site.valley.roster).to_text().expect("it is short");
@@ -97,6 +110,7 @@ fn carried_by_one_author(
         [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, successor.terms).to_entry());
     let author = first_authors(&site.valley.roster.params())[0].0;
     let node = Node::load(&site.path(&format!("node-{author}/node.toml"))).expect("a sound config");
+    node.clock.set_wall_offset_ms(if is_author_behind { -86_400_000 } else { 0 });
     let (disk, stopper) = (node.disk().expect("a folder"), node.stopper());
     let (mut engine, log) = node.start(disk).expect("it starts");
     let staging = Staging { text: if shows_true_text { text } else { timeless }, permit };
@@ -106,15 +120,17 @@ fn carried_by_one_author(
     let others = Vec::from_iter((0..4).filter(|&it| it != author));
     site.start_node(others[0]);
     start_node_ahead(&mut site, others[1], ahead_s);
-    // No other author carries the order, so its one vertex must come after that node's fence.
+    // No other author carries the order, so its one vertex must come after their fences.
     site.wait_for_status(others[1].into(), |it| it.condition == Condition::Healthy);
     eventually(
         || "the fence".into(),
         || {
             site.submit(2, "level=1");
-            (site.get(others[1].into(), path::ROSTER)["prepared"] == true).then_some(())
+            others[..2].iter().all(|&it| site.get(it.into(), path::ROSTER)["prepared"] == true).then_some(())
         },
     );
+    let is_due = || !is_author_behind || UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() > expiry + 1);
+    eventually(|| "the expiry".into(), || is_due().then_some(()));
     post(&site, author, path::ORDER, &json!(OrderSubmission { order }));
     check(&mut site, &others);
     stopper.stop();
@@ -122,7 +138,8 @@ fn carried_by_one_author(
 
 #[test]
 fn an_order_that_no_correct_node_has_staged_expires_too() {
-    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false, 0, |site, others| {
+    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600;
+    carried_by_one_author(expiry, false, Conditions::default(), |site, others| {
         site.start_node(others[2]);
         (0..3).for_each(|_| _ = site.submit(1, "level=1"));
         assert_eq!(site.get(others[0].into(), path::ROSTER)["epoch"], 1);
@@ -131,7 +148,8 @@ fn an_order_that_no_correct_node_has_staged_expires_too() {
 
 #[test]
 fn nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds() {
-    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, 0, |site, others| {
+    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600;
+    carried_by_one_author(expiry, true, Conditions::default(), |site, others| {
         site.wait_for_status(others[0].into(), |it| it.epoch == 2);
     });
 }
@@ -162,10 +180,34 @@ fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
 
 #[test]
 fn a_wrong_clock_in_a_bare_quorum_does_not_hold_an_order_up_until_the_log_is_dated() {
-    carried_by_one_author(UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600, true, 86_400, |site, others| {
+    let conditions = Conditions { ahead_s: 86_400, ..Conditions::default() };
+    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600;
+    carried_by_one_author(expiry, true, conditions, |site, others| {
         site.wait_for_status(others[0].into(), |it| it.epoch == 2);
         let change: Transition =
             serde_json::from_value(site.get(others[0].into(), "/v1/roster/changes/1")).unwrap();
         assert_eq!(change.closing.mark.entry.mark().unwrap().time.seconds(), None);
     });
+}
+
+fn check_that_a_liar_logs_no_expired_order(expiry: u64, has_protocol_1: bool) {
+    let conditions = Conditions { ahead_s: 0, is_author_behind: true, has_protocol_1 };
+    carried_by_one_author(expiry, true, conditions, |site, others| {
+        let until_ms = site.wait_for_status(others[0].into(), |_| true).uptime_ms + 45_000;
+        let status = site.wait_for_status(others[0].into(), |it| it.epoch > 1 || it.uptime_ms > until_ms);
+        assert_eq!(status.epoch, 1, "it is in force");
+    });
+}
+
+/// The change expires while the nodes run.
+#[test]
+#[should_panic(expected = "it is in force")]
+fn known_issue_a_liar_logs_no_expired_order_under_protocol_1() {
+    check_that_a_liar_logs_no_expired_order(UNIX_EPOCH.elapsed().unwrap().as_secs() + 10, true);
+}
+
+#[test]
+#[should_panic(expected = "it is in force")]
+fn known_issue_a_liar_logs_no_order_that_expired_before_the_nodes_started() {
+    check_that_a_liar_logs_no_expired_order(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false);
 }

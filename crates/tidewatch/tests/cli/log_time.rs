@@ -228,3 +228,34 @@ fn a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
     site.start_node(0);
     assert!(!site.wait_for_status(0, |_| true).protocol.journal_lost, "a new folder counts as old");
 }
+
+/// Node 0 starts alone with its clock so far ahead, and casts no vote. It then votes on another folder, and gets its first back.
+fn check_that_a_folder_which_was_set_aside_is_old(ahead_s: i64) {
+    let mut site = Site::start();
+    site.submit(0, "level=1");
+    site.nodes.fill_with(|| None);
+    start_node_ahead(&mut site, 0, ahead_s);
+    site.wait_for_status(0, |_| true);
+    site.node(0).stop();
+    site.shell("mv node-0/data aside");
+    site.start_all();
+    site.wait_for_status(0, |it| !it.protocol.journal_lost);
+    site.nodes[3] = None;
+    site.submit(0, "level=2");
+    site.node(0).stop();
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r node-0/data && mv aside node-0/data");
+    site.start_node(0);
+    assert!(site.wait_for_status(0, |_| true).protocol.journal_lost, "an old folder passes");
+}
+
+#[test]
+fn a_folder_that_was_started_with_no_vote_and_set_aside_is_old() {
+    check_that_a_folder_which_was_set_aside_is_old(0);
+}
+
+#[test]
+#[should_panic(expected = "an old folder passes")]
+fn known_issue_a_folder_that_was_started_with_a_fast_clock_and_set_aside_is_old() {
+    check_that_a_folder_which_was_set_aside_is_old(86_400);
+}

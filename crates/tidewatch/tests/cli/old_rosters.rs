@@ -4,8 +4,9 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use crate::applying::start_newcomers;
+use crate::certificates::TLS;
 use crate::changes::{check_everywhere, enact, follow_guide, pilot, prepare_newcomer};
-use crate::harness::{Site, eventually};
+use crate::harness::{Program, Site, eventually};
 
 #[test]
 fn a_gauge_that_is_newer_than_the_file_can_be_named() {
@@ -63,19 +64,56 @@ fn a_newcomer_that_knows_none_of_the_present_nodes_is_fetched_by_them() {
     check_everywhere(&site, &[site.submit(0, "level=1")]);
 }
 
-#[test]
-fn a_sleeper_that_the_quorum_needs_is_shown_the_changes_after_a_blackout() {
+/// Node 0 sleeps through a change that replaces all its peers, and may give it an `https://` URL. Then all are stopped.
+fn blackout_with_a_sleeper(gets_tls: bool) -> Site {
     let mut site = pilot();
     site.nodes[0] = None;
     let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    if gets_tls {
+        site.run(&format!("roster set-node 0 --http https://{}", site.address(0)), "");
+    }
     for words in
         [&add, "roster remove 1 2 3", "roster sign --key holder-0.key --yes", "roster apply --spare 0"]
     {
         site.run(words, "");
     }
     site.nodes.fill_with(|| None);
+    site
+}
+
+#[test]
+fn a_sleeper_that_the_quorum_needs_is_shown_the_changes_after_a_blackout() {
+    let mut site = blackout_with_a_sleeper(false);
     [0, 4, 5, 6].into_iter().for_each(|node| site.start_node(node));
     site.submit(0, "level=1");
+}
+
+/// The sleeper's certificate is from a private CA, which its peers may be given.
+fn wake_a_sleeper_under_tls(ca: Option<&str>) {
+    let mut site = blackout_with_a_sleeper(true);
+    site.make_ca("ca");
+    site.issue("tls", "ca", 1);
+    site.configure(0, TLS);
+    site.start_node(0);
+    let probe = format!("--cacert ca.pem https://{}/livez", site.address(0));
+    eventually(|| "the sleeper's listener".into(), || site.curl(&probe).ends_with("200").then_some(()));
+    let _peers = [4, 5, 6].map(|node| {
+        let mut command = site.command(&format!("node --config node-{node}/node.toml"));
+        Program::spawn(command.envs(ca.map(|file| ("TIDEWATCH_CA", site.path(file)))))
+    });
+    let submit = "submit --ca ca.pem --timeout 60s --key sensors/0.key level=1";
+    assert!(site.output(submit, "").status.success(), "the sleeper stays out");
+}
+
+#[test]
+fn nodes_that_are_given_a_private_ca_show_a_sleeper_the_changes() {
+    wake_a_sleeper_under_tls(Some("ca.pem"));
+}
+
+#[test]
+#[should_panic(expected = "the sleeper stays out")]
+fn known_issue_nodes_that_lack_a_private_ca_show_a_sleeper_the_changes() {
+    wake_a_sleeper_under_tls(None);
 }
 
 #[test]

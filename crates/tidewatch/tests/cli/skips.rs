@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use tidewatch_node::Condition;
 
-use crate::drops::{ARREARS, Archives, floor};
+use crate::drops::{Archives, floor};
 use crate::harness::{Site, eventually};
 use crate::retention::Guided;
+
+const ARREARS: &str = "have yet to serve it";
 
 fn wipe(site: &mut Site, node: u16) {
     site.nodes[usize::from(node)] = None;
@@ -19,24 +21,44 @@ fn wipe(site: &mut Site, node: u16) {
     site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
 }
 
-#[test]
-fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed() {
-    static DELAY_S: AtomicU64 = AtomicU64::new(4);
-    // At that delay the whole check would take over two minutes.
+/// Node 3 starts empty, and skips to a snapshot. At a `delay` of 4 s for each piece, its whole check takes over two minutes.
+fn skip_beside_a_slow_archive(delay: fn(&mut Vec<u8>)) -> (Guided, Archives) {
     let (mut guided, _, ()) = Guided::with_history(|log| {
         log.seconds += 9 * 86_400;
         log.grow_to(100_000, 1..7);
     });
     let site = &mut guided.site;
-    let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
     let archives = Archives::start(site, "/pieces/", delay);
     site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
     // With no peer to fetch from, it cannot do without the snapshot.
     site.nodes.fill_with(|| None);
-    fs::remove_dir_all(site.path("node-3/data")).unwrap();
+    fs::remove_dir_all(site.path("node-3/data")).expect("it is there");
     site.start_node(3);
     site.node(3).wait_for("from a snapshot");
     (0..3).for_each(|node| site.start_node(node));
+    (guided, archives)
+}
+
+fn served_pieces(archives: &Archives) -> BTreeSet<u64> {
+    let piece = |path: &String| path.split('/').nth(4)?.parse().ok();
+    archives.lies.lock().expect("no panic").iter().map(piece).collect::<Option<_>>().expect("paths of pieces")
+}
+
+#[test]
+#[should_panic(expected = "entries were skipped unchecked")]
+fn known_issue_an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips() {
+    let (guided, archives) = skip_beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
+    guided.site.wait_for_status(3, |it| it.status.serving);
+    let (served, mut skipped) = (served_pieces(&archives), 0..floor(&guided.site, 3) / 512);
+    assert!(skipped.all(|it| served.contains(&it)), "entries were skipped unchecked");
+}
+
+#[test]
+fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed() {
+    static DELAY_S: AtomicU64 = AtomicU64::new(4);
+    let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
+    let (mut guided, archives) = skip_beside_a_slow_archive(delay);
+    let site = &mut guided.site;
     site.wait_for_status(3, |it| it.condition == Condition::Healthy);
     site.nodes[0] = None;
     site.submit(1, "level=1");
@@ -46,9 +68,7 @@ fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_i
     assert!(site.wait_for_status(3, |it| it.status.serving).summary.contains(ARREARS));
     DELAY_S.store(0, SeqCst);
     site.wait_for_status(3, |it| !it.summary.contains(ARREARS));
-    let piece = |path: &String| path.split('/').nth(4).unwrap().parse::<u64>().unwrap();
-    let served = BTreeSet::from_iter(archives.lies.lock().unwrap().iter().map(piece));
-    assert_eq!((floor(site, 3), served), (98_304, BTreeSet::from_iter(0..192)));
+    assert_eq!((floor(site, 3), served_pieces(&archives)), (98_304, BTreeSet::from_iter(0..192)));
 }
 
 #[test]
