@@ -104,13 +104,13 @@ fn sealed_round_of_a_node_that_starts_after(mut first: Puppet) -> u64 {
     let (mut second, peers) = trusted();
     let greeting =
         |(_, message): &(NodeId, Message)| if let Message::Hello(it) = message { Some(*it) } else { None };
-    let hello: Hello = second.said.iter().rev().find_map(greeting).unwrap();
+    let hello: Hello = second.said.iter().rev().find_map(greeting).expect("it has greeted its peers");
     first.said.clear();
-    first.hear(peers[0], &Message::Hello(hello)).unwrap();
+    first.hear(peers[0], &Message::Hello(hello)).expect("it is true");
     first.wait_ms(100);
     for (_, message) in &first.said {
         if let Message::Answer(_) | Message::Certificate(_) = message {
-            second.hear(peers[0], message).unwrap();
+            second.hear(peers[0], message).expect("it is true");
         }
     }
     second.answer(&peers[1..PARAMS.quorum() - 1], 0, false);
