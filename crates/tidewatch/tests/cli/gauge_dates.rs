@@ -176,3 +176,18 @@ fn a_named_pipe_on_standard_input_has_its_row_dated_by_which_side_has_waited() {
     site.shell(&format!("exec {gauge}"));
     assert!(last_reading(&site, 2).time_ms >= writer.join().unwrap(), "a new row is dated early");
 }
+
+#[test]
+#[should_panic(expected = "an old level passes for a new one")]
+fn known_issue_a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    listening(&site, &broker, "weir").stop();
+    site.shell("rm -r spool");
+    broker.publish("weir", "1", &[]);
+    let written_by = wait(WAITS.0);
+    let _gauge = listening(&site, &broker, "weir");
+    let is_late = site.readings(1)[0].1.readings().any(|it| it.time_ms > written_by);
+    broker.publish("weir", "2", &[]);
+    assert!(!is_late || logged(&site, 2)[1].starts_with("gap"), "an old level passes for a new one");
+}

@@ -125,3 +125,11 @@ fn known_issue_a_999_that_follows_a_level_near_it_is_not_signed_for_another_time
     let rows = "1799990000,4500\n1799990060,999\n1799999000,950\n1799990060,999\n";
     assert_eq!(read("columns = 'time,level'\nlevel.unit = 'mm'", rows).values(), "level=4.5 level=0.95");
 }
+
+/// The same declaration comes from an owner who says that 9999 can be true.
+#[test]
+#[should_panic(expected = "a failure code is signed")]
+fn known_issue_a_range_that_only_narrows_lets_no_failure_code_pass() {
+    let outcome = column("level", "unit = 'mm', scale = -1, offset = 10, range = [-1, 12]", "5500 9999");
+    assert_eq!(outcome.values(), "level=4.5", "a failure code is signed");
+}

@@ -1,0 +1,11 @@
+# A new spool dates its broker's old queue as fresh
+
+An independent test of the clients found it on real nodes. The gate said `clear` 61 s after a drowned logger's last level, where its limit was 34 s. It is open.
+
+**The cause.** A gauge's name at its broker follows from its sensor, so a new spool takes over the lost one's session. It has no last look, and dates the queue when it comes.
+
+**What we tried.** We gave such messages an unknown age, and so a gap behind each, as in a file. The independent test's gate then said `unknown`. But a spool of an earlier release has no last look either, nor has one whose first connection broke. Three tests failed, among them `a_message_that_c020446c_had_stored_is_known_when_it_comes_again` for a needless gap, so that is undone.
+
+**What is left to try.** One gap behind the whole queue, only for a spool that has never asked for a session.
+
+**Test.** `known_issue_a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap`.
