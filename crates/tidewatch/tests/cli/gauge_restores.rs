@@ -46,7 +46,7 @@ fn a_running_gauge_logs_lost_rows_without_times_again_before_those_that_have_wai
     gauge.type_line("4");
     restore(&mut guided);
     gauge.wait_for("restored without numbers 2 to 3");
-    gauge.wait_for("saved number 4 ");
+    gauge.wait_until_said("saved number 4 ");
     assert_eq!(logged(&guided.site, 3)[..3], ["1", "2", "3"]);
     assert_eq!(logged(&guided.site, 5)[3..], ["4", "gap 5-5"]);
 }

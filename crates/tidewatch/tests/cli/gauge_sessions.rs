@@ -226,8 +226,8 @@ fn a_broker_that_crashes_back_to_an_old_state_doubles_no_row_and_leaves_a_gap() 
     broker.publish("weir", "rain=20", &[]);
     broker.publish("weir", "rain=30", &[]);
     broker.restart();
-    let mut gauge = listening(&site, &broker, "weir");
-    gauge.wait_for("saved number 3 ");
+    let gauge = listening(&site, &broker, "weir");
+    gauge.wait_until_said("saved number 3 ");
     broker.kill();
     broker.resume();
     broker.publish("weir", "rain=2", &[]);

@@ -291,7 +291,13 @@ impl Program {
         self.lines.lock().expect("no panic holds it").clone()
     }
 
-    /// The next line that contains `text`, after the last one that was waited for.
+    /// Waits for a line wherever it stands. Each output has its own reader, so lines of the two may change places.
+    pub(crate) fn wait_until_said(&self, text: &str) {
+        eventually(|| format!("`{text}` in {:#?}", self.lines()), || self.has_said(text).then_some(()));
+    }
+
+    /// The next line that contains `text`, after the last one that was waited for. If that was on the other output, the
+    /// test must have caused this one since: see [`Program::wait_until_said`].
     pub(crate) fn wait_for(&mut self, text: &str) -> String {
         let find =
             || self.lines().into_iter().enumerate().skip(self.passed).find(|(_, line)| line.contains(text));
