@@ -80,9 +80,9 @@ fn a_gauge_that_is_held_up_notices_a_restore_before_it_says_so_again() {
 fn a_gauge_whose_token_has_lapsed_goes_on_after_a_restore() {
     let mut guided = Guided::new(pilot());
     guided.site.shell("umask 077; openssl rand -hex 16 > tokens");
-    let mut gauge = meet_restored_valley(&mut guided, "tokens = '../tokens'");
+    let gauge = meet_restored_valley(&mut guided, "tokens = '../tokens'");
     let site = &guided.site;
-    gauge.wait_for("saved number 4 ");
+    gauge.wait_until_said("saved number 4 ");
     drop(gauge);
     // It ends only once it knows that the rows which it passes over are still in the log.
     site.run(GAUGE, &dated(1..=4));

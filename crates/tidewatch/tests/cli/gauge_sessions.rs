@@ -261,8 +261,8 @@ fn rain_that_a_brokers_full_queue_has_dropped_leaves_a_gap() {
     listening(&site, &broker, "weir").stop();
     site.write("tips", &"rain=1\n".repeat(150));
     broker.publish_lines("weir", &site.path("tips"));
-    let mut gauge = listening(&site, &broker, "weir");
-    gauge.wait_for("saved number 100 ");
+    let gauge = listening(&site, &broker, "weir");
+    gauge.wait_until_said("saved number 100 ");
     broker.publish("weir", "rain=2", &[]);
     assert_eq!(logged(&site, 101)[99..101], ["1", "gap 101-101"]);
 }
