@@ -47,8 +47,7 @@ fn post(site: &Site, path: &str, body: Value) -> Value {
 #[test]
 fn a_siren_hears_the_flood_behind_a_backlog_and_only_the_log_ends_it() {
     let mut site = Site::start();
-    // By default it drops what is over 1,000 messages ahead of a subscriber, and the backlog is longer.
-    let broker = Mosquitto::with_settings(&site, "roomy", "allow_anonymous true\nmax_queued_messages 100000");
+    let broker = Mosquitto::with_long_queues(&site);
     let (mut heard, follow) = (broker.subscribe(), format!("{FOLLOW} --mqtt {}", broker.address));
     let (mut follower, _plain) = (site.spawn(&follow), site.spawn("follow --rules rules.toml --state plain"));
     let mut gauge = site.spawn("gauge --key sensors/0.key --spool spool");
