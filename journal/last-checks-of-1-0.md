@@ -51,7 +51,7 @@ Alone, and on a later build, `retention` kept under 0.6 s, and `years` dropped i
 | `quiet` | `coap-in-time` (P55) | In such a burst, 15 of 12,080 were late. Those shown took up to 0.9 s |
 | `known`, 7 nodes | `true-excuses` (P42) | 128,476 cases of `overloaded`. In a sample, most fell in a 30 s outage and named a share of 9 or 10. The manual allows shares when room is short, but the judge believes one only while the log is busy. So the judge may be at fault. The backlog was saved in time |
 | `power` | `true-excuses` (P42) | Three forgeries were called `overloaded` while disks hung, each three numbers ahead |
-| `restarts.py`, across the upgrade | `same-alerts` | All followers agreed, but there were 388 alerts in disorder where it wants over 400, and had 413 with no upgrade. Half of that log has no log time, which may be why. It is not traced |
+| `restarts.py`, across the upgrade | `same-alerts` | All followers agreed, but there were 388 alerts in disorder where it wants over 400, and had 413 with no upgrade. Half of that log has no log time, which may be why. It is not traced. The count also varies under one seed, as from 424 to 438 with no upgrade, since the rows and the power cuts draw on the same dice, and a cut's draws depend on what had been written |
 | `allowances.py` | `allowed` (P120) | Finding 14, as expected |
 | `beyond` | Five checks of progress | As expected: the valley stopped, and every check of the log's contents held |
 
