@@ -12,7 +12,7 @@ mod sources;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::{Head, NodeId, Seal};
@@ -255,9 +255,14 @@ impl Fetch {
             0
         };
         let (mut is_full, mut has_sources) = (false, true);
+        let mut loads = BTreeMap::new();
+        for transfer in self.pieces.iter().chain(&self.mending).filter_map(Piece::transfer) {
+            *loads.entry(transfer.peer).or_default() += 1;
+        }
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
         for (place, piece) in self.mending.iter_mut().enumerate().chain(self.pieces.iter_mut().enumerate()) {
             if let Some(transfer) = piece.expire(cx, self.slack.time()) {
+                loads.entry(transfer.peer).and_modify(|load| *load -= 1);
                 self.slack.note_timeout(cx.now);
                 self.sources.failed(transfer.peer, transfer.since, cx.now);
             }
@@ -272,8 +277,11 @@ impl Fetch {
             }
             if !is_assigned {
                 let target = covering(&self.targets, piece.span.end);
-                match self.sources.choose(cx, target.map(|seal| &seal.signers), piece, place == 0) {
-                    Some(peer) => piece.assign(peer, target.map(|seal| seal.head), cx.now),
+                match self.sources.choose(cx, target.map(|seal| &seal.signers), piece, place == 0, &loads) {
+                    Some(peer) => {
+                        piece.assign(peer, target.map(|seal| seal.head), cx.now);
+                        *loads.entry(peer).or_default() += 1;
+                    }
                     None => has_sources = false,
                 }
             }

@@ -3,8 +3,11 @@
 //! Each peer gives only its share, so peers take turns. One that declines a piece or lets it time out *rests* for four times
 //! the time that it has wasted, and for twice as long again each further time. A rest only puts others first: nothing
 //! tells a liar from a correct peer whose answers were lost, so it is short, and never leaves the node with nobody to ask.
+//!
+//! A peer is asked for no more pieces at once than it can read. It would decline the others, and declines use up the
+//! share too, so that it would serve none at all.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::seq::SliceRandom;
 use tidewatch_proof::{NodeId, Signers};
@@ -12,7 +15,7 @@ use tidewatch_proof::{NodeId, Signers};
 use super::piece::Piece;
 use crate::Time;
 use crate::context::Context;
-use crate::tuning::{SOURCE_REST, TARGET_EXPIRY};
+use crate::tuning::{PEER_READS_MAX, READ_EVERY, SOURCE_REST, TARGET_EXPIRY};
 
 /// The peers, in the order of their turns.
 #[derive(Default)]
@@ -30,13 +33,14 @@ impl Sources {
     /// Takes the turn of the best peer for a piece, or gives `None` if that one is worth waiting for.
     ///
     /// The `holders` signed the log's seal. The first piece holds up the others, and so does one that has failed, so
-    /// those go to a peer that is answering.
+    /// those go to a peer that is answering. `loads` says how many pieces are awaited from each peer.
     pub(super) fn choose(
         &mut self,
         cx: &mut Context,
         holders: Option<&Signers>,
         piece: &Piece,
         is_first: bool,
+        loads: &BTreeMap<NodeId, usize>,
     ) -> Option<NodeId> {
         if self.0.is_empty() {
             let source =
@@ -45,17 +49,21 @@ impl Sources {
             self.0.make_contiguous().shuffle(&mut cx.rng);
         }
         let is_urgent = piece.copies.is_none() && (is_first || piece.failures > 0);
+        let is_full = |source: &Source| {
+            !is_first && loads.get(&source.peer).is_some_and(|&load| load >= source.load_max(cx))
+        };
         let rank = |source: &Source| {
             let has_log = holders.map_or(cx.is_active(source.peer), |holders| holders.contains(source.peer));
             let is_answering = source.rest.is_zero() && cx.inflow.has_answered(source.peer);
             let doubts = u8::from(!has_log || !source.rest.is_zero()) + u8::from(is_urgent && !is_answering);
             let has_given = piece.copies.as_ref().is_some_and(|copies| copies.has_one_from(source.peer));
-            (source.free_at().max(cx.now), has_given, doubts, source.free_at().max(source.asked_at))
+            let turn = source.free_at().max(source.asked_at);
+            (source.free_at().max(cx.now), has_given, is_full(source), doubts, turn)
         };
         let candidates =
             self.0.iter().enumerate().filter(|(_, source)| cx.peers.seems_up(source.peer, cx.now));
         let (place, best) = candidates.min_by_key(|(_, source)| rank(source))?;
-        if !cx.is_due(best.failed_at + best.rest.min(TARGET_EXPIRY)) {
+        if is_full(best) || !cx.is_due(best.failed_at + best.rest.min(TARGET_EXPIRY)) {
             return None;
         }
         let source = Source { asked_at: cx.now, ..self.0.remove(place)? };
@@ -88,5 +96,11 @@ impl Sources {
 impl Source {
     fn free_at(&self) -> Time {
         self.failed_at + self.rest
+    }
+
+    /// The pieces that may wait for its disk. Unless it has failed, those that it can read in a round trip may be on their way too.
+    fn load_max(&self, cx: &Context) -> usize {
+        let trip = if self.rest.is_zero() { cx.timers.trip.to(self.peer) } else { Time::ZERO };
+        PEER_READS_MAX + trip.div_duration_f64(READ_EVERY) as usize
     }
 }

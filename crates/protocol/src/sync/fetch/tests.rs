@@ -2,7 +2,8 @@ use tidewatch_proof::{Signers, VoteSignature};
 
 use super::*;
 use crate::PIECE_ENTRIES;
-use crate::tuning::SOURCE_REST;
+use crate::tuning::{PEER_READS_MAX, SOURCE_REST};
+use crate::wire::message::Span;
 
 const TICK: Time = Time::from_millis(100);
 
@@ -20,7 +21,7 @@ fn far_fetch() -> (Context, Fetch) {
     }
     fetch.aim(&cx, seal_of(1));
     fetch.plan(0);
-    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true);
+    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new());
     (cx, fetch)
 }
 
@@ -67,7 +68,8 @@ fn a_longer_round_trip_does_not_stretch_an_old_rest() {
     (0..30).for_each(|_| tick(&mut cx, &mut fetch));
     (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), ms(600), ms(2), cx.now));
     cx.now += ms(3000);
-    let turns = (1..7).filter_map(|_| fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true));
+    let turns =
+        (1..7).filter_map(|_| fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new()));
     assert_eq!(std::collections::BTreeSet::from_iter(turns).len(), 6);
 }
 
@@ -171,7 +173,7 @@ fn signers_that_have_failed_are_not_preferred_once_they_have_rested() {
     let signers = Signers::of(7, [1, 2].map(NodeId));
     wear_out(&cx, &mut fetch, 1..3);
     cx.now += *SOURCE_REST.end();
-    let chosen = fetch.sources.choose(&mut cx, Some(&signers), &fetch.pieces[0], true);
+    let chosen = fetch.sources.choose(&mut cx, Some(&signers), &fetch.pieces[0], true, &BTreeMap::new());
     assert!(!signers.contains(chosen.unwrap()));
 }
 
@@ -197,4 +199,48 @@ fn peers_whose_disks_are_slow_come_to_be_waited_for() {
             }
         }
     }
+}
+
+/// A fetch of a long log on a round trip of so many milliseconds, with a window that holds nothing back. All peers but
+/// the first have the longest rest.
+fn wide_fetch(trip_ms: u64) -> (Context, Fetch) {
+    let (mut cx, mut fetch) = (Context::first_of_seven(Time::from_secs(10)), Fetch::default());
+    let trip = Time::from_millis(trip_ms);
+    (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), trip, trip, cx.now));
+    let subject = Subject::Fragments(NodeId(1), 0);
+    cx.inflow.room_for(20_000, &cx.timers, cx.now);
+    cx.inflow.asked(subject, 20_000, cx.now);
+    (0..20_000).for_each(|_| cx.inflow.arrived(subject, &cx.timers, cx.now));
+    fetch.aim(&cx, seal_of(1000 * PIECE_ENTRIES));
+    fetch.plan(0);
+    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new());
+    wear_out(&cx, &mut fetch, 2..7);
+    tick(&mut cx, &mut fetch);
+    (cx, fetch)
+}
+
+fn asked_spans(fetch: &Fetch) -> Vec<Span> {
+    fetch.pieces.iter().filter(|piece| piece.transfer().is_some()).map(|piece| piece.span).collect()
+}
+
+/// Its declines of the others would use up this node's share before the first read had ended, so it would serve none.
+#[test]
+fn a_near_peer_is_asked_for_no_more_pieces_than_may_wait_for_its_disk() {
+    let (mut cx, mut fetch) = wide_fetch(1);
+    fetch.ask(&mut cx);
+    assert_eq!(asked_spans(&fetch).len(), PEER_READS_MAX);
+}
+
+#[test]
+fn a_far_peer_is_asked_for_enough_to_fill_the_path_until_it_declines() {
+    let (mut cx, mut fetch) = wide_fetch(600);
+    assert_eq!(asked_spans(&fetch).len(), PIECES_MAX);
+    cx.now += Time::from_millis(600);
+    for span in asked_spans(&fetch) {
+        let none = Fragment { span, index: 0, count: 0, bytes: Vec::new() };
+        fetch.on_fragment(&mut cx, NodeId(1), none).unwrap();
+    }
+    cx.now += TARGET_EXPIRY;
+    tick(&mut cx, &mut fetch);
+    assert_eq!(asked_spans(&fetch).len(), PEER_READS_MAX);
 }
