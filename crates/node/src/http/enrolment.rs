@@ -1,4 +1,4 @@
-//! Refusals that rest on the roster: no such sensor, and no such key.
+//! Refusals that rest on the roster: no such sensor, no such key, and no such change.
 //!
 //! A node that is behind may have missed the change that enrolled the sensor or gave it that key. So such a refusal is
 //! lasting only once a quorum has said that the epoch is still open. That takes no round, or forgeries would end every rest.
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewatch_client::api::Reason;
-use tidewatch_proof::SensorId;
+use tidewatch_proof::{Roster, SensorId};
 use tokio::time::sleep;
 
 use super::Api;
@@ -38,19 +38,29 @@ impl Api {
         }
     }
 
-    /// The sensor, if the roster has it.
-    pub(super) async fn known(&self, sensor: SensorId, recency: Recency) -> Result<SensorId, Failure> {
-        let (epoch, is_known) = (self.epoch(), || self.roster().sensor(sensor).is_some());
-        let is_sure = !is_known() && recency == Recency::Current && self.is_in_force(epoch).await;
-        if is_known() {
-            return Ok(sensor);
+    /// What `find` finds in the roster, or `None` if the client may be told that there is no such thing.
+    pub(super) async fn find_in_roster<T>(
+        &self,
+        recency: Recency,
+        find: impl Fn(&Roster) -> Option<T>,
+    ) -> Result<Option<T>, Failure> {
+        let epoch = self.epoch();
+        if let Some(found) = find(&self.roster()) {
+            return Ok(Some(found));
+        }
+        let may_deny = recency == Recency::Any || self.is_in_force(epoch).await;
+        if let Some(found) = find(&self.roster()) {
+            return Ok(Some(found));
         }
         self.seal()?;
-        Err(match recency {
-            Recency::Current if is_sure => {
-                Failure::lasting(StatusCode::NOT_FOUND, "the roster has no such sensor")
-            }
-            Recency::Current => Failure::old_log(),
+        if may_deny { Ok(None) } else { Err(Failure::old_log()) }
+    }
+
+    /// The sensor, if the roster has it.
+    pub(super) async fn known(&self, sensor: SensorId, recency: Recency) -> Result<SensorId, Failure> {
+        let found = self.find_in_roster(recency, |roster| roster.sensor(sensor).map(|_| sensor)).await?;
+        found.ok_or_else(|| match recency {
+            Recency::Current => Failure::lasting(StatusCode::NOT_FOUND, "the roster has no such sensor"),
             Recency::Any => Failure::passing(
                 StatusCode::NOT_FOUND,
                 "the roster has no such sensor, as far as this node knows",

@@ -1,4 +1,4 @@
-//! The routes by which the roster is followed and changed. They are answered in every condition.
+//! The routes by which the roster is followed and changed. A node need not be serving to tell what it has.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -70,15 +70,18 @@ pub(super) async fn roster_status(
 #[utoipa::path(get, path = path::CHANGE, tag = "roster", params(("epoch" = u32, Path)), responses(
     (status = 200, description = "The transition to the next roster", body = Transition),
     (status = 400, description = "The request is malformed", body = Problem),
-    (status = 404, description = "As far as this node knows, the epoch has not ended", body = Problem),
+    (status = 404, description = "The epoch has not ended. With `Cache-Control: max-stale`, that is as far as this node knows", body = Problem),
+    (status = 503, description = "The node knows of no end to the epoch, but may have missed it", body = Problem),
 ))]
 pub(super) async fn change(
     State(api): State<Arc<Api>>,
     epoch: Result<Path<u32>, PathRejection>,
+    recency: Recency,
     _: NoQuery,
 ) -> Answer<Transition> {
+    let Path(epoch) = epoch?;
     let open = || Failure::passing(StatusCode::NOT_FOUND, "this node knows of no end to that epoch");
-    api.roster().transition(epoch?.0).cloned().map(Json).ok_or_else(open)
+    api.find_in_roster(recency, |roster| roster.transition(epoch).cloned()).await?.map(Json).ok_or_else(open)
 }
 
 /// Show the node the end of its epoch

@@ -117,3 +117,15 @@ fn a_wrong_key_is_refused_at_once_over_coap_though_the_nodes_links_are_slow() {
     let mut codes = (0..5).map(|_| code(&gauge.response("e", std::slice::from_ref(&stranger))));
     assert!(codes.all(|it| it == ResponseType::Forbidden), "it is refused only for now");
 }
+
+#[test]
+fn a_change_is_denied_only_under_a_roster_that_is_shown_to_be_in_force() {
+    let (rig, path) = (Rig::serving(), "/v1/roster/changes/1");
+    assert_eq!(rig.get(path).status(), 404);
+    cut_off(&rig);
+    assert_eq!(rig.get(path).status(), 503);
+    assert_eq!(rig.get_however_old(path).status(), 404);
+    rig.script().status.phase = Phase::CatchingUp;
+    until(|| rig.get_however_old(path).status() == 503);
+    assert_eq!(rig.get(path).status(), 503);
+}
