@@ -1,6 +1,8 @@
 //! Changes of the roster on a running valley. Most run the commands of `docs/rosters.md` as they stand there.
 
+use std::iter::repeat_with;
 use std::process::Command;
+use std::time::Instant;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -11,6 +13,7 @@ use tidewatch_proof::{NodeRecord, Receipt, Roster, SensorId, SensorRecord, Valle
 use crate::alerts::file_of;
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
+use crate::hoarders::{reading, submission};
 use crate::stream::Stream;
 
 const GUIDE: &str = include_str!("../../../../docs/rosters.md");
@@ -402,4 +405,25 @@ fn of_two_rival_changes_only_the_one_in_force_is_said_to_be() {
     site.run("roster update", "");
     assert_eq!(applied, [3, 4].map(|gauge| !roster(site).sensors()[gauge].is_active()));
     assert_ne!(applied[0], applied[1]);
+}
+
+#[test]
+fn a_node_that_leaves_sends_those_who_wait_for_it_elsewhere() {
+    let mut site = pilot();
+    let id = prepare_newcomer(&mut site);
+    site.start_node(id);
+    site.run(&format!("roster add node-{id}.toml"), "");
+    // The reading before it never comes.
+    let (body, address) = (submission(&[reading(&site, 0, 2)]), site.address(0));
+    let submit = move |wait_ms: u128| {
+        let (request, began) =
+            (ureq::post(format!("http://{address}/v1/entries?wait_ms={wait_ms}")), Instant::now());
+        let status = request.config().http_status_as_error(false).build().send(&body).unwrap().status();
+        assert!(status != 202 || began.elapsed().as_millis() >= wait_ms, "it says `waiting` too soon");
+        status
+    };
+    eventually(|| "node 0 to take the reading".into(), || (submit(0) == 202).then_some(()));
+    let gauge = std::thread::spawn(move || repeat_with(|| submit(30_000)).find(|&status| status != 202));
+    enact(&site, "remove 0");
+    assert_eq!(gauge.join().unwrap().unwrap(), 503);
 }
