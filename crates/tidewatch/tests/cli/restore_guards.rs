@@ -213,6 +213,39 @@ fn trusted_nodes_go_on_once_each_archive_holds_no_more_or_is_given_up() {
     site.wait_for_logs(&receipts);
 }
 
+#[test]
+fn trusted_nodes_wait_for_an_archive_that_is_empty_until_it_is_given_up() {
+    let mut site = pilot();
+    let serve = name_archives(&site);
+    keep_only_a_stale_disk(&mut site);
+    site.shell("mv north unmounted");
+    let _north = site.spawn(&serve);
+    trust_two(&mut site);
+    give_up_south(&mut site);
+    wait_for_objection(&site, "not trusted yet, since archive \"north\" holds nothing");
+
+    site.shell("sed -i '/^trust_lost_journal/d; s/\"south\"/\"north\", &/' node-?/node.toml");
+    trust_two(&mut site);
+    site.wait_for_status(3, |it| it.status.serving);
+}
+
+/// To the nodes and the copier, that is an archive which lags.
+#[test]
+#[should_panic(expected = "went on without")]
+fn known_issue_trusted_nodes_do_not_take_a_shorter_archive_for_the_one_whose_place_it_has() {
+    let mut site = pilot();
+    let serve = name_archives(&site);
+    site.run("archive copy --once shorter", "");
+    let flood = keep_only_a_stale_disk(&mut site);
+    site.shell("mv north unmounted; mv shorter north");
+    let _north = site.spawn(&serve);
+    trust_two(&mut site);
+    give_up_south(&mut site);
+    site.wait_for_status(3, |it| it.status.serving);
+    let last = site.get(3, "/v1/sensors/1");
+    assert_eq!(last["receipt"]["entry"], flood["entry"], "the valley went on without it");
+}
+
 /// The roster does not name this one, so the nodes see just what they would with no archive.
 #[test]
 #[should_panic(expected = "went on without")]

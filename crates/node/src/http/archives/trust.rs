@@ -68,14 +68,21 @@ async fn hear(api: &Api, remote: &Remote, sealed_size: u64) -> Answer<()> {
     let advice = "Start its `archive copy`, or name it in `lost_archives` if it is gone for good";
     remote.holding(&roster.params().network).await.map_err(|why| format!("{why}. {advice}"))?;
     let end = async {
-        let end = remote.end().await?.filter(|end| end.tree.size() > sealed_size);
-        match end.as_ref().map(|end| end.verify(&roster)) {
+        let end = remote.end().await?;
+        match end.as_ref().filter(|end| end.tree.size() > sealed_size).map(|end| end.verify(&roster)) {
             Some(Err(_)) => Err("names an end that this node's roster does not prove".to_owned()),
             _ => Ok(end),
         }
     };
     let advice = "It runs, so upgrade it if it is of an earlier release. If it is beyond repair, name it in `lost_archives`";
-    let Some(end) = end.await.map_err(|why| format!("{why}. {advice}"))? else { return Ok(()) };
+    // A copier that is started on a bare mount point makes a new archive there, which says nothing of the true one.
+    let end = end.await.map_err(|why| format!("{why}. {advice}"))?.ok_or(
+        "holds nothing. If its disk is not mounted, mount that and restart its `archive copy`. If it is truly empty, name \
+         it in `lost_archives`",
+    )?;
+    if end.tree.size() <= sealed_size {
+        return Ok(());
+    }
     // A peer may have those entries in its journal. If none has, a node that knows of this seal stops.
     api.bridge.ask(|reply| Request::Handle(Input::Seal(Box::new(end.seal)), reply)).await;
     Err(format!("has {} entries, which no peer shows. Restore the valley from an archive", end.tree.size()))
