@@ -39,7 +39,7 @@ pub struct RosterStatus {
     /// The index of the first entry on its own disk.
     #[serde(default)]
     pub floor: u64,
-    /// The pieces of its log which are damaged.
+    /// The pieces of its log which are damaged, or which it has skipped and has yet to check in the archives.
     pub damaged_pieces: u64,
     /// How it would fare under the roster that the query names; null unless it has staged that.
     #[serde(default)]

@@ -391,7 +391,7 @@ impl<P: FnMut(&Progress)> Application<P> {
                         "it hears no datagram from {named}: check the `udp` addresses at both ends, and the firewalls"
                     )
                 }
-                Ok(status) if status.damaged_pieces > 0 => "it is mending its log".into(),
+                Ok(status) if status.serving && status.damaged_pieces > 0 => { "it is mending its log, or has yet to check what it has skipped in the archives: see its status".into() }
                 Ok(status) if status.serving => format!("it is still under roster {}", status.epoch),
                 Ok(status) => format!("it is starting or catching up, with {} entries", status.log_size),
                 Err(error) => error.to_string(),

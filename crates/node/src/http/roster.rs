@@ -200,7 +200,7 @@ impl Api {
             log_size: self.log.size(),
             ordered_size: self.bridge.ordered_size.load(SeqCst),
             floor: self.log.floor(),
-            damaged_pieces: self.log.health().damaged_pieces,
+            damaged_pieces: self.log.health().damaged_pieces + self.archives.unchecked_pieces(),
             prospect: None,
             quorum: None,
         }

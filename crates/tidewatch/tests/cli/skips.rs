@@ -103,6 +103,43 @@ fn an_empty_node_joins_though_an_archive_has_noted_damage_at_or_below_its_peers_
 }
 
 #[test]
+fn no_node_is_released_while_a_newcomer_has_yet_to_check_what_it_has_skipped() {
+    static DELAY_S: AtomicU64 = AtomicU64::new(4);
+    // At that delay the whole check would take over two minutes.
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.seconds += 9 * 86_400;
+        log.grow_to(100_000, 1..7);
+    });
+    let site = &mut guided.site;
+    let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
+    let _archives = Archives::start(site, "/pieces/", delay);
+    site.write("nodes.toml", &site.read("roster.toml"));
+    // With no peer to fetch from, it cannot do without the snapshot.
+    (0..4).for_each(|node| drop(site.wait_for_status(node, |it| it.condition == Condition::Healthy)));
+    site.nodes.fill_with(|| None);
+    let newcomer = crate::changes::prepare_newcomer(site);
+    site.start_node(newcomer);
+    site.node(4).wait_for("from a snapshot");
+    // From here on the check cannot end, however long the rest takes.
+    site.shell("mv south/segments/000000/000000023.seg aside");
+    DELAY_S.store(0, SeqCst);
+    (0..4).for_each(|node| site.start_node(node));
+    for words in ["add node-4.toml", "remove 3", "sign --key holder-0.key --yes"] {
+        site.run(&format!("roster {words}"), "");
+    }
+    let apply = || site.output("roster apply --timeout 5s", "");
+    let names_the_check = || {
+        let output = apply();
+        assert!(!output.status.success(), "the node is released: {output:?}");
+        let said = String::from_utf8_lossy(&output.stderr);
+        (said.contains("has yet to check what it has skipped") && said.contains("UNFINISHED")).then_some(())
+    };
+    eventually(|| "`apply` to wait for the check".into(), names_the_check);
+    site.shell("mv aside south/segments/000000/000000023.seg");
+    eventually(|| "the release".into(), || apply().status.success().then_some(()));
+}
+
+#[test]
 fn an_empty_node_works_out_the_last_numbers_where_no_snapshot_has_a_mark() {
     let (mut guided, log, ()) = Guided::with_history(|log| {
         log.has_marks = false;

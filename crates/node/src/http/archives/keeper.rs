@@ -7,6 +7,7 @@
 use std::hash::RandomState;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -278,6 +279,7 @@ impl Keeper {
     }
 
     fn report_skip(&self) {
+        self.api.archives.unchecked_from.store(self.arrears.start().unwrap_or(u64::MAX), SeqCst);
         let progress = self.skipping_from.map(|from| {
             let reached = self.api.archives.remotes().iter().filter_map(|it| it.served_up_to()).min();
             format!(

@@ -15,10 +15,13 @@ mod remote;
 mod trust;
 mod unmarked;
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Retention, Roster};
+use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::Reader;
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
@@ -49,6 +52,8 @@ pub(super) struct Archives {
     /// Why the node does not [trust] its lost journal yet, and how far the check of a snapshot has come.
     objection: Mutex<Option<String>>,
     progress: Mutex<Option<String>>,
+    /// Where its [arrears] begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
+    unchecked_from: AtomicU64,
 }
 
 /// How a node stands with the retention that the authority has set.
@@ -77,15 +82,32 @@ impl Archives {
     pub(super) fn new(log: Reader, node: &Node) -> Self {
         let (bridge, given, lost) =
             (node.bridge.clone(), node.roster.clone(), node.config.lost_archives.clone());
-        let (remotes, statuses, objection, progress) = Default::default();
+        let (remotes, statuses, objection, progress, unchecked_from) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, lost, remotes, borrowers, searchers, statuses, objection, progress }
+        Self {
+            log,
+            bridge,
+            given,
+            lost,
+            remotes,
+            borrowers,
+            searchers,
+            statuses,
+            objection,
+            progress,
+            unchecked_from,
+        }
     }
 
     /// `None` while the roster has no retention.
     pub(super) fn status(&self) -> Option<RetentionStatus> {
         let needed = self.roster().file().retention.as_ref()?.copies_needed();
         Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
+    }
+
+    /// The pieces that the node has skipped, and that the archives have yet to serve it.
+    pub(super) fn unchecked_pieces(&self) -> u64 {
+        self.log.floor().saturating_sub(self.unchecked_from.load(SeqCst)).div_ceil(PIECE_ENTRIES)
     }
 
     /// Sentences on what the node is waiting for from the archives.
