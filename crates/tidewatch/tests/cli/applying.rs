@@ -192,3 +192,21 @@ fn known_issue_an_order_that_no_node_has_staged_expires_too() {
     log.enact(&change);
     assert_eq!(log.valley.roster.params().epoch, 1, "it is in force");
 }
+
+#[test]
+fn no_run_says_that_a_change_has_failed_because_the_rosters_file_cannot_be_written() {
+    let site = pilot();
+    // The name of its draft is too long, which stops root too.
+    let name = "r".repeat(250);
+    site.write(&name, &site.read("roster.toml"));
+    for words in ["roster revoke gauge-3", SIGN] {
+        site.run(words, "");
+    }
+    site.write("copy.toml", &site.read("change.toml"));
+    for change in ["change.toml", "change.toml", "copy.toml"] {
+        let output = site.output(&format!("roster apply {change} --roster {name}"), "");
+        let is_unfinished = String::from_utf8_lossy(&output.stderr).contains("UNFINISHED");
+        assert!(output.status.code() == Some(3) && is_unfinished, "{output:?}");
+    }
+    assert!(site.fail(&format!("roster update --roster {name}"), "").contains("cannot write"));
+}

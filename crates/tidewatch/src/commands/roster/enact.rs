@@ -96,7 +96,8 @@ impl Enactment {
             Self::Sign(sign) => sign.run(json),
             Self::Apply(apply) => block_on(apply.run(json)),
             Self::Update { roster: path } => block_on(async {
-                let (roster, witnesses) = update(&path).await?;
+                let (roster, witnesses, saved) = update(&path).await?;
+                saved?;
                 let (epoch, quorum) = (roster.params().epoch, roster.params().quorum());
                 ensure!(
                     witnesses >= quorum,
@@ -150,8 +151,12 @@ impl Sign {
 impl Apply {
     async fn run(self, json: bool) -> anyhow::Result<()> {
         let mut file = ChangeFile::load_all(&self.copies)?;
-        let (roster, _) = update(&self.roster).await?;
+        let (roster, _, saved) = update(&self.roster).await?;
         let last = roster.transitions().next_back().filter(|last| last.text == file.text);
+        // A change that is in motion is seen through, and the file is tried again at the end.
+        if last.is_none() && !file.handed_in {
+            saved?;
+        }
         let terms = match last.and_then(|last| Order::of(&last.closing.order)) {
             Some(order) => order.terms,
             None => {
@@ -239,15 +244,13 @@ fn unfinished(words: String) -> ! {
     std::process::exit(EXIT_UNFINISHED)
 }
 
-/// The newest roster that can be had, which is saved, and how many of its nodes know of no later one.
-async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize)> {
+/// The newest roster that can be had, how many of its nodes know of no later one, and whether it could be saved.
+async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize, anyhow::Result<()>)> {
     let roster = path.load()?;
     let before = roster.hash();
     let (roster, witnesses) = roster::newest(roster).await;
-    if roster.hash() != before {
-        copy::extend(&path.roster, &roster)?;
-    }
-    Ok((roster, witnesses))
+    let saved = if roster.hash() == before { Ok(()) } else { copy::extend(&path.roster, &roster) };
+    Ok((roster, witnesses, saved))
 }
 
 fn progress_line(&Progress { step, done, needed, copied: (copied, whole), .. }: &Progress) -> String {
