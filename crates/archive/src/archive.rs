@@ -288,6 +288,11 @@ impl Archive {
         is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
     }
 
+    /// Whether its copy of the first roster is also the same in what the network's id does not cover, such as addresses.
+    pub async fn has_same_first_roster(&self) -> Result<bool> {
+        Ok(first_roster(&self.objects).await?.first().file() == self.roster.first().file())
+    }
+
     /// Follows the changes that a copier has stored since this was opened.
     pub async fn follow_changes(&mut self) -> Result<()> {
         if self.first_lost_change().await?.is_some() {

@@ -181,6 +181,12 @@ async fn open(place: &Place, roster: &mut Arc<Roster>) -> anyhow::Result<Source>
             let mut archive = archive?;
             let end = archive.end().await?.context(EMPTY)?;
             archive.check_rosters().await?;
+            if !archive.has_same_first_roster().await? {
+                warn(format!(
+                    "{place}: its first-roster.toml differs from your roster in what nothing signs, such as a name or an \
+                     address. Unless one of them was edited, one is damaged, so compare them."
+                ));
+            }
             *roster = archive.roster().clone();
             Ok(Source::Archive(archive, end))
         }

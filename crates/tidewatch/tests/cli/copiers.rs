@@ -93,3 +93,27 @@ fn a_copier_that_has_only_an_older_roster_mends_a_rotten_change_from_the_nodes()
     copier.stop();
     site.run("audit north", "");
 }
+
+/// Audits an archive in whose first roster one bit of a gauge's name has rotted.
+fn audit_a_rotten_name() -> std::process::Output {
+    let site = Site::start();
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    let sound = site.output("audit north", "");
+    assert!(sound.status.success() && sound.stderr.is_empty(), "{sound:?}");
+    site.shell("sed -i s/gauge-0/fauge-0/ north/first-roster.toml");
+    site.output("audit north", "")
+}
+
+#[test]
+fn audit_tells_of_a_first_roster_that_differs_in_a_name() {
+    let audit = audit_a_rotten_name();
+    assert!(String::from_utf8_lossy(&audit.stderr).contains("first-roster.toml differs"), "{audit:?}");
+}
+
+/// Nothing signs the name, and an operator may edit it in the roster that `audit` is given.
+#[test]
+#[should_panic(expected = "the rot passes")]
+fn known_issue_rot_in_a_name_in_an_archives_first_roster_fails_the_audit() {
+    assert!(!audit_a_rotten_name().status.success(), "the rot passes");
+}
