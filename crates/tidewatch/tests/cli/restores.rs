@@ -182,3 +182,42 @@ fn archives_that_reach_past_a_restore_keep_all_that_was_restored_and_go_on() {
     }
     site.run("audit north south east --node 0", "");
 }
+
+/// By their seals alone, the first try's segments pass for a part of the second's log, so the archive is refused.
+#[test]
+#[should_panic(expected = "differ on the change that ended epoch 1")]
+fn known_issue_an_archive_of_a_first_try_at_a_restore_goes_on_after_a_second_from_a_longer_one() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    site.write("old.toml", &site.read("roster.toml"));
+    let copy = |site: &Site, name| site.run(&format!("archive copy --once --segment-entries 512 {name}"), "");
+    for name in ["north", "longer"] {
+        load(site, 600);
+        copy(site, name);
+    }
+    site.nodes.fill_with(|| None);
+    guided.restore();
+
+    // One ends before the point of the second try, and one reaches past it.
+    let site = &mut guided.site;
+    site.submit(1, "level=9.99");
+    copy(site, "east");
+    load(site, 1200);
+    copy(site, "north");
+    site.nodes.fill_with(|| None);
+    site.shell(
+        "mv north west; mv longer north; cp old.toml roster.toml; cp old.toml nodes.toml; rm change.toml",
+    );
+    guided.restore();
+
+    let site = &guided.site;
+    let last = site.submit(1, "level=0.11")["index"].as_u64();
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| Some(it.status.log_size) > last));
+    let logged = site.run("tail --from 0 --once --format csv", "");
+    for name in ["east", "west"] {
+        copy(site, name);
+        assert_eq!(site.run(&format!("archive export --format csv {name}"), ""), logged);
+        assert!(site.path(&format!("{name}/lost")).exists());
+    }
+    site.run("audit north east west --node 0", "");
+}
