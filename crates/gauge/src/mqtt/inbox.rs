@@ -55,6 +55,8 @@ pub(super) struct Inbox {
     ahead: usize,
     /// Whether no row has come since the last gap.
     is_behind_gap: bool,
+    /// Whether the broker's queue would be that of a lost spool, and so of any age.
+    inherits_queue: bool,
 }
 
 struct Storing {
@@ -96,6 +98,7 @@ impl Inbox {
             retention: Retention::default(),
             relapse: Relapse::default(),
             gauge,
+            inherits_queue: saved.session.is_empty() && saved.marks.is_empty(),
             marks: saved.marks,
             recent: VecDeque::new(),
             storing: VecDeque::new(),
@@ -135,7 +138,8 @@ impl Inbox {
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.insert(0, Lost { after: 0, time_ms: None, what: Missing::Rain });
         }
-        rows.note_fit(0, self.arrival.fit);
+        self.inherits_queue &= !was_live;
+        rows.note_fit(0, if self.inherits_queue { Fit::Unknown } else { self.arrival.fit });
         let is_in_doubt = !is_version_5 && rows.rows.iter().any(|row| !row.is_dated);
         self.is_behind_gap &= rows.rows.is_empty();
         self.note_habits(message, topic, &rows);
@@ -296,6 +300,7 @@ impl Inbox {
     pub(super) async fn reconnect(&mut self, has_session: bool) {
         self.knows_session = false;
         self.queue.reconnect(has_session);
+        self.inherits_queue &= self.queue.watch.time_ms().is_none();
         self.relapse.reconnect(has_session, &mut self.habits);
         if !has_session {
             self.habits.signs = Signs { has_rain: self.habits.signs.has_rain, ..Signs::default() };

@@ -20,7 +20,7 @@ const SLACK_MS: (u64, u64) = (2_000, 10_000);
 pub(super) const DATED_EARLY: Notice =
     Notice::Misleading("nothing shows when the rows were measured that came while the gauge was away");
 pub(super) const UNKNOWN_AGE: Notice =
-    Notice::Misleading("nothing shows how old the rows without times are that the file already had");
+    Notice::Misleading("nothing shows how old the rows without times are that the input already had");
 const HELD_UNTIL_DATE: Notice =
     Notice::Misleading("a row that was dated ahead has waited until its date, and would pass for a new one");
 

@@ -178,8 +178,7 @@ fn a_named_pipe_on_standard_input_has_its_row_dated_by_which_side_has_waited() {
 }
 
 #[test]
-#[should_panic(expected = "an old level passes for a new one")]
-fn known_issue_a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap() {
+fn a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap() {
     let site = Site::start();
     let broker = Mosquitto::start(&site);
     listening(&site, &broker, "weir").stop();
