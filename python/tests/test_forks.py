@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 from itertools import combinations, islice
 from pathlib import Path
@@ -169,6 +169,41 @@ def test_a_liar_passes_no_state_of_a_lost_log_off_as_fresh(
     with suppress(TimeoutError):
         history = Client(Roster.load("roster.toml"), timeout=5).history(0, datetime.fromtimestamp(0, UTC))
         assert len(history.readings) == 2
+
+
+@pytest.mark.parametrize("lost_from", [0, 1])
+def test_a_page_of_a_lost_log_is_not_spliced_onto_the_present_one(
+    nodes: Nodes, roster: Roster, lost_from: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TIDEWATCH_ROSTER", "roster.toml")
+    report(0, 1)
+    stop(nodes)
+    back_up()
+    start(nodes)
+    client = Client(roster)
+    last = client.submit(Sensor.load(roster, "sensors/1.key").reading(1, LEVEL)).index
+    lost = [client._request(client.node, f"/v1/log?from={lost_from}&limit={last if lost_from else 1}")]
+    stop(nodes)
+    for node in range(NODES):
+        shutil.rmtree(f"node-{node}/data")
+    put_back(monkeypatch)
+    start(nodes)
+    report(0, 400)
+    request = Client._request
+
+    def lie(client: Client, node: int, path: str, *more: Any, **options: Any) -> Any:
+        """One of the first two pages is once of the lost log. Otherwise they have one entry each."""
+        if path == f"/v1/log?from={lost_from}" and lost:
+            return lost.pop()
+        limit = "&limit=1" if path in ("/v1/log?from=0", "/v1/log?from=1") else ""
+        return request(client, node, path + limit, *more, **options)
+
+    monkeypatch.setattr(Client, "_request", lie)
+    follower = Client(Roster.load("roster.toml"))
+    follower.update_roster()
+    with nullcontext() if lost_from else pytest.raises(Forked):
+        assert {entry.payload.sensor for _, entry in islice(follower.follow(), 50)} == {0}
+    assert not lost
 
 
 def test_a_range_proof_gives_the_root_of_each_prefix_that_ends_in_its_range() -> None:

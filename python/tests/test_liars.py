@@ -229,8 +229,10 @@ def test_following_from_past_the_end_is_an_error(roster, vectors, answers, state
         next(Client(roster, patience=1).follow(99))
 
 
-def test_following_leaves_a_node_that_proves_more_than_it_gives(roster, vectors, answers, state, any_nonce):
-    true = vectors["pages"][0]
+def test_following_leaves_a_node_that_proves_more_than_it_gives(
+    roster, vectors, marks, answers, state, any_nonce
+):
+    true = {"from": 0, "entries": marks["log"], "proof": [], "seal": state["mark"]["seal"]}
     empty = {**true["seal"], "head": {**true["seal"]["head"], "size": 0}}
     answers.update({0: {**end(vectors, 0, state["mark"]), "seal": empty}, 5: true})
     assert next(Client(roster, node=0, patience=1).follow())[0] == 0

@@ -174,13 +174,23 @@ impl Page {
         proven.then(|| verifier.seal(&self.seal)).flatten()
     }
 
-    /// The root that its log had at this size, if the page's entries reach from there or over it.
-    pub(crate) fn root_at(&self, size: u64) -> Option<Hash> {
+    /// The tree that its log had at this size, if the page's entries reach from there or over it.
+    pub(crate) fn tree_at(&self, size: u64) -> Option<merkle::Frontier> {
         let count = size.checked_sub(self.from).filter(|&count| count <= self.entries.len() as u64)?;
         let (head, leaves) = (&self.seal.head, Vec::from_iter(self.entries.iter().map(Entry::leaf)));
         let mut frontier = merkle::prefix_frontier(self.from, &leaves, &self.proof, head.size, &head.root)?;
         leaves[..count as usize].iter().for_each(|&leaf| frontier.push(leaf));
-        Some(frontier.root())
+        Some(frontier)
+    }
+
+    /// Whether its entries are proved to be in this tree. True ones are, if the page's seal is of no shorter a log: the
+    /// tree's peaks are then subtrees of that log too, so the page's own proof leads up to them.
+    pub(crate) fn is_in(&self, tree: &merkle::Frontier) -> bool {
+        let leaves = Vec::from_iter(self.entries.iter().map(Entry::leaf));
+        let given = Vec::from_iter(self.outside().into_iter().zip(&self.proof));
+        let subtree = |range| tree.peak(&range).or_else(|| Some(*given.iter().find(|it| it.0 == range)?.1));
+        merkle::range_proof(self.from..self.from + leaves.len() as u64, tree.size(), subtree)
+            .is_some_and(|proof| merkle::verify_range(self.from, &leaves, &proof, tree.size(), &tree.root()))
     }
 }
 

@@ -43,7 +43,7 @@ impl Page {
         borsh::to_vec(&frame).and_then(|bytes| borsh::to_vec(&bytes)).expect("a vector takes any bytes")
     }
 
-    fn outside(&self) -> Vec<Range<u64>> {
+    pub(crate) fn outside(&self) -> Vec<Range<u64>> {
         merkle::outside(self.from..self.from.saturating_add(self.entries.len() as u64), self.seal.head.size)
     }
 }

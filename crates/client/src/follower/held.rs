@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Head, Mark, Roster};
 
 use crate::api::Page;
@@ -22,6 +23,8 @@ pub(super) struct Held {
     head: Option<Head>,
     /// A moment by which it was sealed, or `None` if that was before the follower's start.
     since: Option<Duration>,
+    /// The head's own tree, once a page has shown it.
+    tree: Option<Frontier>,
     has_other_root: bool,
     /// The newest marks that have been read, oldest first.
     marks: VecDeque<Passed>,
@@ -65,6 +68,7 @@ impl Held {
         if self.head.is_none_or(|held| held.size < head.size) {
             self.head = Some(head);
             self.since = Some(now);
+            self.tree = None;
         }
     }
 
@@ -78,9 +82,30 @@ impl Held {
 
     /// Returns whether a verified page agrees with the head, as far as it shows.
     pub(super) fn compare(&mut self, page: &Page) -> bool {
-        let differs = |held: Head| page.root_at(held.size).is_some_and(|root| root != held.root);
-        self.has_other_root |= self.head.is_some_and(differs);
+        if let Some(head) = self.head
+            && let Some(tree) = page.tree_at(head.size)
+        {
+            self.has_other_root |= tree.root() != head.root;
+            self.tree = Some(tree);
+        } else if let Some(tree) = &self.tree {
+            self.has_other_root |=
+                page.seal.head.size >= tree.size() && self.lies_beyond(page) && !page.is_in(tree);
+        }
         !self.has_other_root
+    }
+
+    /// Whether a page has entries, and they end short of the head.
+    pub(super) fn lies_beyond(&self, page: &Page) -> bool {
+        let end = page.from + page.entries.len() as u64;
+        !page.entries.is_empty() && self.head.is_some_and(|head| end < head.size)
+    }
+
+    /// Whether a verified page may be of another log though [`Self::compare`] finds no fault with it.
+    pub(super) fn cannot_judge(&self, page: &Page) -> bool {
+        let sealed = page.seal.head;
+        self.lies_beyond(page)
+            && self.head.is_some_and(|head| (head.size, head.root) != (sealed.size, sealed.root))
+            && self.tree.as_ref().is_none_or(|tree| sealed.size < tree.size() && !page.is_in(tree))
     }
 
     /// Whether a page or a nonce has shown another log. No mark under the head is of a later round, or holds a later nonce.
@@ -125,9 +150,42 @@ impl Held {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::{Change, LogTime, Valley};
+    use std::ops::Range;
+
+    use tidewatch_proof::{Change, LogTime, Seal, Valley, merkle};
 
     use super::*;
+
+    #[test]
+    fn a_page_under_the_head_passes_only_with_the_heads_own_entries() {
+        const SHARED: u64 = 5;
+        let seal = Valley::new([0; 32], 4, 1).unwrap().seal(Head { round: 1, size: 0, root: [0; 32] });
+        let page = |is_lost: bool, range: Range<u64>, size| {
+            let entry = |index| mark(u64::from(is_lost && index >= SHARED) + 1, index).to_entry();
+            let root = |range: Range<u64>| merkle::root(&Vec::from_iter(range.map(|it| entry(it).leaf())));
+            let proof = merkle::range_proof(range.clone(), size, |it| Some(root(it))).unwrap();
+            let seal = Seal { head: Head { round: 1, size, root: root(0..size) }, ..seal.clone() };
+            Page { from: range.start, entries: range.map(entry).collect(), proof, seal }
+        };
+        for size in 2..14 {
+            let last = page(false, size - 1..size, size);
+            for range in (1..size).flat_map(|end| (0..end).map(move |from| from..end)) {
+                for (sealed, is_lost) in (range.end..18).flat_map(|it| [(it, false), (it, true)]) {
+                    let mut held = Held::resumed(Some(last.seal.head));
+                    let page = page(is_lost, range.clone(), sealed);
+                    assert_eq!(held.cannot_judge(&page), page.seal.head != last.seal.head);
+                    assert!(held.compare(&last));
+                    if held.cannot_judge(&page) {
+                        assert!(sealed < size);
+                    } else if held.compare(&page) {
+                        assert!(!is_lost || range.end <= SHARED);
+                    } else {
+                        assert!(is_lost && size.min(sealed) > SHARED);
+                    }
+                }
+            }
+        }
+    }
 
     #[test]
     fn a_mark_under_the_head_contradicts_it_only_with_a_later_nonce_or_round() {

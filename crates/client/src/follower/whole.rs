@@ -30,6 +30,9 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 /// A stream may repeat an empty page under no newer seal this often: at once, and then in each second.
 const IDLE_PAGES_MAX: u64 = 32;
 
+const LAGS: &str = "it lags behind what other nodes have sealed";
+const DOES_NOT_VERIFY: &str = "it sent entries that do not verify";
+
 pub(super) struct Whole {
     reader: Reader,
     stale_after: Duration,
@@ -69,6 +72,10 @@ struct Source {
     idle_pages: u64,
     /// What it must have shown by when.
     owes: Option<(Head, Instant)>,
+    /// A page that waits for the held head's last entry, which comes next, and since when.
+    waiting: Option<(Page, Instant)>,
+    /// Whether it has been given more time for such an entry. A liar could earn that again and again.
+    has_had_respite: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,7 +150,10 @@ impl Whole {
     pub(super) async fn step(&mut self) -> Option<Event> {
         tokio::select! {
             page = self.source.pages.next() => match page {
-                Some(Ok(page)) => self.take_page(page),
+                Some(Ok(page)) => match self.source.waiting.take() {
+                    Some((waiting, since)) => self.take_last_held(&page, waiting, since),
+                    None => self.take_page(page),
+                },
                 Some(Err(error)) => Some(self.leave(error.to_string())),
                 None => Some(self.leave("it ended the stream".into())),
             },
@@ -163,8 +173,11 @@ impl Whole {
     fn take_page(&mut self, page: Page) -> Option<Event> {
         let in_place = self.next == Some(page.from);
         let Some(seal) = in_place.then(|| page.verify(&*self.reader.seals)).flatten() else {
-            return Some(self.leave("it sent entries that do not verify".into()));
+            return Some(self.leave(DOES_NOT_VERIFY.into()));
         };
+        if self.held.cannot_judge(&page) {
+            return self.ask_for_last_held(page);
+        }
         if !self.hold(&page) {
             self.source.pages = stream::pending().boxed();
             return None;
@@ -189,17 +202,48 @@ impl Whole {
         Some(Event::Entries { from: page.from, entries: page.entries, seal })
     }
 
+    /// The proof of the held head's last entry shows its tree, by which all pages under it can be judged. A node that does
+    /// not have that entry yet gets a moment to catch up.
+    fn ask_for_last_held(&mut self, page: Page) -> Option<Event> {
+        let (http, node, size) = (self.reader.http.clone(), self.node(), self.held.head()?.size);
+        if page.seal.head.size < size {
+            if self.source.since.elapsed() >= HURRIED {
+                return Some(self.leave(LAGS.into()));
+            }
+            self.ask(self.poll_pause());
+            return None;
+        }
+        let source = &mut self.source;
+        if !std::mem::replace(&mut source.has_had_respite, true) {
+            source.owes = source.owes.map(|(owed, by)| (owed, by + source.asked_at.elapsed()));
+        }
+        let rest = std::mem::replace(&mut source.pages, stream::pending().boxed());
+        source.pages = stream::once(async move { http.page(node, size - 1, 1).await }).chain(rest).boxed();
+        source.waiting = Some((page, Instant::now()));
+        None
+    }
+
+    fn take_last_held(&mut self, last: &Page, waiting: Page, since: Instant) -> Option<Event> {
+        if last.verify(&*self.reader.seals).is_none()
+            || self.held.compare(last) && self.held.cannot_judge(&waiting)
+        {
+            return Some(self.leave(DOES_NOT_VERIFY.into()));
+        }
+        // Pages are sized by the time that they take themselves.
+        self.source.asked_at += since.elapsed();
+        self.take_page(waiting)
+    }
+
     /// Returns whether a verified page agrees with the head that is held. Once the log has passed that, the page's is held.
     fn hold(&mut self, page: &Page) -> bool {
-        let end = page.from + page.entries.len() as u64;
         if self.held.is_cut_off(&self.reader.roster()) {
             return false;
         }
-        if page.entries.is_empty() || self.held.head().is_some_and(|held| end < held.size) {
+        if page.entries.is_empty() {
             return true;
         }
         let agrees = self.held.compare(page);
-        if agrees {
+        if agrees && !self.held.lies_beyond(page) {
             self.held.advance(self.started.elapsed(), page.seal.head);
         }
         agrees
@@ -218,7 +262,7 @@ impl Whole {
         if was_whole && self.source.since.elapsed() >= period {
             self.read_next_node(Duration::ZERO);
         } else {
-            self.ask(if was_whole { Duration::ZERO } else { POLL_EVERY.min(period / 5) });
+            self.ask(if was_whole { Duration::ZERO } else { self.poll_pause() });
         }
     }
 
@@ -258,7 +302,7 @@ impl Whole {
         (self.lags, self.lagged_at) = (self.lags.saturating_add(1), Some(Instant::now()));
         self.paging.shrink();
         self.read_next_node(Duration::ZERO);
-        Some(Event::Left { node, why: "it lags behind what other nodes have sealed".into() })
+        Some(Event::Left { node, why: LAGS.into() })
     }
 
     fn has_shown(&self, head: Head) -> bool {
@@ -267,6 +311,10 @@ impl Whole {
 
     fn period(&self) -> Duration {
         self.stale_after / PERIODS
+    }
+
+    fn poll_pause(&self) -> Duration {
+        POLL_EVERY.min(self.period() / 5)
     }
 
     /// A node's time to deliver. It is longer on a long link.
@@ -300,8 +348,8 @@ impl Whole {
             Ok(stream::iter([http.page(node, from, limit).await]).boxed())
         };
         let owes = self.source.owes.or(Some((newest, asked_at + self.grace())));
-        self.source =
-            Source { request, asked_at, pages: pages.try_flatten_stream().boxed(), owes, ..self.source };
+        let pages = pages.try_flatten_stream().boxed();
+        self.source = Source { request, asked_at, pages, owes, waiting: None, ..self.source };
         if can_stream {
             (self.paging.slow, self.is_catching_up) = (0, false);
         }
@@ -324,6 +372,8 @@ impl Source {
             round: 0,
             idle_pages: 0,
             owes: None,
+            waiting: None,
+            has_had_respite: false,
         }
     }
 }

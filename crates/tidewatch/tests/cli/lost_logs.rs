@@ -108,3 +108,29 @@ fn a_liar_passes_no_end_of_a_lost_log_off_as_the_present_one() {
     });
     assert_eq!(outcomes, [(false, false), (true, true)]);
 }
+
+/// The lost log is the shorter, so none of its pages reaches the head that the reader holds.
+#[test]
+fn a_page_of_a_lost_log_is_not_spliced_onto_the_present_one() {
+    let mut site = Site::start();
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| back_up(&site, node));
+    site.start_all();
+    let saved = [site.submit(0, "level=0.5")];
+    site.wait_for_logs(&saved);
+    let lost = site.get(0, "/v1/log?from=0&limit=32");
+
+    site.nodes.fill_with(|| None);
+    (0..4).for_each(|node| restore(&site, node));
+    site.start_all();
+    site.submit(0, "level=9.9");
+    let lost_size = lost["seal"]["head"]["size"].as_u64().expect("a size");
+    // A reader that is this far behind asks for pages, and not for a stream.
+    while site.submit(1, "level=2")["index"].as_u64() < Some(lost_size + 130) {}
+    let _runtime = stand_in(&site, 1, move |_, path, truth| {
+        let lost = lost.clone();
+        async move { if path.starts_with("/v1/log?from=0&") { Some(lost) } else { truth.await } }
+    });
+    let said = site.run("tail --once --from 0 --roster stand-ins.toml --node 0", "");
+    assert!(said.contains("level=9.9") && !said.contains("level=0.5"), "{said}");
+}
