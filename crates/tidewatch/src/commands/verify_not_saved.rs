@@ -1,18 +1,27 @@
 //! The part of `verify` for alerts that a follower has raised on readings which were not saved.
 
+use std::fmt;
+
 use anyhow::ensure;
 use tidewatch_follower::cap::not_saved::readings_in;
 use tidewatch_follower::export::timestamp;
 use tidewatch_proof::{Reading, Roster, Unsealed};
 
+/// No key that this roster knows has signed the readings. They have no seal that could name a later roster.
+#[derive(Debug)]
+pub(super) struct NotSigned;
+
+impl fmt::Display for NotSigned {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("its readings are not signed by their gauges")
+    }
+}
+
 /// What is to be said of a document, if it is such an alert. It fails unless the gauges have signed its readings.
 pub(super) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<Option<String>> {
     let Some(signed) = readings_in(xml)? else { return Ok(None) };
     let is_present = roster.check_unsealed(&signed);
-    ensure!(
-        !signed.is_empty() && (is_present || were_signed(signed.clone(), roster)?),
-        "its readings are not signed by their gauges"
-    );
+    ensure!(!signed.is_empty() && (is_present || were_signed(signed.clone(), roster)?), NotSigned);
     let retired = if is_present {
         ""
     } else {

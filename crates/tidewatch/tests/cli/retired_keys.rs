@@ -101,6 +101,22 @@ fn nothing_is_verified_while_a_later_roster_cannot_be_fetched() {
 }
 
 #[test]
+fn a_new_gauges_receipt_is_not_called_false_while_its_roster_cannot_be_fetched() {
+    let site = pilot();
+    let _cut = stand_in(&site, 4, async |_, path: String, truth| {
+        truth.await.filter(|_| !path.starts_with("/v1/roster/changes"))
+    });
+    site.write("culvert.toml", &site.run("keygen sensor --key sensors/8.key --name culvert", ""));
+    enact(&site, "add culvert.toml");
+    let mut receipt = site.submit(8, "level=9");
+    site.write("new.json", &receipt.to_string());
+    receipt["index"] = 0.into();
+    site.write("moved.json", &receipt.to_string());
+    assert_eq!(verify_until(&site, "new.json", 3), "");
+    verify_until(&site, "new.json moved.json", 1);
+}
+
+#[test]
 fn one_liar_that_tells_of_a_later_roster_keeps_nothing_from_being_verified() {
     let site = pilot();
     site.write("true.json", &site.submit(1, "level=9").to_string());
