@@ -199,3 +199,17 @@ fn known_issue_the_first_look_finds_a_rise_behind_any_number_of_a_drowned_gauges
     let levels = (0..200).map(|nth| (2 * nth, if nth < 20 { 1 } else { 5 }));
     assert_eq!(first_look_at(levels), "alert", "it is forgotten");
 }
+
+/// Only a gauge whose last reading lies before the run's start gets the readings that lead up to it.
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn known_issue_the_first_look_finds_a_rise_that_began_just_before_what_it_reads() {
+    let ((rig, rules), then) = (with_rules(), now_s() - 86_400);
+    std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'")).unwrap();
+    report(&rig, 2, 1, then, "level=1");
+    seal(&rig, then + 30, (1..17_000).map(|number| rig.reading(0, number, 0)).collect());
+    report(&rig, 2, 2, then + 60, "level=5");
+    report(&rig, 1, 1, now_s(), "level=1");
+    until(|| decode::<Value>(rig.get("/page/river.json")).1["is_reading_back"] == false);
+    assert_eq!(states(&rig)[1], "alert", "it is forgotten");
+}
