@@ -37,6 +37,8 @@ pub(super) struct Parcel {
     pub(super) http: Http,
     /// The newest roster that is known to be in force.
     pub(super) roster: watch::Sender<Arc<Roster>>,
+    /// The epoch that was in force when the couriers set out.
+    set_out_in: u32,
     /// The epoch that the change ends, the hash that it leads to, and its staging as JSON.
     epoch: u32,
     next: Hash,
@@ -59,6 +61,7 @@ impl Parcel {
     ) -> Self {
         Self {
             http,
+            set_out_in: roster.params().epoch,
             roster: watch::Sender::new(roster),
             epoch,
             next,
@@ -106,8 +109,9 @@ impl Parcel {
             return Err(HttpError::Connection("its roster has other changes than this one".into()));
         }
         let roster = self.roster.borrow().clone();
-        // One that serves is about to cross by itself.
-        while !status.serving
+        // One that serves is about to cross by itself, if its epoch has only just ended. If that was earlier, it may have been
+        // paused or cut off until its peers had left, and would serve under its old roster for ever.
+        while (!status.serving || status.epoch < self.set_out_in)
             && let Some(transition) = roster.transition(status.epoch)
         {
             let before = status.epoch;

@@ -3,6 +3,8 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
+use rustix::process::Signal;
+
 use crate::applying::start_newcomers;
 use crate::certificates::TLS;
 use crate::changes::{check_everywhere, enact, follow_guide, pilot, prepare_newcomer};
@@ -86,6 +88,36 @@ fn a_sleeper_that_the_quorum_needs_is_shown_the_changes_after_a_blackout() {
     let mut site = blackout_with_a_sleeper(false);
     [0, 4, 5, 6].into_iter().for_each(|node| site.start_node(node));
     site.submit(0, "level=1");
+}
+
+/// Node 0 is paused while a change replaces all its peers. It wakes once only so many of the newcomers are left.
+fn wake_a_paused_sleeper(newcomers_left: usize) -> Site {
+    let mut site = pilot();
+    site.node(0).signal(Signal::STOP);
+    let add = format!("roster add {}", start_newcomers(&mut site).join(" "));
+    for words in [&add, "roster remove 1 2 3", "roster sign --key holder-0.key --yes"] {
+        site.run(words, "");
+    }
+    let change = site.read("change.toml");
+    site.run("roster apply --spare 0", "");
+    site.write("change.toml", &change);
+    site.nodes[1..8 - newcomers_left].fill_with(|| None);
+    site.node(0).signal(Signal::CONT);
+    site
+}
+
+#[test]
+fn a_paused_sleeper_that_the_quorum_needs_is_shown_the_changes_by_its_peers() {
+    let site = wake_a_paused_sleeper(3);
+    site.wait_for_status(0, |status| status.epoch == 2);
+    site.submit(0, "level=1");
+}
+
+#[test]
+fn a_paused_sleeper_is_shown_the_changes_by_apply() {
+    let site = wake_a_paused_sleeper(0);
+    let _apply = site.spawn("roster apply");
+    site.wait_for_status(0, |status| status.epoch == 2);
 }
 
 /// The sleeper's certificate is from a private CA, which its peers may be given.
