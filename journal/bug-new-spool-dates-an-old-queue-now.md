@@ -12,6 +12,6 @@ An independent test of the clients found it on real nodes. The gate said `clear`
 
 **What it costs.** A gap for each such message. Messages with times get none.
 
-**What is left.** The doubt is not stored. If the gauge is restarted before that queue has ended, the rest is dated by that first start. No test shows this.
+**What is left.** The doubt is not stored. If the gauge is restarted before that queue has ended, the rest is dated by that first start. `known_issue_the_rest_of_a_lost_spools_queue_leaves_gaps_after_a_restart` shows that it has no gap. It starts the inbox twice with no broker, so the restart always falls within the queue.
 
 **Test.** `a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap` was the expected failure.

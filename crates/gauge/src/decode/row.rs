@@ -9,9 +9,10 @@ use tidewatch_proof::{Kind, Measurement, Reading};
 
 use super::counter::{Counter, Doubt, note_passed};
 use super::declaration::Role;
+use super::state::LAST_IN_RANGE_MAX;
 use super::time::offset_in;
 use super::unit::Unit;
-use super::value::{NEAR_999, not_a_number, number, ungrouped, with_point, with_unit};
+use super::value::{NEAR_999, check_leap, not_a_number, number, ungrouped, with_point, with_unit};
 use super::{BadInput, Decoded, Missing, Pass, Row, Sample, SetAside, digest};
 
 /// One field of a row.
@@ -211,7 +212,16 @@ impl Pass<'_> {
         let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
         if !rule.counter {
             self.state.added.near_999.insert((kind, nth), NEAR_999.contains(&raw.to_f64()));
-            return rule.convert(kind, value).map(Some);
+            let measurement = rule.convert(kind, value)?;
+            // One row's rain says nothing about the next one's. A kind without a name has no positive codes.
+            if rule.range.is_some() && kind != Kind::RAIN && kind.name().is_some() {
+                let last = &mut self.state.added.last_in_range;
+                check_leap(raw, last.get(&(kind, nth)).copied())?;
+                if last.len() < LAST_IN_RANGE_MAX || last.contains_key(&(kind, nth)) {
+                    last.insert((kind, nth), raw.to_f64() as f32);
+                }
+            }
+            return Ok(Some(measurement));
         }
         if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
             return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));

@@ -24,6 +24,8 @@ pub const STATE_BYTES_MAX: usize = 1408;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
+/// The state has room for the last of so many values that have a `range`.
+pub(super) const LAST_IN_RANGE_MAX: usize = 6;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -84,6 +86,8 @@ pub(super) struct Added {
     pub(super) messages_overlap: bool,
     /// False if `matches` may be of an earlier release, which compared all numbers by their value.
     compares_names: bool,
+    /// Of each value that is converted under a declared `range`, the last that lay in it, as the input gave it.
+    pub(super) last_in_range: BTreeMap<(Kind, u8), f32>,
 }
 
 impl State {

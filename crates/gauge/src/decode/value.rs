@@ -61,6 +61,17 @@ pub(super) fn not_a_number(text: &str) -> String {
     format!("{} is not a decimal number in range{fix}", quoted(text))
 }
 
+/// Refuses a failure code that a declared `range` holds, if the `last` value was over a tenth of that code away.
+pub(super) fn check_leap(raw: Measurement, last: Option<f32>) -> Result<(), String> {
+    let value = raw.to_f64();
+    match last {
+        Some(last) if raw.is_failure_code() && (f64::from(last) - value).abs() > value / 10.0 => Err(
+            format!("{value} is a usual code for no value, and a leap from {last}: declare it as `missing`"),
+        ),
+        _ => Ok(()),
+    }
+}
+
 impl ValueRule {
     /// Refuses a unit in the input that is not the declared one, or else the kind's own. An unknown text passes only
     /// if the input never `had_known` that unit in its place.

@@ -5,6 +5,18 @@ use tokio::sync::oneshot;
 
 use super::*;
 
+fn published(payload: &str, id: Option<u16>) -> tidewatch_mqtt::link::Message {
+    tidewatch_mqtt::link::Message {
+        topic: "t".into(),
+        payload: payload.to_owned().into(),
+        id,
+        is_repeat: false,
+        is_retained: false,
+        is_old: false,
+        labels: Vec::new(),
+    }
+}
+
 /// The gauge is slow to take the messages, so its acknowledgement meets a connection that is long gone.
 #[tokio::test]
 async fn a_write_that_fails_costs_no_message_that_has_come() {
@@ -111,15 +123,7 @@ async fn a_retained_message_is_taken_from_an_inherited_session_whose_broker_has_
 async fn a_pause_leaves_a_gap_while_rain_is_published_at_qos_0() {
     let (gauge, mut deliveries) = mpsc::channel(16);
     let mut inbox = Inbox::new("t".into(), Declaration::default(), Saved::default(), gauge);
-    let tip = tidewatch_mqtt::link::Message {
-        topic: "t".into(),
-        payload: "rain=1".into(),
-        id: None,
-        is_repeat: false,
-        is_retained: false,
-        is_old: false,
-        labels: Vec::new(),
-    };
+    let tip = published("rain=1", None);
     inbox.take(&tip, || false, true).await;
     inbox.queue.watch = crate::watch::Watch::resume(Some(crate::now_ms() - 60_000));
     for _ in 0..2 {
@@ -127,4 +131,35 @@ async fn a_pause_leaves_a_gap_while_rain_is_published_at_qos_0() {
     }
     let gaps = std::iter::from_fn(|| deliveries.try_recv().ok()).filter_map(|it| Some(it.message()?.has_gap));
     assert_eq!(Vec::from_iter(gaps), [false, true, false, false]);
+}
+
+/// Starts on what is `saved`, and stops after one level of the broker's queue. It tells whether that leaves a gap.
+async fn doubts_a_queued_level(saved: &mut Saved, id: u16) -> bool {
+    let (gauge, mut deliveries) = mpsc::channel(16);
+    let mut inbox = Inbox::new("t".into(), Declaration::default(), saved.clone(), gauge);
+    inbox.reconnect(true).await;
+    inbox.note_topics(&["t".into()]).await;
+    inbox.take(&published(&format!("level={id}"), Some(id)), || false, true).await;
+    assert!(inbox.queue.is_draining());
+    drop(inbox);
+    let (mut count, mut has_gap) = (0, false);
+    while let Some(delivery) = deliveries.recv().await {
+        let Delivery::Message(message) = delivery else { continue };
+        count += message.rows.rows.len();
+        has_gap |= message.rows.may_be_older || count > 0 && message.has_gap;
+        saved.marks.extend(message.origin.map(|it| (it.id, it.digest)));
+        if let Some(session) = message.progress.session {
+            saved.session = session;
+        }
+    }
+    assert_eq!(count, 1);
+    has_gap
+}
+
+#[tokio::test]
+#[should_panic(expected = "an old level passes for a new one")]
+async fn known_issue_the_rest_of_a_lost_spools_queue_leaves_gaps_after_a_restart() {
+    let mut saved = Saved::default();
+    assert!(doubts_a_queued_level(&mut saved, 1).await, "the first start leaves no gap");
+    assert!(doubts_a_queued_level(&mut saved, 2).await, "an old level passes for a new one");
 }

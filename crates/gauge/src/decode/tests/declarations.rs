@@ -84,7 +84,8 @@ fn the_fullest_state_is_within_its_limit() {
     }
     // Each counter may yet have a doubted total, the trend a time, and each kind an instrument.
     // A table may add a zone, 18 bytes of its own, each counter's doubt, and the units of its titles.
-    let added = 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4;
+    // Some values may have their last one in a range.
+    let added = 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + (4 + state::LAST_IN_RANGE_MAX * 6);
     assert!(
         decoder.state().len() + 4 * 17 + 8 + 16 * 5 + added <= STATE_BYTES_MAX,
         "{}",

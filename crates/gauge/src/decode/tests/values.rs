@@ -126,10 +126,38 @@ fn known_issue_a_999_that_follows_a_level_near_it_is_not_signed_for_another_time
     assert_eq!(read("columns = 'time,level'\nlevel.unit = 'mm'", rows).values(), "level=4.5 level=0.95");
 }
 
-/// The same declaration comes from an owner who says that 9999 can be true.
+const LOOKS_DOWN: &str = "unit = 'mm', scale = -1, offset = 10, range = [-1, 12]";
+
+#[test]
+fn a_range_lets_no_converted_value_leap_to_a_failure_code() {
+    column("level", LOOKS_DOWN, "5500 9999").is(&["level=4.5"], &["a leap from 5500"]);
+    column("level", LOOKS_DOWN, "7900 9999 9999 NAN 9999 999 7800")
+        .is(&["level=2.1", "level=2.2"], &["a leap from 7900"; 4]);
+    read(&format!("columns = 'level,level'\nlevel = {{ {LOOKS_DOWN} }}"), "9990,5500\n9999,9999\n")
+        .is(&["level=0.01 level=4.5", "level=0.001"], &["a leap from 5500"]);
+}
+
+#[test]
+fn a_range_lets_a_river_pass_through_a_failure_code_and_rest_at_it() {
+    let river =
+        |cells| column("level", "unit = 'mm', range = [-1, 12]", cells).values().replace("level=", "");
+    assert_eq!(river("4500 9000 9999 9999 10900 9999"), "4.5 9 9.999 9.999 10.9 9.999");
+    assert_eq!(river("9999 9999 50000 65535 -9999 9999"), "9.999 9.999 9.999");
+    assert_eq!(river("900 999 6900 6999 7900 7999"), "0.9 0.999 6.9 6.999 7.9 7.999");
+    column("rain", "scale = 0.01, range = [0, 50]", "0 999").is(&["rain=0", "rain=9.99"], &[]);
+}
+
+#[test]
+fn the_first_six_values_with_a_range_are_followed_however_many_there_are() {
+    let declaration = format!("columns = '{}'\nlevel = {{ {LOOKS_DOWN} }}", ["level"; 7].join(","));
+    let rows = ["5500,", "7500,", "9999,"].map(|cell| cell.repeat(6) + "5500\n").concat();
+    let reasons = read(&declaration, rows).reasons;
+    assert_eq!(reasons.iter().filter(|why| why.contains("a leap from 7500")).count(), 6);
+}
+
+/// The same declaration and row come from a river that rests at 9999 mm.
 #[test]
 #[should_panic(expected = "a failure code is signed")]
 fn known_issue_a_range_that_only_narrows_lets_no_failure_code_pass() {
-    let outcome = column("level", "unit = 'mm', scale = -1, offset = 10, range = [-1, 12]", "5500 9999");
-    assert_eq!(outcome.values(), "level=4.5", "a failure code is signed");
+    assert_eq!(column("level", LOOKS_DOWN, "9999 5500").values(), "level=4.5", "a failure code is signed");
 }
