@@ -100,6 +100,19 @@ fn rows_of_other_values_do_not_put_a_station_on_time_whose_probe_has_never_worke
     });
 }
 
+/// The log is that of a rain gauge whose unused channel has been switched off.
+#[test]
+#[should_panic(expected = "its dead probe is hidden")]
+fn known_issue_a_station_whose_failed_levels_are_hours_apart_is_not_on_time() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    let rain = (1..=40).map(|nth| reading(0, 1 + nth, now - 10 * (40 - nth) + 50, "rain=0.2"));
+    let rows = [reading(0, 1, now - 10_800, "level=-7999")].into_iter().chain(rain);
+    seal(&rig, now, rows.map(|it| rig.sign(0, &Payload::Reading(it))).collect());
+    let state = || decode::<Value>(rig.get("/v1/gauges")).1["gauges"][0]["state"].clone();
+    until(|| matches!(state().as_str(), Some("on_time" | "silent")));
+    assert_eq!(state(), "silent", "its dead probe is hidden");
+}
+
 #[test]
 fn rules_follow_their_file_and_are_not_clear_while_it_is_broken_or_the_node_is_cut_off() {
     let ((rig, rules), now) = (with_rules(), now_s());
