@@ -111,8 +111,9 @@ impl Follower {
         }
         self.doubt_seam(&mut rows);
         self.lines.was_emptied = true;
-        // A file that it has waited for got no row before it was made.
-        let made = Identity::of(&next.metadata()?).birth().filter(|_| self.has_told_absence);
+        // A file that it has waited for got no row before it was made, unless it is a copy with an earlier last write.
+        let about = next.metadata()?;
+        let made = Identity::of(&about).birth().filter(|it| self.has_told_absence && *it <= modified(&about));
         self.lines.watched_ms = self.lines.watched_ms.max(made.and_then(|it| Watch::of_file(it).time_ms()));
         self.begin(next, survey, rows).map(|()| true)
     }

@@ -238,6 +238,21 @@ fn an_old_row_is_not_dated_late_though_its_file_was_absent_or_it_had_no_newline_
 }
 
 #[test]
+fn old_rows_are_not_dated_by_the_making_of_an_awaited_copy_that_keeps_its_last_write() {
+    for rows in ["2\n", "2\n3\n", "2\n# no echo\n"] {
+        let mut rig = Rig::new();
+        rig.log("1\n");
+        rig.read(true);
+        rig.shell(&format!("mkdir away; printf '{rows}' > away/rows; rm rows"));
+        let (written_by, mut follower) = (between(), rig.follower("rows"));
+        rig.catch_up(&mut follower);
+        rig.shell("cp -p away/rows away/copy; mv away/copy rows");
+        rig.catch_up(&mut follower);
+        assert!(rig.dates()[1] <= written_by, "{rows:?} is dated late");
+    }
+}
+
+#[test]
 fn a_level_that_may_be_over_10_s_early_has_a_gap_behind_it_and_rain_only_after_a_minute() {
     for (absence_ms, rows, expected) in [
         (11_000, "2\n# Battery low\n", "level=2 gap level=3"),
