@@ -52,6 +52,12 @@ pub(super) struct Signs {
     pub(super) left_ms: Option<u64>,
 }
 
+/// The topics in a stored session. No topic holds the byte 0.
+pub(super) fn noted_topics(session: &[u8]) -> Vec<String> {
+    let session = String::from_utf8_lossy(session);
+    session.split('\0').filter(|topic| tidewatch_mqtt::is_filter(topic)).map(String::from).collect()
+}
+
 impl Habits {
     pub(super) fn read(session: &str) -> Self {
         let topic = |part: &str| part.strip_prefix(AT_MOST_ONCE)?.parse().ok();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewatch_mqtt::link::{self, PAYLOAD_BYTES_MAX};
 use tokio::sync::{mpsc, oneshot};
 
-use super::habits::{Habits, Signs};
+use super::habits::{Habits, Signs, noted_topics};
 use super::identifiers::UNACKNOWLEDGED_MAX;
 use super::queue::Queue;
 use super::relapse::Relapse;
@@ -98,7 +98,7 @@ impl Inbox {
             retention: Retention::default(),
             relapse: Relapse::default(),
             gauge,
-            inherits_queue: saved.session.is_empty() && saved.marks.is_empty(),
+            inherits_queue: noted_topics(&saved.session).is_empty() && saved.marks.is_empty(),
             marks: saved.marks,
             recent: VecDeque::new(),
             storing: VecDeque::new(),

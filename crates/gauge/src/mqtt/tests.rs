@@ -163,3 +163,15 @@ async fn known_issue_the_rest_of_a_lost_spools_queue_leaves_gaps_after_a_restart
     assert!(doubts_a_queued_level(&mut saved, 1).await, "the first start leaves no gap");
     assert!(doubts_a_queued_level(&mut saved, 2).await, "an old level passes for a new one");
 }
+
+#[tokio::test]
+async fn a_queue_is_doubted_after_an_earlier_start_only_if_that_had_no_session() {
+    for topics in [vec!["t".into()], vec![]] {
+        let (gauge, mut deliveries) = mpsc::channel(16);
+        // A gauge does this when it stops, even if it has never reached its broker.
+        Inbox::new("t".into(), Declaration::default(), Saved::default(), gauge).note_topics(&topics).await;
+        let Some(Delivery::Message(note)) = deliveries.recv().await else { panic!("nothing is noted") };
+        let mut saved = Saved { session: note.progress.session.unwrap(), ..Saved::default() };
+        assert_eq!(doubts_a_queued_level(&mut saved, 1).await, topics.is_empty(), "{topics:?}");
+    }
+}
