@@ -119,9 +119,11 @@ impl Rule {
         is_known.then(|| self.is_paced_by_gauges && step > most_ms())
     }
 
-    /// No window or hold outlasts a longer step between dates. By default, one of the roster's periods is never too long.
-    pub(crate) fn step_ms_max(&self, stated: Option<i64>) -> i64 {
-        self.silent_after_ms.max(self.on_time_ms(stated.filter(|_| self.is_paced_by_gauges)))
+    /// No window or hold outlasts a longer step between dates. By default, one of the roster's periods is not too long,
+    /// unless the gauge has lately reported more often.
+    pub(crate) fn step_ms_max(&self, period: Period) -> i64 {
+        let kept = period.stated.map(|ms| ms.min(period.learned.unwrap_or(ms)));
+        self.silent_after_ms.max(self.on_time_ms(kept.filter(|_| self.is_paced_by_gauges)))
     }
 
     /// The longest step that is just one such period. It has the leeway that the default gives to 15 minutes.

@@ -128,7 +128,7 @@ impl Gauge {
         if high.is_some() || is_wary && judged.class != Class::Sound {
             *alarm = Some(judged.logged);
         }
-        let step_max = rule.step_ms_max(period.stated);
+        let step_max = rule.step_ms_max(period);
         let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.likely_crest, step_max);
         match judged.class {
             Class::Repeat { continues } => {

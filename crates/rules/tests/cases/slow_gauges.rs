@@ -36,3 +36,13 @@ fn a_reading_that_a_slow_gauge_misses_begins_its_hold_anew() {
         assert_eq!(log.live(0, &[(210, 0.0)]), end);
     }
 }
+
+#[test]
+fn a_long_period_excuses_no_hole_of_a_gauge_that_reports_more_often() {
+    let mut log = Log::with_period(30, &HOLD.replace("1h", "30m"));
+    let flood = (0..=20).map(|minute| (minute, if minute == 19 { 4.0 } else { 0.0 }));
+    let story = log.live(0, &Vec::from_iter(flood.chain([(55, 0.0), (56, 0.0)])));
+    assert_eq!((&*story.replace('.', ""), log.answer()), ("!", Answer::Alert));
+    let calm = Vec::from_iter((57..=90).map(|minute| (minute, 0.0)));
+    assert_eq!(log.live(0, &calm).replace('.', ""), "o");
+}
