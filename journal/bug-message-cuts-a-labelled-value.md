@@ -14,7 +14,7 @@ An unknown word on a value is refused if the value before it had none. To refuse
 
 ## What a test of the fix found
 
-A second cut value passed, since the first had made its word known. And another station's rows made a logger's usual word new. A word must now come three times in a row, in this gauge's own rows. We first asked for five, but a logger that appends `HIGH` in a flood loses those values. It still lost two, which [was mended later](bug-flag-costs-a-floods-first-values.md).
+A second cut value passed, since the first had made its word known. And another station's rows made a logger's usual word new. A word must now come three times in a row, in this gauge's own rows. We first asked for five, but a logger that appends `HIGH` in a flood loses those values. It still loses two, and [a later cure](bug-flag-costs-a-floods-first-values.md) was undone.
 
 ## The test
 

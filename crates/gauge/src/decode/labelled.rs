@@ -92,26 +92,20 @@ fn value<'a>(pass: &mut Pass<'_>, kind: Kind, text: &'a str) -> Cell<'a> {
     // An unknown word that recent values lacked may be a message, which has cut this one short.
     let is_unknown = !number.is_empty() && suffix.len() > 1 && Unit::named(suffix).is_none();
     let doubts = pass.state.added.suffix_doubts.entry(kind).or_default();
-    // A cut leaves fewer digits, unless the value has just gained one, which takes its first digit far down. One amount of
-    // rain says nothing of the next.
-    let size = if kind == Kind::RAIN { SUFFIX_DOUBTS } else { size(number).max(SUFFIX_DOUBTS) };
-    let is_whole = !is_unknown || *doubts > SUFFIX_DOUBTS && size >= *doubts - 1;
-    let may_be_cut = !is_whole && *doubts > 0;
-    if !number.is_empty() {
-        *doubts = if is_whole { size } else { SUFFIX_DOUBTS.min(*doubts).saturating_sub(1) };
-    }
+    let is_new = *doubts > 0;
+    *doubts = if is_unknown {
+        doubts.saturating_sub(1)
+    } else if number.is_empty() {
+        *doubts
+    } else {
+        SUFFIX_DOUBTS
+    };
     let (number, unit) = match suffix {
-        _ if number.is_empty() || may_be_cut => (word, None),
+        _ if number.is_empty() || is_unknown && is_new => (word, None),
         "" => (number, unit_at(pass.declaration, role, rest.trim_start())),
         unit => (number, Some(unit)),
     };
     Cell { unit, ..Cell::new(role, number) }
-}
-
-/// Orders numbers by how many digits they have, and then by the first.
-fn size(number: &str) -> u8 {
-    let mut digits = number.bytes().filter(u8::is_ascii_digit);
-    16 * digits.clone().count().min(15) as u8 + digits.next().map_or(0, |first| first - b'0')
 }
 
 /// A word behind the number may as well be the next label, as in `Level 4.2 V 12.6`.

@@ -75,8 +75,7 @@ pub(super) struct Added {
     pub(super) near_999: BTreeMap<(Kind, u8), bool>,
     /// In the same way, a hash of the declared unit if the input has named that.
     pub(super) had_known_unit: BTreeMap<(Kind, u8), u16>,
-    /// How many more values of each labelled kind are refused if they end in an unknown word. A figure over two
-    /// stands for two, and is the size of the last value, which vouches for others of that size.
+    /// How many more values of each labelled kind are refused if they end in an unknown word.
     pub(super) suffix_doubts: BTreeMap<Kind, u8>,
     /// The highest total of rain that was no repeat, and was passed over for its time.
     pub(super) passed_total: Option<Decimal>,

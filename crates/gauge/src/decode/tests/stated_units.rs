@@ -108,38 +108,28 @@ fn a_message_that_cuts_a_labelled_value_short_is_no_unit() {
         read(&declaration, "R4510\nR45Boot\nR4Boot\n").is(&["level=4.51"], &["Boot"; 2]);
         read(&format!("{declaration}\nonly.S = 1"), "S 1;R4510cts\nS 2;R7\nS 1;R4514cts\n")
             .is(&["level=4.51", "level=4.514"], &[]);
-        read(&declaration, "R998\nR100Boot\n").is(&["level=0.998"], &["Boot"]);
-        read(&declaration, "R4510\nR4511Boot\nR4Boot\n").is(&["level=4.51", "level=4.511"], &["Boot"]);
         read(&declaration, "R4510\nR4511HIGH\nR4512HIGH\nR4513HIGH\n")
-            .is(&["level=4.51", "level=4.511", "level=4.512", "level=4.513"], &[]);
-        read(&declaration, "R2010\nR1990HIGH\n").is(&["level=2.01", "level=1.99"], &[]);
-        read(&declaration, "R1002\nR998LOW\nR997LOW\nR996LOW\n")
-            .is(&["level=1.002", "level=0.996"], &["LOW"; 2]);
+            .is(&["level=4.51", "level=4.513"], &["HIGH"; 2]);
         read(&declaration, "R4510cts\nR4514cts\n").is(&["level=4.51", "level=4.514"], &[]);
     }
 }
 
 #[test]
-fn rain_with_a_new_word_is_not_judged_by_the_rain_before_it() {
+fn no_earlier_number_vouches_for_a_labelled_value_that_a_message_has_cut() {
+    let declaration = "format = 'labelled'\nlevel = { from = 'R', unit = 'mm', missing = [0] }";
+    assert_eq!(read(declaration, "R4512\nR0\nR45Boot\n").values(), "level=4.512");
+    assert_eq!(read(declaration, "R120\nR125Boot\n").values(), "level=0.12");
+    assert_eq!(read(declaration, "R998\nR100Boot\n").values(), "level=0.998");
     let outcome = read("format = 'labelled'\nrain = { from = 'R', unit = 'mm' }", "R0\nR1Boot\nR2\n");
     assert_eq!(outcome.rain, ["0", "gap", "2"]);
 }
 
-/// The same bytes come from a message that has cut `R9980` short.
+/// The same bytes come from a message that has cut a longer value short.
 #[test]
 #[should_panic(expected = "a whole value is set aside")]
-fn known_issue_a_labelled_value_that_loses_a_digit_as_it_gains_a_word_is_signed() {
-    let outcome = read("format = 'labelled'\nlevel = { from = 'R', unit = 'mm' }", "R1002\nR998LOW\n");
-    assert_eq!(outcome.values(), "level=1.002 level=0.998", "a whole value is set aside");
-}
-
-/// The same bytes come from a message just behind a whole `R125`.
-#[test]
-#[should_panic(expected = "half a value is signed")]
-fn known_issue_a_labelled_value_that_is_cut_to_the_form_of_the_last_is_not_signed() {
-    let rows = ["R120\n", &"R1250"[..4], "Boot\n"].concat();
-    let outcome = read("format = 'labelled'\nlevel = { from = 'R', unit = 'mm' }", rows);
-    assert_eq!(outcome.values(), "level=0.12", "half a value is signed");
+fn known_issue_a_labelled_value_that_gains_a_word_is_signed() {
+    let outcome = read("format = 'labelled'\nlevel = { from = 'R', unit = 'mm' }", "R4510\nR4511HIGH\n");
+    assert_eq!(outcome.values(), "level=4.51 level=4.511", "a whole value is set aside");
 }
 
 #[test]
