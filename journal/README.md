@@ -321,24 +321,31 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 ### Found after `197bc41e`
 
+- [A gauge's 32 nearest nodes can withhold an unsaved alert](bug-32-liars-hide-an-unsaved-flood.md)
 - [The failure code 999 was signed under any conversion](bug-999-under-any-conversion.md)
 - [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
 - [No document is filed while the folder of alerts is away](bug-alerts-folder-is-not-made-again.md)
 - [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
+- [Low readings that are all held back until their wrong dates give `clear`](bug-all-readings-held-until-their-dates.md)
 - [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
 - [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
+- [`apply` exited with 1 for a change that was in force](bug-apply-again-exits-with-1.md)
 - [`apply` confirmed a revocation that a restore had undone](bug-apply-confirms-an-undone-change.md)
 - [`apply` denied a change that was in force, and failed one that came into force later](bug-apply-misreports.md)
+- [`apply` released nodes whose history the newcomers had not checked](bug-apply-releases-before-the-check.md)
 - [`apply` never succeeded where all nodes had `[operators]`](bug-apply-under-an-operators-listener.md)
 - [An archive that reached past a restore could not be opened](bug-archive-reaches-past-a-restore.md)
 - [An archive passed 128 MB under mixed crowds](bug-archive-under-mixed-crowds.md)
 - [An archive's checks read the page cache](bug-archives-read-the-cache.md)
 - [`audit` passed an edited receipt, and `export` an emptied archive](bug-audit-and-export-pass-too-much.md)
 - [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
+- [The audit's nodes starved beside other tests](bug-audits-nodes-starve.md)
+- [Old rows in an awaited copy were dated by its making](bug-awaited-copy-dated-by-its-making.md)
 - [A flood waited behind a backlog that was throttled for its dates](bug-backlog-throttled-by-its-dates.md)
 - [One unreadable sector stopped a node at every start](bug-bad-sector-stops-a-node.md)
 - [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
 - [The end of a broken document was signed as a row](bug-broken-document-passes-for-rows.md)
+- [A broker can drop an alert for a siren that is behind](bug-broker-drops-a-sirens-alert.md)
 - [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
 - [A broker's crash, or its second use of an identifier, lost rain with no gap](bug-brokers-silent-losses.md)
 - [Taking out `silent_after = "20m"` was not seen as an edit](bug-cache-outlives-an-edit-of-silent-after.md)
@@ -346,8 +353,12 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
 - [A signed change of the roster never expired](bug-changes-never-expire.md)
 - [Links that turned long, or recovered, passed for slow authors and queues](bug-changing-links-pass-for-faults.md)
+- [Three files of the gauge's tests had come to ask less](bug-checks-of-the-gauge-asked-less.md)
+- [`clear` is slow at a light follower beside a flapping gauge](bug-clear-is-slow-beside-a-flapping-gauge.md)
 - [A gate said `clear` while its agreement's alert had no all-clear](bug-clear-while-an-agreement-stands.md)
 - [Nodes that were put back forked the log beside clients that knew better](bug-clients-seals-were-not-heard.md)
+- [A clock that goes wrong in an outage raises no unsaved alert](bug-clock-goes-wrong-in-an-outage.md)
+- [Holes that are close together pass for a habit](bug-close-holes-pass-for-bursts.md)
 - [CoAP gave strangers a private log's readings](bug-coap-gives-a-private-log-away.md)
 - [On long links, CoAP never refused a wrong key for good](bug-coap-never-refuses-on-long-links.md)
 - [After a stall, a busy node closed its gauges' connections half served](bug-connections-closed-half-served.md)
@@ -355,10 +366,12 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A copy from a stopped node left out the changes of the roster](bug-copy-from-a-disk-lacks-changes.md)
 - [Corrected rain was added to the old value](bug-corrected-rain-is-added-up.md)
 - [The total after a corrected one was signed whole](bug-corrected-total-passes-for-a-reset.md)
+- [A correction that is taken back is not logged](bug-correction-that-is-taken-back.md)
 - [A counter's rain was signed again after another input had filled a hole](bug-counter-doubled-after-a-backfill.md)
 - [A change of a counter's unit was signed as rain](bug-counter-outlasts-its-unit.md)
 - [A new instrument's total was counted from the old one's](bug-counter-outlives-its-instrument.md)
 - [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
+- [A counter's rain from a long silence raises a false alert](bug-counters-drizzle-passes-for-a-cloudburst.md)
 - [A crash and an edit left an alert with no end](bug-crash-and-edit-orphan-an-alert.md)
 - [A node that was cut off denied an epoch's end over CoAP](bug-cut-off-node-denies-an-epochs-end.md)
 - [A download that broke off behind a dry row had half a value signed](bug-cut-row-behind-a-zero.md)
@@ -368,12 +381,16 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Dead authors were waited for too long](bug-dead-authors-waited-for.md)
 - [A gauge whose probe had never worked was listed as on time](bug-dead-probe-is-on-time.md)
 - [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
+- [A node that was far behind stood still while it caught up](bug-declines-use-up-a-fetchs-share.md)
 - [Deleted last rows cost as many new ones](bug-deleted-rows-cost-new-ones.md)
 - [A node forgot in a cut that a peer's first roster differed](bug-differing-roster-is-forgotten.md)
+- [A backlog that is out of order has no all-clears](bug-disorderly-backlog-has-no-all-clear.md)
 - [In an upgraded valley, an empty node could not rejoin once history was dropped](bug-drop-before-the-first-mark.md)
 - [A gauge that drowned before its third reading stayed `clear` for 20 minutes](bug-drowned-before-its-pace.md)
 - [Drowned gauges stayed `clear` for 20 minutes](bug-drowned-gauges-stay-clear.md)
+- [A level that was dated early ended a hold too soon](bug-early-level-ends-a-hold.md)
 - [An edit of a rule forgot a gauge that had drowned while high](bug-edit-forgets-a-drowned-gauge.md)
+- [An edit of `valid` turned a drowned gauge's `alert` into `unknown`](bug-edit-of-valid-forgets-a-true-crest.md)
 - [After an edit, a flood had no document](bug-edit-revives-an-identifier.md)
 - [`verify` passed a late alert that was edited to have expired](bug-edited-expiry-passes-offline.md)
 - [Rows without times were logged again after an edit, or a download that was slow or broke off](bug-edits-and-broken-downloads-double-rows.md)
@@ -392,19 +409,26 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Firmware told no node of a flood that began during an outage](bug-firmware-hides-a-flood-in-an-outage.md)
 - [Firmware that knew better let the log fork](bug-firmware-shows-no-seal.md)
 - [`verify` leaves some documents of 0.1.0 `UNVERIFIED`](bug-first-releases-documents-unverified.md)
+- [The first row of a slow rain gauge with no period counts whole](bug-first-row-counts-whole.md)
 - [The first tip that was taken for a repeat left no gap](bug-first-twin-left-no-gap.md)
 - [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
 - [A download's fixed end hid its new rows](bug-fixed-ends-hide-new-rows.md)
+- [A logger that began to append `HIGH` lost a flood's first two values](bug-flag-costs-a-floods-first-values.md)
 - [Some floods give `unknown` and no alert](bug-flood-gives-only-unknown.md)
+- [A flood that takes an old one's very place gives `clear`](bug-flood-in-an-old-ones-place.md)
 - [A flood from many addresses shrank the share of followers](bug-floods-shrink-readers-share.md)
+- [A folder that was started with a fast clock outranks later ones](bug-folder-with-a-fast-clock-outranks-later-ones.md)
 - [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
 - [Following a file lost or doubled rows in nine ways](bug-following-loses-and-doubles-rows.md)
+- [A forged copy is called `waiting` while the log is slow](bug-forged-copy-is-called-waiting.md)
 - [Forgeries kept a valley from resting, and were answered late](bug-forgeries-end-every-rest.md)
 - [A fork was reported as a disk that cannot be written](bug-fork-blamed-on-the-disk.md)
 - [Four liars could withhold an unsaved alert](bug-four-liars-hide-an-unsaved-flood.md)
+- [A fresh row was dated early if its file or its pipe's writer was absent at the start](bug-fresh-row-dated-early.md)
 - [A follower was fresh under a roster that was not the log's](bug-fresh-under-another-roster.md)
 - [A broker's full queue left no gap if it was short, or if the gauge was restarted](bug-full-queue-unseen.md)
 - [A gauge whose spool had filled its quota could stop for good](bug-full-spool-that-never-drains.md)
+- [A gap in a drowned gauge's last window keeps its rise off the page](bug-gap-hides-a-rise-from-the-page.md)
 - [A gate over MQTT said `clear` after it was paused with its follower](bug-gate-paused-with-its-follower.md)
 - [Each gate could say `clear` to the others](bug-gate-speaks-for-its-follower.md)
 - [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
@@ -423,27 +447,44 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [One hung node dropped a relay under a long `--stale-after`](bug-hung-node-holds-a-patient-follower.md)
 - [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
 - [Retained messages were dropped if a broker stopped speaking MQTT 5 as its gauge was upgraded](bug-inherited-session-drops-retained-messages.md)
+- [A sum stayed high by a value that an edit had made invalid](bug-invalid-sum-stays-high.md)
 - [A value that an edit had made invalid kept its gauge high](bug-invalid-value-stays-high-through-an-edit.md)
 - [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
 - [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
 - [Any junk on a node's port blocked the way out of lost journals](bug-junk-blocks-the-way-out.md)
+- [Under `keep_repeats`, a kill in one download had the next one's tips doubled](bug-kill-in-a-download-doubles-tips.md)
 - [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
+- [A whole file's last row is refused if it ends in a whole number and no newline](bug-last-whole-number-is-refused.md)
 - [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
+- [Under protocol 2, an earlier release's alert for a late reading is `UNVERIFIED`](bug-late-alert-unverified-under-protocol-2.md)
+- [A misdated backlog was throttled if it came long after the nodes' start](bug-late-backlog-after-a-restart.md)
 - [A late copy of a block made a true reading a forgery](bug-late-block-makes-a-forgery.md)
 - [A gauge of a config never started if its key came late](bug-late-mount-loses-a-gauge.md)
 - [A storm long after a counter's fall was taken for its return](bug-late-return-of-a-counter.md)
 - [A node that had missed a change of the roster fetched one piece at a time](bug-learner-takes-loss-for-a-queue.md)
+- [A node that was being removed said `waiting` before the wait was over](bug-leaver-says-waiting-at-once.md)
+- [A level behind over 512 other readings in the archives is not shown](bug-level-deep-in-the-archives.md)
 - [A liar kept a follower fresh on a lost log](bug-liar-feeds-a-lost-log.md)
+- [One liar could keep a light follower stale](bug-liar-keeps-a-light-follower-stale.md)
+- [A liar beside a dead node leaves true receipts `UNVERIFIED`](bug-liar-leaves-receipts-unverified.md)
 - [With a liar's help, stolen gauge keys passed their allowances without end](bug-liars-bring-thieves-past-the-doors.md)
 - [Liars and laggards could set log time back while every clock was right](bug-liars-set-log-time-back.md)
 - [A liar could keep a light follower fresh on a lost log, by skipping marks](bug-light-follower-skips-its-proofs.md)
 - [A light follower could not get past a long import in a large valley](bug-light-follower-stuck-at-an-import.md)
+- [Liars can set log time back under protocol 1](bug-log-time-under-protocol-1.md)
 - [`--logged-by` listed a reading that was measured later](bug-logged-by-claims-too-much.md)
+- [A node called an entry `waiting` that its log had already shown](bug-logged-entry-is-called-waiting.md)
+- [A long period let a hole in a flood pass for a whole hold](bug-long-period-excuses-a-hole.md)
+- [A follower that has lost its cache can give a flood its own identifier](bug-lost-cache-gives-another-identifier.md)
 - [A follower that had lost its cache lacked the alert that the others had](bug-lost-cache-skips-an-alert.md)
+- [A follower spliced a lost log onto the present one](bug-lost-log-spliced-under-the-held-head.md)
+- [Liars can keep a light follower fresh on a log that was lost within 20 s](bug-lost-log-within-20-s.md)
+- [A liar could pass a lost log's history or last number off as current](bug-lost-logs-history-passes-as-current.md)
 - [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
 - [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
 - [Rows that a restore had lost stayed lost, if their numbers were used again or their spool was old](bug-lost-rows-hidden-after-a-restore.md)
 - [A seal that one way out gave up stopped the next](bug-lost-seal-stops-a-second-way-out.md)
+- [A lost spool dropped a counter's step with no gap](bug-lost-spool-drops-a-step.md)
 - [A daily total lost its rain at the reset, with no gap](bug-lost-total-hides-a-reset.md)
 - [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
 - [A node's memory in an overload, and under very large allowances](bug-memory-in-an-overload.md)
@@ -459,8 +500,11 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A name made alerts ill-formed](bug-name-breaks-alert-xml.md)
 - [A followed named pipe that was made anew was never read](bug-named-pipe-made-anew.md)
 - [Two named rows that had run together were signed as one](bug-named-rows-run-together.md)
+- [A new copier could say that its archive was damaged](bug-new-change-taken-for-damage.md)
 - [After a start with a fast clock, a new folder counted as old](bug-new-folder-old-after-a-fast-clock.md)
+- [`verify` called a new gauge's true receipt false](bug-new-gauges-receipt-called-false.md)
 - [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
+- [A new spool dated its broker's old queue as fresh](bug-new-spool-dates-an-old-queue-now.md)
 - [Where an earlier release had dropped the history of 0.1.0, an empty node waited for weeks](bug-no-snapshot-has-a-mark.md)
 - [A dropped backlog had no proofs of time](bug-no-time-proof-in-a-dropped-backlog.md)
 - [A valley that knew of a lost reading could never go on without an archive](bug-no-way-on-without-an-archive.md)
@@ -471,26 +515,38 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Rain that was null, or lay under a power cut's zeros, left no gap](bug-null-rain-left-no-gap.md)
 - [Three habits of the storage library broke archives](bug-object-store-defaults.md)
 - [An old disk that knew a lost change made its node panic](bug-old-disk-with-a-lost-change.md)
+- [Firmware of earlier releases tells no node of a flood in an outage](bug-old-firmware-hides-a-flood.md)
 - [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
 - [A crashed broker's old queue was logged twice, if the gauge had been restarted too](bug-old-queue-doubled-after-a-restart.md)
+- [Requests for old receipts held up the scan that they waited for](bug-old-receipts-starve-the-scanner.md)
 - [A spool of an earlier release took a restore for harmless](bug-old-spool-misses-a-restore.md)
+- [An old copy of a spool logs a file's rows without times again](bug-old-spool-reads-a-file-again.md)
+- [An old copy of a spool signed all its counter's rain since the copy as one step](bug-old-spool-signs-a-counters-rain-again.md)
 - [A node that was catching up asked a dead author for the log](bug-old-tickets-pass-for-life.md)
 - [After a pause, one node took every lane](bug-one-node-takes-every-lane.md)
 - [`only` took the rows of another station](bug-only-takes-another-station.md)
+- [Rows of rain put a station on time whose probe had never worked](bug-other-rows-hide-a-dead-probe.md)
 - [Whoever overheard a tag could spend its gauge's allowance](bug-overheard-tag.md)
 - [Overlapping messages had rain signed twice as the clocks went back](bug-overlapping-messages-in-the-repeated-hour.md)
 - [A gauge with `--pack` stopped saving soon after a restore](bug-packing-gauge-stops-after-a-restore.md)
+- [A page that was opened late said `unknown` for a drowned gauge's rise](bug-page-forgets-a-drowned-gauges-rise.md)
+- [The page forgets a rise that began just before what it reads](bug-page-forgets-a-rise-across-its-start.md)
+- [The page forgets a rise that is only in the archives](bug-page-forgets-an-archived-rise.md)
 - [With 4,000 gauges the page showed `unknown` for an alert](bug-page-outgrows-its-memory.md)
 - [The page answered 503 while many rules read the log](bug-page-waits-for-a-whole-page-of-entries.md)
 - [A file that a link had passed was not read until the logger's next row](bug-passed-file-waits-for-the-next-row.md)
 - [Totals with no newer time lost their rain at a reset](bug-passed-over-totals-and-a-reset.md)
 - [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
+- [A node that was paused or cut off while its peers were replaced never came back](bug-paused-sleeper-is-never-shown-the-changes.md)
 - [A pressure was signed as a level](bug-pressure-signed-as-a-level.md)
 - [A Python client let nodes forget its own receipt](bug-python-was-no-witness.md)
 - [A liar could keep Python's `watch` fresh on a lost log](bug-python-watcher-fresh-on-a-lost-log.md)
 - [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
+- [Rain that follows a gap no longer counts whole toward an alert](bug-rain-after-a-gap-is-spread.md)
 - [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
 - [Rain from before a window raised false alerts](bug-rain-from-before-the-window.md)
+- [A `range` that was meant to narrow let a failure code pass](bug-range-admits-failure-codes.md)
+- [A station whose levels are hours apart among other rows is `silent`](bug-rare-levels-look-silent.md)
 - [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
 - [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
 - [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
@@ -516,6 +572,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A revoked gauge raised an alert of silence](bug-revoked-gauge-is-silent.md)
 - [Root's `tail` took a roster from its service](bug-roster-loses-its-owner.md)
 - [Rosters that differed were one network](bug-rosters-that-differ-are-one-network.md)
+- [Rot in an archive's first roster passes the audit](bug-rot-in-an-archives-first-roster.md)
 - [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
 - [One rotten byte on the last disk left nothing to restore](bug-rot-on-the-last-disk.md)
 - [Two kinds of rot in an archive showed only at the restore](bug-rot-that-no-archive-checked.md)
@@ -531,38 +588,50 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
 - [An old row passed for a new one if it had waited in a pipe, at a broker or in a rotated file](bug-rows-that-waited-unwatched.md)
 - [CoAP called saved entries forgeries](bug-saved-entry-is-a-forgery-over-coap.md)
+- [The scripted nodes gave no consistency proofs](bug-scripted-nodes-give-no-consistency-proof.md)
 - [The scrub read the page cache, and never saw rot](bug-scrub-reads-the-cache.md)
 - [A retried SDI-12 reply turned a battery's volts into the level](bug-sdi12-retry-moves-values.md)
+- [An agreement can have two alerts with no all-clear between](bug-second-alert-without-an-all-clear.md)
 - [A second level took the place of a first that had failed](bug-second-level-takes-the-firsts-place.md)
 - [A wiped valley could begin anew on the same roster](bug-second-log-on-one-roster.md)
+- [A second try at a restore, from a longer archive, shuts out the first try's archive](bug-second-try-from-a-longer-archive.md)
 - [A second flood that was not saved had no document](bug-second-unsaved-flood.md)
+- [A trusted node denied a true seal once its fence was lifted](bug-serving-trusted-node-denies-a-seal.md)
+- [Several corrected rows of rain, or one that is far down, raise a false alert](bug-several-corrections-raise-an-alert.md)
 - [A short outage of the valley raised alerts of silence](bug-short-outage-is-silence.md)
 - [An alert of silence was late in a resting valley](bug-silence-is-late-at-rest.md)
 - [A node that started empty only sampled the history that it skipped](bug-skipped-history-was-sampled.md)
 - [Rows were skipped as titles after a rotation by copy](bug-skipped-lines-were-rows.md)
 - [After the guide's recipe for skipped rows, rain was signed as a level](bug-skipped-rows-recipe-wipes-the-header.md)
 - [A quorum never resumed if it needed a node that had slept through a change](bug-sleeper-is-not-told-after-a-blackout.md)
+- [A gauge that reports every half hour never ended an alert](bug-slow-gauge-never-ends-an-alert.md)
 - [A slow gauge was refused after a restart, though it kept to its allowance](bug-slow-gauge-refused-after-a-start.md)
 - [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
 - [A liar could slow every document](bug-slow-receipts-delay-documents.md)
 - [A small glitch of a counter was signed as rain](bug-small-glitch-is-rain.md)
 - [One stray echo stalled a bare quorum for seconds](bug-split-echoes-stall-a-bare-quorum.md)
 - [A gauge refused its own spool after a restore had undone its enrolment](bug-spool-refused-under-a-new-id.md)
+- [A node that had not caught up said 404 for a change that was in force](bug-stale-node-denies-a-change.md)
 - [A node that was behind refused a rekeyed gauge's question for good](bug-stale-node-refuses-a-signed-question.md)
+- [A start that never reached the broker let a lost spool's queue pass for fresh](bug-start-without-broker-hides-an-old-queue.md)
 - [CoAP gave a sensor's state before its seal was synced](bug-state-before-its-seal-is-synced.md)
 - [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
 - [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
 - [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
 - [`submit` denied readings that were saved, and Python rounded a value](bug-submit-denies-a-saved-reading.md)
 - [A test's logger counted up to a failure code on a slow machine](bug-test-logger-counts-to-a-failure-code.md)
+- [The tests' broker dropped a part of a backlog](bug-tests-broker-drops-a-backlog.md)
+- [Six tests rested on the order of a program's two outputs](bug-tests-rest-on-the-order-of-two-outputs.md)
 - [A time's own zone was ignored, and `115` was 11:05](bug-times-own-zone-ignored.md)
 - [A bucket's tips made its station `silent`](bug-tips-make-a-level-silent.md)
 - [Thirty rows of rain made a station `silent`](bug-tips-make-a-station-silent.md)
 - [`verify` called a follower's own all-clear false after an edit](bug-true-all-clear-is-called-false.md)
 - [True alerts of the last release had become `UNVERIFIED`](bug-true-late-alerts-unverified.md)
+- [A true leap to 999 mm is skipped in spite of its `range`](bug-true-leap-to-a-code-is-skipped.md)
 - [Trusted nodes forked from an archive whose copier was stopped](bug-trust-forks-from-a-stopped-archive.md)
 - [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
 - [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
+- [Trusted nodes forked from an archive whose disk was not mounted](bug-trust-takes-an-empty-archive-for-consent.md)
 - [The way out of lost journals forked the log if a node's roster was old](bug-trust-under-an-old-roster.md)
 - [Of two CAs with one name, only the first let its clients read](bug-two-cas-of-one-name.md)
 - [Two gauges took each other's rows from one named pipe](bug-two-gauges-share-a-pipe.md)
@@ -576,9 +645,11 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [First rosters of an earlier release could differ unseen](bug-unsalted-rosters-differ-unseen.md)
 - [A gate with `--unsealed` said `alert` with the river low](bug-unsaved-alert-for-a-past-flood.md)
 - [An unsaved alert outlived its threshold](bug-unsaved-alert-outlives-an-edit.md)
+- [`verify` passed a forgery if the next roster was slow to fetch](bug-verify-gives-up-on-a-slow-roster.md)
 - [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
 - [With an old roster, `verify` passed what retired keys had forged](bug-verify-trusts-an-old-roster.md)
 - [An edit of a rule reworded the documents that waited](bug-waiting-document-is-reworded.md)
+- [Rain without times that has waited raises a false alert](bug-waiting-rain-is-all-of-one-minute.md)
 - [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
 - [The way out of lost journals never ended if an archive was gone too](bug-way-out-with-a-lost-archive.md)
 - [Clients that knew better let the log fork](bug-witnesses-too-late-or-forgetful.md)
@@ -587,6 +658,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Two wrong dates kept a dead gauge `on_time`](bug-wrong-dates-keep-a-dead-gauge-on-time.md)
 - [Two wrong dates kept a drowned gauge `clear`](bug-wrong-dates-teach-a-pace.md)
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
+- [What all the fixes since `197bc41e` cost](cost-of-all-the-fixes.md)
 - [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
 - [What the second batch of fixes costs](cost-of-the-second-fixes.md)
 - [What the third batch of fixes costs](cost-of-the-third-fixes.md)

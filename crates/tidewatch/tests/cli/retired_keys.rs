@@ -131,6 +131,23 @@ fn one_liar_that_tells_of_a_later_roster_keeps_nothing_from_being_verified() {
     verify_until(&site, "true.json", 0);
 }
 
+/// The same answers come from a valley that has changed, if two nodes are behind and a download breaks off.
+#[test]
+#[should_panic(expected = "a true receipt is left in doubt")]
+fn known_issue_a_liar_beside_a_dead_node_keeps_nothing_from_being_verified() {
+    let site = pilot();
+    site.write("true.json", &site.submit(1, "level=9").to_string());
+    let _liar = stand_in(&site, 4, async |node, _, truth| {
+        let mut status = truth.await.filter(|_| node.index() != 1)?;
+        if node.index() == 0 {
+            status["epoch"] = 7.into();
+        }
+        Some(status)
+    });
+    let said = verify_until(&site, "true.json", 3);
+    assert!(!said.contains("UNVERIFIED"), "a true receipt is left in doubt");
+}
+
 #[test]
 fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
     let site = pilot();

@@ -161,3 +161,12 @@ fn the_first_six_values_with_a_range_are_followed_however_many_there_are() {
 fn known_issue_a_range_that_only_narrows_lets_no_failure_code_pass() {
     assert_eq!(column("level", LOOKS_DOWN, "9999 5500").values(), "level=4.5", "a failure code is signed");
 }
+
+/// The same rows come from a sensor that has failed.
+#[test]
+#[should_panic(expected = "a true value is skipped")]
+fn known_issue_a_true_leap_to_a_code_that_the_range_holds_is_signed() {
+    let outcome =
+        read("format = 'labelled'\nlevel = { from = 'R', unit = 'mm', range = [-1, 12] }", "R1200\nR999\n");
+    assert_eq!(outcome.values(), "level=1.2 level=0.999", "a true value is skipped");
+}
