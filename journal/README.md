@@ -321,6 +321,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 ### Found after `197bc41e`
 
+- [An independent record of up to 130 nodes](an-independent-record.md)
 - [A gauge's 32 nearest nodes can withhold an unsaved alert](bug-32-liars-hide-an-unsaved-flood.md)
 - [The failure code 999 was signed under any conversion](bug-999-under-any-conversion.md)
 - [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
