@@ -3,6 +3,7 @@ package proof
 import (
 	"bytes"
 	"crypto/ed25519"
+	"strings"
 
 	"github.com/hdevalence/ed25519consensus"
 )
@@ -83,8 +84,16 @@ func (e Entry) Key() uint64 {
 // TimeMs is when a reading was taken, by its sensor's clock.
 func (e Entry) TimeMs() int64 { return int64(little.Uint64(e.at(13))) }
 
-// Measurements is how many a reading has.
-func (e Entry) Measurements() int { return int(e.at(21)[0]) }
+// IsImport says whether a reading ends in its sensor's word that it is an old record.
+func (e Entry) IsImport() bool { return strings.HasSuffix(e.Payload(), "\x00\x80IMPT") }
+
+// Measurements is how many a reading has, without an import's word.
+func (e Entry) Measurements() int {
+	if e.IsImport() {
+		return int(e.at(21)[0]) - 1
+	}
+	return int(e.at(21)[0])
+}
 
 // Value is that of a reading's first measurement.
 func (e Entry) Value() int32 { return int32(little.Uint32(e.at(24))) }

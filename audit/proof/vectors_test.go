@@ -26,20 +26,22 @@ func TestEntriesAreAsPublished(t *testing.T) {
 	}
 }
 
-func TestPacksAreAsPublished(t *testing.T) {
+func TestPacksAndImportsAreAsPublished(t *testing.T) {
 	type reading struct {
 		Number       uint64
 		TimeMs       uint64 `json:"time_ms"`
 		Measurements []struct{ Value int32 }
+		Import       bool
 	}
 	isSame := func(row Entry, r reading) bool {
-		return row.WellFormed() && row.Last() == r.Number && uint64(row.TimeMs()) == r.TimeMs && row.Value() == r.Measurements[0].Value
+		return row.WellFormed() && row.Last() == r.Number && uint64(row.TimeMs()) == r.TimeMs && row.Value() == r.Measurements[0].Value &&
+			row.Measurements() == len(r.Measurements) && row.IsImport() == r.Import
 	}
 	type signed struct {
 		Entry    Entry
 		Readings []reading
 	}
-	for _, v := range vectors[signed](t, "packs.json", "signed") {
+	for _, v := range append(vectors[signed](t, "packs.json", "signed"), vectors[signed](t, "imports.json", "signed")...) {
 		if !publishedRoster(t).Authentic(v.Entry) || !slices.EqualFunc(v.Entry.Rows(), v.Readings, isSame) {
 			t.Errorf("%x is not read as it was signed", v.Entry)
 		}

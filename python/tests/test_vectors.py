@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tidewatch import Entry, Invalid, Kind, Measurement, Page, Receipt, Roster, Seal, Sensor
+from tidewatch import Entry, Invalid, Kind, Measurement, Page, Reading, Receipt, Roster, Seal, Sensor
 from tidewatch.marks import Mark, leaf_from_hex
 from tidewatch.merkle import leaf_hash
 from tidewatch.proofs import FreshnessProof, StateProof, TimeProof
@@ -63,6 +63,19 @@ def test_packs_are_as_published(roster):
     for case in packs["malformed"]:
         with pytest.raises(Invalid):
             leaf_from_hex(case["entry"])
+
+
+def test_imports_are_as_published(roster: Roster) -> None:
+    cases = loads((Path(__file__).parents[2] / "docs/vectors/imports.json").read_text())["signed"]
+    for case in cases:
+        entry = Entry.from_hex(case["entry"])
+        roster.verify_entry(entry)
+        for (_, row), it in zip(entry.unpack(0), case["readings"], strict=True):
+            values = tuple(Measurement(**m) for m in it["measurements"])
+            assert row.payload == Reading(1, it["number"], it["time_ms"], values, it.get("import", False))
+    rows = [(cases[0]["readings"][0]["time_ms"], [Measurement.of(Kind.LEVEL, "3.400")])]
+    [signed] = Sensor(roster, bytes.fromhex(cases[0]["seed"])).backlog(1, rows, is_import=True)
+    assert bytes(signed).hex() == cases[0]["entry"]
 
 
 def test_decimals_keep_their_digits():

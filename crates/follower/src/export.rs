@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
-use tidewatch_proof::{Entry, Kind, Payload, Reading, Roster, SensorId};
+use tidewatch_proof::{Entry, Kind, Payload, Roster, SensorId};
 
 /// The last millisecond of the year 9999. A sensor can sign a later time, which no date format can write.
 pub(crate) const TIME_MS_MAX: u64 = 253_402_300_799_999;
@@ -131,8 +131,9 @@ impl<'a> Logged<'a> {
         let content = match &self.payload {
             Payload::Gap(gap) => format!("gap from #{}", gap.from),
             Payload::Reading(reading) => {
-                let measurements: Vec<_> = reading.measurements.iter().map(ToString::to_string).collect();
-                format!("{}  {}", timestamp(reading.time_ms), measurements.join(" "))
+                let measurements: Vec<_> = reading.values().iter().map(ToString::to_string).collect();
+                let import = if reading.is_import() { "  (import)" } else { "" };
+                format!("{}  {}{import}", timestamp(reading.time_ms), measurements.join(" "))
             }
         };
         format!("{:>8}  {} #{}  {content}", self.index, self.gauge(), self.number())
@@ -147,12 +148,17 @@ impl<'a> Logged<'a> {
     pub fn object(&self) -> impl Serialize {
         let content = match &self.payload {
             Payload::Gap(gap) => json!({ "gap": { "from": gap.from, "to": gap.to } }),
-            Payload::Reading(Reading { time_ms, measurements, .. }) => {
-                let measurements = measurements.iter().map(|measured| {
+            Payload::Reading(reading) => {
+                let measurements = reading.values().iter().map(|measured| {
                     let kind = measured.kind;
                     json!({ "kind": kind.to_string(), "value": measured.to_f64(), "unit": kind.unit() })
                 });
-                json!({ "time": timestamp(*time_ms), "measurements": measurements.collect::<Value>() })
+                let time = timestamp(reading.time_ms);
+                let mut content = json!({ "time": time, "measurements": measurements.collect::<Value>() });
+                if reading.is_import() {
+                    content["import"] = json!(true);
+                }
+                content
             }
         };
         let (index, entry, gauge) = (self.index, self.entry, self.gauge());
@@ -160,6 +166,7 @@ impl<'a> Logged<'a> {
     }
 
     /// Its rows, each followed by `more`. A gap is one row of kind `gap`, whose value is the first number that it covers.
+    /// An import's rows begin with one of kind `import`, since a further column would break the tables that are fed from these.
     pub fn write_csv(&self, rows: &mut csv::Writer<Vec<u8>>, more: &[Option<String>]) -> io::Result<()> {
         let (index, sensor, number) = (&self.index.to_string(), self.entry.sensor(), self.number());
         let gauge = &as_cell(self.gauge());
@@ -169,7 +176,10 @@ impl<'a> Logged<'a> {
             }
             Payload::Reading(reading) => {
                 let time = timestamp(reading.time_ms);
-                for measured in &reading.measurements {
+                if reading.is_import() {
+                    rows.serialize((index, sensor, gauge, number, &time, "import", "", "", more))?;
+                }
+                for measured in reading.values() {
                     let (kind, value, unit) =
                         (measured.kind.to_string(), measured.decimal(), measured.kind.unit());
                     rows.serialize((index, sensor, gauge, number, &time, kind, value, unit, more))?;
@@ -196,7 +206,10 @@ impl<'a> Logged<'a> {
                     pack[0]["bn"] = json!(base + "misdated:");
                     pack.push(json!({ "n": "time", "vs": timestamp(reading.time_ms) }));
                 }
-                for (place, measured) in reading.measurements.iter().enumerate() {
+                if reading.is_import() {
+                    pack.push(json!({ "n": "import", "vb": true }));
+                }
+                for (place, measured) in reading.values().iter().enumerate() {
                     let kind = measured.kind;
                     let name = match reading.measurements[..place].iter().filter(|it| it.kind == kind).count()
                     {

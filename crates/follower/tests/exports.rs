@@ -116,3 +116,17 @@ fn the_places_in_a_pack_rise_in_csv_both_as_text_and_as_numbers() {
     assert_eq!([places[0], places[9], places[19]], ["7.01", "7.10", "7.20"]);
     assert!(places.is_sorted_by(|a, b| a < b && a.parse::<f64>().unwrap() < b.parse().unwrap()));
 }
+
+#[test]
+fn every_export_says_that_a_reading_is_an_import_and_has_no_value_for_that() {
+    let log = [reading(0, NOW_MS, &format!("level=3.4 {}", Reading::IMPORT))];
+    for (format, word) in [
+        (Format::Text, "level=3.4  (import)\n"),
+        (Format::Json, r#""import":true"#),
+        (Format::Csv, "Z,import,,\n70,0,gauge-0,1,2027-01-15T08:00:00.000Z,level,3.4,m\n"),
+        (Format::Senml, r#"{"n":"import","vb":true}"#),
+    ] {
+        let text = export(format, &log);
+        assert!(text.contains(word) && !text.contains("kind0"), "{text}");
+    }
+}

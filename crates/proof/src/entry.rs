@@ -11,6 +11,8 @@
 //! Integers are little-endian. Kinds from 128 on are reserved for further
 //! entries that are framed like marks. Those never hold a reading, so they are the only unknown kinds that parse.
 
+mod reading;
+
 use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::reading::Reading;
 use crate::pack::Rows;
 use crate::params::tagged;
 use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, hex_list, mark, merkle};
@@ -44,25 +47,6 @@ const INLINE_BYTES_MAX: usize = HEADER_BYTES + 4 * MEASUREMENT_BYTES + SIGNATURE
 const CUT_SHORT: Error = Error::Entry("it is cut short");
 const BAD_FRAME: Error = Error::Entry("its writer or its length does not fit its kind");
 const BAD_COUNT: Error = Error::Entry("a reading holds 1 to 16 measurements");
-
-/// What a sensor measured at one moment.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct Reading {
-    /// Who measured.
-    pub sensor: SensorId,
-    /// Its place in the sensor's own order, from 1.
-    pub number: u64,
-    /// Milliseconds since 1970 by the sensor's clock, which nobody checks.
-    pub time_ms: u64,
-    /// From 1 to [`Reading::MEASUREMENTS_MAX`] quantities.
-    pub measurements: Vec<Measurement>,
-}
-
-impl Reading {
-    /// The most measurements in one reading.
-    pub const MEASUREMENTS_MAX: usize = 16;
-}
 
 /// A sensor's word that it can no longer supply some of its numbers, so that the log may go on past them.
 /// Any of them that the log took before the gap keep their readings.

@@ -50,6 +50,10 @@ class Measurement(NamedTuple):
         return Decimal(f"{self.value}e{self.exponent}")
 
 
+# An import's word that it is one, which is signed in the place of a last measurement.
+_IMPORT = Measurement(0, -128, int.from_bytes(b"IMPT", "little"))
+
+
 class LogTime(NamedTuple):
     """A time that the nodes agree on. When their clocks are set back, the era rises, so it never falls."""
 
@@ -67,17 +71,23 @@ class LogTime(NamedTuple):
 
 @dataclass(frozen=True)
 class Reading:
-    """What a sensor measured at one moment."""
+    """What a sensor measured at one moment. An import is an old record, and tells nothing of the present."""
 
     sensor: int
     number: int
     time_ms: int
     measurements: tuple[Measurement, ...]
+    is_import: bool = False
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "measurements", tuple(self.measurements))
         require(1 <= self.number < 2**63, "numbers run from 1 to 2^63 - 1")
-        require(1 <= len(self.measurements) <= 16, "a reading holds 1 to 16 measurements")
+        require(1 <= len(self.signed_values) <= 16, "a reading holds 1 to 16 measurements, and an import 15")
+
+    @property
+    def signed_values(self) -> tuple[Measurement, ...]:
+        """The measurements, and then an import's word that it is one."""
+        return (*self.measurements, _IMPORT) if self.is_import else self.measurements
 
     @property
     def first(self) -> int:
@@ -90,7 +100,7 @@ class Reading:
     def __bytes__(self) -> bytes:
         with decoding("reading"):
             start = _START.pack(_READING, self.sensor, self.number, self.time_ms)
-            values = [_MEASUREMENT.pack(*measurement) for measurement in self.measurements]
+            values = [_MEASUREMENT.pack(*measurement) for measurement in self.signed_values]
             return b"".join([start, bytes([len(values)]), *values])
 
 
@@ -163,7 +173,7 @@ def key_number(payload: Payload) -> int:
 
 def _groups(readings: Sequence[Reading]) -> bytes:
     with decoding("pack"):
-        return rows.encode([(it.time_ms, it.measurements) for it in readings])
+        return rows.encode([(it.time_ms, it.signed_values) for it in readings])
 
 
 def _payload(body: bytes) -> Payload:
@@ -178,7 +188,9 @@ def _payload(body: bytes) -> Payload:
 
 
 def _reading(sensor: int, number: int, time_ms: int, values: Iterable[tuple[int, ...]]) -> Reading:
-    return Reading(sensor, number, time_ms, tuple(map(Measurement._make, values)))
+    signed = tuple(map(Measurement._make, values))
+    is_import = signed[-1:] == (_IMPORT,)
+    return Reading(sensor, number, time_ms, signed[:-1] if is_import else signed, is_import)
 
 
 @dataclass(frozen=True)

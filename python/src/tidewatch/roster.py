@@ -194,12 +194,17 @@ class Sensor:
         time_ms = time.time_ns() // 1_000_000 if time_ms is None else time_ms
         return self._sign(Reading(self.id, number, time_ms, measurements))
 
-    def backlog(self, first: int, rows: Iterable[tuple[int, Iterable[Measurement]]]) -> list[Entry]:
+    def backlog(
+        self, first: int, rows: Iterable[tuple[int, Iterable[Measurement]]], *, is_import: bool = False
+    ) -> list[Entry]:
         """Signs rows in packs, under the numbers from `first` on. Each is a time in ms and its measurements.
 
         Keep the entries until they are saved. None of these numbers may have been signed before.
+        With `is_import` they are signed as old records, which move no gate.
         """
-        readings = [Reading(self.id, number, at, tuple(it)) for number, (at, it) in enumerate(rows, first)]
+        readings = [
+            Reading(self.id, number, at, tuple(it), is_import) for number, (at, it) in enumerate(rows, first)
+        ]
         entries, start = [], 0
         while start < len(readings):
             count = max(1, Pack.room_for(readings[start : start + Pack.READINGS_MAX]))

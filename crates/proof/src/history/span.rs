@@ -101,7 +101,7 @@ impl TimeSpan {
             entries.into_iter().flat_map(|it| self.payloads(it).map(|row| (it.index, row)))
         {
             let Payload::Reading(reading) = payload else { continue };
-            for measurement in reading.measurements.into_iter().filter(|it| it.kind != Kind::BATTERY) {
+            for measurement in reading.values().iter().copied().filter(|it| it.kind != Kind::BATTERY) {
                 let (value, time_ms, number) = (measurement.to_f64(), reading.time_ms, reading.number);
                 let beats = |(best, crest): &(f64, Crest)| (value, crest.time_ms) > (*best, time_ms);
                 if crests.get(&measurement.kind).is_none_or(beats) && measurement.is_plausible() {
