@@ -44,7 +44,7 @@ use tokio::time::Instant;
 pub use self::blocking::blocking;
 pub use self::config::Config;
 use self::decode::digest;
-pub use self::decode::{BadInput, Columns, Declaration, Sample};
+pub use self::decode::{BadInput, Columns, Dating, Declaration, Sample};
 pub use self::dry_run::dry_run;
 use self::hand_in::Outcome;
 pub use self::mqtt::Subscription;

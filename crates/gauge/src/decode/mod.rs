@@ -33,7 +33,7 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use self::declaration::Format;
-pub use self::declaration::{Changes, Declaration};
+pub use self::declaration::{Changes, Dating, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
 pub(crate) use self::outcome::{Lost, Missing};
@@ -169,6 +169,25 @@ impl Decoder {
             self.state.retained.note(&record);
         }
         decoded
+    }
+
+    /// Decodes what follows the last newline of an input that has ended.
+    ///
+    /// `12.4` may be what is left of `12.45`. So a row there is set aside, unless the declaration says `whole`, or the
+    /// row ends in a cell that is not read. That leaves the decoder as it was.
+    pub fn decode_unended(&mut self, record: Record<'_>) -> Decoded {
+        let mut next = self.clone();
+        let decoded = next.decode(record);
+        let is_empty = decoded.rows.is_empty() && decoded.set_aside.is_empty() && decoded.losses.is_empty();
+        let ends_unread = || {
+            let line = self.declaration.encoding().decode_with_bom_removal(record.bytes).0;
+            decoded.set_aside.is_empty() && self.state.table.ends_unread(&self.declaration, &line)
+        };
+        if self.declaration.whole || is_empty || ends_unread() {
+            *self = next;
+            return decoded;
+        }
+        Decoded::refused(BadInput::CutShort, record.bytes, record.now_ms)
     }
 
     /// Notes that a message without a time, which was decoded as any other, has turned out to be retained.

@@ -148,7 +148,9 @@ pub enum BadInput {
     #[error("it is longer than 64 KiB, or than 16 MiB if it is a JSON document in a file or pipe")]
     TooLong,
     /// The input ended before it did.
-    #[error("it has no newline at its end, so it may be cut short")]
+    #[error(
+        "it has no newline at its end, so it may be cut short: end each row with one, or declare whole = true"
+    )]
     CutShort,
     /// It is a counter's step from a total that may be older than the last one that was logged.
     #[error("its rain may be logged already, since this spool has not signed the log's last rain")]

@@ -14,7 +14,7 @@ use super::Terms;
 use super::parts::{Charset, Only, Separator, Texts};
 
 const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
-                        columns, rows, address, measurement, only, missing, keep_repeats, time";
+                        columns, rows, address, measurement, only, missing, keep_repeats, whole, time";
 
 #[derive(Default)]
 pub(super) struct File {
@@ -89,6 +89,7 @@ impl<'de> Visitor<'de> for File {
                 "only" => self.only = map.next_value()?,
                 "missing" => terms.missing = map.next_value()?,
                 "keep_repeats" => terms.keep_repeats = map.next_value()?,
+                "whole" => terms.whole = map.next_value()?,
                 "time" => terms.time = map.next_value()?,
                 kind => {
                     let kind: Kind = kind.parse().map_err(serde::de::Error::custom)?;

@@ -18,6 +18,7 @@ pub use self::changes::Changes;
 pub(super) use self::parts::{Format, Mark, Names, Path, Selector, Texts, TimeRule, ValueRule};
 use super::json_rows::RowPath;
 use super::section::Heading;
+use super::time::TimeFormat;
 use super::{Columns, digest};
 
 /// The most fields that a row is read for. It bounds the decoder's state.
@@ -50,6 +51,8 @@ pub struct Terms {
     pub(super) address: Option<char>,
     pub(super) measurement: u8,
     pub(super) keep_repeats: bool,
+    /// Whether the owner vouches that an input ends with a whole row, though that has no newline.
+    pub(super) whole: bool,
     missing: Texts,
     pub(super) time: TimeRule,
     pub(super) values: BTreeMap<Kind, ValueRule>,
@@ -97,7 +100,34 @@ impl Role {
     }
 }
 
+/// What a declaration says of its rows' times. Each [`Row`](super::Row) says whether it has one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Dating {
+    /// A field or a column is the time.
+    Own,
+    /// The owner has declared `time.format = "arrival"`.
+    Arrival,
+    /// The declared fields or the format leave no place for a time.
+    Never,
+    /// Only the input shows whether a row has a time.
+    Unstated,
+}
+
 impl Declaration {
+    /// Whether its rows have times of their own.
+    pub fn dating(&self) -> Dating {
+        let has_column = self.columns.as_ref().is_some_and(|columns| columns.has(Role::Time));
+        if self.time.format == TimeFormat::Arrival {
+            Dating::Arrival
+        } else if has_column || self.fields.iter().any(|field| field.role == Role::Time) {
+            Dating::Own
+        } else if self.fields.is_empty() || self.format == Some(Format::Senml) {
+            Dating::Unstated
+        } else {
+            Dating::Never
+        }
+    }
+
     pub(crate) fn has_counter(&self) -> bool {
         self.values.values().any(|rule| rule.counter)
     }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use encoding_rs::Encoding;
+use jiff::{Span, SpanRelativeTo};
 use rust_decimal::Decimal;
 use serde::Deserialize;
 use serde_json_path::JsonPath;
@@ -64,6 +65,23 @@ pub(in crate::decode) struct ValueRule {
     pub(in crate::decode) counter: bool,
     pub(in crate::decode) wraps_at: Option<Number>,
     pub(in crate::decode) resets: bool,
+    pub(in crate::decode) period: Option<Period>,
+}
+
+/// The time from one row of rain to the next, in milliseconds.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(try_from = "Value")]
+pub(in crate::decode) struct Period(pub(in crate::decode) u64);
+
+impl TryFrom<Value> for Period {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let span = value.as_str().and_then(|text| text.parse::<Span>().ok());
+        let time = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()).ok());
+        let ms = time.and_then(|time| u64::try_from(time.as_millis()).ok()).filter(|&ms| ms > 0);
+        ms.map(Self).ok_or("write a period with its unit, as in \"30s\", \"15m\", \"1h\" or \"1d\"")
+    }
 }
 
 /// Fields, and the texts of which each must hold one.

@@ -305,6 +305,18 @@ impl Table {
         })
     }
 
+    /// Whether the line has all its cells, and nothing in the last could change what is read from the others.
+    pub(super) fn ends_unread(&self, declaration: &Declaration, line: &str) -> bool {
+        let cells = split(line, self.separator(declaration));
+        let is_unread = |columns: &Columns| {
+            columns.width == Some(cells.len() as u32)
+                && columns.read.iter().all(|column| usize::from(column.place) + 1 < cells.len())
+        };
+        !line.contains('=')
+            && cells.last().is_some_and(|last| Unit::named(last).is_none())
+            && self.columns(declaration).is_some_and(|columns| is_unread(&columns))
+    }
+
     fn separator(&self, declaration: &Declaration) -> u8 {
         declaration.separator.or(self.separator).unwrap_or(if declaration.has_decimal_comma() {
             b';'

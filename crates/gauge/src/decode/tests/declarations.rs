@@ -108,3 +108,36 @@ fn changes_replace_single_keys_of_a_file() {
     assert!(changed(&["level.unit=psi"]).unwrap_err().starts_with("`level`: `psi` cannot"));
     assert!("missing=[-9999, ERR]".parse::<Changes>().is_err());
 }
+
+#[test]
+fn a_declaration_says_whether_its_rows_have_times() {
+    for (declaration, dating) in [
+        ("", Dating::Unstated),
+        ("columns = 'level'", Dating::Unstated),
+        ("format = 'senml'\nlevel.from = 'depth'", Dating::Unstated),
+        ("columns = 'time,level'", Dating::Own),
+        ("time.from = 1\nlevel.from = 2", Dating::Own),
+        ("time.format = 'arrival'", Dating::Arrival),
+        ("format = 'sdi12'\nlevel.from = 1", Dating::Never),
+        ("format = 'labelled'\nlevel.from = 'R'", Dating::Never),
+        ("level.topic = 'weir'", Dating::Never),
+    ] {
+        assert_eq!(declaration.parse::<Declaration>().unwrap().dating(), dating, "{declaration}");
+    }
+}
+
+#[test]
+fn a_row_with_no_newline_is_signed_only_if_it_cannot_have_been_cut() {
+    let last = |declaration: &str, line: &str| {
+        let (mut decoder, mut outcome) =
+            (Decoder::new(declaration.parse().unwrap(), &[]), Outcome::default());
+        outcome.add(decoder.decode_unended(Record::line(line.as_bytes(), NOW_MS)));
+        outcome
+    };
+    last("", "12.4").is(&[], &["whole = true"]);
+    last("whole = true", "12").is(&["level=12"], &[]);
+    last("columns = 'level,-'", "12.4,o").is(&["level=12.4"], &[]);
+    last("columns = 'level,-'", "12.4,m").is(&[], &["whole = true"]);
+    last("columns = 'level,-'", "12.4").is(&[], &["whole = true"]);
+    last("", "# the end").is(&[], &[]);
+}
