@@ -1,12 +1,14 @@
 //! What a roster says of one device.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::roster_file::NAME_BYTES_MAX;
-use crate::{NodePublic, SensorPublic, bls};
+use crate::{Kind, NodePublic, SensorPublic, StatedKind, bls};
 
 /// What everyone knows of a node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -46,6 +48,9 @@ pub struct SensorRecord {
     pub longitude: Option<f64>,
     /// How far apart its readings are expected.
     pub period_s: Option<NonZeroU32>,
+    /// What it measures. If this is empty, the roster does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kinds: Vec<StatedKind>,
     /// How many readings an hour it is entitled to.
     pub allowance: Option<NonZeroU32>,
 }
@@ -86,6 +91,28 @@ impl NodeRecord {
 impl SensorRecord {
     /// The readings an hour of a gauge that states no allowance: twenty times the usual rate, as in a great flood.
     pub const DEFAULT_ALLOWANCE: u32 = 36_000;
+    /// What to expect of a gauge that states no period.
+    pub const DEFAULT_PERIOD: Duration = Duration::from_secs(2);
+
+    /// How far apart its values of this kind are expected: the kind's own period, or else the gauge's.
+    pub fn period(&self, kind: Kind) -> Option<Duration> {
+        let own = self.kinds.iter().find(|it| it.kind == kind).and_then(|it| it.period_s);
+        own.or(self.period_s).map(|seconds| Duration::from_secs(seconds.get().into()))
+    }
+
+    /// Whether it measures this kind. It is `None` if the roster states no kinds.
+    pub fn measures(&self, kind: Kind) -> Option<bool> {
+        (!self.kinds.is_empty()).then(|| self.kinds.iter().any(|it| it.kind == kind))
+    }
+
+    /// An allowance that suits its quickest period: twenty times that rate, as in a great flood. It is at least one
+    /// reading a second, since slow loggers speed up the most, and send each kind in a row of its own.
+    pub fn allowance_for_periods(&self) -> NonZeroU32 {
+        let periods = self.kinds.iter().map(|it| it.period_s.or(self.period_s));
+        let quickest = periods.min().unwrap_or(self.period_s);
+        let seconds = quickest.map_or(Self::DEFAULT_PERIOD.as_secs() as u32, NonZeroU32::get);
+        NonZeroU32::new((20 * 3_600 / seconds).max(3_600)).expect("it is at least 3,600")
+    }
 
     /// How many readings an hour it is entitled to.
     pub fn allowance_or_default(&self) -> u32 {
@@ -95,7 +122,17 @@ impl SensorRecord {
     /// An active gauge, of which nothing more is known.
     pub fn new(key: SensorPublic, name: String, km: f64) -> Self {
         let status = SensorStatus::Active;
-        Self { key, name, km, status, latitude: None, longitude: None, period_s: None, allowance: None }
+        Self {
+            key,
+            name,
+            km,
+            status,
+            latitude: None,
+            longitude: None,
+            period_s: None,
+            kinds: Vec::new(),
+            allowance: None,
+        }
     }
 
     /// Whether it may write.
@@ -112,6 +149,9 @@ impl SensorRecord {
     pub fn check(&self) -> Result<(), &'static str> {
         Self::check_name(&self.name)?;
         check_km(self.km)?;
+        if BTreeSet::from_iter(self.kinds.iter().map(|it| it.kind)).len() < self.kinds.len() {
+            return Err("a gauge may state each kind only once");
+        }
         match (self.latitude, self.longitude) {
             (None, None) | (Some(-90.0..=90.0), Some(-180.0..=180.0)) => Ok(()),
             _ => Err("a place needs both a latitude from -90 to 90 and a longitude from -180 to 180"),

@@ -6,7 +6,8 @@ use anyhow::{Context, anyhow};
 use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, seed_at};
 use tidewatch_proof::{
-    ArchiveRecord, ArchiveSecret, HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret, address,
+    ArchiveRecord, ArchiveSecret, HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret,
+    StatedKind, address,
 };
 
 use crate::output::say;
@@ -54,9 +55,15 @@ enum Device {
         /// Degrees east
         #[arg(long, requires = "latitude", allow_negative_numbers = true)]
         longitude: Option<f64>,
-        /// How many seconds apart its readings are expected
+        /// How many seconds apart its readings are expected. Without this, they are expected every 2 s
         #[arg(long)]
         period_s: Option<NonZeroU32>,
+        /// All that it measures, such as level,rain,battery:3600. A number is that kind's own period in seconds
+        #[arg(long, value_delimiter = ',')]
+        kinds: Vec<StatedKind>,
+        /// How many readings an hour it is entitled to [default: twenty times its rate, and at least 3600]
+        #[arg(long)]
+        allowance: Option<NonZeroU32>,
     },
     /// An archive's key, with which it tells nodes what it holds
     Archive {
@@ -100,10 +107,16 @@ impl Args {
             Device::Holder { key, name } => {
                 part.holders.push(HolderSecret::from_seed(seed_at(&key)?).public(name))
             }
-            Device::Sensor { key, name, latitude, longitude, period_s } => {
+            Device::Sensor { key, name, latitude, longitude, period_s, kinds, allowance } => {
                 let key = SensorSecret::from_seed(seed_at(&key)?).public();
-                let record =
-                    SensorRecord { latitude, longitude, period_s, ..SensorRecord::new(key, name, self.km) };
+                let mut record = SensorRecord {
+                    latitude,
+                    longitude,
+                    period_s,
+                    kinds,
+                    ..SensorRecord::new(key, name, self.km)
+                };
+                record.allowance = Some(allowance.unwrap_or(record.allowance_for_periods()));
                 record.check().map_err(anyhow::Error::msg)?;
                 part.sensors.push(record);
             }

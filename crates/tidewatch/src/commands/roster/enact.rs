@@ -222,7 +222,8 @@ impl Apply {
 
 async fn bid_farewell(roster: &Roster) {
     let gauges = roster.sensors().iter().filter(|gauge| gauge.is_active());
-    let longest = gauges.filter_map(|gauge| gauge.period_s).max();
+    let longest =
+        gauges.flat_map(|gauge| gauge.kinds.iter().filter_map(|it| it.period_s).chain(gauge.period_s)).max();
     warn(format!(
         "Clients can learn of this change only from the nodes that leave, so those get {} s to tell them. Keep them \
          running longer for any gauge or archive that calls less often{}, or give it the new roster by hand.",

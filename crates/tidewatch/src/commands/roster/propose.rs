@@ -9,7 +9,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use tidewatch_node::install::PublicPart;
 use tidewatch_proof::{
-    Authority, Change, Error, NodeRecord, Params, Retention, Roster, RosterFile, SensorStatus, redact,
+    Authority, Change, Error, NodeRecord, Params, Retention, Roster, RosterFile, SensorStatus, StatedKind,
+    redact,
 };
 
 use super::change_file::ChangeFile;
@@ -129,7 +130,10 @@ pub(super) struct GaugeEdit {
     /// How many seconds apart its readings are expected
     #[arg(long)]
     period_s: Option<NonZeroU32>,
-    /// How many readings an hour it is entitled to
+    /// All that it measures, such as level,rain,battery:3600. A number is that kind's own period in seconds
+    #[arg(long, value_delimiter = ',')]
+    kinds: Option<Vec<StatedKind>>,
+    /// How many readings an hour it is entitled to [default: as now, but one that `keygen` chose follows the periods]
     #[arg(long)]
     allowance: Option<NonZeroU32>,
     #[command(flatten)]
@@ -261,8 +265,11 @@ impl GaugeEdit {
         gauge.km = self.km.unwrap_or(gauge.km);
         gauge.latitude = self.latitude.or(gauge.latitude);
         gauge.longitude = self.longitude.or(gauge.longitude);
+        let follows_periods = gauge.allowance == Some(gauge.allowance_for_periods());
         gauge.period_s = self.period_s.or(gauge.period_s);
-        gauge.allowance = self.allowance.or(gauge.allowance);
+        gauge.kinds = self.kinds.clone().unwrap_or(gauge.kinds.clone());
+        let derived = follows_periods.then(|| gauge.allowance_for_periods());
+        gauge.allowance = self.allowance.or(derived).or(gauge.allowance);
         Ok(())
     }
 }

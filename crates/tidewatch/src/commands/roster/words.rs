@@ -144,13 +144,16 @@ fn node_facts(NodeRecord { name, keys: _, udp, http, km }: &NodeRecord) -> [Fact
     ]
 }
 
-fn sensor_facts(sensor: &SensorRecord) -> [Fact; 5] {
-    let SensorRecord { key: _, status: _, name, km, latitude, longitude, period_s, allowance } = sensor;
+fn sensor_facts(sensor: &SensorRecord) -> [Fact; 6] {
+    let SensorRecord { key: _, status: _, name, km, latitude, longitude, period_s, kinds, allowance } =
+        sensor;
+    let kinds = Vec::from_iter(kinds.iter().map(ToString::to_string)).join(",");
     [
         fact("name", Some(format!("{name:?}"))),
         fact("km", Some(km)),
         fact("place", latitude.zip(*longitude).map(|(north, east)| format!("{north} N {east} E"))),
         fact("period", period_s.map(|seconds| format!("{seconds} s"))),
+        fact("kinds", Some(kinds).filter(|it| !it.is_empty())),
         fact("allowance", allowance.map(|entries| format!("{entries} an hour"))),
     ]
 }
