@@ -56,6 +56,10 @@ func (p *Programs) follow(prefix string, more ...string) *exec.Cmd {
 // runFollower keeps stopping the follower, and at last lets it reach the end of the honest readings.
 func (p *Programs) runFollower() {
 	dice, disk, options := p.Dice(9011), p.newDisk("follower", "alerts"), []string{"--json", "--bookmark", "valley/follower/bookmark"}
+	if !p.Upgrade {
+		// Only then does the bookmark move. The earlier release has no such option.
+		options = append(options, "--into", "cat")
+	}
 	switch {
 	case p.Field:
 		options = append(options, overMQTT...)

@@ -101,6 +101,11 @@ impl<'a> Logged<'a> {
         })
     }
 
+    /// The same for entries that follow each other in the log.
+    pub(crate) fn run(roster: &'a Roster, from: u64, entries: &'a [Entry]) -> Vec<Self> {
+        (from..).zip(entries).flat_map(|(index, entry)| Self::all(roster, index, entry)).collect()
+    }
+
     /// What to tell whoever exports it, if its index has decimals. No format can make a program that rounds those fail.
     pub fn caution(&self) -> Option<String> {
         self.index.row.map(|_| {

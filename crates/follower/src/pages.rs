@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewatch_client::api::PAGE_ENTRIES_MAX;
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::Entry;
+use tidewatch_proof::{Entry, Head};
 use tokio::time::{Instant, sleep, timeout};
 
 const PAGE_ENTRIES_MIN: u64 = 32;
@@ -65,6 +65,19 @@ impl Pages {
             entries.extend(self.read_some(indices.start + entries.len() as u64..end).await?);
         }
         Ok(entries)
+    }
+
+    /// The same from the log that has this head. An earlier head is kept while it reaches, since each costs a request.
+    pub(crate) async fn read_under(
+        &mut self,
+        head: Option<Head>,
+        indices: Range<u64>,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let reach = |reader: &Reader| reader.anchor().map(|it| it.size).filter(|size| *size > indices.start);
+        if let Some(head) = head.filter(|_| reach(&self.reader).is_none()) {
+            self.reader = self.reader.tied_to(head);
+        }
+        self.read(indices.start..indices.end.min(reach(&self.reader).unwrap_or(u64::MAX))).await
     }
 
     /// One page of these entries, which is a smaller one after a failure.

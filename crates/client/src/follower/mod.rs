@@ -95,7 +95,9 @@ impl Follower {
     }
 
     fn with(feed: Feed, reader: Reader, view: View) -> Self {
+        let held = reader.anchor();
         Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
+            .resuming(held, None)
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -132,6 +134,11 @@ impl Follower {
     /// After a fork every node may have forgotten the first log. Then only its readers can tell.
     pub fn held(&self) -> Option<Head> {
         self.feed.look(|it| it.held.head())
+    }
+
+    /// A reader of the very log that it holds. A follower that is made from that holds the same.
+    pub fn tied_reader(&self) -> Reader {
+        self.held().map_or_else(|| self.reader.clone(), |head| self.reader.tied_to(head))
     }
 
     /// The newest seal that it has verified. A later run should [recall](Reader::recall_seal) it.

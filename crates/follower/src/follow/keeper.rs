@@ -1,6 +1,8 @@
 //! When the bookmark and the rules' cache are written. Small computers keep them on flash, which wears out.
 
 use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -106,7 +108,7 @@ impl Keeper {
         move || {
             // A power cut must not take entries from the export that the bookmark calls exported.
             let (synced, failed_at) = &*synced;
-            match export.map_or(Ok(()), |file| file.sync_data()) {
+            match export.map_or(Ok(()), |file| sync(&file)) {
                 Ok(()) => synced.store(exported, Relaxed),
                 Err(error) if failed_at.set(synced.load(Relaxed).max(bookmark.start)).is_ok() => notify(
                     format!("the export may have lost entries, which the next start writes again: {error}"),
@@ -134,4 +136,10 @@ impl Keeper {
     pub(super) fn has_failed_to_sync(&self) -> bool {
         self.synced.1.get().is_some()
     }
+}
+
+/// A file that has been deleted, as by a rotation that compresses it, still takes every write and every sync.
+fn sync(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    (file.metadata()?.nlink() > 0).then_some(()).ok_or_else(|| io::Error::other("its file has been deleted"))
 }

@@ -1,14 +1,32 @@
-//! The export to standard output, which waits for a disk that is full.
+//! The export to standard output or to a command, which waits for a disk that is full.
 
+use std::ffi::OsString;
+use std::fs::File;
 use std::io::ErrorKind::{BrokenPipe, Interrupted, QuotaExceeded, StorageFull, WriteZero};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use tokio::time::sleep;
 
+use super::export_file::WholeLines;
+use super::loader::Loader;
 use super::outputs::blocking;
 use super::trouble::Trouble;
 use super::{BEAT, Notify};
 use crate::export::{Format, Logged};
+
+/// Where entries are written. A bookmark passes them only once that has confirmed them.
+pub enum Sink {
+    /// A regular file, which confirms them by a sync.
+    File(File),
+    /// A shell command, which gets each batch on its standard input, and confirms it by exiting with 0.
+    Command(OsString),
+    /// A pipe, a socket or a terminal. Its reader can die with rows that it has read and not stored, and nothing would show
+    /// that. So it confirms none.
+    Unconfirmed(Box<dyn Write + Send>),
+}
 
 pub(super) struct Stream {
     format: Format,
@@ -18,9 +36,43 @@ pub(super) struct Stream {
     is_patient: bool,
 }
 
+impl Sink {
+    /// Whichever kind standard output is.
+    pub fn standard_output() -> Self {
+        match io::stdout().as_fd().try_clone_to_owned().map(File::from) {
+            Ok(file) if file.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 0) => Self::File(file),
+            _ => Self::Unconfirmed(Box::new(BufWriter::new(io::stdout()))),
+        }
+    }
+
+    pub(super) fn file(&self) -> Option<&File> {
+        if let Self::File(file) = self { Some(file) } else { None }
+    }
+}
+
 impl Stream {
-    pub(super) fn new(format: Format, out: Box<dyn Write + Send>, header: Vec<u8>, is_patient: bool) -> Self {
-        Self { format, out, unwritten: header, is_patient }
+    /// It `resumes` if its `bookmark` is of an earlier run.
+    pub(super) fn open(
+        (format, sink): (Format, Sink),
+        bookmark: Option<&Path>,
+        resumes: bool,
+        serves_gates: bool,
+    ) -> io::Result<Self> {
+        let (mut header, is_patient) = (Vec::new(), serves_gates || matches!(sink, Sink::Command(_)));
+        format.write_header(&mut header)?;
+        let out: Box<dyn Write + Send> = match sink {
+            Sink::File(file) => {
+                let note = bookmark.map(|path| path.with_added_extension("export"));
+                let lines = WholeLines::open(file.try_clone()?, note.as_deref(), resumes, format)?;
+                if resumes && file.metadata()?.len() > 0 {
+                    header.clear();
+                }
+                Box::new(lines)
+            }
+            Sink::Command(command) => Box::new(Loader::new(command, std::mem::take(&mut header))),
+            Sink::Unconfirmed(out) => out,
+        };
+        Ok(Self { format, out, unwritten: header, is_patient })
     }
 
     /// Returns once these are written, after any header.

@@ -28,7 +28,7 @@ fn alerts(follower: &Program) -> Vec<String> {
 #[test]
 fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     let site = Site::start();
-    let resumable = "follow --node 1 --rules rules.toml --alerts alerts --bookmark gate --json";
+    let resumable = "follow --node 1 --rules rules.toml --alerts alerts --bookmark gate --into cat";
     let (mut steady, mut before) = (site.spawn("follow --node 0 --rules rules.toml"), site.spawn(resumable));
     for (sensor, level) in [(0, "2.4"), (0, "2.6"), (1, "3.1")] {
         site.submit(sensor, &format!("level={level}"));

@@ -11,7 +11,7 @@ use crate::harness::{Program, Site, eventually};
 use crate::liar::{Liars, Lie};
 use crate::upgrades::unpack;
 
-const FOLLOW: &str = "follow --rules rules.toml --alerts alerts --bookmark bookmark --state state --json";
+const FOLLOW: &str = "follow --rules rules.toml --alerts alerts --bookmark bookmark --state state --into cat";
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/follower-c020446c.tar.gz");
 const LONG_AGO_S: u64 = 1_700_000_000;
 
@@ -136,7 +136,7 @@ fn an_edit_forgets_no_alert_and_applies_to_the_readings_so_far() {
     }
     expect_document(&site, &mut follower, "close-the-gate", 2);
     follower.stop();
-    let mut without_rules = site.spawn("follow --bookmark bookmark --from end");
+    let mut without_rules = site.spawn("follow --bookmark bookmark --from end --into cat");
     without_rules.wait_for("gets no all-clear");
     without_rules.wait_for("fresh");
     without_rules.stop();
