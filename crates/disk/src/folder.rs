@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use super::{Disk, DiskFile};
 
@@ -19,9 +20,7 @@ pub struct FolderDisk {
 impl FolderDisk {
     /// Makes the folder if need be, and locks it: two processes on one journal would vote twice.
     pub fn open(path: &Path) -> io::Result<Self> {
-        make_durably(path).map_err(|error| about(path, &error))?;
-        let mut disk = Self::read_only(path)?;
-        disk.writable = true;
+        let disk = Self::unlocked(path)?;
         match disk.folder.try_lock() {
             Ok(()) => Ok(disk),
             Err(TryLockError::Error(error)) => Err(about(path, &error)),
@@ -30,6 +29,14 @@ impl FolderDisk {
                 format!("{} is in use by another node process; stop that one first", path.display()),
             )),
         }
+    }
+
+    /// The same with no lock, for a folder that others use too.
+    pub fn unlocked(path: &Path) -> io::Result<Self> {
+        make_durably(path).map_err(|error| about(path, &error))?;
+        let mut disk = Self::read_only(path)?;
+        disk.writable = true;
+        Ok(disk)
     }
 
     /// Opens a folder for reading only. A node may be running on it.
@@ -107,6 +114,12 @@ impl DiskFile for File {
             Err(Errno::INVAL | Errno::OPNOTSUPP | Errno::NOSYS | Errno::NOSPC) => Ok(()),
             outcome => Ok(outcome?),
         }
+    }
+
+    /// Btrfs has given zero to the files that it recovered after a power cut.
+    fn birth(&self) -> Option<u128> {
+        let since = self.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        (!since.is_zero()).then_some(since.as_nanos())
     }
 
     fn sync(&self) -> io::Result<()> {
