@@ -1,6 +1,6 @@
 //! Whether a change has expired.
 //!
-//! Under protocol 2 a node echoes an order only if it knows that its change has not. If it has not staged the change, it
+//! A node echoes an order only if it knows that its change has not. If it has not staged the change, it
 //! asks the vertex's author for the text's first part, which has the date, and which the order proves.
 
 use tidewatch_proof::{ChangeText, Terms};

@@ -131,6 +131,8 @@ pub struct Member {
     role: Option<Role>,
     /// Whether a quorum has shown that an epoch which has since ended was still open after this node's start.
     is_witness: bool,
+    /// Whether [`Input::Rebooted`] holds for its next machine.
+    is_rebooted: bool,
     survey: Survey,
     poll: Poll,
     downloads: Downloads,
@@ -191,6 +193,7 @@ impl Member {
             role: Some(Role::Learner(Box::new(learner))),
             disk: disk.epochs,
             is_witness: false,
+            is_rebooted: false,
             expiry: Expiry::default(),
             now,
             survey: Survey::new(rng.random(), rng.random::<u16>().into()),
@@ -299,6 +302,9 @@ impl Member {
         let mut machine =
             Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;
         machine.handle(now, Input::Roster(roster.clone()));
+        if self.is_rebooted {
+            machine.handle(now, Input::Rebooted);
+        }
         machine.recall(&self.host.books());
         self.role = Some(Role::Seated(Seat::new(machine, |engine| self.host.wrap(engine, &setup, roster))));
         let mut early = std::mem::take(&mut self.early);
@@ -378,6 +384,7 @@ impl Member {
         );
         self.is_witness |=
             horizon.zip(closed_in).is_some_and(|(horizon, closed_in)| precedes_closing(horizon, closed_in));
+        self.is_rebooted &= !self.view(now).has_passed_fence;
         let mut learner = match self.role.take() {
             Some(Role::Seated(seat)) => Box::new(Learner::after(seat.into_machine().into_legacy(), now)),
             Some(Role::Learner(mut learner)) => {
@@ -457,6 +464,7 @@ impl Engine for Member {
 
     fn handle(&mut self, now: Time, input: Input) {
         self.is_stopping |= matches!(input, Input::Stop);
+        self.is_rebooted |= matches!(input, Input::Rebooted);
         match (input, &mut self.role) {
             (Input::Stage(staged), _) => {
                 self.chain.stage(staged);

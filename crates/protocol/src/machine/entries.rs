@@ -62,9 +62,7 @@ impl Machine {
 
     /// Takes the staged changes, and returns whether they are news.
     pub(crate) fn set_orders(&mut self, orders: Orders) -> bool {
-        if self.cx.params.protocol >= 2 {
-            self.dag.admit_orders(orders.unexpired.clone());
-        }
+        self.dag.admit_orders(orders.unexpired.clone());
         self.mempool.set_orders(orders, &self.ledger)
     }
 

@@ -36,9 +36,11 @@ impl Machine {
     /// Offers the nonces that wait. It comes before the round is entered, so that the offers leave ahead of the call.
     pub(super) fn offer_nonces(&mut self) {
         self.freshness.asker.expire(self.cx.now);
+        let own = self.rejoin.nonce_to_log(self.cx.now).filter(|_| !self.cx.is_sync_only);
+        own.into_iter().for_each(|nonce| self.freshness.asker.add(nonce, self.cx.now));
         // In a cut or an outage, asking would only add to the traffic.
         if self.freshness.asker.is_idle()
-            || self.phase() != Phase::Serving
+            || self.phase() != Phase::Serving && own.is_none()
             || self.lag.age_after(self.dag.sealed(), self.cx.now) >= BEHIND_MAX
         {
             return;
@@ -68,6 +70,12 @@ impl Machine {
     pub(super) fn check_nonces(&mut self) {
         let asker = &mut self.freshness.asker;
         asker.check(&mut *self.storage);
+        if let Some((nonce, proved)) = self.rejoin.nonce_to_log(self.cx.now).zip(asker.proved())
+            && proved.tree.leaves().contains(&nonce)
+        {
+            self.rejoin.on_nonce_logged();
+            self.cx.after(Time::ZERO);
+        }
         if self.cx.outbox.is_full() {
             asker.forgive();
         }

@@ -3,6 +3,7 @@
 use tidewatch_proof::Round;
 
 use super::Machine;
+use crate::Time;
 use crate::broadcast::Sighting;
 use crate::context::Progress;
 use crate::mempool::author;
@@ -13,7 +14,6 @@ use crate::tuning::{
 };
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
-use crate::{Phase, Time};
 
 impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
@@ -34,7 +34,7 @@ impl Machine {
         let has_work = self.demand.has_work(&self.mempool, &self.dag, &self.ledger);
         self.voter.hold_timers(!has_work && !self.cx.is_due(self.pace.sealed_at() + REST_MIN), self.cx.now);
         // An author whose log is behind could carry nobody's entries.
-        if self.rejoin.phase() < Phase::Rejoining || self.cx.is_sync_only {
+        if self.rejoin.fence().signs_above.is_none() || self.cx.is_sync_only {
             return;
         }
         (0..self.cx.params.lanes).for_each(|lane| self.stand(lane));

@@ -23,10 +23,7 @@ impl Machine {
         if self.rejoin.needs_way_out(&self.cx, &self.dag) {
             return Some(self.dag.sealed().max(self.rejoin.held_round()));
         }
-        // The releases that spoke only protocol 1 kept no note of having been trusted.
-        let remembers_all = self.cx.params.protocol >= 2
-            && !self.forks.shown.may_repeat_lost_rounds
-            && !self.has_lost_a_journal();
+        let remembers_all = !self.forks.shown.may_repeat_lost_rounds && !self.has_lost_a_journal();
         (remembers_all && self.rejoin.is_unconfirmed())
             .then(|| self.dag.sealed().max(self.forks.shown.harmless))
     }

@@ -94,7 +94,7 @@ impl Restart {
 
     /// Takes the journal's word for the votes that it holds. What it has lost stays fenced.
     pub(crate) fn lift(&mut self) {
-        assert!(self.horizon.is_some(), "a fence is lifted only after it was set");
+        assert!(self.memory != Memory::Lost, "a lost journal has no word to take");
         self.is_lifted = true;
     }
 
@@ -137,9 +137,10 @@ impl Restart {
     /// A node signs nothing until it has caught up.
     pub(crate) fn fence(&self, has_caught_up: bool) -> Fence {
         let Memory::Above(forgotten) = self.memory else { return Fence::default() };
-        assert!(self.horizon.is_some() || !has_caught_up, "a node catches up only after it has asked");
+        let is_known = self.horizon.is_some() || self.is_lifted;
+        assert!(is_known || !has_caught_up, "a node catches up only after it has asked");
         Fence {
-            casts_above: self.horizon.is_some().then_some(forgotten),
+            casts_above: is_known.then_some(forgotten),
             signs_above: has_caught_up.then_some(self.standing()),
         }
     }

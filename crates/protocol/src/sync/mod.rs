@@ -12,3 +12,4 @@ pub(crate) mod seals;
 pub(crate) mod serve;
 pub(crate) mod sync_only;
 mod testimony;
+mod verdict;

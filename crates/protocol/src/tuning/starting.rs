@@ -5,6 +5,10 @@ use std::time::Duration;
 /// A sound node lifts its fence after this long without a new seal, or a blackout would never end.
 pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// After a reboot it also waits this long for the peers that have not answered. Machines that a blackout has stopped
+/// together are seldom further apart in booting, and one of them may know of a vote that the node lacks.
+pub(crate) const REBOOT_WAIT: Duration = Duration::from_secs(60);
+
 /// A node that may trust its lost journal first waits this long for a quorum of sound peers, which would make that needless.
 pub(crate) const TRUST_AFTER: Duration = Duration::from_secs(3);
 

@@ -110,14 +110,3 @@ fn recover(v: &mut Valley, kept: usize) -> bool {
         nodes.iter().filter_map(|&node| v.status(node)).map(|it| (it.phase, it.sealed_round, it.log_size));
     panic!("the way out hangs: {:?}", Vec::from_iter(places));
 }
-
-/// An earlier release may have taken the way out in this epoch, and has left no note of that.
-#[test]
-fn under_protocol_1_a_sound_node_asks_no_client_for_a_seal() {
-    use tidewatch_protocol::Engine;
-    for protocol in [1, 2] {
-        let v = Valley::new(tidewatch_proof::Params { protocol, ..params(4, 1) }, Vec::new(), 1);
-        let view = v.nodes[0].machine.as_ref().unwrap().view(v.now);
-        assert_eq!(view.wants_seal_after.is_some(), protocol == 2);
-    }
-}

@@ -201,8 +201,7 @@ fn check_that_a_liar_logs_no_expired_order(expiry: u64, has_protocol_1: bool) {
 
 /// The change expires while the nodes run.
 #[test]
-#[should_panic(expected = "it is in force")]
-fn known_issue_a_liar_logs_no_expired_order_under_protocol_1() {
+fn a_liar_logs_no_expired_order_under_protocol_1() {
     check_that_a_liar_logs_no_expired_order(UNIX_EPOCH.elapsed().unwrap().as_secs() + 10, true);
 }
 
