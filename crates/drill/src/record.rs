@@ -9,13 +9,15 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Hash, NodeId, SensorId};
 
+use crate::network::Offered;
+
 /// Milliseconds since the load's start.
 pub type Millis = u32;
 
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 5\n";
+const MAGIC: &[u8] = b"tidewatch record 6\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +38,8 @@ pub struct Record {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// What those nodes used together, by second of the drill.
     pub seconds: Vec<Cost>,
+    /// What each direction of each backhaul was offered under load. Those of other machines have 0.
+    pub backhauls: Vec<Offered>,
     /// The events that struck here.
     pub firings: Vec<Firing>,
     /// How often each fault took place.
@@ -44,6 +48,10 @@ pub struct Record {
     pub violations: Vec<Violation>,
     /// The share of this machine's cores in use.
     pub host_cpu_busy: f64,
+    /// Its cores for each of its nodes, unless it is simulated.
+    pub cores_per_node: Option<f64>,
+    /// The most by which an event struck later than the scenario says.
+    pub events_late: Millis,
 }
 
 /// Why bytes are not a record.

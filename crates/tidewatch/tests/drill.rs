@@ -118,6 +118,41 @@ fn a_drill_that_falls_behind_signs_what_the_simulator_does() {
 }
 
 #[test]
+fn a_drill_whose_strikes_come_late_fails() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("tardy.toml"), folder.path().join("report.json"));
+    let text = "name='tardy'\nnodes=4\nseconds=6\nload.sensors=20
+        event=[{at=0, do='clock', skew_s=1, nodes=1}, {at=3, do='pause', nodes='key:1', for=1}]";
+    fs::write(&file, text).unwrap();
+    let mut drill =
+        drill(&file, &folder).arg("--report").arg(&report).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(drill.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("clock")));
+    kill_process(Pid::from_child(&drill), Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(7));
+    kill_process(Pid::from_child(&drill), Signal::CONT).unwrap();
+    assert!(!drill.wait().unwrap().success());
+    let report: Report = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
+    assert!(matches!(&report.violations[..], [only] if only.contains("events_late_ms")), "{report}");
+}
+
+/// Three sites on two machines, so that one link is between two routers.
+#[test]
+fn backhauls_between_machines_are_shared_and_counted() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("sites.toml"), folder.path().join("report.json"));
+    let text = "name='sites'\nnodes=6\nseconds=6\nload.sensors=400
+        network={sites=3, backhaul_mbit=20, loss=0.1, duplicate=0.05, corrupt=0.05}";
+    fs::write(&file, text).unwrap();
+    let (records, _) = drill_on_machines::<2>(&file, &folder);
+    assert!(tidewatch("judge", &file).args(records).arg("--report").arg(&report).status().unwrap().success());
+    let report = kept_promises(&report);
+    // Each direction of a link joins 8 of the 30 ordered pairs of nodes.
+    let share = report.backhaul_mbit_max.unwrap() / (6.0 * report.node.sent_kb_per_s * 8e-3);
+    assert!((0.2..0.6).contains(&share), "{report}");
+}
+
+#[test]
 fn a_drill_that_is_interrupted_or_killed_leaves_no_process_and_no_data() {
     for signal in [Signal::INT, Signal::KILL] {
         let (_turn, folder) = take_turn();

@@ -21,6 +21,7 @@ use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, epoch_of, 
 use self::ledger::{Ledger, name};
 use self::sightings::BySensor;
 pub(crate) use self::sightings::Sightings;
+use crate::network::Offered;
 use crate::plan::Fault;
 pub use crate::record::Promise;
 use crate::record::{
@@ -296,9 +297,20 @@ impl Checker {
         self.record.seconds[second].add(&cost);
     }
 
-    /// The share of this machine's cores that was in use under load.
-    pub fn host_cpu_busy(&mut self, share: f64) {
+    /// The share of this machine's cores that was in use under load, and how many it has for each of its nodes.
+    pub fn host(&mut self, share: f64, cores_per_node: f64) {
+        self.record.cores_per_node = Some(cores_per_node);
         self.record.host_cpu_busy = if share.is_finite() { share } else { 0.0 };
+    }
+
+    /// An event struck so long after the scenario says.
+    pub fn struck_late(&mut self, late: Duration) {
+        self.record.events_late = self.record.events_late.max(millis(late));
+    }
+
+    /// What this machine's backhauls were offered under load.
+    pub fn backhauls(&mut self, offered: Vec<Offered>) {
+        self.record.backhauls = offered;
     }
 
     /// A fault of the plan really struck so many nodes on this machine.

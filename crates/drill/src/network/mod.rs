@@ -1,8 +1,10 @@
 //! The fate of each datagram: queued, lost, delayed, doubled or damaged.
 //!
 //! The sender decides its way across, from the [`Network`] that all share and an [`Uplink`] of its own. The
-//! receiver then queues it in its [`Downlink`]. So real processes need no relay between them.
+//! receiver then queues it in its [`Downlink`]. So real processes need no relay between them, but for the
+//! [`Backhauls`] between sites.
 
+mod backhaul;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +14,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::NodeId;
 
+pub use self::backhaul::{Backhauls, Offered, Way};
 use crate::plan::{Fault, Faults};
 use crate::scenario::{Act, Effect, Scenario, Weather, WeatherChange};
 
@@ -31,6 +34,8 @@ pub struct Network {
     usual: Weather,
     /// For each node, what `weather` events have changed.
     changes: Vec<WeatherChange>,
+    /// For each backhaul, the worst of those in the two sites that it joins.
+    backhauls: Vec<WeatherChange>,
     cuts: Vec<Fault>,
 }
 
@@ -38,12 +43,14 @@ impl Network {
     /// The scenario's usual weather, with no fault in force.
     pub fn new(scenario: &Scenario) -> Self {
         let changes = vec![WeatherChange::default(); scenario.nodes];
-        Self { seed: scenario.seed, usual: scenario.network, changes, cuts: Vec::new() }
+        let backhauls = vec![WeatherChange::default(); scenario.network.sites - 1];
+        Self { seed: scenario.seed, usual: scenario.network, changes, backhauls, cuts: Vec::new() }
     }
 
     /// Replaces the faults in force.
     pub fn set_faults(&mut self, faults: &Faults) {
         self.changes.fill(WeatherChange::default());
+        self.backhauls.fill(WeatherChange::default());
         self.cuts.clear();
         for fault in faults.iter() {
             match &fault.effect {
@@ -51,6 +58,10 @@ impl Network {
                 Effect::Weather(change) => {
                     for node in &fault.nodes {
                         self.changes[node.index()] = self.changes[node.index()].worse(change);
+                        let site = usize::from(self.site(*node));
+                        for link in self.backhauls.iter_mut().take(site + 1).skip(site.saturating_sub(1)) {
+                            *link = link.worse(change);
+                        }
                     }
                 }
                 _ => {}
@@ -72,6 +83,21 @@ impl Network {
             own.downlink_mbit.unwrap_or(own.uplink_mbit),
             Duration::from_micros((own.downlink_queue_ms * 1e3) as u64),
         )
+    }
+
+    /// The same for the backhaul that leads downstream from this site, in either direction.
+    fn backhaul(&self, site: usize) -> (f64, Duration) {
+        let Weather { backhaul_mbit, backhaul_queue_ms, .. } = self.backhauls[site].applied_to(&self.usual);
+        (backhaul_mbit, Duration::from_secs_f64(backhaul_queue_ms / 1e3))
+    }
+
+    fn site(&self, node: NodeId) -> u16 {
+        site_at(node.index(), self.usual.sites, self.changes.len())
+    }
+
+    /// The way over the backhauls for a datagram of this length.
+    pub fn way(&self, from: NodeId, to: NodeId, bytes: usize) -> Way {
+        Way { site: self.site(from), goal: self.site(to), bytes: bytes as u16 }
     }
 
     /// Whether nothing passes from one node to another.
@@ -114,6 +140,11 @@ impl Network {
         let [a, b, c, d, ..] = *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes();
         f64::from(u32::from_le_bytes([a, b, c, d])) / 2f64.powi(32)
     }
+}
+
+/// Which of so many sites the node at this place stands in.
+pub(crate) fn site_at(place: usize, sites: usize, nodes: usize) -> u16 {
+    (place * sites / nodes) as u16
 }
 
 /// How far apart two of so many nodes are: 0 for neighbours, and 1 for the valley's two ends.
@@ -206,6 +237,27 @@ pub struct Uplink {
     losses: Vec<Losses>,
 }
 
+/// What becomes of a datagram, if no backhaul holds it up.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Flight {
+    /// When it has passed the uplink, unless that was full or there is no way to its receiver.
+    left: Option<Duration>,
+    deliveries: [Option<Delivery>; 2],
+}
+
+impl Flight {
+    /// Each copy that sets out: when it does, and its arrival unless it is lost.
+    pub fn copies(self) -> impl Iterator<Item = (Duration, Option<Delivery>)> {
+        let [first, second] = self.deliveries;
+        [Some(first), second.map(Some)].into_iter().filter_map(move |copy| self.left.zip(copy))
+    }
+
+    /// Its arrivals: none, one or two.
+    pub fn deliveries(self) -> impl Iterator<Item = Delivery> {
+        self.deliveries.into_iter().flatten()
+    }
+}
+
 /// One arrival of a datagram.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Delivery {
@@ -233,19 +285,14 @@ impl Uplink {
         Self { me, rng, queue: Queue::default(), losses: vec![Losses::default(); scenario.nodes] }
     }
 
-    /// Sends a datagram, and gives its arrivals: none, one or two. One that is lost on the way has
-    /// still taken its turn on the uplink.
-    pub fn send(
-        &mut self,
-        network: &Network,
-        now: Duration,
-        to: NodeId,
-        bytes: usize,
-    ) -> impl Iterator<Item = Delivery> + use<> {
+    /// Sends a datagram. One that is lost on the way has still taken its turn on the uplink.
+    pub fn send(&mut self, network: &Network, now: Duration, to: NodeId, bytes: usize) -> Flight {
         let weather = network.link(self.me, to);
         let mut deliveries = [None; 2];
-        if let Some(left) = self.queue.admit(now, bytes, weather.uplink_mbit, QUEUE_MAX)
-            && !network.is_cut(self.me, to)
+        let is_in_range = weather.neighbours.is_none_or(|most| self.me.0.abs_diff(to.0) <= most);
+        let left = self.queue.admit(now, bytes, weather.uplink_mbit, QUEUE_MAX);
+        let left = left.filter(|_| is_in_range && !network.is_cut(self.me, to));
+        if let Some(left) = left
             && !self.loses(to, &weather)
         {
             let copies = 1 + usize::from(self.rng.random_bool(weather.duplicate));
@@ -255,7 +302,7 @@ impl Uplink {
                 Some(Delivery { at, flip_bit: damaged.then(|| self.rng.random_range(0..bytes * 8)) })
             });
         }
-        deliveries.into_iter().flatten()
+        Flight { left, deliveries }
     }
 
     /// The bytes that found the queue full since this was last asked.

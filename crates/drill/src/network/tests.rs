@@ -5,7 +5,7 @@ use crate::scenario::Overrides;
 const DRAWS: usize = 200_000;
 
 /// Node 0's uplink in a valley of 100, with all the events in force.
-fn valley(weather: &str, events: &str) -> (Network, Uplink) {
+pub(super) fn valley(weather: &str, events: &str) -> (Network, Uplink) {
     let text =
         format!("name='x'\nnodes=100\nseconds=9\nload.sensors=1\nnetwork={{{weather}}}\nevent=[{events}]");
     let scenario = Scenario::parse(&text, &Overrides::default()).unwrap();
@@ -19,7 +19,9 @@ fn valley(weather: &str, events: &str) -> (Network, Uplink) {
 
 fn fates(weather: &str, to: u16) -> Vec<Vec<Delivery>> {
     let (network, mut uplink) = valley(weather, "");
-    (0..DRAWS).map(|_| uplink.send(&network, Duration::ZERO, NodeId(to), 100).collect()).collect()
+    (0..DRAWS)
+        .map(|_| uplink.send(&network, Duration::ZERO, NodeId(to), 100).deliveries().collect())
+        .collect()
 }
 
 #[track_caller]
@@ -66,7 +68,7 @@ fn the_uplink_carries_its_rate_and_queues_a_quarter_second() {
     let mut carried = 0;
     for tick in 0..40_000 {
         let now = Duration::from_micros(250 * tick);
-        for delivery in uplink.send(&network, now, NodeId(1), 1000 - HEADER_BYTES) {
+        for delivery in uplink.send(&network, now, NodeId(1), 1000 - HEADER_BYTES).deliveries() {
             assert!(delivery.at - now <= QUEUE_MAX + Duration::from_millis(1));
             carried += 8000;
         }
@@ -113,7 +115,7 @@ fn cuts_stop_what_they_say_and_nothing_else() {
         let (network, mut uplink) =
             valley("", &format!("{{at=0, do='cut', nodes='reach:0-0.5', one_way={one_way}}}"));
         assert_eq!(pairs.map(|(from, to)| network.is_cut(NodeId(from), NodeId(to))), expected);
-        assert_eq!(uplink.send(&network, Duration::ZERO, NodeId(70), 9).count(), 0);
+        assert_eq!(uplink.send(&network, Duration::ZERO, NodeId(70), 9).copies().count(), 0);
         assert!(network.client_trip(NodeId(0), NodeId(70), &mut uplink.rng).is_some());
     }
     let (network, _) = valley("", "{at=0, do='cut-links', nodes='reach:0-0.9', share=0.5}");
@@ -121,6 +123,24 @@ fn cuts_stop_what_they_say_and_nothing_else() {
     let cut: Vec<_> = links.filter(|&(a, b)| network.is_cut(a, b)).collect();
     assert!(cut.iter().all(|&(a, b)| network.is_cut(b, a) && b.0 < 90));
     assert_near(cut.len() as f64, 0.5 * (4950.0 - 45.0));
+}
+
+#[test]
+fn a_datagram_reaches_only_so_many_neighbours() {
+    let reached = |weather, events| {
+        let (network, mut uplink) = valley(weather, events);
+        (1..100).filter(|&to| uplink.send(&network, Duration::ZERO, NodeId(to), 9).copies().count() > 0).max()
+    };
+    assert_eq!(reached("neighbours=4", ""), Some(4));
+    assert_eq!(reached("", "{at=0, do='weather', nodes='reach:0-0.01', neighbours=2}"), Some(2));
+}
+
+#[test]
+fn a_datagram_that_is_lost_still_sets_out_over_the_backhauls() {
+    let (network, mut uplink) = valley("sites=10, loss=1", "");
+    let copies = Vec::from_iter(uplink.send(&network, Duration::ZERO, NodeId(99), 9).copies());
+    assert_eq!(copies, [(Duration::ZERO, None)]);
+    assert_eq!([9, 10, 99].map(|to| network.way(NodeId(0), NodeId(to), 9).goal), [0, 1, 9]);
 }
 
 #[test]

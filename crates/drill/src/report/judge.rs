@@ -9,11 +9,16 @@ use super::timeline::{Timeline, samples_after};
 use super::waits::{Waits, percentile, percentiles};
 use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
 use crate::check::identity;
+use crate::network::Offered;
 use crate::plan::Plan;
 use crate::record::{
     Cost, Fate, Firing, Followed, Last, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
 };
 use crate::scenario::Scenario;
+
+/// A drill whose events come later than both of these has not played its scenario. Starting hundreds of nodes takes a while.
+const EVENTS_LATE_MS_MAX: f64 = 3000.0;
+const EVENTS_LATE_SHARE_MAX: f64 = 0.05;
 
 /// Judges a drill by the records of all its machines. A missing record fails it.
 pub fn judge(scenario: &Scenario, records: &[Record]) -> Report {
@@ -166,6 +171,7 @@ impl<'a> Drill<'a> {
         }
         let (expect, followers) = (&self.scenario.expect, report.followers);
         let timely = Some(Promise::Timely);
+        let events_late_ms_max = EVENTS_LATE_MS_MAX.max(self.scenario.seconds * 1e3 * EVENTS_LATE_SHARE_MAX);
         let limits = [
             (timely, "saved_ms.p99", report.saved_ms.p99.into(), expect.p99_ms),
             (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.p99_ms),
@@ -210,6 +216,8 @@ impl<'a> Drill<'a> {
                 report.link_bytes_per_reading.unwrap_or(0.0),
                 expect.link_bytes_per_reading,
             ),
+            (None, "events_late_ms", report.events_late_ms.into(), Some(events_late_ms_max)),
+            (None, "backhaul_mbit_max", report.backhaul_mbit_max.unwrap_or(0.0), expect.backhaul_mbit),
             (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
             (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
             (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
@@ -257,7 +265,11 @@ impl<'a> Drill<'a> {
                 Followers::measure(&self.followers(), &self.sensors, (seconds * 1e3) as Millis, &self.excused)
             }),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
+            cores_per_node: self.records.iter().filter_map(|record| record.cores_per_node).reduce(f64::min),
+            events_late_ms: self.records.iter().map(|record| record.events_late).max().unwrap_or(0),
             node: self.node_cost(),
+            backhaul_mbit_max: self.backhaul_mbit_max(|offered| offered.bytes),
+            backhaul_dropped_mbit_max: self.backhaul_mbit_max(|offered| offered.dropped_bytes),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
             recovery: expect
                 .quorum_at
@@ -315,6 +327,11 @@ impl<'a> Drill<'a> {
             downlink_dropped_kb_per_s: tenths(all.per_s(all.downlink_dropped_bytes) / 1e3),
             disk_kb_per_s: tenths(all.per_s(all.disk_bytes) / 1e3),
         }
+    }
+
+    fn backhaul_mbit_max(&self, bytes: fn(&Offered) -> u64) -> Option<f64> {
+        let most = self.records.iter().flat_map(|record| &record.backhauls).map(bytes).max()?;
+        Some((most as f64 * 8e-3 / self.scenario.seconds).round() / 1e3)
     }
 
     /// Every act and event of the scenario is listed, so that one which found no occasion shows as 0.

@@ -71,8 +71,20 @@ pub struct Report {
     pub followers: Option<Followers>,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,
+    /// The cores for each node on the machine that had fewest, in a drill on real processes. The sensors share them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores_per_node: Option<f64>,
+    /// The most by which an event struck later than the scenario says.
+    #[serde(default)]
+    pub events_late_ms: Millis,
     /// What a correct node costs.
     pub node: NodeCost,
+    /// The most that any link between two sites was offered in one direction, on average, if there are such links.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backhaul_mbit_max: Option<f64>,
+    /// The most that any of them dropped for lack of room, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backhaul_dropped_mbit_max: Option<f64>,
     /// The longest time from a node's return until it was level, if any returned.
     pub catch_up_s_max: Option<f64>,
     /// How the valley came back, if the scenario says when an outage ends.

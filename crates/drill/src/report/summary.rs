@@ -43,6 +43,10 @@ impl Display for Report {
             write!(out, "\n  a gauge   {bytes:.0} bytes a reading on its link")?;
         }
         writeln!(out, "\n  a node    {}", self.node)?;
+        if let Some(cores) = self.cores_per_node {
+            write!(out, "  machines  {cores:.2} cores a node, {:.0}% busy", self.host_cpu_busy * 100.0)?;
+            writeln!(out, ", events up to {} late", Wait(self.events_late_ms))?;
+        }
         let NodeCost {
             uplink_dropped_kb_per_s: up,
             uplink_dropped_kb_per_s_max: up_max,
@@ -54,6 +58,9 @@ impl Display for Report {
                 out,
                 "  overflow  its uplink drops {up} kB/s (worst {up_max}), its downlink {down} kB/s"
             )?;
+        }
+        if let Some((offered, dropped)) = self.backhaul_mbit_max.zip(self.backhaul_dropped_mbit_max) {
+            writeln!(out, "  backhauls are offered up to {offered} Mbit/s, and drop up to {dropped}")?;
         }
         if !self.faults.is_empty() {
             let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();

@@ -18,6 +18,8 @@ use super::folder::{self, Scratch};
 use super::machines::Machines;
 use super::node::{Beat, Part, Situation, notes_folder};
 use super::process::{Beats, Process};
+use super::router::Router;
+use crate::network::Offered;
 use crate::plan::{Fault, Faults, Newcomer};
 use crate::scenario::{Act, Effect, Scenario};
 
@@ -39,6 +41,8 @@ pub struct Fleet {
     /// The same for every node, but for its config and start count.
     part: Part,
     faults: Faults,
+    /// A valley of one site needs none.
+    router: Option<Router>,
     scratch: Scratch,
 }
 
@@ -100,7 +104,11 @@ impl Fleet {
             machine,
             start_count: 0,
             acts,
+            routers: machines.routers(scenario),
         };
+        let addresses = [machines.router(), machines.listen_at(machines.router().port())];
+        let router = (part.routers.len() > 1)
+            .then(|| Router::start(scenario, machine, addresses, part.routers.clone()));
         Ok(Self {
             members,
             newcomers: BTreeMap::new(),
@@ -110,6 +118,7 @@ impl Fleet {
             layout,
             part,
             faults: Faults::default(),
+            router: router.transpose()?,
             scratch,
         })
     }
@@ -173,6 +182,7 @@ impl Fleet {
     /// Kills, freezes, wakes and starts nodes as `faults` demand, and tells the rest what has changed.
     pub fn align(&mut self, faults: &Faults) -> io::Result<()> {
         self.faults = faults.clone();
+        self.router.iter().for_each(|router| router.set_faults(faults));
         let mut dying = Vec::new();
         for (&node, member) in
             self.members.iter_mut().chain(&mut self.newcomers).filter(|(node, _)| faults.is_down(**node))
@@ -257,6 +267,11 @@ impl Fleet {
     /// What each node has used and done since the last call.
     pub fn take_beats(&self) -> Vec<(NodeId, Beat)> {
         self.members.iter().map(|(&node, member)| (node, member.beats.take())).collect()
+    }
+
+    /// What this machine's backhauls were offered since the last call, and how many datagrams their router was too slow for.
+    pub(super) fn take_backhauls(&mut self) -> (Vec<Offered>, u64) {
+        self.router.as_mut().map(Router::take_counts).unwrap_or_default()
     }
 
     fn kill(&self, mut dying: Vec<(NodeId, Process)>) {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tidewatch_proof::{NodeId, RosterFile, Valley};
 
+use crate::network::site_at;
 use crate::scenario::Scenario;
 
-/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it, and then as many again for CoAP or newcomers.
+/// A host's first port, unless its name carries another. It serves the bulletin and the router; the nodes take those after it, and then as many again for CoAP or newcomers.
 const PORT_DEFAULT: u16 = 7800;
 
 /// The machines of a drill, as one of them sees them. Each runs one stretch of the valley.
@@ -22,13 +23,16 @@ pub struct Machines {
     addresses: Vec<SocketAddr>,
     /// Each node's address for CoAP. It listens there only if gauges have a radio link. Otherwise its successor may.
     coap: Arc<[SocketAddr]>,
+    /// Each machine's router.
+    routers: Vec<SocketAddr>,
 }
 
 impl Machines {
     /// This machine alone, on free loopback ports.
     pub fn alone(nodes: usize) -> Result<Self> {
-        let mut addresses = tidewatch_node::free_addresses(2 * nodes)?;
-        Ok(Self { hosts: Vec::new(), index: 0, coap: addresses.split_off(nodes).into(), addresses })
+        let mut addresses = tidewatch_node::free_addresses(2 * nodes + 1)?;
+        let routers = addresses.split_off(2 * nodes);
+        Ok(Self { hosts: Vec::new(), index: 0, coap: addresses.split_off(nodes).into(), addresses, routers })
     }
 
     /// The machine at `index` among `hosts`, each a `NAME` or `NAME:PORT`.
@@ -46,7 +50,7 @@ impl Machines {
                     .push(SocketAddr::new(host.ip(), port));
             }
         }
-        Ok(Self { hosts, index, addresses, coap: coap.into() })
+        Ok(Self { routers: hosts.clone(), hosts, index, addresses, coap: coap.into() })
     }
 
     /// This machine's place in the list.
@@ -90,6 +94,22 @@ impl Machines {
     /// The two addresses that a site's nodes take in turn.
     pub(crate) fn addresses(&self, site: NodeId) -> [SocketAddr; 2] {
         [self.addresses[site.index()], self.coap[site.index()]]
+    }
+
+    /// This machine's router.
+    pub(super) fn router(&self) -> SocketAddr {
+        self.routers[self.index]
+    }
+
+    /// The router of each of the network's sites, which is that of the machine with the site's first node.
+    pub(super) fn routers(&self, scenario: &Scenario) -> Vec<SocketAddr> {
+        let nodes = self.addresses.len();
+        let mut routers = Vec::new();
+        for (machine, &router) in self.routers.iter().enumerate() {
+            let last = share(machine, self.count(), nodes).end - 1;
+            routers.resize(usize::from(site_at(last, scenario.network.sites, nodes)) + 1, router);
+        }
+        routers
     }
 
     pub(super) fn hosts(&self) -> &[SocketAddr] {

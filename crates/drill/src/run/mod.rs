@@ -19,8 +19,10 @@ mod process;
 mod progress;
 mod radios;
 mod readers;
+mod router;
 mod sensor_thread;
 mod sensors;
+mod stamp;
 mod witness;
 
 use std::ops::Range;

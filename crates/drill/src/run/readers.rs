@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderMap;
 use futures_util::StreamExt;
-use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
+use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page};
 use tidewatch_client::{Http, HttpError};
-use tidewatch_node::NodeStatus;
 use tidewatch_proof::{NodeId, Roster, epoch_of};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::node::START_COUNT_HEADER;
+use super::node::{START_COUNT_HEADER, spy};
 use super::places::{Places, THERE};
 use super::witness::Witness;
 use crate::check::Promise;
@@ -113,12 +113,8 @@ impl Readers {
     }
 
     pub(super) async fn public_state(&self, node: NodeId) -> Option<PublicState> {
-        let status =
-            timeout(STATUS_PATIENCE, self.places.reach(node)?.get::<NodeStatus>(THERE, path::STATUS))
-                .await
-                .ok()?
-                .ok()?;
-        Some(status.protocol.into())
+        let address = self.roster().node(self.places.seating().seat(node)?)?.udp;
+        spawn_blocking(move || spy::ask(address, STATUS_PATIENCE)).await.ok()?
     }
 
     async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<(HeaderMap, Page), HttpError> {

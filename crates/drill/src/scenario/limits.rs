@@ -23,6 +23,8 @@ impl Scenario {
         self.validate_load()?;
         self.validate_link()?;
         self.validate_liars()?;
+        let needs_backhaul = self.expect.backhaul_mbit.is_some();
+        within("sites", self.network.sites as f64, 1.0 + f64::from(needs_backhaul)..=self.nodes as f64)?;
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
         self.validate_sizes()?;
@@ -45,6 +47,7 @@ impl Scenario {
             expect.view_age_ms,
             expect.followed_p99_ms,
             expect.follower_kbit_per_s,
+            expect.backhaul_mbit,
         ];
         match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
             (None, Some(_)) => {
@@ -154,6 +157,12 @@ fn validate_weather(weather: &Weather) -> Checked {
     within("corrupt", weather.corrupt, SHARE)?;
     within("downlink_queue_ms", weather.downlink_queue_ms, MILLISECONDS)?;
     let cap = |key, mbit| if mbit == 0.0 { Ok(()) } else { within(key, mbit, 1e-6..=1e6) };
+    within("backhaul_queue_ms", weather.backhaul_queue_ms, MILLISECONDS)?;
+    within("neighbours", weather.neighbours.unwrap_or(1).into(), 1.0..=4096.0)?;
+    cap("backhaul_mbit", weather.backhaul_mbit)?;
+    if weather.backhaul_mbit > 0.0 && weather.sites < 2 {
+        return Err(ScenarioError::Invalid("`backhaul_mbit` needs two `sites` or more".into()));
+    }
     cap("uplink_mbit", weather.uplink_mbit)?;
     cap("downlink_mbit", weather.downlink_mbit.unwrap_or_default())
 }

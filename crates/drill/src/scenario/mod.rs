@@ -159,6 +159,8 @@ pub struct Expect {
     pub follower_kbit_per_s: Option<f64>,
     /// The bytes on the sensors' radio links, for each reading.
     pub link_bytes_per_reading: Option<f64>,
+    /// The most that any link between two sites is offered in one direction, on average.
+    pub backhaul_mbit: Option<f64>,
 }
 
 /// Replacements for keys of the file. The report names those that were used.
@@ -260,6 +262,15 @@ impl Scenario {
     /// How long the load lasts.
     pub fn duration(&self) -> Duration {
         Duration::from_secs_f64(self.seconds)
+    }
+
+    /// The least time that a datagram takes from one node to another, in any of its weather.
+    pub fn least_delay(&self) -> Duration {
+        let changes = self.events.iter().filter_map(|event| match event.effect {
+            Effect::Weather(change) => change.delay_ms,
+            _ => None,
+        });
+        Duration::from_secs_f64(changes.map(|[near, _]| near).fold(self.network.delay_ms[0], f64::min) / 1e3)
     }
 
     /// The node nearest to a sensor, which it is wired to.

@@ -9,7 +9,7 @@ fn refusal(extra: &str) -> String {
 #[test]
 fn every_shipped_scenario_parses_and_survives_being_written_out() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let files: Vec<_> = [folder.join("known-issues"), folder]
+    let files: Vec<_> = [folder.join("known-issues"), folder.join("mesh"), folder]
         .iter()
         .flat_map(|folder| folder.read_dir().unwrap())
         .map(|file| file.unwrap().path())
@@ -47,6 +47,11 @@ fn nonsense_is_refused_by_name() {
         ("values = 17".into(), "values"),
         ("[network]\nloss = 1.5".into(), "loss"),
         ("[network]\nloss = nan".into(), "loss"),
+        ("[network]\nsites = 11".into(), "sites"),
+        ("[network]\nbackhaul_mbit = 5".into(), "`sites`"),
+        ("[network]\nneighbours = 0".into(), "neighbours"),
+        ("[expect]\nbackhaul_mbit = 5".into(), "sites"),
+        (event("do = 'weather'\nnodes = 1\nsites = 2"), "`sites`"),
         ("[load.link]\nloss = 2".into(), "loss"),
         ("[load.link]\ndelay_ms = [70, 30]".into(), "delay_ms"),
         ("[load.link]\ncorrupt = 0.1".into(), "corrupt"),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The state of a link, in one direction.
+/// The state of a link, in one direction, and the shape of the network that it lies in.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Weather {
@@ -24,6 +24,14 @@ pub struct Weather {
     pub downlink_mbit: Option<f64>,
     /// The longest that a datagram waits for the receiver's link. One that would wait longer is dropped.
     pub downlink_queue_ms: f64,
+    /// The valley is so many equal stretches in a line, each joined to the next by one backhaul. No event changes that.
+    pub sites: usize,
+    /// A backhaul's rate in each direction, or 0 for no cap.
+    pub backhaul_mbit: f64,
+    /// The longest that a datagram waits for a backhaul.
+    pub backhaul_queue_ms: f64,
+    /// How many nodes on either side a node's datagrams reach, if not all.
+    pub neighbours: Option<u16>,
 }
 
 impl Default for Weather {
@@ -38,6 +46,10 @@ impl Default for Weather {
             uplink_mbit: 0.0,
             downlink_mbit: None,
             downlink_queue_ms: 250.0,
+            sites: 1,
+            backhaul_mbit: 0.0,
+            backhaul_queue_ms: 250.0,
+            neighbours: None,
         }
     }
 }
@@ -55,6 +67,9 @@ pub struct WeatherChange {
     pub uplink_mbit: Option<f64>,
     pub downlink_mbit: Option<f64>,
     pub downlink_queue_ms: Option<f64>,
+    pub backhaul_mbit: Option<f64>,
+    pub backhaul_queue_ms: Option<f64>,
+    pub neighbours: Option<u16>,
 }
 
 impl WeatherChange {
@@ -70,6 +85,10 @@ impl WeatherChange {
             uplink_mbit: self.uplink_mbit.unwrap_or(usual.uplink_mbit),
             downlink_mbit: self.downlink_mbit.or(usual.downlink_mbit),
             downlink_queue_ms: self.downlink_queue_ms.unwrap_or(usual.downlink_queue_ms),
+            sites: usual.sites,
+            backhaul_mbit: self.backhaul_mbit.unwrap_or(usual.backhaul_mbit),
+            backhaul_queue_ms: self.backhaul_queue_ms.unwrap_or(usual.backhaul_queue_ms),
+            neighbours: self.neighbours.or(usual.neighbours),
         }
     }
 
@@ -86,6 +105,9 @@ impl WeatherChange {
             uplink_mbit: merge(self.uplink_mbit, other.uplink_mbit, tighter_cap),
             downlink_mbit: merge(self.downlink_mbit, other.downlink_mbit, tighter_cap),
             downlink_queue_ms: merge(self.downlink_queue_ms, other.downlink_queue_ms, f64::max),
+            backhaul_mbit: merge(self.backhaul_mbit, other.backhaul_mbit, tighter_cap),
+            backhaul_queue_ms: merge(self.backhaul_queue_ms, other.backhaul_queue_ms, f64::max),
+            neighbours: merge(self.neighbours, other.neighbours, u16::min),
         }
     }
 }

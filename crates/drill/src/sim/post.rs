@@ -18,10 +18,10 @@ use super::questions::Asked;
 use crate::check::Sightings;
 use crate::gate::{self, Question};
 use crate::liars::Band;
-use crate::network::Network;
+use crate::network::{Network, Way};
 use crate::plan::Seating;
 use crate::radio;
-use crate::scenario::{Effect, Scenario};
+use crate::scenario::Scenario;
 
 /// Links that are given as faster than this take this long.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(200);
@@ -60,6 +60,12 @@ pub(super) enum Content {
 pub(super) struct Ends {
     pub(super) from: NodeId,
     pub(super) to: NodeId,
+}
+
+/// A datagram on its way over the backhauls: its sender's place, and its receiver's with the delay that is still to come, unless it is lost.
+pub(super) struct Crossing {
+    pub(super) from: NodeId,
+    pub(super) arrival: Option<(NodeId, Duration, Content)>,
 }
 
 /// A line of a node's answer, or without one the answer's end.
@@ -109,6 +115,8 @@ pub(super) struct Post {
     /// The roster that clients go by.
     pub(super) seating: Seating,
     pub(super) evidence: Vec<Evidence>,
+    /// What has left for the backhauls in this window, and when.
+    pub(super) crossings: Vec<(Duration, Way, Crossing)>,
     /// Who lies, if this is a correct node's site in a run that is traced.
     pub(super) tracing: Option<Arc<Band>>,
     /// The earliest arrival of all that was posted since this was last reset.
@@ -134,6 +142,7 @@ impl Post {
             homes: seating.sites().collect(),
             seating,
             evidence: Vec::new(),
+            crossings: Vec::new(),
             tracing: None,
             earliest: Duration::MAX,
             mailboxes,
@@ -211,12 +220,7 @@ impl Post {
 
 /// The least time in which anything gets from one site to another, in any weather of the scenario.
 pub(super) fn lookahead(scenario: &Scenario) -> Duration {
-    let changes = scenario.events.iter().filter_map(|event| match event.effect {
-        Effect::Weather(change) => change.delay_ms,
-        _ => None,
-    });
-    let least_ms = changes.fold(scenario.network.delay_ms[0], |least, [near, _]| least.min(near));
-    Duration::from_secs_f64(least_ms / 1e3).max(LOOKAHEAD_MIN)
+    scenario.least_delay().max(LOOKAHEAD_MIN)
 }
 
 /// The earliest letter is the greatest, so that a heap gives it first.

@@ -15,7 +15,7 @@ use super::clock::{EPOCH_MS, check_marks};
 use super::cores::Cores;
 use super::heads::Heads;
 use super::host::Host;
-use super::post::{self, Evidence, Mailboxes, Post};
+use super::post::{self, Crossing, Evidence, Mailboxes, Post};
 use super::sensors::Sensors;
 use super::signatures::Signatures;
 use super::site::Site;
@@ -25,7 +25,7 @@ use crate::follower::Follower;
 use crate::gate::Gate;
 use crate::liars::Band;
 use crate::load::Load;
-use crate::network::Network;
+use crate::network::{Backhauls, Network};
 use crate::plan::{Fault, Plan, PublicState, Seating, Step};
 use crate::radio::Radios;
 use crate::report;
@@ -51,6 +51,7 @@ pub(super) struct World {
     authority: Authority,
     signatures: Arc<Signatures>,
     network: Network,
+    backhauls: Backhauls<Crossing>,
     pool: Option<rayon::ThreadPool>,
     cores: Option<Cores>,
     lookahead: Duration,
@@ -129,6 +130,7 @@ impl World {
             options: options.clone(),
             plan,
             network: Network::clone(&network),
+            backhauls: Backhauls::new(scenario.network.sites),
             pool: pool.transpose()?,
             cores: options.sharing.map(|sharing| Cores::new(scenario, sharing)),
             lookahead: post::lookahead(scenario),
@@ -158,6 +160,7 @@ impl World {
             cores.settle(&mut self.sites, start.min(end));
         }
         (self.now, self.idle_until) = (end, idle_until.unwrap_or(end));
+        self.cross_backhauls();
         self.hear_evidence();
         let goes_on = self.now < self.next_second || self.end_second();
         while self.next_fault() <= self.now {
@@ -168,6 +171,26 @@ impl World {
             self.touch();
         }
         goes_on
+    }
+
+    /// Moves the backhauls on to the window's end. What comes out has its delay ahead of it, and so arrives in a later window.
+    fn cross_backhauls(&mut self) {
+        for (at, way, crossing) in self.sites.iter_mut().flat_map(|site| site.post.crossings.drain(..)) {
+            self.backhauls.enter(at, way, crossing);
+        }
+        self.backhauls.run_until(
+            &self.network,
+            self.now,
+            |_| true,
+            |through, _, Crossing { from, arrival }| {
+                if let Some((to, delay, content)) = arrival {
+                    let post = &mut self.sites[from.index()].post;
+                    post.send(through, to, through + delay, content);
+                    self.idle_until = self.idle_until.min(post.earliest);
+                }
+            },
+        );
+        self.idle_until = self.idle_until.min(self.backhauls.deadline().unwrap_or(Duration::MAX));
     }
 
     pub(super) fn is_on_the_second(&self) -> bool {
@@ -297,6 +320,11 @@ impl World {
             } else if !at.is_zero() && at <= self.scenario.duration() {
                 self.traffic.add(&traffic, usage.up);
             }
+        }
+        if at.is_zero() {
+            self.backhauls.take_offered();
+        } else if at.as_secs_f64() == self.scenario.seconds.ceil() {
+            self.checker.backhauls(self.backhauls.take_offered());
         }
         if self.scenario.nodes > ALL_READ_NODES_MAX && at.as_secs().is_multiple_of(3) {
             self.share_pages();

@@ -77,6 +77,7 @@ impl Conductor {
     /// Follows the plan to the load's end, and keeps the sensors told of it.
     pub(super) fn inject(&mut self, cues: &Cues) -> Result<()> {
         let cores = CoreTime::now();
+        self.stage.fleet.take_backhauls();
         loop {
             let due = self.plan.next_at().unwrap_or(self.load_end);
             self.wait_until(due)?;
@@ -94,12 +95,28 @@ impl Conductor {
             }
         }
         let busy = CoreTime::now().busy_since(cores);
-        self.witness.tell(move |checker, _| checker.host_cpu_busy(busy));
+        let cores_per_node =
+            std::thread::available_parallelism()?.get() as f64 / self.stage.here.len() as f64;
+        let (offered, overruns) = self.stage.fleet.take_backhauls();
+        self.witness.tell(move |checker, _| {
+            checker.host(busy, cores_per_node);
+            checker.backhauls(offered);
+            if overruns > 0 {
+                checker.failure(format!(
+                    "a router was too slow for {overruns} datagrams, so the backhauls' figures are too low"
+                ));
+            }
+        });
         Ok(())
     }
 
     fn begin(&mut self, fault: Fault) -> Result<()> {
-        let struck: Vec<_> = self.here(&fault).collect();
+        let (struck, late) =
+            (Vec::from_iter(self.here(&fault)), self.witness.now().saturating_sub(fault.from));
+        // The sensors keep to their own timetable.
+        if !fault.effect.is_on_sensors() {
+            self.witness.tell(move |checker, _| checker.struck_late(late));
+        }
         for &node in struck.iter().filter(|_| fault.effect.makes_absent()) {
             self.witness.tell(move |checker, now| checker.left(node, now));
         }

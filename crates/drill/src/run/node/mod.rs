@@ -6,10 +6,12 @@
 mod disk;
 mod meter;
 mod shim;
+pub(super) mod spy;
 #[cfg(test)]
 mod tests;
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +56,8 @@ pub(super) struct Part {
     pub(super) start_count: u64,
     /// Every node's act, if it has one: liars know each other.
     pub(super) acts: Vec<Option<Act>>,
+    /// The router of each of the network's sites.
+    pub(super) routers: Vec<SocketAddr>,
 }
 
 /// What changes while a node runs.
@@ -106,6 +110,9 @@ pub fn main() -> Result<()> {
     });
     let (engine, log) = node.start_wrapped(Faulty { inner, me, faults, meter: meter.clone() }, wrap)?;
 
+    if part.scenario.events.iter().any(|event| event.nodes.is_aimed()) {
+        spy::serve(&node)?;
+    }
     thread::spawn(move || beat(&meter, mark, &cue));
     thread::spawn(move || {
         while let Ok(situation) = read_line() {

@@ -15,7 +15,7 @@ use crate::network::Uplink;
 use crate::sim::Traffic;
 use crate::sim::breakdown::Event;
 use crate::sim::meter::Meter;
-use crate::sim::post::{Content, Ends, Evidence, Post};
+use crate::sim::post::{Content, Crossing, Ends, Evidence, Post};
 
 /// What a node has sent, counted before any of it is lost.
 #[derive(Default)]
@@ -106,8 +106,19 @@ impl Wire for Line<'_> {
         let now = self.now();
         for (to, payload) in self.queue.drain(..) {
             let (ends, to) = (Ends { from: self.number, to }, self.post.homes[to.index()]);
-            let arrivals = self.uplink.send(&self.post.network, now, to, payload.len() + OVERHEAD_BYTES);
-            let mut intact = arrivals.filter(|arrival| arrival.flip_bit.is_none());
+            let (from, bytes) = (self.post.me, payload.len() + OVERHEAD_BYTES);
+            let flight = self.uplink.send(&self.post.network, now, to, bytes);
+            let way = self.post.network.way(from, to, bytes);
+            if !way.is_over() {
+                for (left, delivery) in flight.copies() {
+                    let intact = delivery.filter(|delivery| delivery.flip_bit.is_none());
+                    let arrival =
+                        intact.map(|it| (to, it.at - left, Content::Datagram(ends, payload.clone())));
+                    self.post.crossings.push((left, way, Crossing { from, arrival }));
+                }
+                continue;
+            }
+            let mut intact = flight.deliveries().filter(|arrival| arrival.flip_bit.is_none());
             let Some(first) = intact.next() else { continue };
             for copy in intact {
                 self.post.send(now, to, copy.at, Content::Datagram(ends, payload.clone()));
