@@ -117,8 +117,7 @@ impl World {
                 post,
             ));
         }
-        let pool = (options.threads > 1)
-            .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.threads).build());
+        let pool = || rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
         Ok(Self {
             sites,
             checker: Checker::new(scenario, signatures.begin_epoch(&signatures.roster), &correct, &watched),
@@ -131,7 +130,7 @@ impl World {
             plan,
             network: Network::clone(&network),
             backhauls: Backhauls::new(scenario.network.sites),
-            pool: pool.transpose()?,
+            pool: (options.threads > 1).then(pool).transpose()?,
             cores: options.sharing.map(|sharing| Cores::new(scenario, sharing)),
             lookahead: post::lookahead(scenario),
             idle_until: Duration::ZERO,
