@@ -146,23 +146,13 @@ mod tests {
         assert_eq!([after(7, 1005), after(7, 935)], [None; 2], "a tick cannot be replayed");
     }
 
-    /// Earlier releases have sealed such rounds, and still take part in them.
+    /// Earlier releases have sealed such rounds. `tidewatch status` fails until the valley has left this protocol.
     #[test]
     fn under_protocol_1_one_tick_begins_an_era_and_no_mark_has_a_doubt() {
         let params = Params { protocol: 1, ..Valley::new([1; 32], 4, 1).unwrap().roster.params() };
         let mark = Mark { time: LogTime::new(2, 1000).unwrap(), dated: 7, ..Mark::default() };
         let after = Dating::of(&params, Some(&mark)).after(Tick { round: 8, seconds: 935 }, 9).unwrap();
         assert_eq!((after.time, after.dated, after.hint()), (LogTime::new(3, 935).unwrap(), 8, vec![]));
-    }
-
-    /// Liars can make up one tick with a few wrong clocks.
-    #[test]
-    #[should_panic(expected = "it is set back")]
-    fn known_issue_one_tick_does_not_set_log_time_back_under_protocol_1() {
-        let params = Params { protocol: 1, ..Valley::new([1; 32], 4, 1).unwrap().roster.params() };
-        let mark = Mark { time: LogTime::new(2, 1000).unwrap(), dated: 7, ..Mark::default() };
-        let after = Dating::of(&params, Some(&mark)).after(Tick { round: 8, seconds: 935 }, 9);
-        assert!(after.is_none_or(|it| it.time == mark.time), "it is set back");
     }
 
     /// The dating after round 9 among seven nodes, whose vertices carry ticks with so many signers claimed and true.

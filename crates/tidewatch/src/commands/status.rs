@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tidewatch_client::api::path;
@@ -13,7 +13,7 @@ use crate::output::say;
 /// Nodes asked at once, well under the usual limit on open files.
 const ASKED_AT_ONCE: usize = 256;
 
-/// Show how a node, or a whole valley, is doing. It fails unless every node asked is healthy
+/// Show how a node, or a whole valley, is doing. It fails unless every node asked is healthy, and has a sound roster
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The nodes to ask [default: those of the roster, or else the one on this machine, at port 7700]
@@ -53,7 +53,9 @@ impl Args {
             |(_, status): &&Asked| status.as_ref().is_ok_and(|s| s.condition == Condition::Healthy);
         let healthy = asked.iter().filter(is_healthy).count();
         ensure!(healthy == asked.len(), "healthy nodes: {healthy} of {}", asked.len());
-        Ok(())
+        let fault =
+            asked.iter().find_map(|(url, status)| Some((url, status.as_ref().ok()?.roster_faults.first()?)));
+        fault.map_or(Ok(()), |(url, fault)| bail!("{url}: {}", fault.replace(char::is_control, " ")))
     }
 }
 

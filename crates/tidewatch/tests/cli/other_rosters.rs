@@ -1,11 +1,12 @@
 //! Rosters that look alike and cannot work together.
 
 use std::fs;
+use std::process::Output;
 
-use tidewatch_node::Layout;
+use tidewatch_node::{Condition, Layout};
 use tidewatch_proof::{Gap, NodeId, Payload, Roster, RosterFile, SensorId};
 
-use crate::harness::Site;
+use crate::harness::{Site, eventually};
 
 /// Writes `other.toml`, which has the same keys and addresses and another pace.
 fn other_roster(site: &Site) -> Roster {
@@ -172,16 +173,38 @@ fn a_peer_whose_roster_differs_is_not_forgotten_while_it_is_silent() {
     site.wait_for_status(3, |it| !names_it(&it.summary));
 }
 
-/// Such a valley must keep its id.
+/// Such a valley must keep its id, so the two files are one network.
 #[test]
-#[should_panic(expected = "one network")]
-fn known_issue_rosters_with_no_salt_differ_in_their_network_if_their_allowances_do() {
-    let site = Site::laid_out();
+fn the_status_fails_while_rosters_with_no_salt_differ_in_their_allowances() {
+    let mut site = Site::start();
     site.write(
         "edited.toml",
         &site.read("roster.toml").replacen("[[sensor]]", "[[sensor]]\nallowance = 60", 1),
     );
-    assert_ne!(network(&site, "roster.toml"), network(&site, "edited.toml"), "they are one network");
+    for (old, new, is_sound) in [("roster.toml", "edited.toml", false), ("edited.toml", "roster.toml", true)]
+    {
+        site.nodes[3] = None;
+        site.write("node-3/node.toml", &site.read("node-3/node.toml").replace(old, new));
+        site.start_node(3);
+        let is_right = |it: Output| match is_sound {
+            true => it.status.success(),
+            false => !it.status.success() && String::from_utf8_lossy(&it.stderr).contains("other allowances"),
+        };
+        eventually(|| format!("the verdict on {new}"), || is_right(site.output("status", "")).then_some(()));
+    }
+}
+
+#[test]
+fn the_status_fails_until_a_valley_has_left_protocol_1() {
+    let mut site = Site::laid_out();
+    site.write("roster.toml", &site.read("roster.toml").replace("protocol = 2", "protocol = 1"));
+    crate::changes::follow_guide(&mut site, "A valley that has no authority", 0);
+    site.start_all();
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::Healthy));
+    let output = site.output("status", "");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("A new protocol"));
+    crate::changes::enact(&site, "set-protocol 2");
+    eventually(|| "a sound status".into(), || site.output("status", "").status.success().then_some(()));
 }
 
 #[test]
