@@ -1,10 +1,12 @@
 //! This node's part in log time: it keeps the time of day, votes for ticks, and notices authors that leave them out.
 //! Nothing that saves a reading waits for any of this.
 
+mod backing;
 mod wall;
 
 use tidewatch_proof::{LogTime, Round};
 
+pub(crate) use self::backing::Backing;
 pub(crate) use self::wall::WallClock;
 use crate::Time;
 use crate::aggregation::Aggregation;

@@ -232,14 +232,16 @@ impl Member {
         let logged_s = || self.with_log(|log| log.state().mark.as_ref()?.1.time.seconds());
         let clock = || self.running()?.machine().wall_time(self.now);
         let dates = |expires_at| {
-            // A withheld echo can hold up every round. So an unchecked clock decides only on the rounds from before the
-            // node's start, and on a date that it has passed since.
+            // A withheld echo can hold up every round. So an unchecked clock decides alone only on the rounds from before
+            // the node's start, and on a date that it has passed since. Otherwise its peers' clocks can overrule it.
             let counts = |clock: &Time| {
                 self.expiry.checks_clock()
                     || !self.is_prepared()
                     || expires_at >= clock.saturating_sub(self.now).as_secs()
             };
-            [clock(), clock().filter(counts)].map(|clock| self.expiry.date(self.now, logged_s(), clock))
+            let backed = || self.running()?.machine().backed_time(self.now);
+            [clock(), clock().filter(counts).or_else(backed)]
+                .map(|clock| self.expiry.date(self.now, logged_s(), clock))
         };
         self.expiry.orders(self.chain.staged(), dates)
     }

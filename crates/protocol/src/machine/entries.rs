@@ -76,6 +76,11 @@ impl Machine {
         self.clock.read(now)
     }
 
+    /// The same as far as its peers' clocks bear that out.
+    pub(crate) fn backed_time(&self, now: Time) -> Option<Time> {
+        Some(self.backing.bear_out(&self.cx.params, self.clock.read(now)?, now))
+    }
+
     /// Takes up the books of an earlier start or epoch, once it has been given the roster.
     pub(crate) fn recall(&mut self, books: &Books) {
         self.allowances.recall(books);

@@ -206,7 +206,6 @@ fn a_liar_logs_no_expired_order_under_protocol_1() {
 }
 
 #[test]
-#[should_panic(expected = "it is in force")]
-fn known_issue_a_liar_logs_no_order_that_expired_before_the_nodes_started() {
+fn a_liar_logs_no_order_that_expired_before_the_nodes_started() {
     check_that_a_liar_logs_no_expired_order(UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600, false);
 }
