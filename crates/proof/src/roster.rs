@@ -7,7 +7,7 @@ use std::{fmt, fs};
 
 use tidewatch_ed25519::{self as ed25519, Claim};
 
-use crate::epoch::Past;
+use crate::epoch::{Ended, Past};
 use crate::{
     Authority, Change, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature,
     Order, Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers,
@@ -205,6 +205,26 @@ impl Roster {
     /// What ended an earlier epoch.
     pub fn transition(&self, epoch: u32) -> Option<&Transition> {
         self.past.epoch(epoch).map(|ended| &ended.transition)
+    }
+
+    /// Whether it is `earlier`, or that roster's changes have gone on to it.
+    pub fn follows_from(&self, earlier: &Self) -> bool {
+        self.edition(earlier.params.epoch).is_some_and(|edition| edition.hash == earlier.hash)
+    }
+
+    /// Whether whoever holds `other` is to take this roster in its place. That is so if this one follows from it. It is also
+    /// so if a later restore has undone the changes in which they differ, and `other`'s own authority has signed that
+    /// restore. Holders that have been replaced can thus take nobody back.
+    pub fn outranks(&self, other: &Self) -> bool {
+        let is_undone_by = |(ended, next): (&Arc<Ended>, Params)| {
+            next.restored_at > other.params.restored_at.max(ended.params.restored_at)
+                && other.authority().is_some_and(|own| ended.authority.as_ref() == Some(own))
+        };
+        if self.follows_from(other) {
+            return self.params.epoch > other.params.epoch;
+        }
+        let later = self.past.epochs.iter().skip(1).map(|ended| ended.params).chain([self.params]);
+        self.params.network == other.params.network && self.past.epochs.iter().zip(later).any(is_undone_by)
     }
 
     /// The epoch whose keys and closing a seal of this round is judged by. That is its own, unless the round is from a

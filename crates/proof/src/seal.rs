@@ -70,7 +70,7 @@ impl Seal {
                 .map_err(|why| self.explain(roster, why));
         };
         self.verify_under(ended.params, &ended.vote_keys)?;
-        if epoch != epoch_of(self.head.round) || ended.transition.closing.rules_out(&self.head) {
+        if epoch != epoch_of(self.head.round) || ended.transition.rules_out(&self.head) {
             return Err(Error::PastClosing(epoch));
         }
         Ok(())

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use tidewatch_proof::Hash;
-use tidewatch_protocol::{Log, Recovered, disown_journal};
+use tidewatch_protocol::{Recovered, disown_journal};
 use tidewatch_store::Store;
 use tracing::warn;
 
@@ -143,9 +143,9 @@ impl Stamps {
             && (own.progress.life..witness.progress.life).contains(&now_ms())
     }
 
-    /// `init` refuses a node that has voted, but may not see the witness. A restore's folder is not empty.
+    /// `init` refuses a node that has voted, but may not see the witness. A restore's journal is not empty.
     fn begun_again(&self, store: &Store) -> Option<Doubt> {
-        let is_first_journal = self.is_unused() && store.frontier().size() == 0;
+        let is_first_journal = self.is_unused() && store.last_batch() == 0;
         self.witness_of_vote().filter(|_| is_first_journal).cloned().map(Doubt::BegunAgain)
     }
 

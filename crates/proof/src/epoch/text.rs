@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hex::FromHex;
 
-use crate::{Error, Hash, NonceStep, NonceTree, Result, merkle};
+use crate::{Error, Hash, Head, NonceStep, NonceTree, Result, merkle};
 
 /// A text's first line may be this and a number. To earlier programs it is a comment, so they can still follow the change.
 const EXPIRY: &str = "# expires_at = ";
+/// A restore's text begins with lines of these two kinds, in this order, which are comments for the same reason.
+const HEAD: &str = "# head = ";
+const NONCE: &str = "# nonce = ";
 
 /// The text of a change, byte for byte as it was signed. Cheap to clone.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -65,6 +69,34 @@ impl ChangeText {
     /// The same from a text's beginning.
     pub fn expiry_in(beginning: &str) -> Option<u64> {
         beginning.strip_prefix(EXPIRY)?.lines().next()?.parse().ok()
+    }
+
+    /// The same change as a restore, with its [heads](Self::heads) and [nonces](Self::nonces).
+    pub fn restoring(&self, heads: &[Head], nonces: &[Hash]) -> Result<Self> {
+        let heads =
+            heads.iter().map(|it| format!("{HEAD}{} {} {}\n", it.round, it.size, hex::encode(it.root)));
+        let nonces = nonces.iter().map(|nonce| format!("{NONCE}{}\n", hex::encode(nonce)));
+        Self::new(&(String::from_iter(heads.chain(nonces)) + &self.text))
+    }
+
+    /// The heads that a restore has given its epoch's last rounds. Each holds up to the round of the next. The last is the
+    /// log that the order follows, in the round of the closing.
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
+        self.text.lines().map_while(|line| {
+            let (round, rest) = line.strip_prefix(HEAD)?.split_once(' ')?;
+            let (size, root) = rest.split_once(' ')?;
+            Some(Head {
+                round: round.parse().ok()?,
+                size: size.parse().ok()?,
+                root: Hash::from_hex(root).ok()?,
+            })
+        })
+    }
+
+    /// What the nodes have drawn for this very try at a restore. Each votes only for a text that has its own.
+    pub fn nonces(&self) -> impl Iterator<Item = Hash> {
+        let rest = self.text.lines().skip_while(|line| line.starts_with(HEAD));
+        rest.map_while(|line| Hash::from_hex(line.strip_prefix(NONCE)?).ok())
     }
 
     /// Its root and length.

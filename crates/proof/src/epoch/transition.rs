@@ -71,12 +71,17 @@ impl Closing {
     pub fn has_prefix(&self, head: &Head, proof: &[Hash]) -> bool {
         merkle::verify_consistency(head.size, &head.root, proof, self.size(), &self.mark.seal.head.root)
     }
+}
 
-    /// Whether a head of the closed epoch is false on its face. Only retired keys could have sealed such a head.
+impl Transition {
+    /// Whether a head of the closed epoch is false on its face. It is of a log that a restore has given up, or retired keys
+    /// have sealed it.
     pub(crate) fn rules_out(&self, head: &Head) -> bool {
-        if head.round < self.round() {
-            return head.size >= self.size();
+        let differs = |other: Head| (head.size, head.root) != (other.size, other.root);
+        if head.round >= self.closing.round() {
+            return differs(self.closing.mark.seal.head);
         }
-        (head.size, head.root) != (self.size(), self.mark.seal.head.root)
+        let restored = self.text.heads().take_while(|it| it.round <= head.round).last();
+        head.size >= self.closing.size() || restored.is_some_and(differs)
     }
 }

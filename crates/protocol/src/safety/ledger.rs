@@ -24,6 +24,9 @@ use crate::{Keys, Log};
 
 const STATE_IS_KEPT: &str = "no round is undone up to the last decided one, which keeps its state";
 
+/// A log's tree and state.
+type LogEnd<'a> = (&'a Frontier, &'a LogState);
+
 pub(crate) struct Ledger {
     /// The round of the log's own seal, or the one before the epoch's first.
     applied: Round,
@@ -112,6 +115,17 @@ impl Ledger {
             sensors: (0..params.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect(),
             orders: u64::from(params.epoch) - u64::from(closing_mark(params, log).is_none()),
         };
+        let needs_sync = log.frontier().size() != head.map_or(0, |head| head.size);
+        Self { needs_sync, ..Self::with_numbers(applied, last) }
+    }
+
+    /// That of an open epoch whose log is not at hand, and has this state after this round.
+    pub(crate) fn after(params: &Params, round: Round, state: &LogState) -> Self {
+        let sensors = (0..params.sensors as u32).map(|sensor| state.sensors.get(SensorId(sensor)).last);
+        Self::with_numbers(round, Numbers { sensors: sensors.collect(), orders: u64::from(params.epoch) - 1 })
+    }
+
+    fn with_numbers(applied: Round, last: Numbers) -> Self {
         Self {
             applied,
             decided: applied,
@@ -119,9 +133,14 @@ impl Ledger {
             last_speculated: last.clone(),
             last,
             recalled: BTreeMap::new(),
-            needs_sync: log.frontier().size() != head.map_or(0, |head| head.size),
+            needs_sync: false,
             dag_version: None,
         }
+    }
+
+    /// Each round of the tail: the head after it, and what it appends.
+    pub(crate) fn tail(&self) -> impl Iterator<Item = (Head, &[Entry])> {
+        self.tail.iter().map(|ordered| (ordered.head, ordered.entries.as_slice()))
     }
 
     /// The round up to which the log is sealed.
@@ -184,6 +203,18 @@ impl Ledger {
 
     /// Brings the tail into line with the DAG, as far as the kept vertices are here. It grows no further than `last`.
     pub(crate) fn update(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log, last: Round) {
+        self.update_after(params, keys, dag, (log.frontier(), log.state()), last);
+    }
+
+    /// The same for a log of which only the end is at hand.
+    pub(crate) fn update_after(
+        &mut self,
+        params: &Params,
+        keys: &dyn Keys,
+        dag: &Dag,
+        log: LogEnd,
+        last: Round,
+    ) {
         if self.needs_sync || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
@@ -254,7 +285,7 @@ impl Ledger {
     }
 
     /// Adds the next round to the tail, unless a vertex that it keeps is missing.
-    fn extend(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+    fn extend(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: LogEnd, kept: Lanes) -> bool {
         let round = self.speculated() + 1;
         let lanes = lane_order(round, params.lanes).filter(|lane| kept >> lane & 1 == 1);
         let Some(mut vertices) =
@@ -274,7 +305,7 @@ impl Ledger {
         }
         let (mut frontier, mut state) = match self.tail.back() {
             Some(before) => (before.frontier.clone(), before.state.clone().expect(STATE_IS_KEPT)),
-            None => (log.frontier().clone(), log.state().clone()),
+            None => (log.0.clone(), log.1.clone()),
         };
         let previous = state.mark.as_ref().map(|(_, mark)| mark);
         if is_open && let Some(mark) = mark_of(params, keys, previous, &vertices, &entries) {

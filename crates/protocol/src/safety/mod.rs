@@ -5,6 +5,7 @@ pub(crate) mod dag;
 pub(crate) mod fence;
 pub(crate) mod ledger;
 pub mod order;
+pub(crate) mod pool;
 pub(crate) mod salvage;
 mod stored;
 pub(crate) mod time;

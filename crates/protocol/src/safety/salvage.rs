@@ -15,11 +15,20 @@ use crate::{Journal, Recovered};
 /// If the journal does not end a sync within the call that begins it.
 pub fn disown_journal(journal: &mut dyn Journal, recovered: &mut Recovered) -> io::Result<()> {
     let Recovered::Sound(records) = recovered else { return Ok(()) };
-    let record = Record::Memory(Memory::Lost).encode();
+    reset_journal(journal, None)?;
+    records.push(Record::Memory(Memory::Lost).encode());
+    Ok(())
+}
+
+/// Durably notes that a journal holds all of its node's votes above a round, or else that it speaks for none.
+///
+/// # Panics
+/// If the journal does not end a sync within the call that begins it.
+pub fn reset_journal(journal: &mut dyn Journal, above: Option<Round>) -> io::Result<()> {
     // A machine records its memory anew before it prunes anything.
-    journal.record(0, &record).and_then(|()| journal.begin_sync())?;
-    assert!(journal.poll_sync()?, "a loss is durable before the node starts");
-    records.push(record);
+    journal.record(0, &Record::Memory(above.map_or(Memory::Lost, Memory::Above)).encode())?;
+    journal.begin_sync()?;
+    assert!(journal.poll_sync()?, "it is durable before the node starts");
     Ok(())
 }
 

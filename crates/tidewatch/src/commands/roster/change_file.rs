@@ -19,6 +19,9 @@ pub(crate) struct ChangeFile {
     /// Whether `apply` has given its order to a node, so that no later failure means that it will not come into force.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) handed_in: bool,
+    /// For a restore, the end of its log. The text has the root, so nobody needs to sign this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
+    pub(crate) end: Vec<u8>,
     #[serde(rename = "signature", default, skip_serializing_if = "Vec::is_empty")]
     signatures: Vec<Signature>,
 }
@@ -34,7 +37,13 @@ struct Signature {
 
 impl ChangeFile {
     pub(crate) fn new(text: ChangeText) -> Self {
-        Self { text, handed_in: false, signatures: Vec::new() }
+        Self { text, handed_in: false, end: Vec::new(), signatures: Vec::new() }
+    }
+
+    /// The same restore, with another change of the roster.
+    pub(crate) fn restoring_with(self, text: &ChangeText) -> anyhow::Result<Self> {
+        let (heads, nonces) = (Vec::from_iter(self.text.heads()), Vec::from_iter(self.text.nonces()));
+        Ok(Self { end: self.end, ..Self::new(text.restoring(&heads, &nonces)?) })
     }
 
     pub(crate) fn load(path: &Path) -> anyhow::Result<Self> {

@@ -218,12 +218,13 @@ impl Draft {
         ensure!(wanted != *roster.file(), "that would change nothing");
         let text = Change { restored_at, ..Change::between(&roster, &wanted) }.to_text()?;
         let now = UNIX_EPOCH.elapsed()?;
-        let kept = begun
-            .and_then(|it| it.text.expires_at())
-            .filter(|&at| at > now.as_secs() && self.valid_for.is_none());
+        let kept = begun.as_ref().and_then(|it| it.text.expires_at());
+        let kept = kept.filter(|&at| at > now.as_secs() && self.valid_for.is_none());
         let expires_at = kept.unwrap_or(now.saturating_add(self.valid_for.unwrap_or(VALID_FOR)).as_secs());
-        let mut file =
-            ChangeFile::new(if restored_at.is_some() { text } else { text.expiring_at(expires_at)? });
+        let mut file = match begun.filter(|_| restored_at.is_some()) {
+            Some(restore) => restore.restoring_with(&text)?,
+            None => ChangeFile::new(text.expiring_at(expires_at)?),
+        };
         let successor = file.successor(&roster)?;
         file.save(&self.change)?;
         enact::describe(&roster, &successor, &mut file, &self.change, json)

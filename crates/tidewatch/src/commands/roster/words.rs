@@ -11,7 +11,7 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
     let mut lines = Vec::new();
     if next.params.restored_at != roster.params().restored_at {
         lines.push(format!(
-            "RESTORES the valley from an archive, and voids whatever that lacks. It is dated {}, which must not lie ahead.",
+            "RESTORES the valley, and voids whatever it saved after the log that `restore propose` found. It is dated {}, which must not lie ahead.",
             timestamp(1000 * u64::from(next.params.restored_at))
         ));
     }

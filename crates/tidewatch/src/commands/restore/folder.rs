@@ -1,0 +1,113 @@
+//! A node's data folder during a restore.
+//!
+//! Until the restore is sealed, the log takes nothing that is not sealed already, so the folder can serve another try. The rest
+//! waits in a note, and reaches the log at the node's first start under the restored roster.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_node::Node;
+use tidewatch_proof::{Entry, Hash, Roster, Transition, epoch_of};
+use tidewatch_protocol::{Log, Recovered, reset_journal};
+use tidewatch_store::{FolderDisk, Owner, Store};
+
+/// How far a node has come in a restore.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Note {
+    /// It has drawn this nonce, and has neither voted nor run since.
+    Offered(Hash),
+    /// It has voted for this closing. These entries lead from its log to there, unless it must fetch the log from a peer.
+    Voted(Box<Transition>, Option<Vec<Entry>>),
+}
+
+impl Note {
+    fn path(node: &Node) -> PathBuf {
+        node.config.data.join("restore")
+    }
+
+    pub(super) fn read(node: &Node) -> anyhow::Result<Option<Self>> {
+        let path = Self::path(node);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
+        let note = whole.and_then(|(body, _)| borsh::from_slice(body).ok());
+        note.map(Some).with_context(|| format!("{} is damaged: delete it", path.display()))
+    }
+
+    pub(super) fn write(&self, node: &Node) -> anyhow::Result<()> {
+        let (path, body) = (Self::path(node), borsh::to_vec(self)?);
+        tidewatch_disk::durable::replace(&path, &[&body[..], blake3::hash(&body).as_bytes()].concat())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// A stopped node's store, with the records that are left of its journal.
+pub(super) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<Vec<u8>>)> {
+    let failed = |why: String| anyhow!("{}: {why}", node.config.data.display());
+    let (mut store, recovered) = Store::open(disk, Owner::with_keys(&node.roster, &node.secret.public()))
+        .map_err(|why| failed(why.to_string()))?;
+    Ok(match store.with_remains(recovered).map_err(|why| failed(why.to_string()))? {
+        Recovered::Sound(records) => (store, records),
+        Recovered::Lost => (store, Vec::new()),
+    })
+}
+
+/// The roster to which these changes lead from the valley's first.
+pub(super) fn roster_after(roster: &Roster, changes: &[Transition]) -> anyhow::Result<Roster> {
+    let is_start = roster.transitions().count() <= changes.len()
+        && roster.transitions().zip(changes).all(|(own, other)| own.text == other.text);
+    let start = if is_start { roster.clone() } else { roster.first() };
+    let later = &changes[start.transitions().count()..];
+    later.iter().try_fold(start, |roster, change| roster.follow(change)).context("it has a false change")
+}
+
+pub(super) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
+    store.append(entries, &Vec::from_iter(entries.iter().map(Entry::leaf)))
+}
+
+/// Ends a node's part in a restore, before it starts.
+///
+/// The nonce that it voted for was drawn in this folder, and the node has not run since. So the restored epoch has no vote of
+/// its, and its journal speaks for all from there on. An offer lapses, since the node may now save more than it has offered.
+pub(crate) fn take_up(node: &Node) -> anyhow::Result<()> {
+    let Some(note) = Note::read(node)? else { return Ok(()) };
+    let (disk, path) = (node.disk()?, Note::path(node));
+    let mut _lock = None;
+    if let Note::Voted(vote, rest) = note {
+        let ended = epoch_of(vote.closing.round());
+        let sealed = node.roster.transition(ended).with_context(|| {
+            format!(
+                "this node has voted for a restore that {} lacks. Give it the roster that `tidewatch restore seal` has \
+                 written. If that restore was given up, delete {}",
+                node.config.roster.display(),
+                path.display()
+            )
+        })?;
+        if sealed.text == vote.text {
+            let (mut store, _) = open(node, disk)?;
+            if let Some(rest) = rest.filter(|_| store.frontier().size() < vote.closing.size()) {
+                let mut tree = store.frontier().clone();
+                rest.iter().for_each(|entry| tree.push(entry.leaf()));
+                ensure!(
+                    tree.root() == vote.closing.mark.seal.head.root,
+                    "the log in {} has changed since the node's vote. Delete {}",
+                    node.config.data.display(),
+                    path.display()
+                );
+                append(&mut store, &rest)?;
+                store.begin_checkpoint()?;
+            }
+            let changes = Vec::from_iter(node.roster.transitions().take(ended as usize).cloned());
+            reset_journal(&mut store, Some(roster_after(&node.roster, &changes)?.params().base()))?;
+            _lock = Some(store);
+        }
+    }
+    fs::remove_file(&path)
+        .and_then(|()| File::open(&node.config.data)?.sync_all())
+        .with_context(|| format!("cannot remove {}", path.display()))
+}

@@ -1,0 +1,182 @@
+//! The nodes' votes for a restore's closing, and their sum.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tidewatch_archive::Place;
+use tidewatch_node::Node;
+use tidewatch_proof::{Entry, Purpose, Roster, Signers, Transition, VoteSignature};
+use tidewatch_protocol::{Log, reset_journal};
+use tidewatch_store::Store;
+
+use super::end::{End, grown, tree_of};
+use super::folder::{self, Note};
+use super::{fill, survivors};
+use crate::commands::roster::change_file::ChangeFile;
+use crate::commands::roster::copy;
+use crate::output::{say, warn};
+
+#[derive(clap::Args)]
+pub(super) struct NodeArgs {
+    /// The node's config file
+    #[arg(long, short, default_value = "node.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// An archive to fill the node's log from, if there is one. Then the signed change, or the copies of it that holders have
+    /// signed apart [default: change.toml]
+    #[arg(value_name = "ARCHIVE|CHANGE")]
+    given: Vec<Place>,
+    /// A second archive. Under a retention, an empty node then takes only what follows the newest snapshot that both hold
+    #[arg(long, value_name = "ARCHIVE")]
+    also: Option<Place>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct SealArgs {
+    /// What `node` printed
+    #[arg(required = true, value_name = "VOTE")]
+    votes: Vec<PathBuf>,
+    /// The valley's roster
+    #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+    roster: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Vote {
+    transition: Transition,
+    /// Whether its node has the whole restored log. The others fetch it from those that have.
+    holds_all: bool,
+}
+
+impl NodeArgs {
+    pub(super) async fn run(self, ignored: &[u16]) -> anyhow::Result<()> {
+        let (mut copies, mut archive) = (Vec::new(), None);
+        for given in &self.given {
+            match given {
+                Place::Folder(path) if path.is_file() || path.extension() == Some("toml".as_ref()) => {
+                    copies.push(path.clone());
+                }
+                place => ensure!(archive.replace(place).is_none(), "give a second archive with --also"),
+            }
+        }
+        copies.extend(copies.is_empty().then(|| "change.toml".into()));
+        let (node, mut file) = (Node::load(&self.config)?, ChangeFile::load_all(&copies)?);
+        let (end, head) = borsh::from_slice::<End>(&file.end)
+            .ok()
+            .zip(file.text.heads().last())
+            .context("the change is not one that this release's `tidewatch restore propose` wrote")?;
+        let roster = Arc::new(folder::roster_after(&node.roster, &end.changes).context("the change")?);
+        ensure!(
+            roster.follows_from(&node.roster),
+            "the change is for another roster than {}. If it has been applied, just start the node. Otherwise give this \
+             node's roster to `tidewatch restore propose`, or that command's roster to this node",
+            node.config.roster.display()
+        );
+        let id = roster
+            .find_node(&node.secret.public())
+            .context("the roster does not have this node, which joins as any newcomer does")?;
+        let terms = file.successor(&roster)?.terms;
+        file.check_signatures(&roster, terms)?;
+        let order =
+            file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
+        order.verify(&roster, Purpose::Enact)?;
+        let tree = end.tree();
+        ensure!((tree.size(), tree.root()) == (head.size, head.root), "the change's `end` is damaged");
+        let closing = end.closing(&roster, (head.round, &order), id, &node.secret)?;
+        let transition = Transition { text: file.text, closing };
+
+        let (mut store, _) = folder::open(&node, node.disk()?)?;
+        match Note::read(&node)? {
+            Some(Note::Offered(nonce)) if transition.text.nonces().any(|it| it == nonce) => {}
+            Some(Note::Voted(earlier, _)) if *earlier == transition => {}
+            _ => bail!(
+                "the change was not made from this node's present offer, so it may be one of an earlier try, and lack what \
+                 {} holds. If a quorum of others can vote, do without this node. Otherwise delete the change, and begin \
+                 again with `tidewatch restore offer`",
+                node.config.data.display()
+            ),
+        }
+        survivors::check(&roster, head.size, ignored).await?;
+        if let Some(place) = archive {
+            fill::from_archive(&mut store, (place, self.also.as_ref()), &roster, &end).await?;
+        }
+        let last = [transition.closing.order.clone(), transition.closing.mark.entry.clone()];
+        let rest = rest_of_log(&store, &end, &node)?.map(|rest| [rest, &last].concat());
+        let holds_all = rest.is_some();
+
+        // The node must never vote in the old epoch again, whatever becomes of the restore.
+        reset_journal(&mut store, None)?;
+        tidewatch_node::install::declare_first_boot(&node, store)?;
+        Note::Voted(Box::new(transition.clone()), rest).write(&node)?;
+        warn(match holds_all {
+            true => format!("Node {id} holds all {} entries that are restored.", head.size),
+            false => format!("Node {id} will fetch the log from the nodes that hold it."),
+        });
+        Ok(say(serde_json::to_string(&Vote { transition, holds_all })?)?)
+    }
+}
+
+/// What leads from a node's log to the restored one, unless its log ends before the tail begins.
+fn rest_of_log<'a>(store: &Store, end: &'a End, node: &Node) -> anyhow::Result<Option<&'a [Entry]>> {
+    let (own, start) = (store.frontier(), tree_of(&end.start));
+    let Some(known) = own.size().checked_sub(start.size()) else { return Ok(None) };
+    let split = end.tail.split_at_checked(known as usize).filter(|(known, _)| grown(&start, known) == *own);
+    let (_, rest) = split.with_context(|| {
+        format!(
+            "FORK: {} holds another log than the one that is restored. Move it away, and let the node fetch the log once \
+             the others have been restored",
+            node.config.data.display()
+        )
+    })?;
+    Ok(Some(rest))
+}
+
+impl SealArgs {
+    pub(super) fn run(self) -> anyhow::Result<()> {
+        let (roster, mut votes) = (Roster::load(&self.roster)?, Vec::<Transition>::new());
+        let (params, mut signers, mut is_held) =
+            (roster.params(), Signers::new(roster.params().nodes), false);
+        for path in &self.votes {
+            let name = path.display();
+            let text = fs::read(path).with_context(|| format!("cannot read {name}"))?;
+            let Vote { transition: vote, holds_all } = serde_json::from_slice(&text)
+                .map_err(|_| anyhow!("{name} is not what `tidewatch restore node` prints"))?;
+            let seal = &vote.closing.mark.seal;
+            vote.closing.verify_path(params.epoch).with_context(|| name.to_string())?;
+            let is_signed = seal.signers.fits(params.nodes)
+                && roster.check_votes(&seal.signers, &seal.head.message(&params), &seal.signature);
+            ensure!(is_signed, "{name} is not signed by a node of this roster");
+            ensure!(
+                votes.iter().all(|it| it.closing.mark.seal.head == seal.head),
+                "{name} is from another change, or from a copy that other holders have signed"
+            );
+            ensure!(
+                seal.signers.iter().all(|node| !signers.contains(node)),
+                "{name} is from a node that has voted already"
+            );
+            signers.union_with(&seal.signers);
+            is_held |= holds_all;
+            votes.push(vote);
+        }
+        let signatures = Vec::from_iter(votes.iter().map(|vote| vote.closing.mark.seal.signature));
+        let mut transition = votes.swap_remove(0);
+        let seal = &mut transition.closing.mark.seal;
+        seal.signers = signers;
+        seal.signature = VoteSignature::sum(&signatures).context("the votes cannot be joined")?;
+        let next = roster.follow(&transition)?;
+        ensure!(
+            is_held,
+            "none of these nodes holds the whole log. Add the vote of the node whose log `tidewatch restore propose` took, or \
+             run `tidewatch restore node` again with the archive that it took"
+        );
+        copy::extend(&self.roster, &next)?;
+        let (epoch, index) = (next.params().epoch, next.first_index());
+        Ok(say(format!(
+            "Roster {epoch} is in force from index {index}. Give every node {}, and start them.",
+            self.roster.display()
+        ))?)
+    }
+}
