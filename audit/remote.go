@@ -64,7 +64,7 @@ func note(_ *flag.FlagSet, arguments []string) error {
 		event.Kind, event.Weather, nodes = record.NewWeather, &record.Weather{Cut: event.Kind == "cut", Side: nodes}, []int{0}
 	case record.NewStage:
 		event.Stage, nodes = &record.Stage{Expects: record.Derived}, []int{0}
-	case record.Start, record.Kill, record.Pause, record.Wake, record.Spoil, record.Rot, record.Trust, record.Sound, record.Slow, record.Hang, record.Quick:
+	case record.Start, record.Kill, record.Pause, record.Wake, record.Spoil, record.Rot, record.Sound, record.Slow, record.Hang, record.Quick:
 	default:
 		return fmt.Errorf("%q is no kind of note: see audit/README.md", event.Kind)
 	}

@@ -109,7 +109,7 @@ func (c *condition) follow(node int, e *event) {
 		c.isPaused = e.Kind == record.Pause
 	case record.Slow, record.Hang, record.Quick:
 		c.isSlow, c.isHung = e.Kind == record.Slow, e.Kind == record.Hang
-	case record.Spoil, record.Trust, record.Sound:
+	case record.Spoil, record.Sound:
 		c.isEmptied, c.isDoubtful = e.Text == string(record.Empty), e.Kind != record.Sound
 	}
 }
@@ -117,7 +117,7 @@ func (c *condition) follow(node int, e *event) {
 // spans replays the notes, and gives the times at which a connected quorum of nodes that count is there, or is not.
 // Harm counts from when it was surely done, and a remedy from when it began, so an outage lasted at least so long.
 func (j *judge) spans(counts func(condition) bool, isThere bool) (spans []span) {
-	remedies := []record.Kind{record.Start, record.Wake, record.Quick, record.Trust, record.Sound}
+	remedies := []record.Kind{record.Start, record.Wake, record.Quick, record.Sound}
 	instant := func(e *event) float64 {
 		return kit.If(slices.Contains(remedies, e.Kind) || e.Weather != nil && !e.Weather.Parts(), e.From, e.At)
 	}

@@ -40,10 +40,10 @@ func (j *judge) checkProcesses() {
 }
 
 // checkFences judges the life that follows each bad disk. Its votes must lie past the fence: for good if the disk was empty,
-// and until the fence may lift if it was old or damaged. Twins and trusted nodes are exempt, as they are meant to be.
+// and until the fence may lift if it was old or damaged. Twins and restored nodes are exempt, as they are meant to be.
 func (j *judge) checkFences() {
 	killed, spoilt := map[int]float64{}, map[int]*event{}
-	for _, e := range j.all(record.Kill, record.Spoil, record.Trust, record.Sound, record.Start) {
+	for _, e := range j.all(record.Kill, record.Spoil, record.Sound, record.Start) {
 		switch _, isTwin := j.twinnedAt[e.Process%j.Size]; {
 		case isTwin:
 		case e.Kind == record.Kill:

@@ -74,7 +74,15 @@ func (r *Run) ailing() {
 	}
 }
 
-// wayOut loses more journals than can be spared, but not all that hold any reading, and follows docs/operating.md.
+// restoreFromDisks stops all nodes, and restores the valley from what their disks hold.
+func (r *Run) restoreFromDisks() {
+	r.Kill(r.all...)
+	r.Restore(r.all)
+	r.Start(r.all...)
+	r.mended()
+}
+
+// wayOut loses more journals than can be spared, but not all that hold any reading, and follows docs/restoring.md.
 func (r *Run) wayOut() {
 	for range r.Spells {
 		hit, w := r.some(r.spare+1+r.below(2*r.Quorum()-r.Size-1), r.all), weather{Loss: r.oneOf(0, 20), Delay: 40}
@@ -100,19 +108,7 @@ func (r *Run) wayOut() {
 			status := r.load.Status(p)
 			return status.Condition == "" || status.Protocol.JournalLost
 		})
-		trusted := r.some(max(0, len(lost)-(r.spare)), lost)
-		r.stage(fmt.Sprint("lost ", lost, ", trusted ", trusted), free, 0, func() {
-			for _, p := range trusted {
-				r.Trust(true, p)
-				kit.Sleep(r.below(1500))
-			}
-			r.healthy(trusted...)
-			for _, p := range trusted {
-				r.Trust(false, p)
-				r.healthy(p)
-			}
-			r.mended()
-		})
+		r.stage(fmt.Sprint("lost ", lost), free, 0, kit.If(len(lost) > r.spare, r.restoreFromDisks, r.mended))
 		r.stage("after", resumes, 5000, nothing)
 	}
 }

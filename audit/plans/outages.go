@@ -166,10 +166,9 @@ func (r *Run) tooManyLost() {
 }
 
 // oneDiskLeft leaves the newest readings on one disk alone, which may lack their seal. Those with old or empty disks wake
-// first, and must not take each other's word. Then it follows "Lost journals" in docs/operating.md.
+// first, and must not take each other's word. Then it follows docs/restoring.md.
 func (r *Run) oneDiskLeft() {
 	absent, keeper, lost := r.all[:r.spare], r.all[r.spare], r.all[r.spare+1:]
-	trusted := lost[:len(lost)-r.spare]
 	r.Kill(absent...)
 	r.serve()
 	r.deafen(keeper)
@@ -180,14 +179,7 @@ func (r *Run) oneDiskLeft() {
 		r.Start(nodes...)
 		kit.Sleep(r.HoldMs / 2)
 	}
-	r.Trust(true, trusted...)
-	r.mended()
-	r.serve()
-	r.Note(record.Sound, "", lost...)
-	for _, node := range trusted {
-		r.Trust(false, node)
-		r.mended()
-	}
+	r.restoreFromDisks()
 	r.serveAfterOutage()
 }
 

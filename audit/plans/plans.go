@@ -16,7 +16,7 @@ type Plan struct {
 
 // All are described in README.md.
 var All = map[string]Plan{
-	"outages":     {steps: (*Run).outages, Setup: record.Setup{Load: record.Bulk, Gauges: 4000}},
+	"outages":     {steps: (*Run).outages, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Changes: true}},
 	"power":       {steps: (*Run).power, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Volatile: true}},
 	"quiet":       {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true}},
 	"quiet-power": {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true, Volatile: true}},
@@ -32,7 +32,7 @@ var All = map[string]Plan{
 	"disks":       {steps: (*Run).disks, Setup: busy},
 	"hung":        {steps: (*Run).hung, Setup: record.Setup{Load: record.Busy, Hangs: true}},
 	"ailing":      {steps: (*Run).ailing, Setup: record.Setup{Load: record.Busy, Hangs: true}},
-	"wayout":      {steps: (*Run).wayOut, Setup: busy},
+	"wayout":      {steps: (*Run).wayOut, Setup: record.Setup{Load: record.Busy, Changes: true}},
 	"beyond":      {steps: (*Run).beyond, Setup: busy},
 	"handover":    {steps: (*Run).handover, Setup: busy},
 	"behind":      {steps: (*Run).behind, Setup: busy},

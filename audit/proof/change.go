@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 )
@@ -45,6 +46,13 @@ func (r *Roster) follow(c change) error {
 		return fmt.Errorf("epoch %d was ended by another change", r.Epoch)
 	}
 	r.Closing = &receipt
+	for line := range strings.Lines(c.Text) {
+		var head Head
+		if _, err := fmt.Sscanf(line, "# head = %d %d %x", &head.Round, &head.Size, (*[]byte)(&head.Root)); err != nil {
+			break
+		}
+		r.Heads = append(r.Heads, head)
+	}
 	r.Edition, r.Editions = next, append(r.Editions, next)
 	return nil
 }

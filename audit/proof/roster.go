@@ -27,6 +27,7 @@ type Edition struct {
 	SeatedIn   uint32   `toml:"-"`
 	RestoredAt uint32   `toml:"-"`
 	Closing    *Receipt `toml:"-"` // of the mark that ended the epoch
+	Heads      []Head   `toml:"-"` // that a restore gave its last rounds
 
 	voteKeys, holderKeys []bls.G2Affine
 }

@@ -44,7 +44,6 @@ const (
 	Wake    Kind = "wake"
 	Spoil   Kind = "spoil"   // its folder was changed while it was down; Text begins with a Disk
 	Rot     Kind = "rot"     // bytes of its log were changed
-	Trust   Kind = "trust"   // it was told to act as if it had never voted
 	Sound   Kind = "sound"   // it has rejoined, or has its true folder back
 	Fill    Kind = "fill"    // its disk was filled
 	Slow    Kind = "slow"    // its volatile disk syncs slowly

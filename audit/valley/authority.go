@@ -116,18 +116,23 @@ func (v *Valley) NewKeys(count int) (keys []ed25519.PrivateKey) {
 	return keys
 }
 
-// Restore follows "Every disk is lost" in docs/archives.md, with the keys of these nodes.
+// Restore follows docs/restoring.md, with the keys and disks of these nodes. No node runs.
 func (v *Valley) Restore(nodes []int) {
 	// A restore is dated, so the days that a plan lets pass must pass in the office too.
 	clock := ""
 	if v.Skews {
 		clock = v.Preload("erratic") + " SLOW=" + v.Home(nodes[0]) + "/slow"
 	}
-	kit.Sh("cd %s; rm -f change.toml; %s '%s' restore propose --roster roster.toml %s", v.office(), clock, v.Program, v.Archive())
+	archive := kit.If(v.Office, v.Archive(), "")
+	kit.Sh("cd %s; rm -f change.toml offer-* vote-*", v.office())
+	for _, node := range nodes {
+		kit.Sh("cd %s; '%s' restore offer --config %s/node.toml > offer-%d", v.office(), v.Program, v.Home(node), node)
+	}
+	kit.Sh("cd %s; %s '%s' restore propose --roster roster.toml offer-* %s", v.office(), clock, v.Program, archive)
 	v.amend()
 	for _, node := range nodes {
 		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
-		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), v.Archive(), also, node)
+		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), archive, also, node)
 	}
 	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
 	v.readRoster()

@@ -156,16 +156,6 @@ func (v *Valley) Fill() (makeRoom func()) {
 	return func() { kit.Check(os.Remove(ballast)) }
 }
 
-// Trust sets or removes the line that is the way out of lost journals, and restarts the nodes.
-func (v *Valley) Trust(isOn bool, nodes ...int) {
-	v.Kill(nodes...)
-	for _, node := range nodes {
-		kit.Sh(`sed -i '%s' %s/node.toml`, kit.If(isOn, "1i trust_lost_journal = true", "/^trust_lost/d"), v.Home(node))
-		v.Note(kit.If(isOn, record.Trust, record.Sound), "", node)
-	}
-	v.Start(nodes...)
-}
-
 // Hang holds up the "reads", "writes" or "syncs" of the nodes' disks, and lets their other calls go on.
 func (v *Valley) Hang(nodes []int, calls ...string) {
 	for _, node := range nodes {

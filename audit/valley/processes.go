@@ -126,14 +126,13 @@ func (v *Valley) signal(kind record.Kind, signal syscall.Signal, processes []int
 	}
 }
 
-// Clone makes liars, without a restart, so that an author stays in office. From their next start both copies
-// trust their journals, so that neither backs off when it learns of the other.
+// Clone makes liars, without a restart, so that an author stays in office.
 func (v *Valley) Clone(nodes ...int) {
 	for _, node := range nodes {
 		twin := v.Size + node
 		v.Note(record.Twin, "", node)
 		v.snapshot(node, v.Home(twin)+"/data")
-		kit.Sh(`cp -a %s/node.key %s; sed -i '1i trust_lost_journal = true' %[1]s/node.toml %[2]s/node.toml`, v.Home(node), v.Home(twin))
+		kit.Sh(`cp -a %s/node.key %s`, v.Home(node), v.Home(twin))
 		v.hosts[node].isTwinned.Store(true)
 		v.Start(twin)
 	}

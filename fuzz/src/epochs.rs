@@ -76,7 +76,7 @@ pub(crate) fn sleeper(mut script: &[u8]) -> bool {
     let start = |now| {
         let (store, recovered) = Store::open(disk.clone(), owner()).expect("a power cut harms no store");
         let (roster, public, host) = (first.clone(), first.nodes()[0].keys, Box::new(Founder));
-        let identity = Identity { roster, public, host, entropy: [0; 32], trust_lost_journal: false };
+        let identity = Identity { roster, public, host, entropy: [0; 32] };
         Member::start(identity, store.into_disk(recovered, None).expect("its changes"), now)
             .expect("it starts")
     };

@@ -33,10 +33,7 @@ pub struct Config {
     /// Where to listen for peers, if not at the roster's address for this node, as behind a NAT.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub udp: Option<SocketAddr>,
-    /// The operator's order to treat a lost journal as sound, at the risk of a fork.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub trust_lost_journal: bool,
-    /// The roster's archives that are gone for good, so that neither this trust nor an empty node waits for them.
+    /// The roster's archives that are gone for good, so that no empty node waits for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_archives: Vec<String>,
     /// A file of the tokens that let a client read the API. With neither this nor [`Tls::client_ca`], anyone may.
@@ -54,6 +51,10 @@ pub struct Config {
     /// What clients may take.
     pub limits: Limits,
 }
+
+/// The keys that earlier releases had, and what takes the place of each.
+const RETIRED: &[(&str, &str)] =
+    &[("trust_lost_journal", "If too many journals are lost, restore the valley as docs/restoring.md says")];
 
 /// A listener's TLS. The files are PEM, and are read again when they change.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +107,12 @@ impl Config {
     /// Reads a config file, and makes its paths start from the working folder.
     pub fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+        let keys: toml::Table = redact::from_toml(&text).map_err(Error::file(path))?;
+        if let Some((key, cure)) = RETIRED.iter().find(|(key, _)| keys.contains_key(*key)) {
+            return Err(Error::file(path)(format!(
+                "`{key}` is no longer a setting: remove that line. {cure}"
+            )));
+        }
         let mut config: Self = redact::from_toml(&text).map_err(Error::file(path))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in config.paths() {
@@ -161,7 +168,6 @@ impl Default for Config {
             http: HTTP_DEFAULT,
             coap: None,
             udp: None,
-            trust_lost_journal: false,
             lost_archives: Vec::new(),
             tokens: None,
             tls: None,

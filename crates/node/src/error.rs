@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use tidewatch_protocol::epoch::Outdated;
-use tidewatch_protocol::{Fork, Impasse, OtherLog};
+use tidewatch_protocol::{Fork, OtherLog};
 use tidewatch_store::OpenError;
 
 /// A result with this crate's error.
@@ -78,13 +78,6 @@ pub enum Error {
          empty. Otherwise keep the folder, and see \"If the log forks\" in docs/operating.md."
     )]
     OtherLog(OtherLog),
-    /// It was to recover the valley from lost journals, and the remaining disks lack a part of the log.
-    #[error(
-        "the node has stopped, because {0}.\nGauges may hold receipts for that round, so the log cannot go on without it. \
-         Nothing has been thrown away. Bring up and connect every node that still has a disk, and start this one again. \
-         If there is no other disk, restore the valley from its best disk or an archive: see \"Lost journals\" in docs/operating.md."
-    )]
-    Impasse(Impasse),
     /// The valley has moved on to a roster that this program cannot follow.
     #[error(
         "the node has stopped, because {0}. Install the release that the authority has chosen, and start it again"
@@ -110,8 +103,7 @@ impl Error {
     pub(crate) fn halt(error: io::Error) -> Self {
         let last = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::OtherLog);
         let rest = |error: io::Error| error.downcast().map_or_else(last, Self::Outdated);
-        let other = |error: io::Error| error.downcast().map_or_else(rest, Self::Impasse);
-        error.downcast().map_or_else(other, |fork| Self::Fork(Box::new(fork)))
+        error.downcast().map_or_else(rest, |fork| Self::Fork(Box::new(fork)))
     }
 
     /// Why the data folder could not be made ready at a start, which takes writes.

@@ -15,7 +15,7 @@ use tidewatch_protocol::is_journal_lost;
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::node::memo_path;
-use crate::stamps::{RosterNotes, Stamps};
+use crate::stamps::Stamps;
 use crate::{Error, Node, Result};
 
 /// What some devices tell the keeper of the roster.
@@ -105,11 +105,6 @@ pub fn first_boot(node: &Node) -> Result<()> {
         ));
     }
     declare_first_boot(node, store)
-}
-
-/// The date of a restore that this node has run under, if that is no earlier than this one, and the file that shows it.
-pub fn restore_since(node: &Node, date: u32) -> Option<(u32, PathBuf)> {
-    RosterNotes::of(node).last_restore().filter(|(last, _)| *last >= date)
 }
 
 /// Declares that the node has cast no vote after the log in this new store, which is in its data folder.

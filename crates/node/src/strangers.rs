@@ -40,12 +40,6 @@ impl Strangers {
         self.versions.insert(peer, (version, now));
     }
 
-    /// Whether nodes of a later roster may be trying to reach this one. Those repeat their names, and junk seldom does.
-    /// It cannot wait for [`FAILURES_MIN`], since a journal is trusted within seconds.
-    pub(crate) fn were_heard(&self, now: Time) -> bool {
-        self.failures.values().any(|&(count, last)| count > 1 && now < last + FORGET_AFTER)
-    }
-
     /// Whether there may be something to explain.
     pub(crate) fn are_about(&self, now: Time) -> bool {
         self.suspects(now).next().is_some() || self.other_versions(now).next().is_some()
@@ -111,14 +105,4 @@ fn name(nodes: impl Iterator<Item = NodeId>) -> Option<String> {
         2..=NAMED_MAX => Some(format!("nodes {named}")),
         count => Some(format!("nodes {named} and {} more", count - NAMED_MAX)),
     }
-}
-
-#[test]
-fn junk_does_not_pass_for_the_nodes_of_a_later_roster() {
-    let from = |node: u16| (u16::from(link::VERSION) << 12 | node).to_le_bytes();
-    let (mut strangers, now) = (Strangers::default(), Time::from_secs(1));
-    (0..100).for_each(|node| strangers.note(&from(node), now));
-    assert!(!strangers.were_heard(now));
-    strangers.note(&from(7), now);
-    assert!(strangers.were_heard(now) && !strangers.were_heard(now + FORGET_AFTER));
 }

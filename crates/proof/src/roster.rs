@@ -7,7 +7,7 @@ use std::{fmt, fs};
 
 use tidewatch_ed25519::{self as ed25519, Claim};
 
-use crate::epoch::{Ended, Past};
+use crate::epoch::Past;
 use crate::{
     Authority, Change, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature,
     Order, Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers,
@@ -216,15 +216,20 @@ impl Roster {
     /// so if a later restore has undone the changes in which they differ, and `other`'s own authority has signed that
     /// restore. Holders that have been replaced can thus take nobody back.
     pub fn outranks(&self, other: &Self) -> bool {
-        let is_undone_by = |(ended, next): (&Arc<Ended>, Params)| {
-            next.restored_at > other.params.restored_at.max(ended.params.restored_at)
-                && other.authority().is_some_and(|own| ended.authority.as_ref() == Some(own))
-        };
         if self.follows_from(other) {
             return self.params.epoch > other.params.epoch;
         }
-        let later = self.past.epochs.iter().skip(1).map(|ended| ended.params).chain([self.params]);
-        self.params.network == other.params.network && self.past.epochs.iter().zip(later).any(is_undone_by)
+        let is_signed = |order: Order| {
+            other.authority().is_some_and(|own| {
+                order.holders.count_ones() >= own.threshold.into()
+                    && own.has_signed(&other.params.network, Purpose::Enact, &order)
+            })
+        };
+        let undoes = |Transition { text, closing }: &Transition| {
+            Change::from_text(text).is_ok_and(|change| change.restored_at > Some(other.params.restored_at))
+                && Order::of(&closing.order).is_some_and(is_signed)
+        };
+        self.params.restored_at > other.params.restored_at && self.transitions().any(undoes)
     }
 
     /// The epoch whose keys and closing a seal of this round is judged by. That is its own, unless the round is from a

@@ -43,8 +43,6 @@ pub struct Puppet {
     pub me: NodeId,
     /// All that it has sent, and to whom. A script may clear this.
     pub said: Vec<(NodeId, Message)>,
-    /// Whether its next start is under the operator's order to take a lost journal as sound.
-    pub trusts_lost_journal: bool,
     /// The fork at which it has stopped in this life, if it has.
     pub fork: Option<Fork>,
     now: Time,
@@ -70,7 +68,6 @@ impl Puppet {
         let mut puppet = Self {
             me: peers::puppet(),
             said: Vec::new(),
-            trusts_lost_journal: false,
             fork: None,
             now: Time::ZERO,
             disk: Arc::new(Mutex::new(disk)),
@@ -91,13 +88,7 @@ impl Puppet {
         drop(disk);
         self.starts = self.starts.wrapping_add(1);
         let (keys, entropy) = (Arc::new(keys::Credulous), [self.starts; 32]);
-        let setup = Setup {
-            params: PARAMS,
-            me: self.me,
-            keys,
-            entropy,
-            trust_lost_journal: self.trusts_lost_journal,
-        };
+        let setup = Setup { params: PARAMS, me: self.me, keys, entropy };
         let (storage, recovered) = Mounted::new(self.disk.clone());
         let node = Machine::start(setup, Box::new(storage), recovered, self.now);
         self.node.insert(node.expect("a node can read its own journal")).hurry(self.busy_until);

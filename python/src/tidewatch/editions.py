@@ -6,6 +6,7 @@ import struct
 import tomllib
 from contextlib import suppress
 from ipaddress import ip_address
+from itertools import takewhile
 from typing import Any, Self
 from urllib.parse import urlsplit
 
@@ -104,6 +105,12 @@ class Edition:
 
 def epoch_of(round: int) -> int:
     return (max(0, round - 1) >> 40) + 1
+
+
+def restored_heads(text: str) -> list[tuple[int, int, bytes]]:
+    """The round, size and root of each head that a restore's text names."""
+    lines = (re.fullmatch(r"# head = ([0-9]+) ([0-9]+) ([0-9a-f]{64})", it) for it in text.split("\n"))
+    return [(int(it[1]), int(it[2]), bytes.fromhex(it[3])) for it in takewhile(bool, lines) if it]
 
 
 def text_summary(text: str) -> bytes:

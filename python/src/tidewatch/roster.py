@@ -12,7 +12,7 @@ from typing import Any, Self
 from nacl.signing import SigningKey
 
 from .chains import time_bits
-from .editions import Edition, epoch_of, text_summary
+from .editions import Edition, epoch_of, restored_heads, text_summary
 from .entry import Entry, Gap, Measurement, Pack, Payload, Reading
 from .errors import decoding, require, without_seeds
 from .marks import Mark, Order
@@ -28,6 +28,7 @@ class Roster:
 
     def __init__(self, toml: str) -> None:
         self._closings: list[MarkReceipt] = []
+        self._heads: list[list[tuple[int, int, bytes]]] = []
         self.newest_seal: Seal | None = None
         self._changing = RLock()
         with decoding("roster"):
@@ -66,6 +67,7 @@ class Roster:
             following = edition.changed(text)
             require(following.hash == order.roster == mark.roster, "the change gives another roster")
             self._editions.append(following)
+            self._heads.append(restored_heads(text))
             self._closings.append(closing)
             self._show(following)
 
@@ -118,6 +120,8 @@ class Roster:
             is_same = (seal.size, seal.root) == (closing.seal.size, closing.seal.root)
             fits = seal.size < closing.seal.size if seal.round < closing.entry.round else is_same
             require(fits, "the seal contradicts the end of its epoch")
+            heads = [it[1:] for it in self._heads[epoch - 1] if it[0] <= seal.round < closing.entry.round]
+            require(not heads or heads[-1] == (seal.size, seal.root), "the seal was lost in a restore")
         return self._editions[epoch - 1]
 
     def note_verified(self, seal: Seal) -> None:

@@ -39,20 +39,17 @@ impl Twin {
         Self { copies: vec![engine], setup: setup.clone(), band, cue, lockstep: None, held: Vec::new() }
     }
 
-    /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
+    /// The second copy takes no notice of its twin's votes, or it would stand back.
     fn split(&mut self, now: Time) -> io::Result<()> {
         let lockstep = Lockstep::new(self.setup.clone(), self.band.correct().to_vec(), self.twins());
         self.lockstep = self.band.has_sway(&self.setup.params).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
-        let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
+        let setup = Setup { entropy, ..self.setup.clone() };
         let store = Store::create(MemoryDisk::new(), Owner::numbered(&setup.params, setup.me))
             .map_err(io::Error::other)?;
-        self.copies.push(Box::new(Machine::start(
-            setup,
-            Box::new(store),
-            Recovered::Sound(Vec::new()),
-            now,
-        )?));
+        let mut copy = Machine::start(setup, Box::new(store), Recovered::Sound(Vec::new()), now)?;
+        copy.act_as_twin();
+        self.copies.push(Box::new(copy));
         Ok(())
     }
 

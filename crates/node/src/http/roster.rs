@@ -18,7 +18,6 @@ use tidewatch_client::roster::bring_up_to_date;
 use tidewatch_client::{Http, HttpError, TlsFault};
 use tidewatch_proof::{ChangeText, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
 use tidewatch_protocol::{Input, Refusal, Standing};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -28,7 +27,6 @@ use super::recency::Recency;
 use super::submit::read_body;
 use crate::bridge::{Request, STUCK_AFTER};
 use crate::keys::Handed;
-use crate::stamps::RosterNotes;
 use crate::{Program, heap};
 
 /// JSON doubles a text's quotes, tabs and line ends.
@@ -237,16 +235,6 @@ impl Api {
         // The answer tells how far it has come.
         let _ = timeout(SAVE_TIME_MAX, places.wait_for(|place| is_done(&place.standing))).await;
         Ok(Json(self.roster_status()))
-    }
-}
-
-/// Notes each roster that the node comes to.
-pub(super) async fn note_rosters(api: Arc<Api>, notes: RosterNotes) {
-    let (mut places, mut epoch) = (api.bridge.place.subscribe(), 1);
-    while places.wait_for(|it| it.standing.roster.params().epoch > epoch).await.is_ok() {
-        let (params, notes) = (api.bridge.place().standing.roster.params(), notes.clone());
-        epoch = params.epoch;
-        _ = spawn_blocking(move || notes.note(&params)).await;
     }
 }
 

@@ -10,7 +10,6 @@
 //! A folder that fails either test has a lost journal. Nothing in it is deleted.
 
 mod pair;
-mod rosters;
 mod stamp;
 mod stamper;
 mod witnesses;
@@ -25,7 +24,6 @@ use tidewatch_store::Store;
 use tracing::warn;
 
 use self::pair::Pair;
-pub(crate) use self::rosters::RosterNotes;
 use self::stamp::{Progress, Stamp, machine};
 use self::stamper::Stamper;
 use crate::Node;
@@ -96,13 +94,13 @@ impl Stamps {
         self.renew(stamp, !is_unused)
     }
 
-    /// Gives up the journal if the folder is in doubt, and stamps it from now on. Returns whether `trust_lost_journal` holds.
+    /// Gives up the journal if the folder is in doubt, and stamps it from now on.
     pub(crate) fn begin_life(
         mut self,
         node: &Node,
         (store, recovered): (&mut Store, &mut Recovered),
         stopping: &Stopping,
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         let doubt = self.outdated(store)?.or_else(|| self.displaced()).or_else(|| self.begun_again(store));
         if let Some(doubt) = doubt.filter(|_| *recovered != Recovered::Lost) {
             warn!(
@@ -112,15 +110,14 @@ impl Stamps {
             // This is durable before the new stamps end the doubt.
             disown_journal(store, recovered)?;
         }
-        let is_trust_spent = node.config.trust_lost_journal && self.newest().is_trust_spent;
         let lineage = self.pair.newer().lineage.or(self.newest().lineage).or_else(|| Some(rand::random()));
         let progress = self.next_life(store)?;
-        self.renew(Stamp { progress, lineage, is_trust_spent, ..Stamp::default() }, true)?;
+        self.renew(Stamp { progress, lineage, ..Stamp::default() }, true)?;
         let voted = self.witness.map(|(stamp, _)| stamp.progress).unwrap_or_default();
         let places = witnesses::places(&node.config, &self.owner, lineage)?;
-        let stamper = Stamper::spawn(self.pair, (places, voted), node.bridge.clone(), stopping)?;
+        let stamper = Stamper::spawn(self.pair, (places, voted), stopping)?;
         store.watch_batches(move |batch, has_vote| stamper.note(batch, has_vote));
-        Ok(node.config.trust_lost_journal && !is_trust_spent)
+        Ok(())
     }
 
     fn outdated(&self, store: &Store) -> io::Result<Option<Doubt>> {

@@ -12,7 +12,6 @@ use tracing::warn;
 use super::pair::Pair;
 use super::stamp::{Progress, Stamp};
 use super::witnesses;
-use crate::bridge::Bridge;
 use crate::syncer::{Joined, Stopping};
 
 /// One of the folder's stamps is replaced this often, while it lags the journal. That takes two syncs, which nothing waits for.
@@ -29,7 +28,6 @@ struct Shared {
     newest: Mutex<(Stamp, Progress)>,
     /// The witnesses that no write has failed at.
     writable: AtomicUsize,
-    bridge: Arc<Bridge>,
 }
 
 /// A thread that works when it is rung, now and then, and once more at its end.
@@ -43,14 +41,10 @@ impl Stamper {
     pub(super) fn spawn(
         mut pair: Pair,
         (places, voted): (Vec<PathBuf>, Progress),
-        bridge: Arc<Bridge>,
         stopping: &Stopping,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared {
-            newest: Mutex::new((pair.newer(), voted)),
-            writable: places.len().into(),
-            bridge,
-        });
+        let shared =
+            Arc::new(Shared { newest: Mutex::new((pair.newer(), voted)), writable: places.len().into() });
         let (own, mut has_warned) = (shared.clone(), false);
         let folder = Scribe::spawn(stopping, move |is_last| {
             for _ in 0..=u8::from(is_last) {
@@ -103,8 +97,7 @@ fn keep_witness(shared: Arc<Shared>, path: PathBuf) -> impl FnMut(bool) {
 impl Shared {
     /// What the folder's stamps should say, and what the witnesses should.
     fn stamps(&self) -> (Stamp, Stamp) {
-        let (mut stamp, voted) = *self.newest.lock().unwrap_or_else(PoisonError::into_inner);
-        stamp.is_trust_spent |= self.bridge.trust_spent.get().is_some();
+        let (stamp, voted) = *self.newest.lock().unwrap_or_else(PoisonError::into_inner);
         (stamp, Stamp { progress: voted, ..stamp })
     }
 }

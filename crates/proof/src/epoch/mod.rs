@@ -19,7 +19,7 @@ pub use change::{Change, Successor};
 pub use directory::{Directory, Peer};
 pub use edition::Edition;
 pub use order::{Order, Purpose, Terms};
-pub(crate) use past::{Ended, Past};
+pub(crate) use past::Past;
 pub use staging::{Staged, Staging};
 pub use text::{ChangeText, TextId};
 pub use transition::{Closing, Transition};

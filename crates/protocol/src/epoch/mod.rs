@@ -96,8 +96,6 @@ pub struct Identity {
     pub host: Box<dyn Host>,
     /// See [`Setup::entropy`].
     pub entropy: [u8; 32],
-    /// See [`Setup::trust_lost_journal`].
-    pub trust_lost_journal: bool,
 }
 
 /// A node's disk, and what was found on it.
@@ -121,7 +119,6 @@ pub struct Member {
     host: Box<dyn Host>,
     keys: Arc<dyn Keys>,
     entropy: [u8; 32],
-    trust_lost_journal: bool,
     disk: Box<dyn EpochStorage>,
     chain: Chain,
     expiry: Expiry,
@@ -183,7 +180,7 @@ impl Post<'_> {
 impl Member {
     /// Starts a node from what its disk holds.
     pub fn start(identity: Identity, disk: Disk, now: Time) -> io::Result<Self> {
-        let Identity { roster, public, mut host, entropy, trust_lost_journal } = identity;
+        let Identity { roster, public, mut host, entropy } = identity;
         let chain = Chain::recover(roster, disk.changes)?;
         let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tidewatch/2/survey", &entropy));
         let learner = Learner::new(Legacy::new(disk.storage, disk.recovered), now)?;
@@ -209,7 +206,6 @@ impl Member {
             public,
             host,
             entropy,
-            trust_lost_journal,
             chain,
         };
         // A machine must never listen in an epoch that the given roster has ended, where retired keys can seal anything.
@@ -298,8 +294,8 @@ impl Member {
             return Err(io::Error::other(Outdated::Protocol(params.protocol)));
         }
         let Some(Role::Learner(learner)) = self.role.take() else { return Ok(()) };
-        let (keys, entropy, trust_lost_journal) = (self.keys.clone(), self.entropy, self.trust_lost_journal);
-        let setup = Setup { params, me, keys, entropy, trust_lost_journal };
+        let (keys, entropy) = (self.keys.clone(), self.entropy);
+        let setup = Setup { params, me, keys, entropy };
         self.entropy = blake3::derive_key("tidewatch/2/next-entropy", &entropy);
         let mut machine =
             Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;

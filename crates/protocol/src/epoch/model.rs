@@ -162,7 +162,6 @@ impl Story {
             public: self.public,
             host: Box::new(Trusting),
             entropy: [life; 32],
-            trust_lost_journal: false,
         };
         let (storage, epochs, changes) = (Box::new(storage), Box::new(files.clone()), written.0.clone());
         Member::start(identity, super::Disk { storage, recovered, epochs, changes }, now).unwrap()

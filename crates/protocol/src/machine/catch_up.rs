@@ -42,8 +42,7 @@ impl Machine {
             self.behind.step(&self.cx.params, logged.head, newest, self.cx.now);
         }
         self.choose_mode();
-        self.rejoin.step(&mut self.cx, &self.dag, &self.pace, &mut self.safety, self.ledger.applied());
-        self.judge_held_seal();
+        self.rejoin.step(&mut self.cx, &self.dag, &self.pace, &self.safety, self.ledger.applied());
         self.rejoin.ask_for_rounds(self.pace.entered().max(self.dag.sealed()), &mut self.demand);
         self.safety.set_fence(self.rejoin.fence());
         Ok(())

@@ -181,7 +181,7 @@ impl Machine {
     pub(crate) fn into_legacy(self) -> Legacy {
         assert!(self.life == Life::Stopped, "a machine ends only once its log is durable");
         Legacy {
-            recovered: Recovered::Sound(vec![Record::Memory(self.rejoin.lasting_memory()).encode()]),
+            recovered: Recovered::Sound(vec![Record::Memory(self.rejoin.restart().memory()).encode()]),
             waiting: self.mempool.runs().flat_map(|(_, run)| run.mine()).cloned().collect(),
             storage: self.storage,
             estimates: Some(Box::new(Estimates { cx: self.cx, clock: self.clock })),

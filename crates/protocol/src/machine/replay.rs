@@ -75,9 +75,7 @@ pub(super) fn replay(
     {
         dag.vertices(slot).for_each(|(_, vertex)| broadcast.recall(vertex, now));
     }
-    if !setup.trust_lost_journal {
-        safety.forget(if let Memory::Above(round) = memory { round } else { Round::MAX });
-    }
+    safety.forget(if let Memory::Above(round) = memory { round } else { Round::MAX });
     Ok(Replayed { dag, ledger, safety, broadcast, seals, forks, memory })
 }
 

@@ -61,15 +61,14 @@ impl Restart {
     }
 
     /// The answers from peers that make up a quorum. A node that has lost its journal cannot answer for itself.
-    pub(crate) fn answers_needed(&self, params: &Params, would_count_itself: bool) -> usize {
-        let is_own_counted = would_count_itself && self.memory != Memory::Lost;
-        params.quorum() - usize::from(is_own_counted)
+    pub(crate) fn answers_needed(&self, params: &Params) -> usize {
+        params.quorum() - usize::from(self.memory != Memory::Lost)
     }
 
     /// Sets the fence, given the highest round that so many peers and the node itself have named.
     pub(crate) fn settle(&mut self, params: &Params, answers: usize, height: Round) {
         assert!(self.horizon.is_none(), "a fence is set once for each start");
-        assert!(answers >= self.answers_needed(params, true), "a fence rests on a quorum's answers");
+        assert!(answers >= self.answers_needed(params), "a fence rests on a quorum's answers");
         let fence = height + OVERLAP;
         self.horizon = Some(fence);
         if self.memory == Memory::Lost {
@@ -103,11 +102,6 @@ impl Restart {
         self.horizon.filter(|_| !self.is_lifted).unwrap_or(0)
     }
 
-    /// Whether this seal is of a round that had not begun when the node asked.
-    pub(crate) fn is_new(&self, sealed: Round) -> bool {
-        self.horizon.is_some_and(|horizon| sealed + OVERLAP > horizon)
-    }
-
     /// The same while the fence stands. Once that is lifted, any seal counts.
     pub(crate) fn is_above_height(&self, sealed: Round) -> bool {
         sealed + OVERLAP > self.standing()
@@ -126,12 +120,6 @@ impl Restart {
     /// Whether its journal has been lost at any time since this round.
     pub(crate) fn was_lost_after(&self, round: Round) -> bool {
         !self.is_covered_by(round)
-    }
-
-    /// Stops speaking for the votes up to a sealed round. That costs nothing, and shows later starts that there was a loss.
-    pub(crate) fn admit_loss(&mut self, sealed: Round) {
-        assert!(self.is_covered_by(sealed), "it may only come to speak for less");
-        self.memory = Memory::Above(sealed);
     }
 
     /// A node signs nothing until it has caught up.

@@ -11,5 +11,4 @@ pub(crate) mod retention;
 pub(crate) mod seals;
 pub(crate) mod serve;
 pub(crate) mod sync_only;
-mod testimony;
 mod verdict;

@@ -9,12 +9,6 @@ pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// together are seldom further apart in booting, and one of them may know of a vote that the node lacks.
 pub(crate) const REBOOT_WAIT: Duration = Duration::from_secs(60);
 
-/// A node that may trust its lost journal first waits this long for a quorum of sound peers, which would make that needless.
-pub(crate) const TRUST_AFTER: Duration = Duration::from_secs(3);
-
-/// It stops once no peer has served what its log needs next for this long. The slowest link brings a piece in a quarter of that.
-pub(crate) const IMPASSE_AFTER: Duration = Duration::from_secs(25);
-
 /// A running node stops serving once its log is this far behind a seal that it knows, which is when a follower's view
 /// is stale too. It serves again once it is within the shorter time, or has kept within the longer for a while.
 pub(crate) const BEHIND_MAX: Duration = Duration::from_secs(5);

@@ -4,7 +4,7 @@ use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::{Message, Span};
 use tidewatch_protocol::vote::Statement;
-use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, reading};
+use tidewatch_puppet::{PARAMS, Puppet, certificate, head, reading};
 
 use crate::fetches::serve_piece;
 use crate::{JOINED, NEXT, wait_until};
@@ -121,19 +121,6 @@ fn a_replay_reaches_the_last_seal_though_it_backs_the_log_up() {
     node.power_cut();
     node.wait_ms(1);
     assert_eq!(node.status().log_size, 60);
-}
-
-/// It would tell its operator that the entries are gone, when they only wait for its own disk.
-#[test]
-fn a_trusted_node_whose_log_is_backed_up_does_not_give_up_on_its_peers() {
-    let mut node = Puppet::start(Disk::lost());
-    node.trusts_lost_journal = true;
-    node.power_cut();
-    node.disk().writes_hang = true;
-    node.certify(Statement::Seal(head(JOINED, &readings(0, 1))));
-    node.welcome(JOINED);
-    node.wait_ms(200_000);
-    assert!(node.is_running());
 }
 
 #[test]

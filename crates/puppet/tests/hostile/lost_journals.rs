@@ -1,19 +1,19 @@
-//! The way out of too many lost journals, from whatever state a bad link has left on the remaining disks.
+//! What a restore makes of whatever a bad link has left on the remaining disks.
 
 use rand::Rng;
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Head, NodeId};
 use tidewatch_protocol::message::Message;
-use tidewatch_protocol::{Phase, Time};
-use tidewatch_store::MemoryDisk;
+use tidewatch_protocol::{Log, Recovered, Time, pool_journals, replay_journal};
+use tidewatch_store::{Owner, Store};
 
-use crate::valley::{Valley, params, reading};
+use crate::valley::{StandIn, Valley, params, reading};
 
 /// `SEEDS=0..1000` searches further.
 #[test]
-fn the_way_out_of_lost_journals_ends_with_a_valley_that_serves_or_a_node_that_says_why_not() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..32".into());
+fn the_journals_of_any_disks_that_meet_every_quorum_give_back_all_that_was_sealed() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..64".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let mut outcomes = [0; 2];
+    let mut needed_pooling = 0;
     // In seed 88 only the vertex of an anchor is gone.
     for seed in (first.parse().unwrap()..end.parse().unwrap()).chain([88]) {
         let mut v = Valley::new(params([4, 7][seed as usize % 2], 4), Vec::new(), seed);
@@ -31,17 +31,23 @@ fn the_way_out_of_lost_journals_ends_with_a_valley_that_serves_or_a_node_that_sa
             v.submit(v.correct[nodes - 1], Vec::from_iter(reading(0, turn + 1, 2, 0)));
             v.run(Time::from_millis(20));
         }
-        let has_gone_on = recover(&mut v, kept);
-        println!("seed {seed}: {kept} of {nodes} disks are kept, and the valley has gone on: {has_gone_on}");
-        assert!(has_gone_on || nodes - kept >= v.params.quorum(), "a disk that holds the entries is left");
-        outcomes[usize::from(has_gone_on)] += 1;
+        let readers = v.nodes.iter().filter_map(|node| node.reader.as_ref()?.head());
+        let sealed = readers.max().expect("the valley has begun");
+        let heads = pool(&mut v, kept);
+        let is_kept = heads[0].round >= sealed.round || heads.contains(&sealed);
+        let (logged, pooled) = (heads[0].size, heads[heads.len() - 1].size);
+        println!(
+            "seed {seed}: {kept} of {nodes} disks, {} sealed, {logged} logged, {pooled} pooled, kept: {is_kept}",
+            sealed.size
+        );
+        assert!(is_kept || kept <= spare, "a disk of one of its signers is left");
+        needed_pooling += usize::from(is_kept && logged < sealed.size);
     }
-    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
+    assert!(needed_pooling > 0);
 }
 
 /// Two nodes have the seal, and each has one of the two vertices that it needs. No log that is left has those entries.
-#[test]
-fn the_remaining_nodes_put_together_a_sealed_round_that_none_of_them_has_whole() {
+fn with_half_a_round_on_each_of_two_nodes() -> Valley {
     let mut v = Valley::new(params(7, 4), Vec::new(), 1);
     v.run(Time::from_secs(12));
     let authors = Vec::from_iter(v.status(NodeId(0)).unwrap().authors.into_iter().flatten());
@@ -66,47 +72,47 @@ fn the_remaining_nodes_put_together_a_sealed_round_that_none_of_them_has_whole()
         |&node: &NodeId| v.status(node).is_some_and(|it| (it.log_size, it.sealed_size) == (0, 2 + marks));
     assert!(v.correct[..2].iter().all(is_stuck));
 
-    assert!(recover(&mut v, 2));
-    assert!(v.correct.iter().all(|&node| v.last_number(node, 0) == 2));
+    v
 }
 
-/// All but the first so many nodes lose their disks, and the operator follows the steps. Returns whether all nodes serve
-/// again, with all that the remaining logs had. If they do not, a trusted node has stopped.
-fn recover(v: &mut Valley, kept: usize) -> bool {
-    let nodes = v.correct.clone();
-    nodes.iter().for_each(|&node| v.kill(node));
-    v.run(Time::from_secs(1));
-    v.cut.clear();
-    // What only the lost disks knew is beyond any promise.
-    v.heads.clear();
-    for (place, &node) in nodes.iter().enumerate() {
-        if place >= kept {
-            v.nodes[node.index()].disk = MemoryDisk::new();
-            v.nodes[node.index()].is_trusted = place < v.params.quorum();
-        }
-        v.start(node);
+#[test]
+fn the_remaining_nodes_put_together_a_sealed_round_that_none_of_them_has_whole() {
+    let mut v = with_half_a_round_on_each_of_two_nodes();
+    v.correct.split_off(2).into_iter().for_each(|node| v.kill(node));
+    v.run(Time::from_secs(2));
+    v.withholds = Box::new(|_, _| false);
+    v.run(Time::from_secs(30));
+    assert!(v.correct[..2].iter().all(|&node| v.last_number(node, 0) == 2));
+}
+
+#[test]
+fn two_journals_give_back_a_sealed_round_that_neither_has_whole() {
+    let mut v = with_half_a_round_on_each_of_two_nodes();
+    v.run(Time::from_secs(2));
+    let sealed = v.nodes[v.correct[2].index()].reader.as_ref().and_then(|it| it.head()).unwrap();
+    let heads = pool(&mut v, 2);
+    assert_eq!(heads[0].size, 0);
+    assert!(heads.iter().any(|head| head.root == sealed.root), "{heads:?}");
+}
+
+/// Kills all nodes, and pools the disks of the first so many. Returns the head of their longest log, and those that follow.
+fn pool(v: &mut Valley, kept: usize) -> Vec<Head> {
+    v.correct.clone().into_iter().for_each(|node| v.kill(node));
+    let (params, mut stores, mut records) = (v.params, Vec::new(), Vec::new());
+    let keys = StandIn(params, NodeId(0));
+    for &node in &v.correct[..kept] {
+        let disk = v.nodes[node.index()].disk.clone();
+        let (mut store, recovered) = Store::open(disk, Owner::numbered(&params, node)).unwrap();
+        let Recovered::Sound(own) = recovered else { panic!("a kill loses no journal") };
+        records.extend(replay_journal(&params, &keys, &mut store, own).unwrap());
+        stores.push(store);
     }
-    v.run(Time::from_millis(100));
-    let logged = nodes[..kept].iter().map(|&node| v.last_number(node, 0)).max().unwrap();
-    for second in 0..60 {
-        // For a moment after its start a node asks for vertices anyway.
-        if second == 2 {
-            v.withholds = Box::new(|_, _| false);
-        }
-        v.run(Time::from_secs(1));
-        v.seen.clear();
-        if v.nodes.iter().any(|node| node.impasse.is_some()) {
-            return false;
-        }
-        if nodes
-            .iter()
-            .all(|&node| v.status(node).is_some_and(|it| it.phase == Phase::Serving && !it.journal_lost))
-        {
-            assert!(nodes.iter().all(|&node| v.last_number(node, 0) >= logged));
-            return true;
-        }
-    }
-    let places =
-        nodes.iter().filter_map(|&node| v.status(node)).map(|it| (it.phase, it.sealed_round, it.log_size));
-    panic!("the way out hangs: {:?}", Vec::from_iter(places));
+    let head = |store: &Store| {
+        let round = store.seal().map_or(0, |seal| seal.head.round);
+        Head { round, size: store.frontier().size(), root: store.frontier().root() }
+    };
+    stores.retain(|store| store.seal().map_or(0, |seal| seal.head.size) == store.frontier().size());
+    let best = stores.iter().max_by_key(|store| head(store)).expect("a log stands at its seal");
+    let pooled = pool_journals(&params, &keys, (head(best).round, best.frontier(), best.state()), &records);
+    [vec![head(best)], pooled.heads].concat()
 }

@@ -83,7 +83,7 @@ fn a_node_that_cannot_write_stops_and_returns_once_it_can() {
 }
 
 #[test]
-fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
+fn too_many_lost_journals_stop_the_valley_until_an_operator_restores_it() {
     let mut site = healthy_site();
     let mut saved = vec![site.submit(0, "level=1")];
     site.wait_for_logs(&saved);
@@ -97,12 +97,9 @@ fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
     assert!(status.summary.contains("an operator acts") && !status.status.serving);
     site.wait_for_status(0, |status| status.condition == Condition::Stale);
 
-    site.node(2).stop();
-    site.write("node-2/node.toml", &format!("trust_lost_journal = true\n{}", site.read("node-2/node.toml")));
-    site.start_node(2);
+    site.restore(&[]);
     saved.push(site.submit(0, "level=2"));
     site.wait_for_logs(&saved);
-    site.node(2).wait_for("risks a fork");
 }
 
 /// An address whose datagrams are passed on from a socket that is never read.

@@ -223,8 +223,13 @@ fn a_new_folder_is_sound_after_a_start_with_a_fast_clock() {
     crate::changes::follow_guide(&mut site, "A valley that has no authority", 0);
     site.run("restore propose north", "");
     site.run("roster sign --key holder-0.key --yes", "");
-    let restored = site.command("restore node --config node-0/node.toml north").envs(shell).output();
-    assert!(restored.as_ref().is_ok_and(|it| it.status.success()), "{restored:?}");
+    for node in 0..3 {
+        let words = format!("restore node --config node-{node}/node.toml north");
+        let vote = site.command(&words).envs(shell.clone()).output().unwrap();
+        assert!(vote.status.success(), "{vote:?}");
+        std::fs::write(site.path(&format!("vote-{node}")), vote.stdout).unwrap();
+    }
+    site.run("restore seal vote-0 vote-1 vote-2", "");
     site.start_node(0);
     assert!(!site.wait_for_status(0, |_| true).protocol.journal_lost, "a new folder counts as old");
 }

@@ -1,54 +1,195 @@
-//! The way out of too many lost journals, step by step as `docs/operating.md` gives it.
+//! Valleys that lose too many journals, and are restored step by step as `docs/restoring.md` gives it.
 
-use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+use std::{fs, thread};
 
+use rand::seq::SliceRandom;
 use serde_json::Value;
 use tidewatch_node::Condition;
+use tidewatch_proof::{Receipt, Roster};
 
+use crate::changes::{follow_guide, pilot};
 use crate::harness::{Program, Site, eventually};
 use crate::hoarders::{reading, submission};
 
-const TRUST: &str = "trust_lost_journal = true\n";
+impl Site {
+    /// Kills the nodes, restores the valley from their disks and these archives, and starts them. Returns what `propose` said.
+    pub(crate) fn restore(&mut self, archives: &[&str]) -> String {
+        let said = self.restore_stopped(archives);
+        self.start_all();
+        said
+    }
+
+    /// The same without the start.
+    pub(crate) fn restore_stopped(&mut self, archives: &[&str]) -> String {
+        self.nodes.fill_with(|| None);
+        if !self.path("holder-0.key").exists() {
+            follow_guide(self, "A valley that has no authority", 0);
+        }
+        let each = |step: &str, more: &str| {
+            let run = |node| {
+                let (name, words) =
+                    (format!("{step}-{node}.txt"), format!("restore {step} -c node-{node}/node.toml{more}"));
+                self.write(&name, &self.run(&words, ""));
+                name
+            };
+            Vec::from_iter((0..self.nodes.len()).map(run)).join(" ")
+        };
+        let more = String::from_iter(archives.iter().map(|name| format!(" {name}")));
+        let said = self.run(&format!("restore propose {}{more}", each("offer", "")), "");
+        self.run("roster sign --key holder-0.key --yes", "");
+        let first = archives.first().map_or(String::new(), |name| format!(" {name}"));
+        self.run(&format!("restore seal {}", each("node", &first)), "");
+        self.write("nodes.toml", &self.read("roster.toml"));
+        said
+    }
+
+    pub(crate) fn lose_disks(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            self.nodes[node] = None;
+            fs::remove_dir_all(self.path(&format!("node-{node}/data"))).expect("it is there");
+        }
+    }
+}
+
+#[test]
+fn the_manuals_commands_bring_back_a_valley_that_has_lost_two_disks_of_four() {
+    let mut site = pilot();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.lose_disks([0, 2]);
+    site.nodes.fill_with(|| None);
+    let guide = include_str!("../../../../docs/restoring.md");
+    let commands = guide.split("```sh\n").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    site.shell(&commands.replace("tidewatch ", &format!("'{}' ", env!("CARGO_BIN_EXE_tidewatch"))));
+
+    // A service may start before it has been given the roster.
+    site.start_node(0);
+    assert!(site.node(0).exit_code() == Some(1) && site.node(0).has_said("Give it the roster"));
+    site.write("nodes.toml", &site.read("roster.toml"));
+    site.start_all();
+    site.run("verify", &saved[0].to_string());
+    saved.push(site.submit(0, "level=2"));
+    site.wait_for_logs(&saved);
+}
+
+#[test]
+fn a_config_that_trusts_a_lost_journal_is_refused_with_the_cure() {
+    let site = Site::laid_out();
+    site.configure(0, "trust_lost_journal = true");
+    let said = site.fail("node --config node-0/node.toml", "");
+    assert!(said.contains("remove that line") && said.contains("docs/restoring.md"), "{said}");
+}
+
+#[test]
+fn two_disks_of_four_that_are_lost_under_load_cost_no_receipt() {
+    for _ in 0..runs() {
+        assert_eq!(lose_under_load(2), 0);
+    }
+}
+
+#[test]
+fn three_disks_of_four_that_are_lost_under_load_cost_no_reading_and_leave_no_false_receipt() {
+    (0..runs()).for_each(|_| _ = lose_under_load(3));
+}
+
+/// `RUNS=30` searches further.
+fn runs() -> usize {
+    std::env::var("RUNS").map_or(1, |runs| runs.parse().expect("a number"))
+}
+
+/// The nodes die in a random order, a few milliseconds apart, while gauges, a follower and a copier run. Returns how many
+/// receipts the restore has voided.
+fn lose_under_load(lost: usize) -> usize {
+    let mut site = pilot();
+    let mut gauges = start_gauges(&site);
+    site.write("clients.toml", &site.read("roster.toml"));
+    let copier = site.spawn("archive copy --roster clients.toml --every 200ms north");
+    let mut tail = site.spawn("tail --roster clients.toml --from 0");
+    save_more(&mut gauges);
+    let is_over = AtomicBool::new(false);
+    let mut order = [0, 1, 2, 3];
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                gauges.iter_mut().for_each(|gauge| gauge.type_line("1"));
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+        thread::sleep(Duration::from_millis(rand::random_range(300..1000)));
+        order.shuffle(&mut rand::rng());
+        for node in order {
+            site.nodes[node] = None;
+            thread::sleep(Duration::from_millis(rand::random_range(0..30)));
+        }
+        is_over.store(true, SeqCst);
+    });
+    let deaths = order;
+    order.shuffle(&mut rand::rng());
+    site.lose_disks(order[..lost].iter().copied());
+    let said = site.restore_stopped(&["north"]);
+    let before = Vec::from_iter(gauges.iter().flat_map(receipts));
+    site.start_all();
+    save_more(&mut gauges);
+
+    let roster = Roster::load(&site.path("roster.toml")).expect("a sound roster");
+    let last = site.submit(7, "level=7.25")["index"].as_u64();
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| Some(it.status.log_size) > last));
+    let log = site.readings(site.places(&[last.expect("an index")])[0] + 1);
+    let (mut void, mut moved) = (0, 0);
+    for receipt in &before {
+        let index = log.iter().find(|(_, entry)| *entry == receipt.entry).map(|(index, _)| *index);
+        assert!(index.is_some(), "a saved reading is not in the log: {receipt:?}");
+        let holds = receipt.verify(&roster).is_ok();
+        assert!(!holds || index == Some(receipt.index), "a false receipt verifies: {receipt:?}");
+        void += usize::from(!holds);
+        moved += usize::from(index != Some(receipt.index));
+    }
+    println!(
+        "died {deaths:?}, lost {:?}: {} receipts, {void} void, {moved} moved. {}",
+        &order[..lost],
+        before.len(),
+        said.lines().next().expect("an account")
+    );
+
+    let has_gone_on = || (tail.has_said("level=7.25") || lost == 3 && tail.has_said("forked")).then_some(());
+    eventually(|| format!("the follower: {:#?}", tail.lines().last()), has_gone_on);
+    let size = || serde_json::from_slice::<Value>(&site.output("archive show --json north", "").stdout).ok();
+    eventually(
+        || format!("the copier: {:#?}", copier.lines()),
+        || size().filter(|it| it["entries"].as_u64() > last),
+    );
+    println!("the follower has gone on: {}", !tail.has_ended());
+    site.run("audit north --node 0,1,2,3", "");
+    void
+}
 
 /// Of the three nodes that keep their disks, two were down, so the newest readings are on one disk alone.
 #[test]
 fn four_lost_journals_of_seven_cost_no_reading_that_one_disk_still_holds() {
     let mut site = Site::of_size(7);
     site.start_all();
-    let gauge =
-        |sensor| site.spawn(&format!("gauge --key sensors/{sensor}.key --spool spool-{sensor} --json"));
-    let mut gauges = Vec::from_iter((0..4).map(gauge));
+    let mut gauges = start_gauges(&site);
     save_more(&mut gauges);
     site.nodes[..2].fill_with(|| None);
     save_more(&mut gauges);
     // The one that keeps its disk dies first, so the others may yet finish a seal that it never sees.
     site.nodes[2..].fill_with(|| None);
-    for node in 3..7 {
-        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
-    }
+    site.lose_disks(3..7);
 
     (0..7).for_each(|node| site.start_node(node));
     // Not even the nodes that kept their disks may serve yet, as they cannot know what was saved last.
     (0..7).for_each(|node| _ = site.wait_for_status(node, |node| node.condition == Condition::JournalsLost));
-    // Four are lost and the valley can spare two, so two are trusted.
-    for node in [3, 4] {
-        restart_with(&mut site, node, |config| format!("{TRUST}{config}"));
-    }
-    save_more(&mut gauges);
-    for node in [3, 4] {
-        site.wait_for_status(node, |node| node.condition == Condition::Healthy);
-        restart_with(&mut site, node, |config| config.replace(TRUST, ""));
-    }
+    site.restore(&[]);
     save_more(&mut gauges);
 
     let receipts = Vec::from_iter(gauges.iter().flat_map(receipts));
-    let index = |receipt: &Value| receipt["index"].as_u64().unwrap();
-    let newest = receipts.iter().map(index).max().unwrap();
+    let newest = receipts.iter().map(|receipt| receipt.index).max().unwrap();
     for node in 0..7 {
         site.wait_for_status(node, |node| node.status.serving && node.status.log_size > newest);
         for receipt in &receipts {
-            let served = site.get(node, &format!("/v1/receipts/{}", index(receipt)));
-            assert_eq!(served["entry"], receipt["entry"], "node {node}");
+            let served = site.get(node, &format!("/v1/receipts/{}", receipt.index));
+            assert_eq!(served["entry"], serde_json::json!(receipt.entry), "node {node}");
         }
     }
     site.run("audit --node 0,1,2,3,4,5,6", "");
@@ -73,7 +214,7 @@ fn without_checkpoints(count: u64) -> Site {
 }
 
 #[test]
-fn the_way_out_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() {
+fn a_restore_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() {
     let mut site = without_checkpoints(20);
     (0..2).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap());
     let mut journal = fs::read(site.path("node-2/data/journal-0")).unwrap();
@@ -84,9 +225,8 @@ fn the_way_out_keeps_the_readings_of_a_journal_whose_oldest_sector_has_rotted() 
     site.nodes[2] = None;
     site.start_node(2);
     assert!(site.wait_for_status(2, |it| it.protocol.live.len() == 4).protocol.journal_lost);
-    (0..2).for_each(|node| restart_with(&mut site, node, |config| format!("{TRUST}{config}")));
+    site.restore(&[]);
     site.submit(1, "level=1");
-    site.wait_until_serving();
     assert_eq!(site.readings(1)[0].1.sensor().0, 0, "saved readings are gone");
     site.readings(21);
 }
@@ -110,14 +250,16 @@ fn save_more(gauges: &mut [Program]) {
     eventually(|| "the gauges to get receipts".into(), feed);
 }
 
-fn receipts(gauge: &Program) -> Vec<Value> {
-    let lines = gauge.lines().into_iter().filter_map(|line| serde_json::from_str::<Value>(&line).ok());
-    lines.filter(|line| line["index"].is_u64()).collect()
+fn start_gauges(site: &Site) -> Vec<Program> {
+    let gauge = |sensor| {
+        site.write(&format!("roster-{sensor}.toml"), &site.read("roster.toml"));
+        site.spawn(&format!(
+            "gauge --roster roster-{sensor}.toml --key sensors/{sensor}.key --spool spool-{sensor} --json"
+        ))
+    };
+    (0..4).map(gauge).collect()
 }
 
-fn restart_with(site: &mut Site, node: usize, edit: impl Fn(String) -> String) {
-    site.node(node).stop();
-    let config = format!("node-{node}/node.toml");
-    site.write(&config, &edit(site.read(&config)));
-    site.start_node(node as u16);
+fn receipts(gauge: &Program) -> Vec<Receipt> {
+    gauge.lines().iter().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }

@@ -9,7 +9,6 @@ use tidewatch_node::Condition;
 
 use crate::harness::{Site, eventually};
 
-const TRUST: &str = "sed -i '1i trust_lost_journal = true' node.toml";
 /// As when all of a machine's files are put back, and it is started again.
 const NO_WITNESS: &str = "rm -rf node.key.stamp ../machine";
 
@@ -47,7 +46,7 @@ fn put_back(site: &mut Site, back_up: &str, restore: &str) -> Vec<Value> {
 }
 
 #[test]
-fn two_old_copies_of_four_fork_nothing_and_the_way_out_loses_nothing() {
+fn two_old_copies_of_four_fork_nothing_and_a_restore_loses_nothing() {
     let mut site = Site::start();
     let mut saved = put_back(&mut site, "cp -a data old", "rm -r data; cp -a old data");
     // Their stamps are in order by now, and the loss must outlast that.
@@ -55,11 +54,7 @@ fn two_old_copies_of_four_fork_nothing_and_the_way_out_loses_nothing() {
     start(&mut site, &[0, 1, 3]);
     assert_waits_for_an_operator(&site, 3);
 
-    site.nodes[0] = None;
-    shell(&site, 0, TRUST);
-    start(&mut site, &[2]);
-    site.wait_for_status(2, |it| it.protocol.live.len() == 3);
-    start(&mut site, &[0]);
+    site.restore(&[]);
     saved.push(site.submit(1, "level=2"));
     site.wait_for_logs(&saved);
 }
@@ -211,30 +206,6 @@ fn a_cache_that_is_cleaned_is_written_again_and_one_that_hangs_stops_no_vote() {
     shell(&site, 0, "mkfifo pipe; mv pipe node.key.stamp");
     (0..2).for_each(|_| _ = site.submit(0, "level=2"));
     eventually(|| "new witnesses".into(), || cache.exists().then_some(()));
-}
-
-#[test]
-fn trust_that_is_left_in_a_config_does_not_hide_the_next_loss() {
-    let mut site = Site::laid_out();
-    shell(&site, 0, TRUST);
-    site.start_all();
-    let mut saved = vec![site.submit(0, "level=1")];
-    site.wait_for_logs(&saved);
-    site.node(0).stop();
-    site.nodes.fill_with(|| None);
-    (0..2).for_each(|node| shell(&site, node, "rm -r data"));
-    start(&mut site, &[0, 1, 2, 3]);
-    assert!(site.node(0).wait_for("`trust_lost_journal`").contains("is ignored"));
-    assert_waits_for_an_operator(&site, 0);
-
-    for edit in ["sed -i /^trust/d node.toml", TRUST] {
-        site.nodes[0] = None;
-        shell(&site, 0, edit);
-        site.start_node(0);
-        site.node(0).wait_for("has started");
-    }
-    saved.push(site.submit(0, "level=2"));
-    site.wait_for_logs(&saved);
 }
 
 /// The package keeps the key's stamp on the data's disk, and a shell does not see the service's cache.

@@ -64,23 +64,17 @@ fn a_second_try_cannot_have_the_date_of_the_first() {
     let date = Roster::load(&site.path("roster.toml")).unwrap().params().restored_at;
     site.shell("mv node-0/data lost; cp first.toml roster.toml");
     let refusal = site.fail("restore node --config node-0/node.toml north", "");
-    assert!(refusal.contains("is dated no later"), "{refusal}");
+    assert!(refusal.contains("present offer"), "{refusal}");
 
     site.shell("rm change.toml; mv lost node-0/data");
     let earlier = jiff::Timestamp::from_second(i64::from(date) - 3600).unwrap();
     assert!(site.fail(&format!("restore propose north --date {earlier}"), "").contains("has passed"));
-    eventually(
-        || "the next second".into(),
-        || (jiff::Timestamp::now().as_second() > date.into()).then_some(()),
-    );
     guided.restore();
     assert!(guided.site.fail("verify", &lost).contains("a restore"));
 }
 
-/// The commands see just what they saw at the first try.
 #[test]
-#[should_panic(expected = "the date is used twice")]
-fn known_issue_a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
+fn a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
     let site = &mut Guided::with_history(|log| log.grow_to(10, 1..7)).0.site;
     site.nodes.fill_with(|| None);
     site.shell("rm -rf machine node-0/data node-0/node.key.*; cp first.toml roster.toml");

@@ -73,6 +73,7 @@ fn a_restore_stops_for_a_node_with_more_whoever_may_ask_it() {
         || ureq::get(format!("http://{operators}/v1/roster")).call().ok()?.into_body().read_to_string().ok();
     eventually(|| "node 3".into(), || status()?.parse::<Value>().ok());
 
+    site.lose_disks(1..3);
     assert!(site.fail("restore propose north", "").contains("node 3 runs, and says"));
 
     // Something in front of it refuses all questions.
@@ -99,36 +100,81 @@ fn keep_only_a_stale_disk(site: &mut Site) -> Value {
     flood
 }
 
-pub(crate) fn trust_two(site: &mut Site) {
-    for node in 0..2 {
-        let config = format!("node-{node}/node.toml");
-        site.nodes[node] = None;
-        site.write(&config, &format!("trust_lost_journal = true\n{}", site.read(&config)));
-        site.start_node(node as u16);
+#[test]
+fn a_restore_goes_on_from_an_archive_that_holds_more_than_the_last_disk() {
+    let mut site = pilot();
+    let flood = keep_only_a_stale_disk(&mut site);
+    site.spawn("archive copy north").wait_for("STUCK");
+    site.restore(&["north"]);
+    site.run("verify", &flood.to_string());
+    assert_eq!(site.get(3, &format!("/v1/receipts/{}", flood["index"]))["entry"], flood["entry"]);
+}
+
+/// The archive is stopped and forgotten, or a shorter one has taken its place. Either way no two receipts hold for one number.
+#[test]
+fn what_only_an_archive_holds_that_was_left_out_is_a_declared_loss() {
+    for given in [&[][..], &["shorter"]] {
+        let mut site = pilot();
+        site.run("archive copy --once shorter", "");
+        let flood = keep_only_a_stale_disk(&mut site).to_string();
+        assert!(site.restore(given).contains("MISSING"));
+        site.run("verify", &site.submit(1, "level=0.1").to_string());
+        assert!(site.fail("verify --offline", &flood).contains("a restore"));
+        site.run("archive copy --once north", "");
+        site.run("audit north --node 0", "");
+        assert!(site.path("north/lost").exists());
     }
 }
 
 #[test]
-fn trusted_nodes_do_not_go_on_from_a_disk_that_holds_less_than_an_archive() {
-    let mut guided = Guided::new(pilot());
-    let site = &mut guided.site;
-    let flood = keep_only_a_stale_disk(site);
-    let mut copier = site.spawn("archive copy north");
-    copier.wait_for("STUCK");
-
-    trust_two(site);
-    let has_stopped = || {
-        assert_eq!(site.get(3, "/v1/roster")["serving"], false);
-        (0..2).any(|node| site.node(node).has_said("no peer serves")).then_some(())
-    };
-    eventually(|| "a trusted node to stop".into(), has_stopped);
-    assert!(copier.has_said("no node has more than"), "{:#?}", copier.lines());
-
-    copier.stop();
+fn an_offer_lapses_once_its_node_has_run_again() {
+    let mut site = pilot();
+    site.submit(1, "level=1");
     site.nodes.fill_with(|| None);
-    site.shell("sed -i /^trust_lost_journal/d node-?/node.toml");
-    guided.restore();
-    assert_eq!(guided.site.get(3, &format!("/v1/receipts/{}", flood["index"]))["entry"], flood["entry"]);
+    site.run("restore propose", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.start_all();
+    site.submit(1, "level=9.9");
+    site.nodes.fill_with(|| None);
+    assert!(site.fail("restore node -c node-0/node.toml", "").contains("present offer"));
+}
+
+#[test]
+fn each_step_that_lacks_something_names_the_cure_and_leaves_the_last_disk_fit_for_another_try() {
+    let mut site = pilot();
+    site.submit(1, "level=1");
+    let saved = site.submit(1, "level=9.9");
+    site.wait_for_status(3, |it| Some(it.status.log_size) > saved["index"].as_u64());
+    site.node(3).stop();
+    site.lose_disks(0..3);
+    let each = |site: &Site, step, nodes: std::ops::Range<usize>| {
+        for node in nodes {
+            site.write(
+                &format!("{step}-{node}.txt"),
+                &site.run(&format!("restore {step} -c node-{node}/node.toml"), ""),
+            );
+        }
+    };
+    each(&site, "offer", 0..4);
+    assert!(
+        site.fail("restore propose offer-0.txt offer-1.txt offer-2.txt", "").contains("Give those that have")
+    );
+    assert!(
+        site.fail("restore propose offer-3.txt offer-3.txt offer-1.txt", "").contains("none from node 0, 2")
+    );
+    site.write("cut", &site.read("offer-3.txt")[..300]);
+    assert!(site.fail("restore propose offer-0.txt offer-1.txt cut", "").contains("not the whole"));
+    site.run("restore propose offer-0.txt offer-1.txt offer-2.txt offer-3.txt", "");
+    assert!(site.fail("restore node -c node-0/node.toml", "").contains("roster sign"));
+    site.run("roster sign --key holder-0.key --yes", "");
+    each(&site, "node", 0..4);
+    assert_eq!(site.run("restore node -c node-3/node.toml", ""), site.read("node-3.txt"));
+    assert!(site.fail("restore seal node-0.txt node-1.txt node-2.txt", "").contains("Add the vote of"));
+
+    fs::remove_file(site.path("change.toml")).expect("it is there");
+    site.restore(&[]);
+    site.run("verify", &saved.to_string());
+    assert_eq!(site.get(0, &format!("/v1/receipts/{}", saved["index"]))["entry"], saved["entry"]);
 }
 
 #[test]
@@ -139,126 +185,28 @@ fn a_folder_from_another_try_at_a_restore_is_not_blamed_on_the_disk() {
         guided.site.run(&format!("archive copy --once {name}"), "");
     }
     let site = &mut guided.site;
-    site.nodes.fill_with(|| None);
-    site.shell("mv node-3/data lost");
+    site.lose_disks(0..4);
     site.run("restore propose south", "");
     site.run("roster sign --key holder-0.key --yes", "");
-    site.run("restore node --config node-3/node.toml south", "");
-    site.shell("mv node-3/data first-try; mv lost node-3/data; rm change.toml");
+    for node in 0..4 {
+        site.write(
+            &format!("vote-{node}"),
+            &site.run(&format!("restore node -c node-{node}/node.toml south"), ""),
+        );
+    }
+    site.run("restore seal --roster nodes.toml vote-0 vote-1 vote-2", "");
+    site.start_node(3);
+    site.node(3).wait_for("has started");
+    site.node(3).stop();
+    site.shell("mv node-3/data first-try; mkdir node-3/data; rm change.toml; cp roster.toml nodes.toml");
 
     guided.restore();
     let site = &mut guided.site;
     site.nodes[3] = None;
     site.shell("rm -r node-3/data; mv first-try node-3/data");
     site.start_node(3);
-    let said = site.node(3).wait_for("the node has stopped");
-    assert!(said.contains("forked") && !said.contains("disk"), "{said}");
-}
-
-/// Has the roster name the archives `north` and `south`, and returns the command that serves the first.
-pub(crate) fn name_archives(site: &Site) -> String {
-    let addresses = free_addresses(2).expect("free ports");
-    for (name, address) in ["north", "south"].iter().zip(&addresses) {
-        let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
-        site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
-    }
-    enact(site, "set-retention --keep-days 7 north.toml south.toml");
-    format!("archive copy north --key north.key --http {}", addresses[0])
-}
-
-pub(crate) fn wait_for_objection(site: &Site, words: &str) {
-    site.wait_for_status(0, |status| {
-        assert!(!status.status.serving, "the valley went on");
-        status.uptime_ms > 8000 && status.summary.contains(words)
-    });
-}
-
-fn give_up_south(site: &mut Site) {
-    site.shell("sed -i 's/^trust_lost_journal.*/lost_archives = [\"south\"]/' node-?/node.toml");
-    trust_two(site);
-}
-
-#[test]
-fn trusted_nodes_do_not_go_on_without_what_a_stopped_archive_of_the_roster_holds() {
-    let mut site = pilot();
-    let serve = name_archives(&site);
-    keep_only_a_stale_disk(&mut site);
-    trust_two(&mut site);
-    wait_for_objection(&site, "not trusted yet, since archive \"north\" cannot be read");
-    give_up_south(&mut site);
-
-    let _north = site.spawn(&serve);
-    let has_stopped = || {
-        assert_eq!(site.get(3, "/v1/roster")["serving"], false);
-        (0..2).any(|node| site.node(node).has_said("no peer serves")).then_some(())
-    };
-    eventually(|| "a trusted node to stop".into(), has_stopped);
-}
-
-#[test]
-fn trusted_nodes_go_on_once_each_archive_holds_no_more_or_is_given_up() {
-    let mut site = pilot();
-    let serve = name_archives(&site);
-    let flood = site.submit(1, "level=9.9");
-    site.run("archive copy --once north", "");
-    let receipts = [flood, site.submit(1, "level=1")];
-    site.wait_for_logs(&receipts);
-    (0..4).for_each(|node| site.node(node).stop());
-    site.shell("rm -r node-[012]/data");
-    (0..4).for_each(|node| site.start_node(node));
-    let _north = site.spawn(&serve);
-    trust_two(&mut site);
-    wait_for_objection(&site, "not trusted yet, since archive \"south\" cannot be read");
-    give_up_south(&mut site);
-    site.wait_for_logs(&receipts);
-}
-
-#[test]
-fn trusted_nodes_wait_for_an_archive_that_is_empty_until_it_is_given_up() {
-    let mut site = pilot();
-    let serve = name_archives(&site);
-    keep_only_a_stale_disk(&mut site);
-    site.shell("mv north unmounted");
-    let _north = site.spawn(&serve);
-    trust_two(&mut site);
-    give_up_south(&mut site);
-    wait_for_objection(&site, "not trusted yet, since archive \"north\" holds nothing");
-
-    site.shell("sed -i '/^trust_lost_journal/d; s/\"south\"/\"north\", &/' node-?/node.toml");
-    trust_two(&mut site);
-    site.wait_for_status(3, |it| it.status.serving);
-}
-
-/// To the nodes and the copier, that is an archive which lags.
-#[test]
-#[should_panic(expected = "went on without")]
-fn known_issue_trusted_nodes_do_not_take_a_shorter_archive_for_the_one_whose_place_it_has() {
-    let mut site = pilot();
-    let serve = name_archives(&site);
-    site.run("archive copy --once shorter", "");
-    let flood = keep_only_a_stale_disk(&mut site);
-    site.shell("mv north unmounted; mv shorter north");
-    let _north = site.spawn(&serve);
-    trust_two(&mut site);
-    give_up_south(&mut site);
-    site.wait_for_status(3, |it| it.status.serving);
-    let last = site.get(3, "/v1/sensors/1");
-    assert_eq!(last["receipt"]["entry"], flood["entry"], "the valley went on without it");
-}
-
-/// The roster does not name this one, so the nodes see just what they would with no archive.
-#[test]
-#[should_panic(expected = "went on without")]
-fn known_issue_trusted_nodes_do_not_go_on_without_what_a_stopped_archive_holds() {
-    let mut site = pilot();
-    let flood = keep_only_a_stale_disk(&mut site);
-    trust_two(&mut site);
-    site.wait_for_status(3, |it| it.status.serving);
-    assert_eq!(
-        site.get(3, "/v1/sensors/1")["receipt"]["entry"],
-        flood["entry"],
-        "the valley went on without it"
-    );
+    let said = site.node(3).wait_for("forked");
+    assert!(!said.contains("disk"), "{said}");
 }
 
 #[test]
@@ -283,7 +231,16 @@ fn a_restore_counts_what_a_survivor_has_only_in_its_journal() {
     site.start_node(1);
     assert!(site.wait_for_status(1, |_| true).status.log_size <= flood.index);
 
-    let said = site.fail("restore propose north --ignore-node 0", "");
+    site.shell("mkdir elsewhere; cp roster.toml elsewhere");
+    let said = site.fail("restore propose north --roster elsewhere/roster.toml --ignore-node 0", "");
     let held = said.split("that it has ").nth(1).and_then(|it| it.split(' ').next()?.parse().ok());
     assert!(held > Some(flood.index), "{said}");
+
+    site.lose_disks([0, 2, 3]);
+    site.restore(&["north"]);
+    site.run("verify", &receipt);
+    assert_eq!(
+        site.get(3, &format!("/v1/receipts/{}", flood.index))["entry"],
+        serde_json::json!(flood.entry)
+    );
 }

@@ -10,7 +10,7 @@ fn a_restore_can_replace_every_node() {
     let flood = site.submit(1, "level=9.9");
     site.run("archive copy --once north", "");
     site.nodes.fill_with(|| None);
-    site.shell("rm -r node-?/data");
+    site.lose_disks(0..4);
     site.run("restore propose north", "");
     let newcomers = [(); 4].map(|()| format!("node-{}.toml", prepare_newcomer(&mut site)));
     let add = format!("roster add {}", newcomers.join(" "));

@@ -85,11 +85,10 @@ fn a_node_that_has_kept_the_lost_log_cannot_pass_its_history_off_as_current() {
 
     // Node 3 runs on. It hides from the restore, and the restored nodes talk on other ports.
     site.node(3).signal(Signal::STOP);
-    site.nodes[..3].fill_with(|| None);
+    site.lose_disks(0..3);
     site.run("restore propose north", "");
     site.run("roster sign --key holder-0.key --yes", "");
     for node in 0..3 {
-        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
         let vote = site.run(&format!("restore node --config node-{node}/node.toml north"), "");
         site.write(&format!("vote-{node}"), &vote);
     }

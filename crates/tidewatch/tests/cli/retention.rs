@@ -180,7 +180,7 @@ fn a_valley_that_lost_every_disk_is_rebuilt_and_cannot_pass_for_the_old_one() {
     site.run("archive copy --once north", "");
     load(site, 3);
     site.write("lost.json", &site.submit(1, "level=2").to_string());
-    assert!(site.fail("restore propose north", "").contains("A valley with a disk left is not restored"));
+    assert!(site.fail("restore propose north", "").contains("its offer too"));
     let mut follower = site.spawn("tail --from 0");
     follower.wait_for("level=2");
     (0..4).for_each(|node| site.node(node).stop());
@@ -518,12 +518,11 @@ fn under_a_retention_a_restore_takes_only_what_nodes_must_hold() {
         .for_each(|name| _ = guided.site.run(&format!("archive copy --once {name}"), ""));
     let site = &mut guided.site;
     site.nodes.fill_with(|| None);
+    site.lose_disks(0..4);
     site.run("restore propose north", "");
     site.run("roster sign --key holder-0.key --yes", "");
     for (node, also) in ["", " --also south", " --also south", ""].into_iter().enumerate() {
         let words = format!("restore node --config node-{node}/node.toml north{also}");
-        assert!(site.fail(&words, "").contains("is not empty"));
-        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
         site.write(&format!("vote-{node}"), &site.run(&words, ""));
     }
     site.run("restore seal vote-0 vote-1 vote-2", "");
@@ -679,8 +678,8 @@ fn an_archive_that_has_not_reached_a_change_of_nodes_restores_what_it_has() {
         let size = kept["seal"]["head"]["size"].as_u64().expect("a size");
         copier.copy_towards(&reader, size).await.expect("it is copied");
     });
+    site.lose_disks(0..5);
     site.nodes.truncate(4);
-    site.nodes.fill_with(|| None);
     assert!(site.fail("restore propose north", "").contains("take the later changes out"));
     fs::remove_dir_all(site.path("north/changes")).expect("it is there");
     fs::remove_file(site.path("change.toml")).expect("it is there");

@@ -180,7 +180,7 @@ fn an_empty_node_works_out_the_last_numbers_where_no_snapshot_has_a_mark() {
 }
 
 #[test]
-fn the_way_out_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
+fn a_restore_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
     let (mut guided, _) = Guided::old();
     let move_first_mark = |answer: &mut Vec<u8>| *answer.last_chunk_mut().unwrap() = 3000u64.to_le_bytes();
     let mut archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
@@ -189,7 +189,8 @@ fn the_way_out_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
     archives.stop_north();
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[01]/data");
-    site.configure(0, "trust_lost_journal = true\nlost_archives = ['north']");
+    site.configure(0, "lost_archives = ['north']");
+    site.restore_stopped(&[]);
     archives.lies.lock().unwrap().clear();
     (0..4).for_each(|node| site.start_node(node));
     let has_asked_often = || {
@@ -263,7 +264,7 @@ fn known_issue_a_new_archive_can_be_begun_though_a_dropped_segment_is_lost_every
 }
 
 #[test]
-fn trusted_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
+fn restored_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
     let (mut guided, _) = Guided::old();
     let mut archives = Archives::honest(&guided.site);
     guided.wait_for_floors(3..4, 8000);
@@ -273,7 +274,8 @@ fn trusted_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
     archives.stop_north();
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[012]/data");
-    (0..2).for_each(|node| site.configure(node, "trust_lost_journal = true\nlost_archives = ['north']"));
+    (0..2).for_each(|node| site.configure(node, "lost_archives = ['north']"));
+    site.restore_stopped(&[]);
     (0..4).for_each(|node| site.start_node(node));
     (0..2).for_each(|node| drop(site.node(node).wait_for("from a snapshot")));
 }

@@ -10,7 +10,6 @@ use tidewatch_node::Condition;
 use crate::changes::pilot;
 use crate::forks::{back_up, restore};
 use crate::harness::{Site, eventually};
-use crate::retention::Guided;
 
 const GAUGE: &str = "gauge --key sensors/0.key --spool spool --json";
 
@@ -121,8 +120,7 @@ fn a_follower_with_rules_shows_its_seal_to_a_node_that_holds_its_requests() {
 /// Three disks are lost, the fourth lacks the last reading, and there is no archive.
 #[test]
 fn a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone() {
-    let mut guided = Guided::new(pilot());
-    let site = &mut guided.site;
+    let mut site = pilot();
     let (mut gauge, kept) = (site.spawn(GAUGE), site.submit(1, "level=1"));
     site.wait_for_logs(std::slice::from_ref(&kept));
     site.node(0).stop();
@@ -130,25 +128,9 @@ fn a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone() {
     gauge.wait_for("\"seal\"");
     site.nodes.fill_with(|| None);
     gauge.type_line(r#"{"level":5}"#);
-    (1..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap());
-    (0..4).for_each(|node| site.start_node(node));
-    site.wait_for_status(0, |it| it.protocol.sealed_size > it.protocol.log_size);
-    let config = site.read("node-1/node.toml");
-    site.nodes[1..3].fill_with(|| None);
-    for node in 1..3 {
-        let name = format!("node-{node}/node.toml");
-        site.write(&name, &format!("trust_lost_journal = true\n{}", site.read(&name)));
-        site.start_node(node);
-    }
-    site.node(1).wait_for("no peer serves what it takes");
-    site.write("node-1/node.toml", &config);
-    site.write("node-2/node.toml", &site.read("node-2/node.toml").replace("trust_lost_journal = true\n", ""));
-
-    site.node(0).stop();
-    site.nodes.fill_with(|| None);
-    site.run("archive copy --once --from-node node-0/node.toml north", "");
-    guided.restore();
-    let logged = guided.site.readings(3);
+    site.lose_disks(1..4);
+    site.restore(&[]);
+    let logged = site.readings(3);
     assert_eq!(serde_json::json!(logged[0].1), kept["entry"]);
     let numbers = logged[1..].iter().flat_map(|(_, entry)| entry.readings()).map(|reading| reading.number);
     assert_eq!(Vec::from_iter(numbers), [1, 2], "the gauge logs its lost reading again");

@@ -402,7 +402,6 @@ impl Host {
                 cue: self.cue.clone(),
             }),
             entropy: self.rng.random(),
-            trust_lost_journal: false,
         };
         let member = Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?;
         let (standing, engine) = (member.standing(), Box::new(member));

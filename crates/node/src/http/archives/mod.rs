@@ -12,7 +12,6 @@ mod keeper;
 mod looks;
 mod mend;
 mod remote;
-mod trust;
 mod unmarked;
 
 use std::sync::atomic::AtomicU64;
@@ -28,7 +27,6 @@ use utoipa::ToSchema;
 
 pub(super) use self::keeper::keep;
 use self::remote::Remote;
-pub(super) use self::trust::hear_before_trust;
 use crate::Node;
 use crate::bridge::Bridge;
 
@@ -49,8 +47,7 @@ pub(super) struct Archives {
     borrowers: Semaphore,
     searchers: Semaphore,
     statuses: Mutex<Vec<ArchiveStatus>>,
-    /// Why the node does not [trust] its lost journal yet, and how far the check of a snapshot has come.
-    objection: Mutex<Option<String>>,
+    /// How far the check of a snapshot has come.
     progress: Mutex<Option<String>>,
     /// Where its [arrears] begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
     unchecked_from: AtomicU64,
@@ -82,21 +79,9 @@ impl Archives {
     pub(super) fn new(log: Reader, node: &Node) -> Self {
         let (bridge, given, lost) =
             (node.bridge.clone(), node.roster.clone(), node.config.lost_archives.clone());
-        let (remotes, statuses, objection, progress, unchecked_from) = Default::default();
+        let (remotes, statuses, progress, unchecked_from) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self {
-            log,
-            bridge,
-            given,
-            lost,
-            remotes,
-            borrowers,
-            searchers,
-            statuses,
-            objection,
-            progress,
-            unchecked_from,
-        }
+        Self { log, bridge, given, lost, remotes, borrowers, searchers, statuses, progress, unchecked_from }
     }
 
     /// `None` while the roster has no retention.
@@ -112,7 +97,7 @@ impl Archives {
 
     /// Sentences on what the node is waiting for from the archives.
     pub(super) fn waits(&self) -> impl Iterator<Item = String> {
-        [&self.objection, &self.progress].into_iter().filter_map(|sentence| lock(sentence).clone())
+        lock(&self.progress).clone().into_iter()
     }
 
     fn roster(&self) -> Arc<Roster> {

@@ -64,7 +64,7 @@ pub(super) struct Node {
 impl Node {
     pub(super) fn new(params: Params, me: NodeId) -> Self {
         let keys = Arc::new(TrustingKeys);
-        let setup = Setup { params, me, keys, entropy: [0; 32], trust_lost_journal: false };
+        let setup = Setup { params, me, keys, entropy: [0; 32] };
         let disk = Disk::default();
         let machine = start(&setup, &disk, 0, Time::ZERO);
         Self {

@@ -13,7 +13,7 @@ use super::stopped_node::StoppedNode;
 use crate::commands::connect::{Connect, interrupted};
 use crate::output::{progress, warn};
 
-/// While no node serves, they are asked again this soon, which is before one of them would trust a lost journal.
+/// While no node serves, they are asked again this soon, so that any that were put back learn what the archive holds.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(2);
 
 /// Copy the log to an archive, and go on as it grows

@@ -1,7 +1,7 @@
 //! An archive as a witness to what a valley has saved.
 //!
-//! Nodes that have lost their journals can be told to go on from the best disk that is left. If an archive holds more than
-//! that, they would fork the log. They need not know of any archive, so it is the archive that speaks up.
+//! Nodes whose machines were put back would fork the log if an archive holds more than
+//! they do. They need not know of any archive, so it is the archive that speaks up.
 
 use futures_util::{StreamExt, stream};
 use tidewatch_archive::Copier;

@@ -40,6 +40,9 @@ pub(super) struct Args {
     date: Option<Timestamp>,
 }
 
+/// An offer, and what messages call it.
+type Named = (String, Offer);
+
 /// A sealed log that an archive or a node holds.
 #[derive(Default)]
 struct Source {
@@ -57,15 +60,7 @@ fn parse_date(text: &str) -> Result<Timestamp, jiff::Error> {
 
 impl Args {
     pub(super) async fn run(self, ignored: &[u16]) -> anyhow::Result<()> {
-        let (mut offers, mut places) = (Vec::new(), Vec::new());
-        for source in &self.sources {
-            match source {
-                Place::Folder(path) if path.is_file() => {
-                    offers.push((source.to_string(), Offer::load(path)?))
-                }
-                place => places.push(place),
-            }
-        }
+        let (mut offers, places) = self.sort_sources()?;
         let given = Roster::load(&self.roster)?;
         given
             .authority()
@@ -81,14 +76,7 @@ impl Args {
             self.change.display()
         );
 
-        let mut sources = Vec::new();
-        for place in &places {
-            sources.push(Source::of_archive(place, &roster).await.with_context(|| place.to_string())?);
-        }
-        for (name, offer) in &offers {
-            sources.push(Source::of_offer(name, offer, &roster).with_context(|| name.clone())?);
-        }
-        let best = longest(sources)?;
+        let best = best_source(&roster, &offers, &places).await?;
         let (end, heads, lost) = best.extend(&roster, &offers)?;
         let (size, (_, mark)) = (end.tree().size(), end.state()?);
         survivors::check(&roster, size, ignored).await?;
@@ -142,10 +130,24 @@ impl Args {
         ));
         Ok(say(lines.join("\n"))?)
     }
+
+    /// The offers with their names, and the archives.
+    fn sort_sources(&self) -> anyhow::Result<(Vec<Named>, Vec<&Place>)> {
+        let (mut offers, mut places) = (Vec::new(), Vec::new());
+        for source in &self.sources {
+            match source {
+                Place::Folder(path) if path.is_file() => {
+                    offers.push((source.to_string(), Offer::load(path)?))
+                }
+                place => places.push(place),
+            }
+        }
+        Ok((offers, places))
+    }
 }
 
 /// The offers of the nodes in the roster's own folder. One that runs is left to [`survivors::check`].
-fn offers_beside(roster: &Path) -> anyhow::Result<Vec<(String, Offer)>> {
+fn offers_beside(roster: &Path) -> anyhow::Result<Vec<Named>> {
     let (layout, mut offers) = (Layout::new(roster.parent().unwrap_or(Path::new(""))), Vec::new());
     for config in (0..=u16::MAX).map(|id| layout.config(NodeId(id))).take_while(|config| config.exists()) {
         match Node::load(&config).and_then(|node| Ok((node.disk()?, node))) {
@@ -160,7 +162,7 @@ fn offers_beside(roster: &Path) -> anyhow::Result<Vec<(String, Offer)>> {
 
 async fn newest_roster(
     mut roster: Roster,
-    offers: &[(String, Offer)],
+    offers: &[Named],
     places: &[&Place],
 ) -> anyhow::Result<Arc<Roster>> {
     for (name, offer) in offers {
@@ -216,7 +218,7 @@ impl Source {
     fn extend(
         &self,
         roster: &Arc<Roster>,
-        offers: &[(String, Offer)],
+        offers: &[Named],
     ) -> anyhow::Result<(End, Vec<Head>, Option<Head>)> {
         let (params, tree) = (roster.params(), tree_of(&self.start));
         let state = self.start.state_after(&tree)?;
@@ -251,6 +253,17 @@ impl Source {
     }
 }
 
+async fn best_source(roster: &Arc<Roster>, offers: &[Named], places: &[&Place]) -> anyhow::Result<Source> {
+    let mut sources = Vec::new();
+    for place in places {
+        sources.push(Source::of_archive(place, roster).await.with_context(|| place.to_string())?);
+    }
+    for (name, offer) in offers {
+        sources.push(Source::of_offer(name, offer, roster).with_context(|| name.clone())?);
+    }
+    longest(sources)
+}
+
 fn longest(sources: Vec<Source>) -> anyhow::Result<Source> {
     let mut best = Source { name: "no log".into(), ..Source::default() };
     for source in sources {
@@ -272,7 +285,7 @@ fn longest(sources: Vec<Source>) -> anyhow::Result<Source> {
 }
 
 /// Fails unless a quorum can vote. Returns the nodes that have made no offer.
-fn check_offers(roster: &Roster, offers: &[(String, Offer)], size: u64) -> anyhow::Result<Vec<String>> {
+fn check_offers(roster: &Roster, offers: &[Named], size: u64) -> anyhow::Result<Vec<String>> {
     if let Some((name, offer)) = offers.iter().find(|(_, offer)| offer.size > size) {
         bail!(
             "{name} has {} entries, and only {size} can be proved. Its node was stopped while it caught up, or took them \
