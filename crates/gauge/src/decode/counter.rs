@@ -94,7 +94,17 @@ impl Counter {
         Ok(false)
     }
 
-    /// The time of the last dated row that it has counted.
+    /// It has gone back to zero when it should, so its fall is no glitch.
+    pub(super) fn reset(&mut self) {
+        (self.last, self.before_doubt) = (Decimal::ZERO, None);
+    }
+
+    /// Takes the time at which a row without one has come.
+    pub(super) fn note_arrival(&mut self, time_ms: u64) {
+        self.counted_ms.1 = time_ms;
+    }
+
+    /// The time of the last row that it has counted.
     pub(super) fn last_ms(&self) -> u64 {
         self.counted_ms.1
     }
@@ -125,7 +135,7 @@ impl Counter {
         };
         let is_leap = |step| exceeds(step, LEAP_MM);
         let base = bases().filter(|base| *base <= total).max();
-        let may_fall = rule.resets || rule.wraps_at.is_some();
+        let may_fall = rule.may_reset() || rule.wraps_at.is_some();
         let is_in_doubt = doubt.between.is_some() || !may_fall && self.before_doubt.is_some();
         // A leap round to just 0 is more likely a glitch.
         let step_back =
@@ -164,26 +174,12 @@ impl Counter {
     }
 }
 
-/// Takes a row that is passed over for its time. If it has that of one of the last two rows and a higher total, it is no
-/// repeat, and only the next total can hold its rain.
-pub(super) fn note_passed(
-    passed: &mut Option<Decimal>,
-    pause: Pause,
-    row @ (time_ms, total): (u64, Decimal),
-) {
-    if row == pause[1] {
-        *passed = None;
-    } else if pause.iter().any(|&(then_ms, then)| then_ms == time_ms && then < total) {
-        *passed = Some(total).max(*passed);
-    }
-}
-
 /// A wrap is the shorter way round, as with serial numbers. A reset lands nearer to zero than to the last total.
 fn step_back(rule: &ValueRule, last: Decimal, total: Decimal) -> Option<Decimal> {
     match rule.wraps_at {
         Some(size) => {
             Some(size.0 - (last - total)).filter(|step| last < size.0 && *step <= size.0 / Decimal::TWO)
         }
-        None => (rule.resets && total <= last / Decimal::TWO).then_some(total),
+        None => (rule.may_reset() && total <= last / Decimal::TWO).then_some(total),
     }
 }

@@ -2,6 +2,10 @@
 
 use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
 use serde::de::IgnoredAny;
+use serde_json::StreamDeserializer;
+use serde_json::de::{IoRead, Read, SliceRead};
+
+use super::json_words;
 
 /// The longest line.
 pub const LINE_BYTES_MAX: usize = 64 << 10;
@@ -55,9 +59,12 @@ fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
         return None;
     }
     let allowed = &text[..text.len().min(RECORD_BYTES_MAX)];
-    let mut values = serde_json::Deserializer::from_slice(allowed).into_iter::<IgnoredAny>();
-    match values.next()? {
-        Ok(_) => {}
+    let mut end = end_of_value(SliceRead::new(allowed))?;
+    if end.as_ref().is_err_and(|error| !error.is_eof()) {
+        end = end_of_value(IoRead::new(json_words::as_numbers(allowed)))?;
+    }
+    let end = match end {
+        Ok(end) => end,
         Err(error) if !error.is_eof() && !is_cut_in_number(allowed, &error) => {
             let lines = unread.split_inclusive(|&byte| byte == b'\n').take(error.line());
             let length = lines.map(<[u8]>::len).sum();
@@ -70,8 +77,8 @@ fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
         }
         Err(_) if unread.len() > RECORD_BYTES_MAX => return Some(Frame::DocumentTooLong),
         Err(_) => return Some(Frame::Incomplete),
-    }
-    let (value, rest) = text.split_at(values.byte_offset());
+    };
+    let (value, rest) = text.split_at(end);
     let rest = after_blanks(rest);
     let ending = match rest {
         [b'\r', b'\n', ..] => 2,
@@ -81,6 +88,11 @@ fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
         _ => return None,
     };
     Some(Frame::Record(unread.len() - rest.len() + ending))
+}
+
+fn end_of_value<'a>(text: impl Read<'a>) -> Option<serde_json::Result<usize>> {
+    let mut values = StreamDeserializer::<_, IgnoredAny>::new(text);
+    Some(values.next()?.map(|_| values.byte_offset()))
 }
 
 /// When it only skips a value, the parser calls `1.` at the end of its input a wrong number.

@@ -1,7 +1,7 @@
 //! JSON: a row is an object or an array, and a field is a name, a place or a path (RFC 9535) within it.
 
-use std::borrow::Cow;
-use std::rc::Rc;
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -11,15 +11,17 @@ use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
 use super::json_members::check_names;
-use super::json_rows::items;
-use super::row::{Cell, Origin};
+use super::json_rows::{Found, RowPath, items};
+use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Pass, json_broken, senml};
+use super::{BadInput, Pass, json_broken, json_words, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
-    let document: &RawValue = match serde_json::from_str(text) {
+    let mended = OnceCell::new();
+    let with_words = |_| serde_json::from_str(mended.get_or_init(|| json_words::in_quotes(text)));
+    let document: &RawValue = match serde_json::from_str(text).or_else(with_words) {
         Ok(document) => document,
         Err(error) => {
             if matches!(text, "[" | "{") && declaration.columns.is_none() {
@@ -48,15 +50,11 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
         None => {
             let rows =
                 items(document).filter(|rows| rows.iter().all(|row| row.get().starts_with(['{', '['])));
-            let around = Rc::<[_]>::default();
-            rows.unwrap_or(vec![document])
-                .into_iter()
-                .map(|row| (None, Cow::Borrowed(row), around.clone()))
-                .collect()
+            Vec::from_iter(rows.unwrap_or(vec![document]).into_iter().map(Found::whole))
         }
     };
     let mut dated = Vec::new();
-    for (name, row, around) in &rows {
+    for Found { name, row, around, list } in &rows {
         match cells(declaration, name.as_deref(), row, around) {
             Ok(all) => {
                 // What is kept of a row must be short, and have its time.
@@ -64,21 +62,40 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
                 for cells in all {
                     let texts = || Vec::from_iter(cells.iter().map(|cell| &*cell.text)).join(" ");
                     let origin = if is_whole { Origin::Other(row) } else { Origin::Made(texts().into()) };
-                    dated.extend(pass.date(cells, origin));
+                    dated.extend(pass.date(cells, origin).map(|row| (*list, row)));
                 }
             }
             Err(why) => pass.set_aside(vec![BadInput::Form(why)], Origin::Other(row)),
         }
     }
     // Many services give the newest row first.
-    dated.sort_by_key(|row| row.time_ms);
-    for row in dated {
+    dated.sort_by_key(|(_, row)| row.time_ms);
+    if let Some(kind) = of_two_series(&dated, declaration.rows.as_ref().is_some_and(RowPath::chooses)) {
+        let why = format!("it has more than one series of {kind}: narrow `rows`, or choose one with `only`");
+        return pass.refuse(BadInput::Form(why), text);
+    }
+    for (_, row) in dated {
         if row.values.is_empty() {
             pass.set_aside(vec![BadInput::Form("it has none of the gauge's values".into())], row.origin);
         } else {
             pass.measure(&row, pass.record.now_ms);
         }
     }
+}
+
+/// A kind that several lists of rows have. They may be the pages of one series, unless their times interleave, or a
+/// filter was meant to choose one of them. The rows are in the order of their times.
+fn of_two_series(rows: &[(u64, Dated<'_>)], is_chosen: bool) -> Option<Kind> {
+    let mut spans = BTreeMap::new();
+    for (list, row) in rows {
+        for kind in row.values.iter().filter_map(|cell| cell.role.kind()) {
+            spans.entry((kind, list)).or_insert([row.time_ms; 2])[1] = row.time_ms;
+        }
+    }
+    let mut spans = Vec::from_iter(spans.into_iter().map(|((kind, _), span)| (kind, span)));
+    spans.sort_unstable();
+    let mut pairs = spans.iter().zip(spans.iter().skip(1));
+    pairs.find(|(one, next)| one.0 == next.0 && (is_chosen || next.1[0] < one.1[1])).map(|(one, _)| one.0)
 }
 
 /// The cells of one row, or of several if its time is an array.
@@ -90,11 +107,32 @@ fn cells(
 ) -> Result<Vec<Vec<Cell<'static>>>, String> {
     let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
     check_names(text, &|name| is_read(declaration, &row, name))?;
+    if let Some(mark) = mark_of_trial(declaration, &row) {
+        return Err(format!(
+            "it is marked as {}: pass such rows over with `unless`, or take them with `only`",
+            quoted(mark)
+        ));
+    }
     if declaration.fields.is_empty() {
         own_cells(declaration, &row, around).map(|cells| vec![cells])
     } else {
         declared_cells(declaration, &name.into(), &row, around)
     }
+}
+
+/// The member by which a row, or an object on the way to a value, says that it is no measurement. One that the
+/// declaration reads is the owner's to judge.
+fn mark_of_trial<'a>(declaration: &Declaration, row: &'a Value) -> Option<&'a str> {
+    let is_mark = |name: &str, value: &Value| {
+        let is_set = || ["true", "1", "yes"].contains(&value.to_string().to_lowercase().trim_matches('"'));
+        let name = name.to_lowercase();
+        ["simulated", "test", "forecast"].contains(&name.trim_start_matches("is").trim_start_matches('_'))
+            && is_set()
+    };
+    row.as_object()?.iter().find_map(|(name, value)| match value {
+        Value::Object(_) if is_read(declaration, &Value::Null, name) => mark_of_trial(declaration, value),
+        _ => (is_mark(name, value) && !is_read(declaration, &Value::Null, name)).then_some(&**name),
+    })
 }
 
 /// Whether a member of this name is on the way to some field, or may be its unit.
@@ -231,10 +269,22 @@ fn units(
         let Selector::Place(place) = from else { return None };
         unit_field::in_table(declaration, &Vec::from_iter(texts), (kind, usize::from(*place)), kinds)
     };
+    let place = match from {
+        Selector::Name(_) => None,
+        Selector::Place(place) => row.as_array().map(|items| (usize::from(*place), items.len())),
+        Selector::Path(_, path) => path.query_located(row).first().and_then(|node| {
+            let (way, pointer) = (node.location(), node.location().to_json_pointer());
+            let place = way.last()?.as_index()?;
+            Some((place, row.pointer(pointer.rsplit_once('/')?.0)?.as_array()?.len()))
+        }),
+    };
     let objects = around.iter().chain(&within).rev().map(Vec::as_slice);
     let in_name = stated_in(name, kind).filter(|_| name.len() > 1).and_then(Unit::named);
-    [in_name, in_array().or_else(|| unit_field::in_objects(declaration, objects, (kind, name), kinds))]
-        .map(|unit| unit.map(Unit::name))
+    [
+        in_name,
+        in_array().or_else(|| unit_field::in_objects(declaration, objects, (kind, (name, place)), kinds)),
+    ]
+    .map(|unit| unit.map(Unit::name))
 }
 
 fn cell(declaration: &Declaration, role: Role, value: &Value, [unit, unit_field]: Units) -> Cell<'static> {

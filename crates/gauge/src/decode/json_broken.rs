@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::IgnoredAny;
 
-use super::{BadInput, Oversize, Pass, digest};
+use super::{BadInput, Oversize, Pass, digest, json_words};
 
 /// How a refused line began, as far as its first name. If the next begins alike, the first was a row that was cut short.
 #[derive(Debug, Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,8 +39,10 @@ pub(super) fn note(pass: &mut Pass<'_>, text: &str) {
 
 /// Whether its only fault is its end, and that is not where an object's list of rows would have its next.
 fn may_be_cut_row(line: &str) -> bool {
-    let begins_json =
-        |text: &str| serde_json::from_str::<IgnoredAny>(text).is_err_and(|error| error.is_eof());
+    let begins_json = |text: &str| {
+        serde_json::from_reader::<_, IgnoredAny>(json_words::as_numbers(text.as_bytes()))
+            .is_err_and(|error| error.is_eof())
+    };
     begins_json(line) && !(line.starts_with('{') && begins_json(&format!("{line}{{}}]")))
 }
 

@@ -6,14 +6,16 @@ use std::rc::Rc;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, from_str};
-use serde_json_path::{JsonPath, LocatedNode};
+use serde_json_path::{JsonPath, LocatedNode, PathElement};
 
 use super::declaration::Path;
+use super::digest;
 use super::json_members::{check_names, members};
 use super::unit_field::{self, Stated};
+use crate::encode;
 
 /// A longer member beside the rows is data, and not a description of them.
-const DESCRIPTION_BYTES_MAX: usize = 1 << 14;
+const DESCRIPTION_BYTES_MAX: usize = 1 << 16;
 
 /// A declaration's `rows`.
 #[derive(Debug, Clone, Deserialize)]
@@ -49,33 +51,64 @@ impl TryFrom<String> for RowPath {
     }
 }
 
-/// A row, its name if it is a member of an object, and the units in the objects around it, with the nearest last.
-pub(super) type Found<'a> = (Option<String>, Cow<'a, RawValue>, Rc<[Vec<Stated>]>);
+/// A row of a document.
+#[derive(Debug)]
+pub(super) struct Found<'a> {
+    /// Its name, if it is a member of an object.
+    pub(super) name: Option<String>,
+    pub(super) row: Cow<'a, RawValue>,
+    /// The units in the objects around it, with the nearest last.
+    pub(super) around: Rc<[Vec<Stated>]>,
+    /// What tells the list that it is in from the document's other lists.
+    pub(super) list: u64,
+}
+
+impl<'a> Found<'a> {
+    pub(super) fn whole(row: &'a RawValue) -> Self {
+        Self { name: None, row: Cow::Borrowed(row), around: Rc::default(), list: 0 }
+    }
+}
 
 impl RowPath {
+    /// Whether it has a filter, which chooses among lists or rows.
+    pub(super) fn chooses(&self) -> bool {
+        matches!(self, Self::Other(path) if path.to_string().contains('?'))
+    }
+
     /// `None` if the document lacks the place for rows. A list that is empty is no fault.
     pub(super) fn find<'a>(&self, document: &'a RawValue) -> serde_json::Result<Option<Vec<Found<'a>>>> {
-        let (mut found, mut has_list) = (vec![(None, document, Rc::default())], false);
+        let (mut found, mut has_list) = (vec![(None, document, Rc::default(), 0)], false);
         let found: Vec<_> = match self {
             Self::Plain(steps) => {
                 for step in steps {
-                    has_list |= matches!(step, Step::All)
-                        && found.iter().any(|it| items(it.1).is_some_and(|it| it.is_empty()));
-                    found = Vec::from_iter(found.into_iter().flat_map(|(_, value, around)| {
-                        let around = step.add_units(value, around);
-                        step.take(value).into_iter().map(move |(name, row)| (name, row, around.clone()))
+                    let is_all = matches!(step, Step::All);
+                    has_list |= is_all && found.iter().any(|it| items(it.1).is_some_and(|it| it.is_empty()));
+                    found = Vec::from_iter((0..).zip(found).flat_map(|(nth, (_, value, around, list))| {
+                        let (around, list) = (step.add_units(value, around), if is_all { nth } else { list });
+                        step.take(value).into_iter().map(move |(name, row)| (name, row, around.clone(), list))
                     }));
                 }
-                found.into_iter().map(|(name, row, around)| (name, Cow::Borrowed(row), around)).collect()
+                let own = |(name, row, around, list)| Found { name, row: Cow::Borrowed(row), around, list };
+                found.into_iter().map(own).collect()
             }
             Self::Other(path) => {
                 let tree: Value = from_str(document.get())?;
                 check_names(document, &|_| true).map_err(<serde_json::Error as serde::de::Error>::custom)?;
+                let mut last = (Vec::new(), Rc::<[_]>::default());
                 let own = |node: LocatedNode<'_>| {
-                    let name = node.location().last().and_then(|last| last.as_name()).map(String::from);
-                    let around = unit_field::along(&tree, node.location().iter()).into_iter();
-                    let around = around.filter(|units| !units.is_empty()).collect();
-                    Ok((name, Cow::Owned(to_raw_value(node.node())?), around))
+                    let way = Vec::from_iter(node.location().iter());
+                    let name = way.last().and_then(|last| last.as_name()).map(String::from);
+                    let text =
+                        |steps: &[&PathElement<'_>]| Vec::from_iter(steps.iter().map(ToString::to_string));
+                    let list = text(&way[..way.iter().rposition(|step| step.is_index()).unwrap_or(0)]);
+                    // The items of one array have the same around them.
+                    if name.is_some() || last.0 != list || list.is_empty() {
+                        let around = unit_field::along(&tree, way.into_iter()).into_iter();
+                        last.1 = around.filter(|units| !units.is_empty()).collect();
+                        last.0 = if name.is_some() { Vec::new() } else { list.clone() };
+                    }
+                    let (row, list) = (Cow::Owned(to_raw_value(node.node())?), digest(&[&encode(&list)]));
+                    Ok(Found { name, row, around: last.1.clone(), list })
                 };
                 path.query_located(&tree).into_iter().map(own).collect::<serde_json::Result<_>>()?
             }
@@ -127,7 +160,10 @@ mod tests {
             "$ $.* $[*] $[0] $.a[*].b[*] $.a[1].b.* $.a[7] $.a[-1] $.a[0,2] $..b $['a'][0] $.a[?@.b[0]].b";
         for text in paths.split(' ') {
             let paths = [text.to_owned().try_into().unwrap(), RowPath::Other(JsonPath::parse(text).unwrap())];
-            let [own, library] = paths.map(|path| format!("{:?}", path.find(document).unwrap()));
+            let [own, library] = paths.map(|path| {
+                let rows = path.find(document).unwrap();
+                format!("{:?}", rows.map(|rows| Vec::from_iter(rows.into_iter().map(|it| (it.name, it.row)))))
+            });
             assert_eq!(own, library, "{text}");
         }
     }

@@ -8,12 +8,10 @@ use super::unit::Unit;
 use super::{BadInput, Pass, digest};
 use crate::encode;
 
-/// A new word on more values in a row than this has become the logger's habit.
-const SUFFIX_DOUBTS: u8 = 2;
-
 pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
     let declaration = pass.declaration;
-    let (mut cells, doubts) = (Vec::new(), pass.state.added.suffix_doubts.clone());
+    let mut cells = Vec::new();
+    let kinds = Vec::from_iter(declaration.values.keys().copied());
     for field in &declaration.fields {
         let mut places = behind_label(field, line);
         let Some(rest) = places.next() else { continue };
@@ -21,21 +19,22 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
             return pass.refuse(BadInput::Form(format!("it has the label {} twice", field.from)), line);
         }
         let cell = match field.role {
-            Role::Value(kind) => value(pass, kind, rest),
+            Role::Value(kind) => {
+                let in_title = pass.state.added.titles.unit_of(declaration, kind, &kinds).map(Unit::name);
+                let cell = value(declaration, kind, rest);
+                Cell { unit_field: in_title.filter(|_| cell.unit.is_none()), ..cell }
+            }
             role => Cell::new(role, rest.split([',', ';', '\t']).next().unwrap_or_default().trim()),
         };
         cells.push(Cell { has_decimal_comma: declaration.has_decimal_comma(), ..cell });
     }
     if cells.is_empty() {
+        pass.state.added.titles.read(declaration, line);
         let why =
             "it has none of the declared labels: if that is as it should be, list its start in `ignore`";
         return pass.refuse(BadInput::Form(why.into()), line);
     }
-    for kind in cells.iter().filter_map(|cell| cell.role.kind()) {
-        if ![None, Some(kind)].iter().all(|&it| pass.is_wanted(it, &cells)) {
-            pass.state.added.suffix_doubts.insert(kind, doubts.get(&kind).copied().unwrap_or(0));
-        }
-    }
+    pass.state.added.titles.note_row();
     check_rain(pass, &cells, line);
     pass.take_row(cells, Origin::Other(&line));
 }
@@ -85,24 +84,17 @@ fn behind_label<'a>(field: &Field, line: &'a str) -> impl Iterator<Item = &'a st
     })
 }
 
-fn value<'a>(pass: &mut Pass<'_>, kind: Kind, text: &'a str) -> Cell<'a> {
+fn value<'a>(declaration: &Declaration, kind: Kind, text: &'a str) -> Cell<'a> {
     let (role, (word, rest)) = (Role::Value(kind), first_word(text));
     let number = word.trim_end_matches(|letter: char| letter.is_alphabetic() || "°%/".contains(letter));
     let suffix = &word[number.len()..];
-    // An unknown word that recent values lacked may be a message, which has cut this one short.
-    let is_unknown = !number.is_empty() && suffix.len() > 1 && Unit::named(suffix).is_none();
-    let doubts = pass.state.added.suffix_doubts.entry(kind).or_default();
-    let is_new = *doubts > 0;
-    *doubts = if is_unknown {
-        doubts.saturating_sub(1)
-    } else if number.is_empty() {
-        *doubts
-    } else {
-        SUFFIX_DOUBTS
-    };
+    // An unknown word may be a message, which has cut the value short.
+    let is_unknown = suffix.len() > 1 && Unit::named(suffix).is_none();
     let (number, unit) = match suffix {
-        _ if number.is_empty() || is_unknown && is_new => (word, None),
-        "" => (number, unit_at(pass.declaration, role, rest.trim_start())),
+        _ if number.is_empty() => (word, None),
+        _ if is_unknown && declaration.ignore.iter().any(|known| known == suffix) => (number, None),
+        _ if is_unknown => (word, None),
+        "" => (number, unit_at(declaration, role, rest.trim_start())),
         unit => (number, Some(unit)),
     };
     Cell { unit, ..Cell::new(role, number) }

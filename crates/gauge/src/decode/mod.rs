@@ -11,6 +11,7 @@ mod json;
 mod json_broken;
 mod json_members;
 mod json_rows;
+mod json_words;
 mod labelled;
 mod only;
 mod outcome;
@@ -24,6 +25,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod time;
+mod totals;
 mod unit;
 mod unit_field;
 mod value;
@@ -82,8 +84,6 @@ struct Pass<'a> {
     decoded: Decoded,
     /// Whether some row's own time has been read.
     has_dated: bool,
-    /// How many rows have had a time, whether or not it could be read.
-    times: usize,
 }
 
 impl Decoder {
@@ -134,16 +134,11 @@ impl Decoder {
         if let Some(why) = refusal {
             return Decoded::refused(why, record.bytes, record.now_ms);
         }
-        let is_out_of_line = self.state.added.messages_overlap;
         if record.topic.is_some() {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
             self.state.added.titles = table::Titles::default();
             self.state.lines_skipped = 0;
-            // Its first row then does not follow the last one, and may be of either pass through a repeated hour.
-            if is_out_of_line {
-                self.state.trend.break_off();
-            }
         }
         if !self.declaration.conditions.is_empty() {
             self.state.forget_old_matches();
@@ -158,13 +153,9 @@ impl Decoder {
             record,
             decoded,
             has_dated: false,
-            times: 0,
         };
         pass.read_bytes(record.bytes);
-        let (is_batch, decoded) = (record.topic.is_some() && pass.times > 1, pass.end());
-        let has_unplaced = decoded.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
-        let is_still = self.state.trend.runs_backwards() || is_out_of_line && has_unplaced;
-        self.state.added.messages_overlap = is_batch && (self.state.added.messages_overlap || is_still);
+        let decoded = pass.end();
         if decoded.rows.iter().any(|row| !row.is_dated) {
             self.state.retained.note(&record);
         }

@@ -1,12 +1,12 @@
-//! Notices an `only` that matches nothing. Any one row may rightly be of another series, so a slip shows only in all
+//! Keeps a gauge to one series, and notices an `only` that matches nothing. Any one row may rightly be of another series, so a slip shows only in all
 //! rows together.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Declaration, Role};
+use super::declaration::{Declaration, Role, Test};
 use super::row::Cell;
-use super::{BadInput, Pass, SetAside};
+use super::{BadInput, Pass, SetAside, digest};
 
 /// How long a live input may bring only rows of other series before that is said.
 const PATIENCE_MS: u64 = 60_000;
@@ -36,7 +36,10 @@ impl Matches {
 
     pub(super) fn fault(&self, declaration: &Declaration) -> Option<SetAside> {
         let mut unmet = Vec::from_iter(declaration.fields.iter().filter_map(|field| match field.role {
-            Role::Condition(nth) if self.met & 1 << nth == 0 => {
+            Role::Condition(nth)
+                if self.met & 1 << nth == 0
+                    && declaration.conditions[usize::from(nth)].test == Test::Only =>
+            {
                 let texts =
                     declaration.conditions[usize::from(nth)].names.texts.0.iter().map(|text| quoted(text));
                 Some(format!("{} in {}", Vec::from_iter(texts).join(" or "), field.from))
@@ -61,8 +64,8 @@ impl Pass<'_> {
     pub(super) fn note_matches(&mut self, values: &[Cell<'_>], passed: &[Cell<'_>]) {
         let (matches, declaration) = (&mut self.state.added.matches, self.declaration);
         for (nth, condition) in declaration.conditions.iter().enumerate() {
-            let is_met =
-                values.iter().any(|cell| condition.kind.is_none() || condition.kind == cell.role.kind());
+            let is_met = condition.test != Test::Only
+                || values.iter().any(|cell| condition.kind.is_none() || condition.kind == cell.role.kind());
             matches.met |= u32::from(is_met) << nth;
         }
         matches.met |= u32::from(declaration.section.is_some()) << SECTION_BIT;
@@ -75,6 +78,21 @@ impl Pass<'_> {
         if values.is_empty() || passed.iter().any(is_lost) {
             self.note_passed();
         }
+    }
+
+    /// Refuses a row whose `series` is not that of the first row.
+    pub(super) fn check_series(&mut self, cells: &[Cell<'_>]) -> Result<(), BadInput> {
+        let is_series = |cell: &&Cell<'_>| match cell.role {
+            Role::Condition(nth) => self.declaration.conditions[usize::from(nth)].test == Test::Series,
+            _ => false,
+        };
+        let name = Vec::from_iter(cells.iter().filter(is_series).map(|cell| &*cell.text)).join(" ");
+        let own = digest(&[name.as_bytes()]) as u32;
+        if name.trim().is_empty() || *self.state.added.series.get_or_insert(own) == own {
+            return Ok(());
+        }
+        let why = format!("{} is another series than before: choose one with `only`", quoted(&name));
+        Err(BadInput::Form(why))
     }
 
     /// Notes a row that is passed over as one of another series.

@@ -2,18 +2,17 @@
 
 use std::borrow::Cow;
 
-use rust_decimal::Decimal;
-use rust_decimal::prelude::ToPrimitive;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::counter::{Counter, Doubt, note_passed};
 use super::declaration::Role;
-use super::state::LAST_IN_RANGE_MAX;
 use super::time::offset_in;
+use super::totals::Total;
 use super::unit::Unit;
-use super::value::{NEAR_999, check_leap, not_a_number, number, ungrouped, with_point, with_unit};
+use super::value::{failure_code, is_nan, not_a_number, number, ungrouped, with_point, with_unit};
 use super::{BadInput, Decoded, Missing, Pass, Row, Sample, SetAside, digest};
+
+pub(super) const ONE_OF_A_KIND: &str = "a row has one value of each kind: give a further instrument another kind, such as kind20, or another gauge";
 
 /// One field of a row.
 pub(super) struct Cell<'a> {
@@ -76,16 +75,14 @@ impl Pass<'_> {
         if !is_wanted || had_values && values.is_empty() {
             return None;
         }
-        let kinds =
-            values.iter().filter_map(|cell| cell.role.kind()).fold(0, |bits, kind| bits | 1 << (kind.0 % 64));
-        match self.time_ms(&others, kinds) {
+        match self.check_series(&others).and_then(|()| self.time_ms(&others).map_err(BadInput::Time)) {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
                 values.shrink_to_fit();
                 Some(Dated { time_ms, values, origin })
             }
             Err(why) => {
-                self.set_aside(vec![BadInput::Time(why)], origin);
+                self.set_aside(vec![why], origin);
                 None
             }
         }
@@ -97,7 +94,8 @@ impl Pass<'_> {
             (0..).zip(&self.declaration.conditions).filter(|(_, condition)| condition.kind == kind);
         kind.is_none_or(|kind| self.is_on_topic(kind))
             && conditions.all(|(nth, condition)| {
-                cells.iter().any(|cell| cell.role == Role::Condition(nth) && condition.names.has(&cell.text))
+                let cell = cells.iter().find(|cell| cell.role == Role::Condition(nth));
+                condition.admits(cell.map_or("", |cell| &cell.text))
             })
     }
 
@@ -108,7 +106,7 @@ impl Pass<'_> {
         })
     }
 
-    fn time_ms(&mut self, cells: &[Cell<'_>], kinds: u64) -> Result<Option<u64>, String> {
+    fn time_ms(&self, cells: &[Cell<'_>]) -> Result<Option<u64>, String> {
         let texts = |role| cells.iter().filter(move |cell| cell.role == role).map(|cell| &*cell.text);
         let declared = self.declaration.fields.iter().filter(|field| field.role == Role::Time).count();
         if declared == 0 && texts(Role::Time).next().is_none() {
@@ -120,30 +118,18 @@ impl Pass<'_> {
         let header =
             cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
         let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
-        self.times += 1;
-        let before = self.state.trend.clone();
-        let time_ms =
-            self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms)?;
-        if self.record.topic.is_some() && !self.has_dated {
-            self.state.added.messages_overlap = before.has_passed(time_ms as i64, kinds);
-        }
-        Ok(Some(time_ms))
+        self.declaration.time.read(written, self.record.now_ms).map(Some)
     }
 
     /// Makes a row of the values that are good, and sets each of the others aside.
     pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
-        for (at, cell) in row.values.iter().enumerate() {
+        for cell in &row.values {
             let Some(kind) = cell.role.kind() else { continue };
-            // Readers know the values of one kind only by their order.
-            let nth = row.values[..at].iter().filter(|it| it.role == cell.role).count();
-            let would_move = nth > measurements.iter().filter(|it: &&Measurement| it.kind == kind).count();
-            match self.measurement((kind, nth as u8), cell, row.time_ms) {
-                Ok(Some(_)) if would_move => {
-                    self.decoded.lose(kind, row.time_ms, Missing::Value);
-                    let why = format!("it would pass for the {kind} before it, which is missing");
-                    faults.push(BadInput::Value(kind, why));
-                }
+            let is_alone = row.values.iter().filter(|it| it.role == cell.role).nth(1).is_none();
+            let measurement =
+                if is_alone { self.measurement(kind, cell, row.time_ms) } else { Err(ONE_OF_A_KIND.into()) };
+            match measurement {
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
                 Err(why) => {
@@ -178,7 +164,7 @@ impl Pass<'_> {
     /// `None` if the cell says that there is no value, or is a counter that gives no step.
     fn measurement(
         &mut self,
-        (kind, nth): (Kind, u8),
+        kind: Kind,
         cell: &Cell<'_>,
         time_ms: Option<u64>,
     ) -> Result<Option<Measurement>, String> {
@@ -187,8 +173,7 @@ impl Pass<'_> {
             with_unit(&cell.text, kind).map_or((&*cell.text, None), |(text, unit)| (text, Some(unit)));
         let text = self.declaration.thousands.map_or(text.into(), |sign| ungrouped(text, sign));
         let text = with_point(&text, cell.has_decimal_comma);
-        // Loggers write NAN for an instrument that did not answer.
-        if text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
+        if is_nan(&text) || self.declaration.is_missing(kind, &text) {
             self.decoded.lose(kind, time_ms, Missing::Value);
             return Ok(None);
         }
@@ -201,100 +186,27 @@ impl Pass<'_> {
         let declared = rule.unit.map_or(0, |unit| digest(&[unit.name().as_bytes()]) as u16);
         let had_known = &mut self.state.added.had_known_unit;
         for unit in stated {
-            rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, nth)) == Some(&declared))?;
+            rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, 0)) == Some(&declared))?;
         }
-        had_known.extend(has_known.then_some(((kind, nth), declared)));
+        had_known.extend(has_known.then_some(((kind, 0), declared)));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        rule.check_code(raw, self.state.added.near_999.get(&(kind, nth)).copied())?;
+        let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
+        // A counter passes through every number, and is judged by its last.
+        if is_code && !(rule.counter && raw.value > 0) {
+            return Err(failure_code(raw));
+        }
         if rule.keeps_digits(kind) {
             return rule.check_range(raw).map(Some);
         }
         let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
         if !rule.counter {
-            self.state.added.near_999.insert((kind, nth), NEAR_999.contains(&raw.to_f64()));
-            let measurement = rule.convert(kind, value)?;
-            // One row's rain says nothing about the next one's. A kind without a name has no positive codes.
-            if rule.range.is_some() && kind != Kind::RAIN && kind.name().is_some() {
-                let last = &mut self.state.added.last_in_range;
-                check_leap(raw, last.get(&(kind, nth)).copied())?;
-                if last.len() < LAST_IN_RANGE_MAX || last.contains_key(&(kind, nth)) {
-                    last.insert((kind, nth), raw.to_f64() as f32);
-                }
-            }
-            return Ok(Some(measurement));
+            return rule.convert(kind, value).map(Some);
         }
         if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
             return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));
         }
         // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
-        self.count(raw, value.round_dp(9), time_ms)
-    }
-
-    /// The step to a counter's new total, which came as `raw`.
-    fn count(
-        &mut self,
-        raw: Measurement,
-        total: Decimal,
-        time_ms: Option<u64>,
-    ) -> Result<Option<Measurement>, String> {
-        let (kind, now_ms) = (raw.kind, self.record.now_ms);
-        let code = || Err(format!("{total} is a usual code for no value: declare it as `missing`"));
-        let rule = self.declaration.rule(kind);
-        let worth = rule.converted(kind, Decimal::ONE).and_then(|it| it.to_f32()).unwrap_or(1.0);
-        let ratio = self.state.added.counted_in.insert(kind, worth).unwrap_or(worth) / worth;
-        if self.state.counters.get(&kind).is_some_and(|counter| counter.is_converted(total, ratio)) {
-            self.state.counters.remove(&kind);
-            self.state.added.doubts.remove(&kind);
-        }
-        let Some(counter) = self.state.counters.get_mut(&kind) else {
-            if raw.is_failure_code() {
-                return code();
-            }
-            self.state.counters.insert(kind, Counter::new(total, time_ms.unwrap_or(now_ms)));
-            self.decoded.lose(kind, time_ms, Missing::Rain);
-            return Ok(None);
-        };
-        if let Some(time_ms) = time_ms {
-            let pause = if kind == Kind::RAIN { &mut self.state.added.rain_pause } else { &mut None };
-            match counter.advances_to((time_ms, total), pause, now_ms) {
-                Ok(true) => {
-                    let passed = self.state.added.passed_total.take_if(|_| kind == Kind::RAIN);
-                    if passed.is_some_and(|passed| total < passed) {
-                        self.decoded.lose(kind, Some(time_ms), Missing::Value);
-                    }
-                }
-                Ok(false) => {
-                    if let Some(pause) = pause.filter(|_| !raw.is_failure_code()) {
-                        note_passed(&mut self.state.added.passed_total, pause, (time_ms, total));
-                        if time_ms == pause[1].0 && total < pause[1].1 && !total.is_zero() {
-                            self.state.added.doubts.entry(kind).or_default().note_correction(total);
-                            // So far down, it may as well follow a reset.
-                            if total < pause[0].1 {
-                                self.decoded.lose(kind, Some(time_ms), Missing::Value);
-                            }
-                        }
-                    }
-                    self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
-                    return Ok(None);
-                }
-                Err(why) => {
-                    if pause.is_some_and(|[(since_ms, _), _]| since_ms < time_ms) {
-                        self.decoded.lose(kind, Some(counter.last_row().0), Missing::Rain);
-                    }
-                    return Err(why);
-                }
-            }
-        }
-        if raw.is_failure_code() && !counter.is_just_below(total) {
-            return code();
-        }
-        let doubts = &mut self.state.added.doubts;
-        let step = counter.step(doubts.entry(kind).or_default(), (kind, rule), total);
-        doubts.retain(|_, doubt| *doubt != Doubt::default());
-        if step.as_ref().map_or(true, |step| step.may_be_short) {
-            self.decoded.lose(kind, time_ms, Missing::Rain);
-        }
-        Ok(Some(step?.measurement))
+        self.count(Total { kind, value: value.round_dp(9), code: is_code.then_some(raw), time_ms })
     }
 
     /// A message on a topic of rain is lost rain if all of it is set aside, whatever it says.

@@ -12,6 +12,7 @@ use tidewatch_proof::redact::quoted;
 use super::declaration::{Role, Selector};
 use super::json_rows::items;
 use super::row::{Cell, Dated, Origin};
+use super::value::is_nan;
 use super::{BadInput, Missing, Pass, digest};
 
 /// Times below this count from now, and not from 1970.
@@ -210,6 +211,9 @@ fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved) -> Cell<'a> {
     let rule = pass.declaration.rule(kind);
     let number = record.sum.filter(|_| rule.counter).or(record.value.as_ref().and_then(Value::as_f64));
     let Some(number) = number else {
+        if let Some(nan) = record.value.as_ref().and_then(Value::as_str).filter(|text| is_nan(text)) {
+            return Cell::new(Role::Value(kind), nan);
+        }
         let text = record.value.as_ref().map_or("a sum, which needs `counter`".into(), Value::to_string);
         return Cell::new(Role::Value(kind), text);
     };

@@ -1,5 +1,5 @@
 //! What a decoder remembers. It is stored as a version and then in Borsh, so a change to any type in it needs a new
-//! version. A test holds the bytes of this one.
+//! version. A test holds the bytes of this one. Fields that are `retired` only keep their places in those.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
@@ -15,17 +15,15 @@ use super::oversize::Oversize;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::table::{Table, Titles};
-use super::time::Trend;
+use super::totals::History;
 use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1408;
+pub const STATE_BYTES_MAX: usize = 1600;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
-/// The state has room for the last of so many values that have a `range`.
-pub(super) const LAST_IN_RANGE_MAX: usize = 6;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -36,7 +34,7 @@ pub(super) struct State {
     pub(super) is_after_return: bool,
     pub(super) table: Table,
     pub(super) exchange: Exchange,
-    pub(super) trend: Trend,
+    retired_trend: (Option<i64>, i64, u64),
     pub(super) counters: BTreeMap<Kind, Counter>,
     pub(super) retained: Retained,
     /// A hash of each kind's name in SenML.
@@ -70,23 +68,19 @@ pub(super) struct Added {
     pub(super) rain_pause: Option<Pause>,
     /// For the last few tables of a file that has several, a hash of what names each, and its last row's width.
     pub(super) widths: Vec<(u32, u32)>,
-    /// Of each value that is converted, by its kind and its place among that kind, whether the last was
-    /// [`NEAR_999`](super::value::NEAR_999).
-    pub(super) near_999: BTreeMap<(Kind, u8), bool>,
-    /// In the same way, a hash of the declared unit if the input has named that.
+    retired_near_999: BTreeMap<(Kind, u8), bool>,
+    /// Of each value, a hash of the declared unit if the input has named that. The number beside its kind is 0.
     pub(super) had_known_unit: BTreeMap<(Kind, u8), u16>,
-    /// How many more values of each labelled kind are refused if they end in an unknown word.
-    pub(super) suffix_doubts: BTreeMap<Kind, u8>,
-    /// The highest total of rain that was no repeat, and was passed over for its time.
-    pub(super) passed_total: Option<Decimal>,
+    retired_suffixes_and_total: (BTreeMap<Kind, u8>, Option<Decimal>),
     /// Hashes of the place in the input and of the topic from which the counters' totals came, or 0 if that is not known.
     pub(super) counted_from: [u32; 2],
-    /// Whether the last message had several rows, and began with some of the one before it or ran backwards.
-    pub(super) messages_overlap: bool,
+    retired_overlap: bool,
     /// False if `matches` may be of an earlier release, which compared all numbers by their value.
     compares_names: bool,
-    /// Of each value that is converted under a declared `range`, the last that lay in it, as the input gave it.
-    pub(super) last_in_range: BTreeMap<(Kind, u8), f32>,
+    retired_last_in_range: BTreeMap<(Kind, u8), f32>,
+    pub(super) histories: BTreeMap<Kind, History>,
+    /// A hash of what the first row had in the fields of `series`.
+    pub(super) series: Option<u32>,
 }
 
 impl State {
@@ -94,7 +88,10 @@ impl State {
         match <(u8, Self)>::deserialize(&mut saved) {
             Ok((VERSION, state)) if state.fingerprint == fingerprint => {
                 let mut padded = saved.chain(io::repeat(0).take(STATE_BYTES_MAX as u64));
-                Self { added: Added::deserialize_reader(&mut padded).unwrap_or_default(), ..state }
+                let mut added = Added::deserialize_reader(&mut padded).unwrap_or_default();
+                (added.retired_near_999, added.retired_suffixes_and_total) = Default::default();
+                added.retired_last_in_range.clear();
+                Self { added, retired_trend: Default::default(), ..state }
             }
             _ => Self { fingerprint, ..Self::default() },
         }
@@ -116,7 +113,7 @@ impl State {
     pub(super) fn take_counters(&mut self, other: Self) {
         (self.counters, self.added.doubts) = (other.counters, other.added.doubts);
         (self.added.counted_in, self.added.counted_from) = (other.added.counted_in, other.added.counted_from);
-        self.added.passed_total = other.added.passed_total;
+        self.added.histories = other.added.histories;
     }
 
     pub(super) fn begin(&mut self) {
@@ -129,7 +126,6 @@ impl State {
         self.added.matches.begin();
         self.added.commands = Commands::default();
         self.exchange = Exchange::default();
-        self.trend = Trend::default();
     }
 }
 

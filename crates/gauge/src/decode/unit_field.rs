@@ -13,13 +13,35 @@ use super::unit::Unit;
 /// An object with more members is a list of rows by another name.
 const MEMBERS_MAX: usize = 64;
 /// How far below an object a unit is looked for, as in `variable.unit.code`.
-const DEPTH_MAX: usize = 3;
+const DEPTH_MAX: usize = 6;
 
-/// A unit in a JSON object, and the name of its member.
+/// A list with more items is one of rows, and not of their fields.
+const FIELDS_MAX: usize = 512;
+
+/// A unit in a JSON object, and what shows whose it is.
 #[derive(Debug, Clone, PartialEq)]
 pub(super) struct Stated {
+    /// The name of its member.
     name: String,
     unit: Unit,
+    /// The name of the object that has it, and the texts beside it, as in `{"name": "Stage", "units": "ft"}`.
+    labels: Vec<String>,
+    /// Its place in a list, and that list's length.
+    place: Option<(usize, usize)>,
+    /// Whether it belongs to some value in particular, so that only a label or its place can give it to another.
+    is_taken: bool,
+}
+
+/// Where a value is: its name, and its place in an array together with that array's length.
+pub(super) type Whereabouts<'a> = (&'a str, Option<(usize, usize)>);
+
+/// Where [`gather`] has come to.
+#[derive(Clone, Copy, Default)]
+struct Way<'a> {
+    depth: usize,
+    holder: &'a str,
+    is_of_units: bool,
+    place: Option<(usize, usize)>,
 }
 
 /// The unit that a row of a table gives the value at `place`. `kinds` are all that are read from the row.
@@ -38,17 +60,25 @@ pub(super) fn in_table(
     at(place + 1).filter(is_own).or_else(|| among(declaration, all, kind, kinds))
 }
 
-/// The unit that the nearest of these objects gives the value that is called `name`.
+/// The unit that the nearest of these objects gives a value.
 pub(super) fn in_objects<'a>(
     declaration: &Declaration,
     objects: impl Iterator<Item = &'a [Stated]>,
-    (kind, name): (Kind, &str),
+    (kind, (name, place)): (Kind, Whereabouts<'_>),
     kinds: &[Kind],
 ) -> Option<Unit> {
     objects.into_iter().find_map(|units| {
-        let own = units.iter().find(|it| it.name == name || is_unit_of(&it.name, name));
-        own.map(|it| it.unit)
-            .or_else(|| among(declaration, units.iter().map(|it| it.unit).collect(), kind, kinds))
+        let is_named = |it: &&Stated| !it.is_taken && (it.name == name || is_unit_of(&it.name, name));
+        let is_labelled = |it: &&Stated| it.labels.iter().any(|label| label.eq_ignore_ascii_case(name));
+        // A list of the fields may leave out the time, which is then a row's first.
+        let is_in_place = |it: &&Stated| {
+            it.place.zip(place).is_some_and(|(own, place)| own == place || (own.0 + 1, own.1 + 1) == place)
+        };
+        let free = || units.iter().filter(|it| !it.is_taken).map(|it| it.unit).collect();
+        let own = (units.iter().find(is_in_place))
+            .or_else(|| units.iter().find(is_named))
+            .or_else(|| units.iter().find(is_labelled));
+        own.map(|it| it.unit).or_else(|| among(declaration, free(), kind, kinds))
     })
 }
 
@@ -73,7 +103,7 @@ pub(super) fn along<'a, 'p: 'a>(
 /// The units in an object that may be those of its member `name`.
 pub(super) fn beside(object: &Value, name: &str) -> Vec<Stated> {
     let mut units = Vec::new();
-    gather(object, name, 0, false, &mut units);
+    gather(object, name, Way::default(), &mut units);
     units
 }
 
@@ -90,22 +120,42 @@ pub(super) fn column_beside<'a>(
     own.find_map(|(_, units)| units.as_array().filter(|units| units.len() == rows))
 }
 
-fn gather(object: &Value, own: &str, depth: usize, is_of_units: bool, units: &mut Vec<Stated>) {
-    let Some(members) = object.as_object().filter(|it| it.len() <= MEMBERS_MAX && depth < DEPTH_MAX) else {
+fn gather(object: &Value, own: &str, way: Way<'_>, units: &mut Vec<Stated>) {
+    let Some(members) = object.as_object().filter(|it| it.len() <= MEMBERS_MAX && way.depth < DEPTH_MAX)
+    else {
         return;
     };
     // The unit in `"height": {"value": 12, "unit": "ft"}` is that of the height.
-    let is_anothers = |name: &str| {
-        depth > 0 && !is_of_units && members.values().any(Value::is_number)
+    let is_taken = |name: &str| {
+        way.depth > 0
+            && !way.is_of_units
+            && members.iter().any(|(name, it)| it.is_number() && is_amount(name, way))
             || !is_unit_of(name, own) && members.keys().any(|other| is_unit_of(name, other))
     };
-    for (name, value) in members.iter().filter(|(name, _)| depth > 0 || *name != own) {
-        let is_sure = is_of_units || says_unit(name) || name == "u";
-        let items = value.as_array().filter(|_| is_sure).map_or(std::slice::from_ref(value), Vec::as_slice);
-        let found = items.iter().take(MEMBERS_MAX).filter_map(|item| unit_in(item.as_str()?, is_sure));
-        units.extend(found.filter(|_| !is_anothers(name)).map(|unit| Stated { name: name.clone(), unit }));
-        gather(value, own, depth + 1, is_sure, units);
+    for (name, value) in members.iter().filter(|(name, _)| way.depth > 0 || *name != own) {
+        let is_sure = way.is_of_units || says_unit(name) || name == "u";
+        let list = value.as_array().filter(|items| items.len() <= FIELDS_MAX);
+        for (nth, item) in list.map_or(std::slice::from_ref(value), Vec::as_slice).iter().enumerate() {
+            let place = list.map(|items| (nth, items.len())).or(way.place);
+            let text = item.as_str().filter(|_| is_sure || list.is_none());
+            // As in `wmoUnit:m`.
+            let bare =
+                text.and_then(|text| if is_sure { text.rsplit([':', '#']).next() } else { Some(text) });
+            if let Some(unit) = bare.and_then(|text| unit_in(text, is_sure)) {
+                let texts = members.values().filter_map(Value::as_str).filter(|_| way.depth > 0);
+                let labels =
+                    texts.chain([way.holder]).filter(|it| !it.is_empty()).map(String::from).collect();
+                units.push(Stated { name: name.clone(), unit, labels, place, is_taken: is_taken(name) });
+            }
+            gather(item, own, Way { depth: way.depth + 1, holder: name, is_of_units: is_sure, place }, units);
+        }
     }
+}
+
+/// Whether a number of this name may be what the unit beside it measures, as no station's `id` is.
+fn is_amount(name: &str, way: Way<'_>) -> bool {
+    let words = ["val", "amount", "height", "elev", "alt", "dist", "depth", "area"];
+    way.place.is_some() || name == "v" || words.iter().any(|word| name.to_lowercase().starts_with(word))
 }
 
 pub(super) fn says_unit(name: &str) -> bool {

@@ -1,7 +1,6 @@
 //! From a cell's text to a measurement: no-value codes, the decimal mark, the unit, scale and offset, and the range.
 
 use std::borrow::Cow;
-use std::ops::RangeInclusive;
 
 use rust_decimal::Decimal;
 use tidewatch_proof::redact::quoted;
@@ -12,14 +11,17 @@ use super::unit::Unit;
 
 /// A converted value is rounded to millionths, which no instrument resolves.
 const PLACES_MAX: u32 = 6;
-/// From here, an input's next value may truly be 999 or 999.9.
-pub(super) const NEAR_999: RangeInclusive<f64> = 900.0..=1100.0;
 
 /// Reads a decimal exactly.
 pub(super) fn number(text: &str) -> Option<Decimal> {
     // The library would also take `1_000`.
     text.parse::<f64>().ok()?;
     if text.contains(['e', 'E']) { Decimal::from_scientific(text).ok() } else { text.parse().ok() }
+}
+
+/// What loggers write for an instrument that did not answer.
+pub(super) fn is_nan(text: &str) -> bool {
+    text.trim_start_matches(['-', '+']).eq_ignore_ascii_case("nan")
 }
 
 /// Swaps commas and points if the decimal mark is a comma. The `1.234` of such a file is then no number, as it must
@@ -57,19 +59,20 @@ pub(super) fn with_unit(text: &str, kind: Kind) -> Option<(&str, &str)> {
 
 pub(super) fn not_a_number(text: &str) -> String {
     let has_marks = text.contains([',', '.']) && number(&text.replace([',', '.'], "")).is_some();
-    let fix = if has_marks { ": declare its `decimal` mark, and any sign for `thousands`" } else { "" };
+    let has_word = number(text.trim_end_matches(char::is_alphabetic)).is_some() && number(text).is_none();
+    let fix = match (has_marks, has_word) {
+        (true, _) => ": declare its `decimal` mark, and any sign for `thousands`",
+        (_, true) => ": if a label's value may end in that word, list the word in `ignore`",
+        _ => "",
+    };
     format!("{} is not a decimal number in range{fix}", quoted(text))
 }
 
-/// Refuses a failure code that a declared `range` holds, if the `last` value was over a tenth of that code away.
-pub(super) fn check_leap(raw: Measurement, last: Option<f32>) -> Result<(), String> {
-    let value = raw.to_f64();
-    match last {
-        Some(last) if raw.is_failure_code() && (f64::from(last) - value).abs() > value / 10.0 => Err(
-            format!("{value} is a usual code for no value, and a leap from {last}: declare it as `missing`"),
-        ),
-        _ => Ok(()),
-    }
+pub(super) fn failure_code(raw: Measurement) -> String {
+    format!(
+        "{} is a usual code for no value: list it in `missing`, or in `genuine` if it is true",
+        raw.decimal()
+    )
 }
 
 impl ValueRule {
@@ -129,28 +132,6 @@ impl ValueRule {
         let (value, low, high) = (measurement.decimal(), range.start(), range.end());
         Err(format!(
             "{value} is outside {low} to {high}: declare it as `missing`, or a `range` that holds it"
-        ))
-    }
-
-    fn is_in_thousandths(&self, kind: Kind) -> bool {
-        let ends = self.converted(kind, Decimal::ZERO).zip(self.converted(kind, Decimal::ONE_THOUSAND));
-        ends.and_then(|(from, to)| to.checked_sub(from)).is_some_and(|span| span.abs() <= Decimal::ONE)
-    }
-
-    /// Refuses what loggers write for a failure, before a conversion hides it: -9999 mm would pass for a level.
-    /// `was_near` says whether the value before it was [`NEAR_999`], if there was one.
-    pub(super) fn check_code(&self, raw: Measurement, was_near: Option<bool>) -> Result<(), String> {
-        // A level in millimetres passes through 999. A counter passes through every number, and is judged by its last.
-        let passes_999 =
-            raw.to_f64() < 1000.0 && was_near.unwrap_or_else(|| self.is_in_thousandths(raw.kind));
-        let is_counted = raw.value > 0 && (self.counter || passes_999 && !self.keeps_digits(raw.kind));
-        let is_in_own_range = self.range.is_some() && (raw.value > 0 || self.keeps_digits(raw.kind));
-        if !raw.is_failure_code() || is_counted || is_in_own_range {
-            return Ok(());
-        }
-        let value = raw.decimal();
-        Err(format!(
-            "{value} is a usual code for no value: declare it as `missing`, or a `range` that holds it"
         ))
     }
 }

@@ -217,7 +217,7 @@ fn rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times() {
     fs::rename(site.path("spool/skipped"), site.path("skipped")).unwrap();
     again("skipped");
     // The last row had no newline, so it is kept as a comment.
-    assert!(site.read("skipped").ends_with("may be cut short: 3\n"));
+    assert!(site.read("skipped").ends_with("declare whole = true: 3\n"));
     assert_eq!(logged(&site, 2), counted(2));
     assert!(last_reading(&site, 2).time_ms <= read_by);
 }

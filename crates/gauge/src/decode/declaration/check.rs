@@ -3,8 +3,8 @@
 use rust_decimal::Decimal;
 use tidewatch_proof::{Kind, Reading};
 
-use super::parts::Only;
-use super::{Condition, FIELDS_MAX, Field, Format, Mark, Role, Selector, Terms, ValueRule};
+use super::parts::{Choice, Names, Only};
+use super::{Condition, FIELDS_MAX, Field, Format, Mark, Resets, Role, Selector, Terms, Test, ValueRule};
 use crate::decode::time::TimeFormat;
 use crate::decode::unit::Unit;
 
@@ -20,13 +20,16 @@ fn ensure(holds: bool, key: impl ToString, why: impl Into<String>) -> Result<(),
     if holds { Ok(()) } else { Err((key.to_string(), why.into())) }
 }
 
-pub(super) fn complete(terms: &mut Terms, only: &Only) -> Result<(), Fault> {
+pub(super) fn complete(terms: &mut Terms, Choice { only, unless, series }: &Choice) -> Result<(), Fault> {
     for (&kind, rule) in &terms.values {
         check_value(kind, rule)?;
     }
-    let is_placed = |rule: &ValueRule| rule.from.is_some() || rule.topic.is_some() || !rule.only.is_empty();
+    let is_placed = |rule: &ValueRule| {
+        rule.from.is_some() || rule.topic.is_some() || !rule.only.is_empty() || !rule.unless.is_empty()
+    };
     let has_fields = terms.values.values().any(is_placed)
-        || !(only.is_empty() && terms.time.from.0.is_empty() && terms.time.zone_from.is_none())
+        || !(only.is_empty() && unless.is_empty() && series.0.is_empty())
+        || !(terms.time.from.0.is_empty() && terms.time.zone_from.is_none())
         || matches!(terms.format, Some(Format::Toa5 | Format::Sdi12 | Format::Labelled));
     if has_fields {
         let why = "no value is declared: add one, as in level = { from = \"Stage\" }";
@@ -35,7 +38,15 @@ pub(super) fn complete(terms: &mut Terms, only: &Only) -> Result<(), Fault> {
         terms.format.get_or_insert(Format::Csv);
         list_values(terms)?;
         list_time(terms)?;
-        list_conditions(terms, None, only)?;
+        list_conditions(terms, None, [only, unless])?;
+        for from in series.0.iter().cloned() {
+            add_condition(
+                terms,
+                "series",
+                from,
+                Condition { kind: None, test: Test::Series, names: Names::default() },
+            )?;
+        }
     }
     let is = |format| terms.format == Some(format);
     let is_table = terms.format.is_none() || is(Format::Csv) || is(Format::Toa5);
@@ -57,6 +68,9 @@ pub(super) fn complete(terms: &mut Terms, only: &Only) -> Result<(), Fault> {
         "time",
         "write the earlier day first",
     )?;
+    let is_daily = |rule: &ValueRule| matches!(rule.resets, Resets::Daily(_));
+    let why = "the time in `resets` is on the logger's clock: declare its zone as `time.zone`";
+    ensure(terms.time.zone.is_some() || !terms.values.values().any(is_daily), Kind::RAIN, why)?;
     let counters = terms.values.values().filter(|rule| rule.counter).count();
     ensure(counters <= COUNTERS_MAX, "", format!("a gauge has {COUNTERS_MAX} counters at most"))?;
     ensure(terms.values.len() <= Reading::MEASUREMENTS_MAX, "", "a reading holds 16 values at most")?;
@@ -80,9 +94,9 @@ fn check_value(kind: Kind, rule: &ValueRule) -> Result<(), Fault> {
         "a scale of 0 leaves nothing of a value",
     )?;
     let why = "`wraps_at` and `resets` need `counter = true`";
-    ensure(rule.counter || rule.wraps_at.is_none() && !rule.resets, kind, why)?;
+    ensure(rule.counter || rule.wraps_at.is_none() && !rule.may_reset(), kind, why)?;
     let why = "a step back cannot be both a wrap and a reset: leave out `wraps_at` or `resets`";
-    ensure(rule.wraps_at.is_none() || !rule.resets, kind, why)?;
+    ensure(rule.wraps_at.is_none() || !rule.may_reset(), kind, why)?;
     let why = "`wraps_at` is the first total that the counter cannot show, such as 128";
     ensure(rule.wraps_at.is_none_or(|size| size.0 > Decimal::ZERO), kind, why)?;
     let why = "only rain has a `period` here: the roster states those of other kinds";
@@ -123,21 +137,28 @@ fn list_values(terms: &mut Terms) -> Result<(), Fault> {
         let is_whole_message = rule.topic.is_some() && terms.format == Some(Format::Csv);
         let default = if is_whole_message { Selector::Place(0) } else { Selector::Name(kind.to_string()) };
         add(terms, kind, Role::Value(kind), rule.from.unwrap_or(default))?;
-        list_conditions(terms, Some(kind), &rule.only)?;
+        list_conditions(terms, Some(kind), [&rule.only, &rule.unless])?;
     }
     Ok(())
 }
 
-fn list_conditions(terms: &mut Terms, kind: Option<Kind>, only: &Only) -> Result<(), Fault> {
-    let key = kind.map_or("only".into(), |kind| kind.to_string());
-    for (field, names) in only {
-        let why =
-            "`only` is not for this format: choose a SenML series with `from`, and a sensor with `address`";
-        ensure(!matches!(terms.format, Some(Format::Senml | Format::Sdi12)), &key, why)?;
-        let from = Selector::from_key(field).map_err(|why| (key.clone(), why))?;
-        add(terms, &key, Role::Condition(terms.conditions.len() as u8), from)?;
-        terms.conditions.push(Condition { kind, names: names.clone() });
+fn list_conditions(terms: &mut Terms, kind: Option<Kind>, [only, unless]: [&Only; 2]) -> Result<(), Fault> {
+    for (key, test, fields) in [("only", Test::Only, only), ("unless", Test::Unless, unless)] {
+        let key = kind.map_or(key.into(), |kind| kind.to_string());
+        for (field, names) in fields {
+            let from = Selector::from_key(field).map_err(|why| (key.clone(), why))?;
+            add_condition(terms, &key, from, Condition { kind, test, names: names.clone() })?;
+        }
     }
+    Ok(())
+}
+
+fn add_condition(terms: &mut Terms, key: &str, from: Selector, condition: Condition) -> Result<(), Fault> {
+    let why = "`only`, `unless` and `series` are not for this format: choose a SenML series with `from`, and a \
+               sensor with `address`";
+    ensure(!matches!(terms.format, Some(Format::Senml | Format::Sdi12)), key, why)?;
+    add(terms, key, Role::Condition(terms.conditions.len() as u8), from)?;
+    terms.conditions.push(condition);
     Ok(())
 }
 

@@ -11,15 +11,16 @@ use tidewatch_proof::redact::quoted;
 use toml::Spanned;
 
 use super::Terms;
-use super::parts::{Charset, Only, Separator, Texts};
+use super::parts::{Charset, Choice, Separator, Texts};
 
 const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
-                        columns, rows, address, measurement, only, missing, keep_repeats, whole, time";
+                        columns, rows, address, measurement, only, unless, series, missing, genuine, \
+                        keep_repeats, whole, time";
 
 #[derive(Default)]
 pub(super) struct File {
     pub(super) terms: Terms,
-    pub(super) only: Only,
+    pub(super) choice: Choice,
     /// Where each key stands.
     pub(super) offsets: BTreeMap<String, usize>,
 }
@@ -86,7 +87,10 @@ impl<'de> Visitor<'de> for File {
                 "rows" => terms.rows = Some(map.next_value()?),
                 "address" => terms.address = Some(map.next_value::<Address>()?.0),
                 "measurement" => terms.measurement = map.next_value()?,
-                "only" => self.only = map.next_value()?,
+                "only" => self.choice.only = map.next_value()?,
+                "unless" => self.choice.unless = map.next_value()?,
+                "series" => self.choice.series = map.next_value()?,
+                "genuine" => terms.genuine = map.next_value()?,
                 "missing" => terms.missing = map.next_value()?,
                 "keep_repeats" => terms.keep_repeats = map.next_value()?,
                 "whole" => terms.whole = map.next_value()?,

@@ -15,7 +15,7 @@ use encoding_rs::{Encoding, UTF_8};
 use tidewatch_proof::Kind;
 
 pub use self::changes::Changes;
-pub(super) use self::parts::{Format, Mark, Names, Path, Selector, Texts, TimeRule, ValueRule};
+pub(super) use self::parts::{Format, Mark, Names, Path, Resets, Selector, Texts, TimeRule, ValueRule};
 use super::json_rows::RowPath;
 use super::section::Heading;
 use super::time::TimeFormat;
@@ -24,7 +24,7 @@ use super::{Columns, digest};
 /// The most fields that a row is read for. It bounds the decoder's state.
 pub(super) const FIELDS_MAX: usize = 32;
 /// So much rain may fall among a few lost rows.
-const STORM_MM: u8 = 200;
+pub(super) const STORM_MM: u8 = 200;
 
 /// How to read an input. It is parsed from TOML, and is cheap to clone. The default reads the gauge's own forms.
 #[derive(Debug, Clone)]
@@ -54,6 +54,7 @@ pub struct Terms {
     /// Whether the owner vouches that an input ends with a whole row, though that has no newline.
     pub(super) whole: bool,
     missing: Texts,
+    genuine: Texts,
     pub(super) time: TimeRule,
     pub(super) values: BTreeMap<Kind, ValueRule>,
     pub(super) conditions: Vec<Condition>,
@@ -78,12 +79,34 @@ pub(super) enum Role {
     Condition(u8),
 }
 
-/// One entry of an `only`.
+/// One entry of an `only`, an `unless` or `series`.
 #[derive(Debug, Clone)]
 pub(super) struct Condition {
     /// The value that it is for, or `None` for the whole row.
     pub(super) kind: Option<Kind>,
+    pub(super) test: Test,
     pub(super) names: Names,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Test {
+    Only,
+    Unless,
+    /// The field must hold the same in all rows.
+    Series,
+}
+
+impl Condition {
+    /// Whether a row is wanted whose field has this text. A field that is absent has none.
+    pub(super) fn admits(&self, text: &str) -> bool {
+        // Flags come in lists, such as `["P","Eqp"]` and `P:Eqp`.
+        let mut flags = text.split(|it: char| it.is_whitespace() || "[]\",:;|".contains(it));
+        match self.test {
+            Test::Only => self.names.has(text),
+            Test::Unless => !self.names.has(text) && !flags.any(|it| !it.is_empty() && self.names.has(it)),
+            Test::Series => true,
+        }
+    }
 }
 
 impl Role {
@@ -141,7 +164,7 @@ impl Declaration {
     pub(crate) fn counts_rain(&self) -> bool {
         let rule = self.rule(Kind::RAIN);
         let turn_mm = rule.wraps_at.and_then(|size| rule.converted(Kind::RAIN, size.0));
-        rule.counter && !rule.resets && turn_mm.is_none_or(|mm| mm > STORM_MM.into())
+        rule.counter && !rule.may_reset() && turn_mm.is_none_or(|mm| mm > STORM_MM.into())
     }
 
     pub(crate) fn keeps_repeats(&self) -> bool {
@@ -181,6 +204,11 @@ impl Terms {
         self.missing.has(text) || self.rule(kind).missing.has(text)
     }
 
+    /// Whether the owner has said that this failure code is a true value.
+    pub(super) fn is_genuine(&self, kind: Kind, text: &str) -> bool {
+        self.genuine.has(text) || self.rule(kind).genuine.has(text)
+    }
+
     /// Of what says where the fields are. A header and a counter outlast any other change, such as a new offset.
     pub(super) fn fingerprint(&self) -> u64 {
         let fields = Vec::from_iter(self.fields.iter().map(|field| (field.role, field.from.text())));
@@ -216,11 +244,16 @@ impl FromStr for Declaration {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let mut file: file::File = tidewatch_proof::redact::from_toml(text)?;
-        check::complete(&mut file.terms, &file.only).map_err(|(key, why)| match file.offsets.get(&key) {
-            Some(&offset) => {
-                format!("line {}: {why}", 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count())
+        check::complete(&mut file.terms, &file.choice).map_err(|(key, why)| {
+            match file.offsets.get(&key) {
+                Some(&offset) => {
+                    format!(
+                        "line {}: {why}",
+                        1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+                    )
+                }
+                None => why,
             }
-            None => why,
         })?;
         Ok(Self(Arc::new(file.terms)))
     }

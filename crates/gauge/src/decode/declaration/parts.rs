@@ -5,6 +5,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use encoding_rs::Encoding;
+use jiff::civil::Time;
 use jiff::{Span, SpanRelativeTo};
 use rust_decimal::Decimal;
 use serde::Deserialize;
@@ -57,15 +58,50 @@ pub(in crate::decode) struct ValueRule {
     pub(super) from: Option<Selector>,
     pub(in crate::decode) topic: Option<String>,
     pub(super) only: Only,
+    pub(super) unless: Only,
     pub(in crate::decode) unit: Option<Unit>,
     pub(in crate::decode) scale: Option<Number>,
     pub(in crate::decode) offset: Option<Number>,
     pub(super) missing: Texts,
+    pub(super) genuine: Texts,
     pub(in crate::decode) range: Option<[f64; 2]>,
     pub(in crate::decode) counter: bool,
     pub(in crate::decode) wraps_at: Option<Number>,
-    pub(in crate::decode) resets: bool,
+    pub(in crate::decode) resets: Resets,
     pub(in crate::decode) period: Option<Period>,
+}
+
+impl ValueRule {
+    pub(in crate::decode) fn may_reset(&self) -> bool {
+        !matches!(self.resets, Resets::Never)
+    }
+}
+
+/// When a counter goes back to zero.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(try_from = "Texts")]
+pub(in crate::decode) enum Resets {
+    #[default]
+    Never,
+    /// It may be at any whole hour, since that is midnight somewhere.
+    Unstated,
+    AtRestart,
+    Daily(Vec<Time>),
+}
+
+impl TryFrom<Texts> for Resets {
+    type Error = &'static str;
+
+    fn try_from(Texts(texts): Texts) -> Result<Self, Self::Error> {
+        match &*texts.join(" ") {
+            "false" | "" => Ok(Self::Never),
+            "true" => Ok(Self::Unstated),
+            "restart" => Ok(Self::AtRestart),
+            _ => (texts.iter().map(|text| Time::strptime("%H:%M", text)).collect::<Result<_, _>>())
+                .map(Self::Daily)
+                .or(Err("say when the total is reset: at a time of day, as in \"09:00\", or at \"restart\"")),
+        }
+    }
 }
 
 /// The time from one row of rain to the next, in milliseconds.
@@ -87,8 +123,16 @@ impl TryFrom<Value> for Period {
 /// Fields, and the texts of which each must hold one.
 pub(super) type Only = BTreeMap<String, Names>;
 
+/// The keys that choose among rows.
+#[derive(Default)]
+pub(super) struct Choice {
+    pub(super) only: Only,
+    pub(super) unless: Only,
+    pub(super) series: Selectors,
+}
+
 /// What a field must hold. These name stations, so `2.1` is not `2.10`. Only a whole number has other spellings, as `00044`.
-#[derive(Debug, Clone, Deserialize)]
+#[derive(Debug, Clone, Default, Deserialize)]
 #[serde(try_from = "Value")]
 pub(in crate::decode) struct Names {
     pub(in crate::decode) texts: Texts,

@@ -1,6 +1,7 @@
 //! Which cell of a row holds what, and the three ways to learn it: the gauge's own names, declared names and places.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,7 @@ use tidewatch_proof::{Kind, Reading};
 
 use super::cells::width;
 use crate::decode::declaration::{FIELDS_MAX, Field, Role, Selector, Texts};
+use crate::decode::row::ONE_OF_A_KIND;
 use crate::decode::time::offset_in;
 use crate::decode::unit::{bare_name, stated_in};
 
@@ -161,7 +163,10 @@ impl FromStr for Columns {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        Self::by_own_names(&Vec::from_iter(text.split(',').map(Cow::from)))
+        let columns = Self::by_own_names(&Vec::from_iter(text.split(',').map(Cow::from)))?;
+        let mut kinds = BTreeSet::new();
+        let are_distinct = columns.read.iter().filter_map(|it| it.role.kind()).all(|kind| kinds.insert(kind));
+        if are_distinct { Ok(columns) } else { Err(ONE_OF_A_KIND.into()) }
     }
 }
 

@@ -1,15 +1,18 @@
-//! The lines of a table that are no rows. They are told by their shape and by the names that were declared, and
-//! never by what a word means.
+//! The lines of a table that are no rows. They are told by their shape and by the names that were declared.
 
 use std::borrow::Cow;
 
 use super::cells::{split, width};
+use super::columns::Column;
 use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
-use crate::decode::time::Trend;
 use crate::decode::unit::{Unit, stated_in};
-use crate::decode::value::number;
+use crate::decode::value::{is_nan, number};
 use crate::decode::{BadInput, Pass, digest};
+
+/// What loggers print for a failed value, and nobody names a column.
+const FAILURES: [&str; 12] =
+    ["err", "error", "fail", "failed", "inf", "-inf", "n/a", "na", "none", "null", "ovf", "timeout"];
 
 /// Whether the line was a header or a part of one, and is dealt with.
 pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
@@ -81,7 +84,7 @@ pub(super) fn has_names(declaration: &Declaration) -> bool {
 /// Whether it begins as no number or time does.
 pub(super) fn is_word(cell: &str) -> bool {
     let first = cell.chars().find(|letter| letter.is_alphanumeric() || *letter == '%');
-    first.is_some_and(|first| !first.is_numeric()) && !cell.eq_ignore_ascii_case("nan")
+    first.is_some_and(|first| !first.is_numeric()) && !is_nan(cell)
 }
 
 /// The declared separator, or else those that a header may show.
@@ -95,7 +98,6 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     table.separator = line.as_bytes().contains(&separator).then_some(separator);
     table.mark = None;
     table.stage = Stage::UnderNames;
-    pass.state.trend = Trend::default();
     pass.state.added.titles.begin_table();
     pass.state.added.wider_comment = 0;
 }
@@ -252,15 +254,14 @@ fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
     if values.any(|(kind, name)| pass.declaration.is_missing(kind, name)) {
         return false;
     }
-    // One word alone is what a logger prints for a failed value, unless it names a unit or a kind. But if
-    // it stands first, and neither the owner nor a topic says what the rows hold, it may as well say that itself.
+    // A logger may print one word for a failed value. But if neither the owner nor a topic says what the rows hold,
+    // the word may as well say that itself.
     let kinds = if pass.declaration.fields.is_empty() { columns.check_kinds(&names) } else { Ok(()) };
-    if !(are_distinct(&columns, &names)
-        || has_unit(&columns, &names)
-        || table.stage == Stage::Head
-            && (!is_declared || kinds.is_err())
-            && !matches!(super::by_topic(pass), Ok(Some(_))))
-    {
+    let is_failure = |column: &Column| FAILURES.contains(&&*column.cell(&names).to_lowercase());
+    let may_be_name = !columns.read.iter().all(is_failure)
+        && (!is_declared || table.stage == Stage::Head && kinds.is_err())
+        && !matches!(super::by_topic(pass), Ok(Some(_)));
+    if !(are_distinct(&columns, &names) || has_unit(&columns, &names) || may_be_name) {
         return false;
     }
     if !is_declared {

@@ -6,6 +6,7 @@ mod header;
 mod titles;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
@@ -16,7 +17,7 @@ pub use self::columns::Columns;
 pub(super) use self::header::read_comment;
 pub(super) use self::titles::Titles;
 use super::declaration::{Declaration, Mark, Role};
-use super::row::{Cell, Origin};
+use super::row::{Cell, ONE_OF_A_KIND, Origin};
 use super::unit::Unit;
 use super::value::number;
 use super::{BadInput, Pass, digest, unit_field};
@@ -92,11 +93,14 @@ fn named_cells<'a>(cells: &'a [Cow<'_, str>]) -> Result<Vec<Cell<'a>>, String> {
     let cells = named.collect::<Result<Vec<_>, String>>()?;
     // A row that is given again from the skipped ones has the time at which it came in front of its own.
     let times = cells.iter().filter(|cell| cell.role == Role::Time).count();
-    let parts_no_kind =
-        |at: usize| cells[1..at].iter().all(|it| cells[at..].iter().all(|other| other.role != it.role));
-    let is_one = times < 2 || cells.iter().rposition(|it| it.role == Role::Time).is_some_and(parts_no_kind);
-    if !is_one || cells.iter().any(|cell| cell.text.contains('=')) {
+    let mut kinds = BTreeSet::new();
+    if times > 1 + usize::from(cells[0].role == Role::Time)
+        || cells.iter().any(|cell| cell.text.contains('='))
+    {
         return Err("it seems to be two rows that have run together".into());
+    }
+    if !cells.iter().filter_map(|cell| cell.role.kind()).all(|kind| kinds.insert(kind)) {
+        return Err(format!("it may be two rows that have run together, and {ONE_OF_A_KIND}"));
     }
     Ok(cells)
 }

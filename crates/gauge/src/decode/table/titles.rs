@@ -66,7 +66,12 @@ impl Titles {
     }
 
     /// `kinds` are all that are read from the row.
-    pub(super) fn unit_of(&self, declaration: &Declaration, kind: Kind, kinds: &[Kind]) -> Option<Unit> {
+    pub(in crate::decode) fn unit_of(
+        &self,
+        declaration: &Declaration,
+        kind: Kind,
+        kinds: &[Kind],
+    ) -> Option<Unit> {
         let of = |kind| self.units.iter().filter(move |it| it.0 == kind).filter_map(|it| Unit::named(&it.1));
         of(Some(kind)).next_back().or_else(|| match &Vec::from_iter(of(None))[..] {
             [] => None,

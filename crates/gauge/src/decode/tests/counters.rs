@@ -88,7 +88,7 @@ fn one_misdated_total_does_not_make_repeats_of_those_that_follow() {
             let (minute, total) = row.split_once(':').unwrap();
             format!("{},{total}\n", NOW_MS as i64 / 1000 + 60 * minute.parse::<i64>().unwrap())
         };
-        let declaration = "columns = 'time,rain'\nrain = { counter = true, resets = true }";
+        let declaration = "columns = 'time,rain'\nrain = { counter = true, resets = 'restart' }";
         assert_eq!(read(declaration, String::from_iter(rows.split(' ').map(row))).rain.join(" "), expected);
     }
 }
@@ -114,7 +114,7 @@ fn a_lost_total_that_comes_again_in_each_download_has_one_gap() {
 }
 
 #[test]
-fn totals_that_are_passed_over_for_their_times_leave_a_gap_only_if_a_reset_takes_their_rain() {
+fn totals_that_are_passed_over_for_their_times_leave_a_gap_if_they_are_above_the_last() {
     let steps = |rows: &[(u64, u32)]| {
         let rows = String::from_iter(
             rows.iter().map(|(at, total)| format!("{},{total}\n", 1_799_990_000 + 60 * at)),
@@ -123,7 +123,7 @@ fn totals_that_are_passed_over_for_their_times_leave_a_gap_only_if_a_reset_takes
     };
     for at in [1, 2] {
         assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 0), (4, 2)]), "1 1 gap 0 2");
-        assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 43)]), "1 1 31");
+        assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (at, 22), (2, 42), (3, 43)]), "1 1 gap 31");
     }
     assert_eq!(steps(&[(0, 10), (1, 11), (2, 0), (0, 10), (1, 11), (2, 0), (3, 2)]), "1 0 2");
     assert_eq!(steps(&[(0, 10), (1, 11), (2, 12), (2, 0), (3, 2)]), "1 1 2");
@@ -171,4 +171,59 @@ fn a_counter_begins_anew_with_another_instrument() {
 fn lost_totals_may_hide_a_whole_turn_of_a_small_counter() {
     assert_eq!(steps("scale = 0.2, wraps_at = 128", "9 10 NAN NAN 22"), "0.2 gap 2.4");
     assert_eq!(steps("scale = 0.2, wraps_at = 4096", "9 10 NAN NAN 22"), "0.2 2.4");
+}
+
+/// Reads totals at these times of 3 November, in UTC.
+fn dated(rule: &str, rows: &str) -> Outcome {
+    let rows =
+        String::from_iter(rows.split(' ').map(|row| format!("2026-11-03T{}\n", row.replace('=', "Z,"))));
+    read(&format!("columns = 'time,rain'\ntime.zone = '-05:00'\nrain = {{ counter = true, {rule} }}"), rows)
+}
+
+#[test]
+fn new_totals_under_old_dates_are_named_and_the_next_true_date_has_their_rain() {
+    for rule in ["", "wraps_at = 4096", "resets = 'restart'"] {
+        for old in ["07:00=20 07:10=42", "08:00=20 08:10=42", "08:05=20 08:15=42"] {
+            let outcome = dated(rule, &format!("08:00=10 08:10=11 08:20=12 08:30=12 {old} 08:40=43"));
+            assert_eq!(outcome.rain.join(" "), "1 1 0 gap 31", "{rule}: {old}");
+            assert!(outcome.reasons.len() == 2 && outcome.reasons[0].contains("clock"), "{outcome:?}");
+        }
+    }
+    let outcome = dated("resets = 'restart'", "08:00=90 08:10=0 08:20=1 08:30=2 08:10=30 08:40=31");
+    assert_eq!((&*outcome.rain.join(" "), outcome.reasons.len()), ("0 1 1 gap 29", 1));
+}
+
+#[test]
+fn old_totals_from_before_a_fall_are_only_repeats() {
+    let rows = "08:00=90 08:10=120 08:20=1 08:30=2";
+    for rule in ["wraps_at = 128", "resets = 'restart'", ""] {
+        assert_eq!(dated(rule, &format!("{rows} {rows} {rows}")).rain, dated(rule, rows).rain, "{rule}");
+        assert_eq!(dated(rule, &format!("{rows} {rows}")).reasons, dated(rule, rows).reasons, "{rule}");
+    }
+}
+
+#[test]
+fn rain_across_a_reset_leaves_a_gap_and_rain_at_other_times_none() {
+    for (resets, rows, expected) in [
+        ("'00:00'", "04:20=0 04:50=3 05:20=14 06:20=15", "3 gap 11 1"),
+        ("'00:00'", "04:20=0 04:50=9 05:20=2", "9 gap 2"),
+        ("['09:00', '21:00']", "13:20=0 13:50=3 14:20=14", "3 gap 11"),
+        ("'00:00'", "04:20=0 04:50=20 05:20=14 05:30=21", "20 gap 14 7"),
+        // The reset comes just after the row of midnight.
+        ("'00:00'", "04:50=1 05:00=3 05:10=14", "2 gap 11"),
+        ("'00:00'", "04:50=1 05:00=3 05:10=1", "2 1"),
+        ("'00:00'", "04:40=1 04:50=3 05:10=0 05:20=4", "2 0 4"),
+        ("'00:00'", "04:40=0 04:50=0 05:10=0", "0 0"),
+        ("'restart'", "04:20=0 04:50=3 05:20=14", "3 11"),
+        ("true", "08:20=0 08:30=1 08:50=3 09:20=14 10:20=14", "1 2 gap 11 0"),
+        ("true", "08:20=300 08:50=303 09:20=314", "3 11"),
+    ] {
+        assert_eq!(dated(&format!("resets = {resets}"), rows).rain.join(" "), expected, "{resets}: {rows}");
+    }
+    assert!(
+        "rain = { counter = true, resets = '09:00' }"
+            .parse::<Declaration>()
+            .unwrap_err()
+            .contains("time.zone")
+    );
 }

@@ -19,6 +19,11 @@ fn a_mistake_is_named_with_its_line_and_its_fix() {
         ("level.range = [12, -1]", "lower end first"),
         ("level.topic = 'a/#/b'", "malformed"),
         ("rain.wraps_at = 128", "counter = true"),
+        ("rain.period = 15", "with its unit"),
+        ("rain.period = '1 month'", "with its unit"),
+        ("level.period = '15m'", "only rain"),
+        ("rain = { counter = true, resets = 'daily' }", "time of day"),
+        ("columns = 'rain,rain'", "another kind"),
         ("rain = { counter = true, offset = 1 }", "leave it out"),
         ("time.format = 'dd/MM/yyyy'", "%d/%m/%Y"),
         ("time.format = '%H:%M'", "whole time"),
@@ -59,7 +64,10 @@ fn a_state_of_version_1_is_read_also_after_a_new_scale() {
     let stored = "012eabe8ba21b586f0000000000001010200000002000000010002020102000000696e0000000003013b0101\
                   0000000000000000000000000180612518a30100000000000000000000040000000000000001000000020000\
                   0100000000000f000000000000000080612518a301000080612518a3010000000000000000000002000000";
-    assert!(hex::encode(decoder.state()).starts_with(stored));
+    // Only the trend of its local times is no longer kept.
+    let without_trend =
+        stored.replace("0180612518a30100000000000000000000040000", "000000000000000000000000");
+    assert!(hex::encode(decoder.state()).starts_with(&without_trend));
 
     let declaration: Declaration = declaration.replace("unit", "scale = 2, unit").parse().unwrap();
     for state in [hex::decode(stored).unwrap(), decoder.state()] {
@@ -74,23 +82,17 @@ fn a_state_of_version_1_is_read_also_after_a_new_scale() {
 #[test]
 fn the_fullest_state_is_within_its_limit() {
     let declaration = String::from_iter((20..24).map(|code| format!("kind{code}.counter = true\n")));
-    let mut decoder = Decoder::new(format!("keep_repeats = true\n{declaration}").parse().unwrap(), &[]);
-    let header = "time,".repeat(16)
-        + &String::from_iter((20..36).map(|code| format!("kind{code} ({}),", "x".repeat(99))));
+    let mut decoder = Decoder::new(declaration.parse().unwrap(), &[]);
+    let header = String::from_iter((20..36).map(|code| format!("kind{code} ({}),", "x".repeat(99))));
     for nth in (0..99).rev() {
-        let message = format!("{header}\n{}{}", "1800000000,".repeat(16), format!("{nth},").repeat(16));
+        let message = format!("{header}\n{}", format!("{nth},").repeat(16));
         let (topic, record) = (nth.to_string(), Record::line(message.as_bytes(), NOW_MS));
         assert_eq!(decoder.decode(Record { topic: Some(&topic), is_retained: true, ..record }).rows.len(), 1);
     }
-    // Each counter may yet have a doubted total, the trend a time, and each kind an instrument.
-    // A table may add a zone, 18 bytes of its own, each counter's doubt, and the units of its titles.
-    // Some values may have their last one in a range.
-    let added = 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + (4 + state::LAST_IN_RANGE_MAX * 6);
-    assert!(
-        decoder.state().len() + 4 * 17 + 8 + 16 * 5 + added <= STATE_BYTES_MAX,
-        "{}",
-        decoder.state().len()
-    );
+    // Each counter may yet have a doubted total, and each kind an instrument. A table may add 16 columns of its time, a
+    // zone, 18 bytes of its own, each counter's doubt, the units of its titles, and its series.
+    let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5;
+    assert!(decoder.state().len() + 4 * 17 + 16 * 5 + added <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 mod buses;
 mod counters;
 mod declarations;
+mod documents;
 mod formats;
 mod own_forms;
 mod places;

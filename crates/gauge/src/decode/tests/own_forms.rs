@@ -89,7 +89,7 @@ fn a_bad_row_costs_no_other() {
     for word in
         ["ERR", "nonsense", "battery low", "-", "M", "Raining", "[INFO] 12", "[12] 3", "Battery:12.6V"]
     {
-        read("", format!("1.25\n{word}\n1.90\n")).is(&["level=1.25", "level=1.90"], &[""]);
+        read("columns = 'level'", format!("1.25\n{word}\n1.90\n")).is(&["level=1.25", "level=1.90"], &[""]);
     }
 }
 
@@ -170,7 +170,7 @@ fn a_contradicting_unit_costs_its_own_column_alone() {
 
 #[test]
 fn bad_input_says_what_is_wrong() {
-    let seventeen = ["level=1"; 17].join(",");
+    let seventeen = Vec::from_iter((20..37).map(|code| format!("kind{code}=1"))).join(",");
     for (line, reason) in [
         ("1,2", "2 cells, for 1 columns"),
         ("time,station,level", "`station` is not a kind"),
@@ -262,7 +262,7 @@ fn a_record_over_its_limit_is_refused_before_it_ends() {
 
 #[test]
 fn a_broken_document_is_refused_once_with_its_fault_and_a_cut_line_costs_no_other() {
-    read("", "{\"a\":\n".repeat(100) + "NaN}\n{\"level\":1}\n").is(&["level=1"], &["at line 101 column 1"]);
+    read("", "{\"a\":\n".repeat(100) + "Nix}\n{\"level\":1}\n").is(&["level=1"], &["at line 101 column 1"]);
     read("", "{\"level\":\n{\"level\":1}\n{\"level\":2}\n").is(&["level=1", "level=2"], &["not JSON"]);
 }
 
@@ -275,10 +275,10 @@ fn a_spreadsheets_error_in_the_first_cell_does_not_make_its_row_a_comment() {
 
 #[test]
 fn no_part_of_a_broken_document_passes_for_a_row() {
-    let head = "{\n\"unit\": \"ft\",\n\"forecast\": [\n{\"level\": NaN},\n";
+    let head = "{\n\"unit\": \"ft\",\n\"forecast\": [\n{\"level\": Nix},\n";
     read("", format!("{head}{{\"level\": 2}}\n]\n}}\n{{\"level\":1}}\n"))
         .is(&["level=1"], &["at line 4", "broken document"]);
-    let numbers = "{\"t\": [\n1,\n2,\nNaN,\n4\n]}\n";
+    let numbers = "{\"t\": [\n1,\n2,\nNix,\n4\n]}\n";
     assert_eq!(read("", format!("{numbers}{{\"level\":1}}\n")).values(), "level=1");
     // One that is broken off costs no later document.
     assert_eq!(read("", format!("{head}{{\"level\": 2}}\n{{\"level\":1}}\n")).values(), "level=1");
@@ -291,20 +291,24 @@ fn a_loggers_word_shuts_out_no_flood() {
     }
 }
 
-/// The same bytes come from a logger that prints a word for a failed value.
 #[test]
-#[should_panic(expected = "level=12")]
-fn known_issue_rows_under_an_unknown_header_of_one_word_are_not_read_by_the_old_one() {
-    assert_eq!(read("", "1.25\nNiederschlag\n12\n").values(), "level=1.25");
+fn rows_under_an_unknown_header_of_one_word_are_not_read_by_the_old_one() {
+    let input = "1.25\nNiederschlag\n12\nlevel\n1.3\n";
+    read("", input).is(&["level=1.25", "level=1.3"], &["taken for a header", "--columns"]);
+    read("", "level,-\n1.25,x\nRegen,Regen\n12,x\n")
+        .is(&["level=1.25"], &["taken for a header", "--columns"]);
+    for known in ["ignore = 'Boot'", "missing = 'Boot'"] {
+        read(known, "1.25\nBoot\n1.3\n").is(&["level=1.25", "level=1.3"], &[]);
+    }
 }
 
 #[test]
 fn no_part_of_a_broken_document_that_begins_like_its_rows_passes_for_one() {
     for document in [
-        r#"{"level": NaN, "unit": "ft", "rows": [|{"level": 2}|]}"#,
-        r#"{"level": 3, "unit": "ft", "rows": [|{"level": NaN},|{"level": 2}|]}"#,
-        r#"{"level": 3, "unit": "ft", "rows": [{"level": 4},|{"level": 2}|,NaN]}"#,
-        r#"{"level": NaN, "unit": "ft", "last":|{"level": 2}|}"#,
+        r#"{"level": Nix, "unit": "ft", "rows": [|{"level": 2}|]}"#,
+        r#"{"level": 3, "unit": "ft", "rows": [|{"level": Nix},|{"level": 2}|]}"#,
+        r#"{"level": 3, "unit": "ft", "rows": [{"level": 4},|{"level": 2}|,Nix]}"#,
+        r#"{"level": Nix, "unit": "ft", "last":|{"level": 2}|}"#,
     ] {
         let input = document.replace('|', "\n") + "\n{\"level\": 1}\n";
         assert_eq!(read("", input).values(), "level=1", "{document}");
@@ -314,10 +318,10 @@ fn no_part_of_a_broken_document_that_begins_like_its_rows_passes_for_one() {
 #[test]
 fn no_part_of_a_document_that_breaks_in_its_first_lines_passes_for_a_row() {
     for head in [
-        "{\"unit\": \"ft\", \"rows\": [\nNaN,\n",
-        "{\"unit\": \"ft\", \"datum\": NaN, \"rows\": [\n",
-        "{\n  \"datum\": NaN,\n  \"unit\": \"ft\",\n  \"rows\": [\n  ",
-        "{\r\n\"unit\": \"ft\",\r\n\"rows\": [NaN,\r\n",
+        "{\"unit\": \"ft\", \"rows\": [\nNix,\n",
+        "{\"unit\": \"ft\", \"datum\": Nix, \"rows\": [\n",
+        "{\n  \"datum\": Nix,\n  \"unit\": \"ft\",\n  \"rows\": [\n  ",
+        "{\r\n\"unit\": \"ft\",\r\n\"rows\": [Nix,\r\n",
     ] {
         let input = format!("{head}{{\"level\": 2}}\n]}}\n{{\"level\": 1}}\n");
         assert_eq!(read("", input).values(), "level=1", "{head}");
@@ -352,8 +356,8 @@ fn a_named_row_that_is_cut_anywhere_lends_nothing_to_the_next() {
     for form in ["time=T,level=L,rain=R", "level=L,rain=R,time=T"] {
         let row = |time, level, rain| form.replace('T', time).replace('L', level).replace('R', rain);
         let (first, second) = (row("1799990000", "1.20", "0.2"), row("1799990900", "4.50", "7"));
-        // Behind a comma, values alone pass for further instruments, and a time alone for a skipped row's.
-        let is_plain = |part: &str| !part.ends_with(',') || part.contains("time") && part.contains("level");
+        // Behind a comma, a time alone passes for a skipped row's, and lends nothing.
+        let is_plain = |part: &str| !part.ends_with(',') || part.contains("level");
         for cut in (1..=first.len()).filter(|&cut| is_plain(&first[..cut])) {
             let outcome = read("", format!("rain=1\n{}{second}\n", &first[..cut]));
             assert_eq!(outcome.rain, ["1", "gap"], "{}", &first[..cut]);
@@ -362,10 +366,8 @@ fn a_named_row_that_is_cut_anywhere_lends_nothing_to_the_next() {
     }
 }
 
-/// The same line comes from a station with two instruments.
 #[test]
-#[should_panic(expected = "two rows are signed as one")]
-fn known_issue_a_named_row_that_is_cut_just_behind_a_comma_lends_nothing_to_the_next() {
-    let outcome = read("", ["level=1.20,", "level=4.50,rain=7\n"].concat());
-    assert!(!outcome.values().starts_with("level=1.2"), "two rows are signed as one");
+fn a_named_row_that_is_cut_just_behind_a_comma_lends_nothing_to_the_next() {
+    read("", ["level=1.20,", "level=4.50,rain=7\n"].concat()).is(&[], &["run together"]);
+    read("", ["level=1.20,time=1799990000,", "rain=7,time=1799990900\n"].concat()).is(&[], &["run together"]);
 }

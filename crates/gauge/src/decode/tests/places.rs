@@ -1,24 +1,16 @@
 //! A value that is known by its place must not move to another's.
 
 use super::*;
-use crate::spool::Known;
 
 #[test]
-fn a_second_level_never_takes_the_place_of_the_first() {
-    for failed in ["-9999", "NAN", ""] {
-        let outcome = read("", format!("level,rain,level\n{failed},2,1.0\n4.5,2,{failed}\n"));
-        assert_eq!(outcome.rows, ["rain=2", "level=4.5 rain=2"], "{failed}");
-        assert!(outcome.kept.contains("1.0"), "{failed}");
+fn two_values_of_one_kind_are_refused_and_cost_no_other_kind() {
+    for first in ["4.5", "-9999", "NAN", ""] {
+        let outcome = read("", format!("level,rain,level\n{first},2,1.0\n"));
+        outcome.is(&["rain=2"], &["another kind"; 2]);
+        assert!(outcome.kept.contains("1.0"), "{first}");
     }
-}
-
-#[test]
-fn a_corrected_second_level_stays_the_second() {
-    let (mut decoder, mut known) = (Decoder::new(Declaration::default(), &[]), Known::default());
-    let input = "time,level,rain,level\n1800000000,4.5,2,1.0\n1800000000,4.5,2,1.1\n";
-    let rows = decoder.decode(Record::line(input.as_bytes(), NOW_MS)).rows;
-    let new = Vec::from_iter(rows.into_iter().filter_map(|row| known.admit_and_remember(row)));
-    assert_eq!(new[1].sample.to_string(), "2027-01-15T08:00:00Z level=4.5 level=1.1");
+    read("", r#"[{"n":"level","v":1},{"n":"level","v":2}]"#).is(&[], &["another kind"; 2]);
+    assert!("level,rain,level".parse::<Columns>().unwrap_err().contains("another kind"));
 }
 
 #[test]
@@ -62,15 +54,7 @@ fn two_rows_that_have_run_together_are_refused_in_a_file_of_several_tables() {
         .is(&["rain=0", "level=1.5", "level=1.6", "rain=2"], &["run together"]);
 }
 
-/// Alone, the second would pass for a correction of the first.
 #[test]
-#[should_panic(expected = "the first is logged twice")]
-fn known_issue_a_second_rain_that_is_added_later_does_not_repeat_the_first() {
-    let (mut decoder, mut known) = (Decoder::new(Declaration::default(), &[]), Known::default());
-    let input = b"time,rain,rain\n1800000000,10,\n1800000000,10,11\n";
-    let rows = decoder.decode(Record::line(input, NOW_MS)).rows.into_iter();
-    let with_first = rows
-        .filter_map(|row| known.admit_and_remember(row))
-        .filter(|it| it.sample.measurements[0].value == 10);
-    assert_eq!(with_first.count(), 1, "the first is logged twice");
+fn a_second_rain_that_is_added_later_does_not_repeat_the_first() {
+    read("", "time,rain,rain\n1800000000,10,\n1800000000,10,11\n").is(&[], &["another kind"; 4]);
 }

@@ -106,11 +106,9 @@ fn a_message_that_cuts_a_labelled_value_short_is_no_unit() {
         let declaration = format!("format = 'labelled'\nlevel = {{ from = 'R', {rule} }}");
         read(&declaration, "R4510\nR45Boot\nR4514\n").is(&["level=4.51", "level=4.514"], &["`45Boot`"]);
         read(&declaration, "R4510\nR45Boot\nR4Boot\n").is(&["level=4.51"], &["Boot"; 2]);
-        read(&format!("{declaration}\nonly.S = 1"), "S 1;R4510cts\nS 2;R7\nS 1;R4514cts\n")
-            .is(&["level=4.51", "level=4.514"], &[]);
-        read(&declaration, "R4510\nR4511HIGH\nR4512HIGH\nR4513HIGH\n")
-            .is(&["level=4.51", "level=4.513"], &["HIGH"; 2]);
-        read(&declaration, "R4510cts\nR4514cts\n").is(&["level=4.51", "level=4.514"], &[]);
+        read(&declaration, "R4510\nR4511HIGH\nR4512HIGH\nR4513HIGH\n").is(&["level=4.51"], &["`ignore`"; 3]);
+        read(&format!("{declaration}\nignore = 'cts'"), "R4510cts\nR45Boot\nR4514cts\n")
+            .is(&["level=4.51", "level=4.514"], &["Boot"]);
     }
 }
 
@@ -124,12 +122,10 @@ fn no_earlier_number_vouches_for_a_labelled_value_that_a_message_has_cut() {
     assert_eq!(outcome.rain, ["0", "gap", "2"]);
 }
 
-/// The same bytes come from a message that has cut a longer value short.
 #[test]
-#[should_panic(expected = "a whole value is set aside")]
-fn known_issue_a_labelled_value_that_gains_a_word_is_signed() {
-    let outcome = read("format = 'labelled'\nlevel = { from = 'R', unit = 'mm' }", "R4510\nR4511HIGH\n");
-    assert_eq!(outcome.values(), "level=4.51 level=4.511", "a whole value is set aside");
+fn a_labelled_value_that_gains_a_listed_word_is_signed() {
+    let declaration = "format = 'labelled'\nignore = 'HIGH'\nlevel = { from = 'R', unit = 'mm' }";
+    read(declaration, "R4510\nR4511HIGH\n").is(&["level=4.51", "level=4.511"], &[]);
 }
 
 #[test]

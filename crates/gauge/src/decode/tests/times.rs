@@ -56,38 +56,36 @@ fn a_time_that_cannot_be_right_is_not_signed() {
 }
 
 #[test]
-fn the_order_of_rows_tells_the_two_passes_through_an_hour_apart() {
+fn only_the_hour_that_comes_twice_is_set_aside_in_any_order_and_at_any_pace() {
     let zone = jiff::tz::TimeZone::get("Europe/London").unwrap();
     let start: jiff::Timestamp = "2026-10-24T18:00:00Z".parse().unwrap();
     for step_min in [1, 7, 15, 30, 45, 60, 120, 180] {
-        let mut moments = Vec::from_iter(
-            (0..=780).step_by(step_min).map(|min| start + jiff::SignedDuration::from_mins(min)),
-        );
+        let mut minutes = Vec::from_iter((0..=780).step_by(step_min));
         for _ in ["oldest first", "newest first"] {
-            let local = Vec::from_iter(moments.iter().map(|&moment| zone.to_datetime(moment).to_string()));
+            let moment = |&min: &i64| start + jiff::SignedDuration::from_mins(min);
+            let local = Vec::from_iter(minutes.iter().map(|min| zone.to_datetime(moment(min)).to_string()));
             let read = times("zone = 'Europe/London'", &Vec::from_iter(local.iter().map(String::as_str)));
-            assert_eq!(
-                read,
-                Vec::from_iter(moments.iter().map(ToString::to_string)),
-                "every {step_min} minutes"
-            );
-            moments.reverse();
+            let plain = minutes.iter().filter(|min| !(360..480).contains(*min));
+            let plain = Vec::from_iter(plain.map(|min| moment(min).to_string()));
+            let (signed, refused) = read.split_at(plain.len());
+            assert_eq!((signed, read.len()), (&plain[..], minutes.len()), "every {step_min} minutes");
+            assert!(refused.iter().all(|why| why.contains("write its offset")), "{refused:?}");
+            minutes.reverse();
         }
     }
 }
 
 #[test]
-fn hourly_rows_of_two_kinds_share_their_pass_through_the_hour() {
-    let declaration = "time = { from = 1, zone = 'Europe/London' }
-        level = { from = 3, only.2 = 'H' }
-        rain = { from = 3, only.2 = 'P' }";
-    let rows = ["24 23", "25 00", "25 01", "25 01"]
-        .map(|hour| format!("2026-10-{hour}:00,H,1\n2026-10-{hour}:00,P,1\n"));
-    let outcome = read(declaration, rows.concat());
-    assert_eq!(
-        Vec::from_iter(outcome.rows.iter().map(|row| &row[11..13])),
-        ["22", "22", "23", "23", "00", "00", "01", "01"]
-    );
+fn a_time_that_comes_twice_is_signed_with_its_offset_or_before_the_second_has_come() {
+    let read = times("zone = 'Europe/London'", &["2026-10-25T01:30+01:00", "2026-10-25T01:30+00:00"]);
+    assert_eq!(read, ["2026-10-25T00:30:00Z", "2026-10-25T01:30:00Z"]);
+    let first_ms = "2026-10-25T00:30Z".parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+    for (late_min, expected) in [(0, &[first_ms][..]), (29, &[first_ms]), (30, &[]), (60, &[])] {
+        let mut decoder = Decoder::new("time.zone = 'Europe/London'".parse().unwrap(), &[]);
+        let rows =
+            decoder.decode(Record::line(b"time=2026-10-25 01:30,level=1\n", first_ms + late_min * 60_000));
+        assert_eq!(Vec::from_iter(rows.rows.iter().map(|row| row.sample.time_ms)), expected);
+    }
 }
 
 #[test]
@@ -97,18 +95,6 @@ fn a_gauge_whose_own_clock_is_not_set_still_takes_dated_rows() {
         decoder.decode(Record::line(b"time=1800000000,level=1\n", 12_000)).rows[0].sample.time_ms,
         NOW_MS
     );
-}
-
-#[test]
-fn rows_that_keep_no_pace_get_no_wrong_pass_through_the_hour() {
-    let local = |times: &str| {
-        let rows = String::from_iter(times.split(' ').map(|time| format!("2026-10-25 {time},1\n")));
-        let outcome = read("time = { from = 1, zone = 'Europe/London' }\nrain.from = 2", rows);
-        (Vec::from_iter(outcome.rows.iter().map(|row| &row[11..16])).join(" "), outcome.reasons.len())
-    };
-    let tips = local("00:00 00:50 01:05 01:10 01:20 01:02 01:55 02:01");
-    assert_eq!(tips, ("23:00 23:50 00:05 00:10 00:20 01:02 01:55 02:01".into(), 0));
-    assert_eq!(local("00:30 00:45 01:00 01:00 01:15 01:15"), ("23:30 23:45 00:00 00:15".into(), 2));
 }
 
 #[test]
@@ -195,22 +181,9 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
 }
 
 #[test]
-fn rows_that_may_be_repeats_in_the_hour_that_comes_twice_are_set_aside() {
-    let read = |local: &str| {
-        let cells = Vec::from_iter(local.split(' ').map(|time| format!("2026-10-25 {time}")));
-        let read = times("zone = 'Europe/London'", &Vec::from_iter(cells.iter().map(String::as_str)));
-        Vec::from_iter(read.iter().filter_map(|it| Some(&it.strip_prefix("2026-10-25T")?[..5]))).join(" ")
-    };
-    assert_eq!(read("00:45 01:00 01:15 01:00 01:15 01:30 02:00"), "00:00 00:15 02:00");
-    // Tips keep no pace, and a storm goes on through the change.
-    assert_eq!(read("00:50 01:20 01:27 01:10"), "00:20 00:27 01:10");
-    assert_eq!(read("00:59 01:58 01:59 01:01 01:02"), "00:58 00:59 01:01 01:02");
-}
-
-#[test]
 fn messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours() {
     let start: jiff::Timestamp = "2026-10-24T20:00Z".parse().unwrap();
-    for (period_s, count, new) in [(900, 8, 4), (3600, 2, 1), (1800, 4, 2), (900, 4, 4), (900, 1, 1)] {
+    for (period_s, count, new) in [(900, 8i64, 4), (3600, 2, 1), (1800, 4, 2), (900, 4, 4), (900, 1, 1)] {
         let time = |nth: i64| start + jiff::SignedDuration::from_secs(period_s * nth);
         let row = |nth| format!("{},{nth}\n", time(nth).in_tz("Europe/London").unwrap().strftime("%F %T"));
         for is_newest_first in [false, true] {
@@ -226,27 +199,14 @@ fn messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours(
                 None,
                 "{period_s} {count} {new}"
             );
-            let is_whole = truth[..32].iter().all(|row| outcome.rows.contains(row));
-            let may_lose = count > new as i64 || is_newest_first && count > 1;
-            assert!(is_whole || may_lose && outcome.rain.contains(&"gap".into()), "{period_s} {count} {new}");
+            assert!(outcome.rain.contains(&"gap".into()), "{period_s} {count} {new}");
         }
     }
 }
 
-#[test]
-fn one_repeated_message_costs_no_row_as_the_clocks_go_back() {
-    let times = "00:00 00:30 00:30 01:00 01:30 01:00 01:30 02:00".split(' ');
-    let messages = Vec::from_iter(times.map(|time| format!("2026-10-25 {time},1")));
-    let messages = Vec::from_iter(messages.iter().map(|it| ("weir", &**it)));
-    let outcome = receive("columns = 'time,rain'\ntime.zone = 'Europe/London'", false, &messages);
-    let read = Vec::from_iter(outcome.rows.iter().map(|row| &row[11..16])).join(" ");
-    assert_eq!(read, "23:00 23:30 23:30 00:00 00:30 01:00 01:30 02:00");
-}
-
 /// The same rows come of one download, through both hours.
 #[test]
-#[should_panic(expected = "an hour late")]
-fn known_issue_downloads_that_are_appended_have_no_row_signed_in_the_wrong_hour() {
+fn downloads_that_are_appended_have_no_row_signed_in_the_wrong_hour() {
     let rows = "00:30 01:00 01:30 01:00 01:30".split(' ').map(|time| format!("2026-10-25 {time},1\n"));
     let outcome = read("columns = 'time,rain'\ntime.zone = 'Europe/London'", String::from_iter(rows));
     assert!(!outcome.rows.iter().any(|row| row.contains("T01:")), "a repeat is signed an hour late");

@@ -2,7 +2,6 @@
 
 mod pattern;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -113,7 +112,7 @@ pub(super) fn offset_in(text: &str) -> Option<Offset> {
 /// A name from the time zone database, or an offset from UTC.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(try_from = "String")]
-pub(super) struct Zone(TimeZone);
+pub(super) struct Zone(pub(super) TimeZone);
 
 impl TryFrom<String> for Zone {
     type Error = String;
@@ -149,13 +148,10 @@ impl TryFrom<toml::Value> for Day {
 }
 
 impl TimeRule {
-    /// Reads the time of a row that has these `kinds`, one bit for each. `zone` is the cell that names its zone, and
-    /// `header` the offset that stands over its column.
+    /// Reads a row's time. `zone` is the cell that names its zone, and `header` the offset that stands over its column.
     pub(super) fn read(
         &self,
         (text, zone, header): (&str, Option<&str>, Option<Offset>),
-        kinds: u64,
-        trend: &mut Trend,
         now_ms: u64,
     ) -> Result<u64, String> {
         let (local, own_zone) = self.parse(text).ok_or_else(|| match &self.format {
@@ -182,7 +178,6 @@ impl TimeRule {
             return Err(format!("{} may be a span of hours: {fix}", quoted(text)));
         }
         let header = header.filter(|_| own_zone.is_none());
-        let is_local = own_zone.as_ref().is_none_or(|zone| zone.to_fixed_offset().is_err());
         let zone = own_zone.map_or_else(|| self.zone_named(zone, text).map(|zone| zone.0), Ok)?;
         let time_ms = match zone.to_ambiguous_timestamp(local).offset() {
             AmbiguousOffset::Unambiguous { offset } => instant_ms(local, offset),
@@ -190,23 +185,21 @@ impl TimeRule {
                 let fix = "if the logger keeps one offset all year, declare that as `time.zone`";
                 return Err(format!("{} is in the hour that the zone's clocks skip: {fix}", quoted(text)));
             }
-            AmbiguousOffset::Fold { before, after } => trend
-                .choose([before, after].map(|offset| instant_ms(local, offset)), kinds, now_ms as i64)
-                .ok_or_else(|| {
-                    format!(
-                        "{} comes twice as the clocks go back, and no row before it shows which it is",
-                        quoted(text)
-                    )
-                })?,
+            AmbiguousOffset::Fold { before, after } => {
+                let [first, second] = [before, after].map(|offset| instant_ms(local, offset));
+                // Only while the second is still to come is it certain that this is the first.
+                let fold_ms = second - first;
+                if !(first - fold_ms..first + fold_ms / 2).contains(&(now_ms as i64)) {
+                    let fix = "have the logger write its offset, or keep one all year";
+                    return Err(format!("{} comes twice as the clocks go back: {fix}", quoted(text)));
+                }
+                first
+            }
         };
         if let Some(offset) = header.filter(|offset| instant_ms(local, *offset) != time_ms) {
             return Err(format!("the header has its times in UTC{offset}: declare that as `time.zone`"));
         }
-        let checked = self.check_range(time_ms, text, now_ms)?;
-        if is_local {
-            trend.note(time_ms, kinds);
-        }
-        Ok(checked)
+        self.check_range(time_ms, text, now_ms)
     }
 
     pub(super) fn can_read(&self, text: &str) -> bool {
@@ -328,73 +321,4 @@ fn or_end_of_day<T>(text: &str, parse: impl Fn(&str) -> Option<(DateTime, T)>) -
                 .then_some((time.date().tomorrow().ok()?.into(), offset))
         })
     })
-}
-
-/// In the place of a [`Trend`]'s step.
-const BROKEN_OFF: i64 = i64::MIN;
-
-/// Where the local times of an input have been heading, which tells the two passes through an hour apart.
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Trend {
-    last_ms: Option<i64>,
-    /// From the time before that. It is negative in a file that has its newest row first.
-    step_ms: i64,
-    /// The kinds that have come with the last time, one bit for each.
-    kinds: u64,
-}
-
-impl Trend {
-    pub(super) fn runs_backwards(&self) -> bool {
-        self.step_ms < 0
-    }
-
-    /// Whether a row of this time and these kinds is no later than the last.
-    pub(super) fn has_passed(&self, time_ms: i64, kinds: u64) -> bool {
-        Some(time_ms) < self.last_ms || Some(time_ms) == self.last_ms && self.kinds & kinds != 0
-    }
-
-    /// The next row may be anywhere, so nothing is concluded from the last until one has had a plain time.
-    pub(super) fn break_off(&mut self) {
-        self.step_ms = BROKEN_OFF;
-    }
-
-    fn note(&mut self, time_ms: i64, kinds: u64) {
-        self.last_ms.take_if(|_| self.step_ms == BROKEN_OFF);
-        if self.last_ms != Some(time_ms) {
-            let step_ms = self.last_ms.map_or(0, |last_ms| time_ms - last_ms);
-            *self = Self { last_ms: Some(time_ms), step_ms, kinds: 0 };
-        }
-        self.kinds |= kinds;
-    }
-
-    fn choose(&mut self, [first, second]: [i64; 2], kinds: u64, now_ms: i64) -> Option<i64> {
-        let fold_ms = second - first;
-        if (first - fold_ms..first + fold_ms / 2).contains(&now_ms) {
-            // The second has not come yet.
-            return Some(first);
-        }
-        let last_ms = self.last_ms.filter(|_| self.step_ms != BROKEN_OFF)?;
-        let passes = [first, second];
-        // Where each kind has a row of its own, several rows share one time.
-        if self.kinds & kinds == 0 && passes.contains(&last_ms) {
-            return Some(last_ms);
-        }
-        if self.step_ms != 0 && passes.contains(&(last_ms + self.step_ms)) {
-            return Some(last_ms + self.step_ms);
-        }
-        // The same time again is a repeat, or the other pass in a file that has been sorted.
-        if passes.contains(&last_ms) {
-            return None;
-        }
-        // A few whole steps back, a download may overlap the last. What follows may then be of either pass.
-        let back_ms = last_ms - first;
-        if self.step_ms > 0 && (1..fold_ms / 2).contains(&back_ms) && back_ms % self.step_ms == 0 {
-            *self = Self::default();
-            return None;
-        }
-        // Tips of a bucket keep no pace, so only their order counts.
-        let ahead = passes.into_iter().filter(|time_ms| (time_ms - last_ms).signum() * self.step_ms >= 0);
-        let near = ahead.filter(|time_ms| (time_ms - last_ms).abs() <= fold_ms);
-        near.min_by_key(|time_ms| (time_ms - last_ms).abs())
-    }
 }
