@@ -81,6 +81,24 @@ impl Others {
         }
     }
 
+    /// The same, but the node is drawn from all that share the next place among the peers. `lots` has one for each place.
+    pub(crate) fn draw(&mut self, (own, nodes): (u16, u16), is_spare: bool, lots: &[[u8; 2]]) {
+        const PLACES: u16 = PEERS_MAX as u16;
+        for _ in 0..PLACES {
+            self.cursor = (self.cursor + 1) % PLACES;
+            let (place, peer) = (usize::from(self.cursor), &mut self.peers[usize::from(self.cursor)]);
+            let mut sharers = (self.cursor..nodes).step_by(PEERS_MAX).filter(|&node| node != own);
+            let lot = usize::from(u16::from_le_bytes(lots[place])) % sharers.clone().count().max(1);
+            let is_open = peer.node == own || matches!(peer.stage, Stage::Idle | Stage::Sent);
+            if let Some(node) = sharers.nth(lot).filter(|_| is_open) {
+                if peer.node != node {
+                    *peer = Peer { node, ..Peer::default() };
+                }
+                return (peer.stage, peer.is_spare) = (Stage::Due, is_spare);
+            }
+        }
+    }
+
     /// Asks again one node that has challenged, and so is alive and needs only one more round trip.
     pub(crate) fn deal_again(&mut self) {
         let mut alive = self.peers.iter_mut().filter(|peer| peer.has_challenged && peer.stage == Stage::Sent);

@@ -3,6 +3,8 @@
 //! Between receipts the gauge has only its node's word, and checking a seal is what an interval is there to avoid.
 //! The copies wait until a correct node would have got the reading logged, so that they cost the valley next to nothing.
 //!
+//! Where more may lie than the gauge has room for, it draws the nodes anew from its whole list for each reading.
+//!
 //! A node that does not answer may be dead, or hidden by a fade. So the gauge goes on to newer readings, but takes nothing
 //! for done until enough nodes have it. A node that then says that the log lacks earlier ones gets those too: a *repair*.
 //!
@@ -10,6 +12,8 @@
 //! node that refuses, and with each of those in turn.
 
 use core::time::Duration;
+
+use sha2::{Digest, Sha256};
 
 use super::Gauge;
 use super::hedge::head_start;
@@ -39,6 +43,9 @@ pub(super) struct Spread {
     rounds: u32,
     round_at: Option<Duration>,
     kept_until: Duration,
+    /// The last node of an errand that newer readings have ended. The next goes on from there in its second round, or
+    /// a thin link would never get past the first few.
+    broken_off_at: Option<u16>,
     /// Whether it has insisted in this errand, and a bit for each node that has had its turn at that.
     has_insisted: bool,
     insisted: u16,
@@ -116,6 +123,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn begin_spread(&mut self, now: Duration, first: u64, scratch: &mut [u8]) {
         let (end, _) = self.write_copies(first, self.queue.last(), scratch);
         self.begin_errand(first..=end);
+        self.spread.broken_off_at = self.spread.round_at.map(|_| self.others.cursor);
         if !core::mem::take(&mut self.spread.has_insisted) {
             self.spread.insisted = 0;
         }
@@ -131,8 +139,25 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.spread.round_at = Some(now + self.settings.answer_wait * 2u32.saturating_pow(doublings));
         let room =
             COPIES_SURE.max((self.settings.bytes_per_s / BYTES_PER_S_EACH).try_into().unwrap_or(usize::MAX));
-        for copy in (self.others.count_done(self.retry.node())..self.copies()).take(room) {
-            self.others.deal(self.retry.node(), self.settings.addresses, copy >= COPIES_SURE);
+        let (own, nodes) = (self.retry.node(), self.settings.addresses);
+        if self.spread.rounds == ROUNDS_MIN
+            && let Some(cursor) = self.spread.broken_off_at.take()
+        {
+            self.others.cursor = cursor;
+        }
+        // Nobody can foresee an entry's signature, so liars cannot take the places of the nodes that will get it.
+        let lots = (self.liars().min(usize::from(nodes).saturating_sub(1)) >= PEERS_MAX).then(|| {
+            let entry = self.entry(*self.others.numbers().end());
+            Sha256::new()
+                .chain_update(entry.bytes())
+                .chain_update(self.spread.rounds.to_le_bytes())
+                .finalize()
+        });
+        for copy in (self.others.count_done(own)..self.copies()).take(room) {
+            match &lots {
+                Some(lots) => self.others.draw((own, nodes), copy >= COPIES_SURE, lots.as_chunks().0),
+                None => self.others.deal(own, nodes, copy >= COPIES_SURE),
+            }
         }
     }
 
