@@ -1,5 +1,6 @@
 //! What the page's controls do to the valley.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,8 @@ pub(super) struct Mischief {
     /// The nodes that can lie, in the order in which they begin, and how many have.
     liars: Vec<NodeId>,
     lying: usize,
+    /// The liars of before a healing whose peers may have caught them, and so do not count their votes.
+    shunned: BTreeSet<NodeId>,
     sniper: Option<Sniper>,
     /// Its strikes that are in force: their faults' ids, and when each ends.
     frozen: Vec<(usize, Instant)>,
@@ -102,6 +105,7 @@ impl Mischief {
             spare,
             liars,
             lying: 0,
+            shunned: BTreeSet::new(),
             sniper: None,
             frozen: Vec::new(),
         })
@@ -143,7 +147,7 @@ impl Mischief {
 
     /// Wakes the sniper's victims whose time is up, and lets it strike if the valley can spare another node.
     pub(super) fn snipe(&mut self, http: &Http, params: Params) -> Result<()> {
-        let is_lying = |node| self.liars[..self.lying].contains(&node);
+        let is_lying = |node| self.is_suspect(node);
         let exposed =
             Vec::from_iter(self.ids().filter(|&node| {
                 !self.faults.is_down(node) && !self.faults.is_paused(node) && !is_lying(node)
@@ -171,7 +175,7 @@ impl Mischief {
         };
         self.begin(Effect::Kill, vec![node]);
         let down = self.ids().filter(|&node| self.faults.is_down(node)).count();
-        let lying = self.liars[..self.lying].iter().filter(|&&liar| !self.faults.is_down(liar)).count();
+        let lying = self.ids().filter(|&node| self.is_suspect(node) && !self.faults.is_down(node)).count();
         let is_cut = self.faults.iter().any(|fault| matches!(fault.effect, Effect::Cut { .. }));
         format!("Killed node {node}. {}", toll(down, lying, is_cut, self.spare))
     }
@@ -206,8 +210,19 @@ impl Mischief {
     fn heal(&mut self) -> String {
         (self.sniper, self.frozen) = (None, Vec::new());
         self.liars.iter().for_each(|&node| self.fleet.end_lying(node));
+        let lies = self.liars[..self.lying].iter().zip(LIES.iter().cycle());
+        self.shunned.extend(lies.filter(|(_, (act, _))| *act != Act::Censor).map(|(&node, _)| node));
         (self.faults, self.lying) = (Faults::default(), 0);
-        "Healed: the links are back, the sniper is gone, and dead nodes and liars start again as correct ones.".into()
+        let healed = "Healed: the links are back, the sniper is gone, and dead nodes and liars start again as correct ones.";
+        let shunned = self
+            .shunned
+            .iter()
+            .map(|node| format!(" Peers that have caught node {node} lying go on shunning it."));
+        healed.to_owned() + &String::from_iter(shunned)
+    }
+
+    fn is_suspect(&self, node: NodeId) -> bool {
+        self.liars[..self.lying].contains(&node) || self.shunned.contains(&node)
     }
 
     /// Returns the fault's id.
@@ -222,15 +237,15 @@ impl Mischief {
     }
 }
 
-/// What the faults add up to. A liar may withhold its votes, so it cannot be counted on.
+/// What the faults add up to. A liar may withhold its votes, or be shunned, so it cannot be counted on.
 fn toll(down: usize, lying: usize, is_cut: bool, spare: usize) -> String {
-    let liars = if lying == 0 { String::new() } else { format!(" and {lying} lying") };
+    let liars = if lying == 0 { String::new() } else { format!(" and {lying} lying or shunned") };
     let outlook = match spare.checked_sub(down + lying) {
         _ if is_cut => "The valley is still cut, so readings wait".into(),
         Some(0) => "The valley can spare no more".into(),
         Some(more) => format!("The valley can spare {more} more"),
         None if down > spare => format!("The valley can spare only {spare}, so readings wait"),
-        None => format!("The valley can spare only {spare}, so readings wait unless the liars vote"),
+        None => format!("The valley can spare only {spare}, so readings wait unless a liar's votes count"),
     };
     format!("That makes {down} down{liars}. {outlook}.")
 }
@@ -247,7 +262,9 @@ mod tests {
     #[test]
     fn liars_and_cuts_count_against_what_can_be_spared() {
         assert_eq!(toll(1, 0, false, 3), "That makes 1 down. The valley can spare 2 more.");
-        assert!(toll(2, 1, false, 3).ends_with("2 down and 1 lying. The valley can spare no more."));
+        assert!(
+            toll(2, 1, false, 3).ends_with("2 down and 1 lying or shunned. The valley can spare no more.")
+        );
         assert!(toll(3, 1, false, 3).contains("readings wait"));
         assert!(toll(1, 0, true, 3).contains("readings wait"));
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidewatch_client::{Http, Reader, SealCache};
 use tidewatch_node::{Config, Layout};
-use tidewatch_proof::{NodeId, RosterFile, SensorId};
+use tidewatch_proof::{Kind, NodeId, RosterFile, SensorId, StatedKind};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -122,7 +122,10 @@ fn name_places(roster: &mut RosterFile) {
     for sensor in &mut roster.sensors {
         (sensor.latitude, sensor.longitude) = Some(flood::place(sensor.km)).unzip();
     }
-    roster.sensors[SPARE_GAUGES..].iter_mut().for_each(|sensor| sensor.period_s = NonZeroU32::new(2));
+    for sensor in &mut roster.sensors[SPARE_GAUGES..] {
+        sensor.period_s = NonZeroU32::new(2);
+        sensor.kinds = vec![StatedKind { kind: Kind::LEVEL, period_s: None }];
+    }
     for (id, sensor) in roster.sensors[..SPARE_GAUGES].iter_mut().enumerate() {
         sensor.name = format!("spare-{id}");
     }
