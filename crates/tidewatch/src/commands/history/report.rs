@@ -33,6 +33,7 @@ pub(in crate::commands) struct Report {
 
 /// A reading or a gap of the span, and the bounds on when it was logged.
 struct Row<'a> {
+    index: u64,
     logged: Logged<'a>,
     after_ms: Option<u64>,
     before_ms: Option<u64>,
@@ -78,8 +79,9 @@ impl Report {
                 dated.iter().filter(|(date, logged)| Some(date.saturating_add(LATE_MS)) < *logged).count();
             let (name, gaps) = (self.name(history), rows.len() - dated.len());
             lines.push(format!("{name}: readings {}, logged late {late}, gaps {gaps}", dated.len()));
-            for Crest { measurement, time_ms, number, .. } in self.crests(history) {
-                lines.push(format!("  crest: {} at {} (#{number})", quantity(&measurement), time(time_ms)));
+            for Crest { measurement, time_ms, number, index } in self.crests(history) {
+                let (value, time) = (quantity(&measurement), time(time_ms));
+                lines.push(format!("  crest: {value} at {time} (number {number}, index {index})"));
             }
             if history.rests_on_numbers() {
                 lines.push("  Some of its entries are older than the log's time. Only the gauge's own numbers show that none of those is left out.".into());
@@ -135,7 +137,7 @@ impl Report {
                 .filter(|it| span.holds(after, it.payload()))
             {
                 date = logged.time_ms().filter(|_| span.clock == SpanClock::Gauge).unwrap_or(date);
-                rows.push((date, Row { logged, after_ms, before_ms }));
+                rows.push((date, Row { index: dated.index, logged, after_ms, before_ms }));
             }
         }
         rows.sort_by_key(|(date, _)| *date);
@@ -160,9 +162,9 @@ impl Report {
     }
 
     fn gauge_json(&self, history: &History, rows: &[Row]) -> Value {
-        let crests = self.crests(history).into_iter().map(|Crest { measurement, time_ms, number, .. }| {
+        let crests = self.crests(history).into_iter().map(|Crest { measurement, time_ms, number, index }| {
             let (kind, value, time) = (measurement.kind, measurement.to_f64(), timestamp(time_ms));
-            json!({ "kind": kind.to_string(), "value": value, "unit": kind.unit(), "time": time, "number": number })
+            json!({ "kind": kind.to_string(), "value": value, "unit": kind.unit(), "time": time, "number": number, "index": index })
         });
         let object = |row: &Row| {
             let mut object = json!(row.logged.object());
@@ -193,23 +195,27 @@ impl Report {
 fn write_table(out: &mut dyn Write, rows: &[Row]) -> io::Result<()> {
     let zone = TimeZone::system();
     let time = |ms: Option<u64>| ms.map(|ms| local(&zone, ms)).unwrap_or_default();
-    let cells = Vec::from_iter(rows.iter().map(|Row { logged, after_ms, before_ms }| {
+    let cells = Vec::from_iter(rows.iter().map(|Row { index, logged, after_ms, before_ms }| {
         let values = match logged.payload() {
-            Payload::Reading(reading) => Vec::from_iter(reading.measurements.iter().map(quantity)).join(", "),
-            Payload::Gap(gap) => format!("gap from #{}", gap.from),
+            Payload::Reading(reading) => {
+                let import = reading.is_import().then(|| "imported".into());
+                Vec::from_iter(reading.values().iter().map(quantity).chain(import)).join(", ")
+            }
+            Payload::Gap(gap) => format!("gap from number {}", gap.from),
         };
         [
             logged.gauge().into(),
             logged.number().to_string(),
+            index.to_string(),
             time(logged.time_ms()),
             time(*after_ms),
             time(*before_ms),
             values,
         ]
     }));
-    let header =
-        ["GAUGE", "NUMBER", "BY THE GAUGE'S CLOCK", "LOGGED AFTER", "AND BEFORE", "VALUES"].map(String::from);
-    let widths: [usize; 5] =
+    let header = ["GAUGE", "NUMBER", "INDEX", "BY THE GAUGE'S CLOCK", "LOGGED AFTER", "AND BEFORE", "VALUES"]
+        .map(String::from);
+    let widths: [usize; 6] =
         std::array::from_fn(|at| cells.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
     for [front @ .., values] in cells.first().map(|_| &header).into_iter().chain(&cells) {
         for at in (0..widths.len()).filter(|&at| widths[at] > 0) {
