@@ -1,6 +1,6 @@
 // How the river stands, in a line, and each rule that is not clear. The node runs the rules, and this only words them.
 
-import { $, ago, arrange, count, joined, make, metres, plural, write } from "./words.js";
+import { $, ago, arrange, count, freeboard, joined, make, plural, write } from "./words.js";
 
 const GRAVEST_FIRST = ["Extreme", "Severe", "Moderate", "Minor", "Unknown"];
 const NAMED_MAX = 3;
@@ -20,17 +20,21 @@ export function showVerdict(view) {
   document.title = (tone === "bad" || tone === "warn" ? "⚠ " : "") + joined([title, trouble, view.status.valley]);
 }
 
-/** Green takes current news, a rule, every rule clear, and no gauge over its level or silent. */
+/** Green takes current news, a rule, every rule clear, and no gauge over its level, silent or never heard. */
 function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
   const unknown = ["warn", "The river is unknown"];
   if (!river) return isRiverOld ? [...unknown, "This node cannot say. Try another node's page."] : ["", "Reading the river"];
   const old = isRiverOld && `This view is ${isStale ? "not current" : `from ${ago(performance.now() - riverAt)}`}, and the river may be higher.`;
   const [over, silent] = [gauges.filter((it) => it.isOver), gauges.filter((it) => it.state === "silent")];
-  const silence = silent.length > 0 && `${plural(silent.length, "gauge")} silent.`;
+  const unheard = gauges.filter((it) => it.state === "unheard");
+  const silence = [
+    silent.length > 0 && `${plural(silent.length, "gauge")} silent.`,
+    unheard.length > 0 && `${plural(unheard.length, "gauge")} never heard.`,
+  ].filter(Boolean).join(" ");
   const [raised, doubted] = [standing(river.rules).filter(isRaised), river.rules.filter((it) => it.answer === "unknown")];
   if (raised.length || over.length) {
     const worst = over.reduce((a, b) => (b.excess > a.excess ? b : a), over[0]);
-    const levels = worst && `${plural(over.length, "gauge")} over the warning level. The worst is ${worst.name}, ${metres(worst.excess)} over.`;
+    const levels = worst && `${plural(over.length, "gauge")} over the warning level. The worst is ${worst.name}, ${freeboard(worst)}.`;
     return ["bad", raised.length ? `${plural(raised.length, "alert")} standing` : "High water", old, levels, silence, river.fault];
   }
   if (old || river.fault) return [...unknown, old, river.fault];
@@ -40,6 +44,13 @@ function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
     return ["warn", "Not all clear", "No gauge is known to be high.", doubted.length > 0 && `${plural(doubted.length, "rule")} cannot tell.`, silence];
   }
   return ["good", "All clear", "Every rule is clear, and no gauge is over its warning level or silent."];
+}
+
+/** A rule holds a gauge for high until it has fallen well under the threshold, so it may count more than the first line does. */
+function tally({ level_above: above = null }, high) {
+  const held = high.filter((gauge) => above !== null && gauge.level <= above).length;
+  const over = high.length - held;
+  return [over > 0 && `${plural(over, "gauge")} now`, held > 0 && `${count(held)} back under, but not yet clear`];
 }
 
 export function showAlerts({ river, gauges, isRiverOld }, choose) {
@@ -56,8 +67,8 @@ export function showAlerts({ river, gauges, isRiverOld }, choose) {
     write(title, isAlert ? (rule.headline ?? rule.name) : `Unknown: ${rule.name}`);
     write(advice, (isAlert ? rule.instruction : rule.why) ?? "");
     const severity = isAlert && rule.severity !== "Unknown" && rule.severity;
-    write(detail, joined([severity, rule.area, rule.condition, rule.high.length > 0 && `${plural(rule.high.length, "gauge")} now`]));
     const high = rule.high.flatMap((id) => gauges[id] ?? []).sort((a, b) => b.excess - a.excess);
+    write(detail, joined([severity, rule.area, rule.condition, ...tally(rule, high)]));
     arrange(named, high.slice(0, NAMED_MAX), (gauge) => make("button", { onclick: () => choose(gauge) }, gauge.name));
   });
 }

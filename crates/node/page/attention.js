@@ -20,10 +20,10 @@ export function showConcerns(view) {
   $("#concerns").replaceChildren(...items);
 }
 
-function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }) {
+function concerns({ status: { protocol, disk, margin }, nodes, gauges, river, isRiverOld, isStale }) {
   const listed = (tone, names, noun, what) => names.length > 0 && [tone, `${plural(names.length, noun)} ${what}`, some(names)];
   const nodesThatAre = (state) => nodes.filter((node) => node.state === state).map((node) => `node ${nodeName(node)}`);
-  const gaugesThatAre = (state) => gauges.filter((gauge) => gauge.state === state).map((gauge) => gauge.name);
+  const gaugesThatAre = (state) => gauges.filter((gauge) => river && gauge.state === state).map((gauge) => gauge.name);
   return [
     isStale && ["bad", "This view is not current", "The river may be higher than it is shown."],
     listed("lie", protocol.equivocating_sensors.map((id) => gauges[id].name), "gauge", "signed two payloads"),
@@ -31,6 +31,10 @@ function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }
     protocol.journal_lost && ["bad", "This node lost its journal", "For now it counts as a faulty node."],
     disk.damaged_pieces > 0 && ["bad", "This node's log is damaged", `${count(disk.damaged_pieces)} of its pieces must be fetched again.`],
     listed(margin > 0 ? "warn" : "bad", nodesThatAre("silent"), "node", "silent"),
+    !isStale && (isRiverOld || !river) && ["warn", "The gauges are unknown", "The node has not said lately how they report."],
+    listed("warn", gaugesThatAre("silent"), "gauge", "silent"),
+    listed("warn", gaugesThatAre("late"), "gauge", "late"),
+    listed("warn", gaugesThatAre("unheard"), "gauge", "never heard"),
     listed("", gaugesThatAre("revoked"), "gauge", "with a revoked key"),
     listed("", nodes.filter((node) => !node.isFounder).map((node) => `node ${nodeName(node)}`), "node", "new since the first roster"),
   ];

@@ -22,12 +22,12 @@ const momentOf = format({ weekday: "short", ...HOURS, second: "2-digit", timeZon
 
 export function chart(view, choose) {
   const [canvas, kinds, spans] = [$("#chart"), $("#kind"), $("#spans").querySelectorAll("button")];
-  let [points, unit, warning, x] = [[], "", null, null];
+  let [points, unit, warning, periodS, x] = [[], "", null, 0, null];
 
   const repaint = easel(canvas, (pen, width, height) => {
     if (!points.length) return;
-    const least = points.reduce((least, point) => Math.min(least, point.least), warning ?? Infinity);
-    const most = Math.max(crest().most, warning ?? -Infinity);
+    const least = points.reduce((least, point) => Math.min(least, point.value), warning ?? Infinity);
+    const most = Math.max(crest().value, warning ?? -Infinity);
     const spare = Math.max((most - least) * 0.1, (RANGE_MIN - most + least) / 2);
     const [start, bed] = [Math.min(points[0].time, view.now - 60_000), height - BOTTOM];
     const y = scale(least - spare, most + spare, bed, TOP);
@@ -45,16 +45,16 @@ export function chart(view, choose) {
       pen.setLineDash([]);
       label(pen, `warning level ${metres(warning)}`, LEFT + 6, y(warning) - 8, "left", colour.text);
     }
-    dot(pen, x(crest().time), y(crest().most), 4, colour.text);
+    dot(pen, x(crest().time), y(crest().value), 4, colour.text);
   });
 
-  const crest = () => points.reduce((a, b) => (b.most > a.most ? b : a));
+  const crest = () => points.reduce((a, b) => (b.value > a.value ? b : a));
 
   function drawWater(pen, y, bed, shade) {
-    const [stretches, gapMs] = [[], Math.max(2500 * view.chosen.periodS, 2 * view.curve.spanS, 15_000)];
-    points.forEach(({ time, least, most }, at) => {
+    const [stretches, gapMs] = [[], Math.max(2500 * periodS, 2 * view.curve.spanS, 15_000)];
+    points.forEach(({ time, value }, at) => {
       if (at === 0 || time - points[at - 1].time > gapMs) stretches.push([]);
-      stretches.at(-1).push([x(time), y(least)], [x(time), y(most)]);
+      stretches.at(-1).push([x(time), y(value)]);
     });
     for (const path of stretches) {
       line(pen, path, shade, 2);
@@ -81,15 +81,16 @@ export function chart(view, choose) {
     const last = points.at(-1);
     const before = points.findLast((point) => point.time <= last.time - TREND_MS) ?? points[0];
     if (before === last || view.chosen.state !== "on_time") return "";
-    const change = Number((last.most - before.most).toFixed(2));
+    const change = Number((last.value - before.value).toFixed(2));
     return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
   }
 
   function summarise() {
-    const { isWhole, hasFailed } = view.curve;
+    const { isWhole, isCut, hasFailed } = view.curve;
     const state = hasFailed ? "The node has not given the whole chart" : !isWhole && "Reading the log…";
-    if (!points.length) return state || "No readings in this span";
-    return joined([state, isWhole && trend(), `Highest ${crest().most} ${unit} at about ${momentOf(crest().time)}, by the gauge's clock`]);
+    const cut = isCut && "Older readings are in the archives: ask `tidewatch history`";
+    if (!points.length) return state || cut || "No readings in this span";
+    return joined([state, isWhole && trend(), `Highest ${crest().value} ${unit} at ${momentOf(crest().time)}, by the gauge's clock`, cut]);
   }
 
   function show() {
@@ -106,14 +107,14 @@ export function chart(view, choose) {
     kinds.hidden = codes.length < 2;
     const shown = Number(kinds.value);
     const own = curve.points.filter(([code, time]) => code === shown && time < view.now + AHEAD_MS);
-    points = own.map(([, time, least, most]) => ({ time, least, most })).sort((a, b) => a.time - b.time);
-    [unit, warning] = [kindOf(shown)[1], shown === LEVEL ? chosen.warning : null];
+    points = own.map(([, time, value]) => ({ time, value })).sort((a, b) => a.time - b.time);
+    [unit, warning, periodS] = [kindOf(shown)[1], shown === LEVEL ? chosen.warning : null, curve.periodsS[shown]];
     write("#crest", summarise());
     repaint();
   }
 
   const pointNear = (at) => x && points.reduce((a, b) => (Math.abs(x(b.time) - at) < Math.abs(x(a.time) - at) ? b : a), points[0]);
-  pointAt(canvas, pointNear, (point) => `${point.most} ${unit}\n${momentOf(point.time)}`);
+  pointAt(canvas, pointNear, (point) => `${point.value} ${unit}\n${momentOf(point.time)}`);
   for (const button of spans) button.addEventListener("click", () => view.chosen && choose(view.chosen, Number(button.value)));
   kinds.addEventListener("change", show);
   return show;

@@ -5,11 +5,11 @@ import { $, arrange, count, freeboard, make, metres, reporting, write } from "./
 const ROWS_STEP = 40;
 const FILTERS = {
   over: (gauge) => gauge.isOver,
-  silent: (gauge) => gauge.state === "silent",
+  silent: (gauge) => gauge.state === "silent" || gauge.state === "unheard",
   late: (gauge) => gauge.state === "late",
   all: () => true,
 };
-const RANKS = { silent: 1, late: 2, revoked: 3, on_time: 4, unheard: 5 };
+const RANKS = { silent: 1, late: 2, revoked: 3, unseen: 4, on_time: 4, unheard: 5 };
 
 const rank = (gauge) => (gauge.isOver ? 0 : RANKS[gauge.state]);
 

@@ -23,6 +23,7 @@ const HISTORY_MAX = 300;
 const RIVER_OLD_MS = 10_000;
 const SPANS_S = [3600, 86_400, 604_800];
 
+const isOverdue = (state) => state === "silent" || state === "late";
 const view = { status: null, heardAt: performance.now(), history: [], river: null, chosen: null, curve: null };
 let parts = [];
 /** Since when the node has owed an answer. A browser that puts the page to sleep is not the node's silence. */
@@ -69,12 +70,11 @@ async function askRiver() {
   if (!river) return;
   Object.assign(view, { river, riverAt: performance.now() });
   for (const gauge of view.gauges) {
-    [gauge.state, gauge.ageS, gauge.periodS, gauge.level, gauge.warning] = river.gauges[gauge.id];
+    [gauge.stateNow, gauge.ageS, gauge.periodS, gauge.level, gauge.warning, gauge.owed, gauge.stateWhenLogged] = river.gauges[gauge.id];
     // However old its reading: a gauge may report seldom, or have drowned.
     const isJudged = gauge.level !== null && gauge.warning !== null && gauge.state !== "revoked";
     gauge.excess = isJudged ? gauge.level - gauge.warning : -Number.MAX_VALUE;
     gauge.isOver = gauge.excess > 0;
-    gauge.isOverdue = gauge.state === "silent" || gauge.state === "late";
   }
   // Until the viewer chooses, the chart is of a gauge that is over its level, if any is.
   const measured = view.gauges.filter((gauge) => gauge.level !== null);
@@ -93,6 +93,8 @@ async function askCurve() {
     curve.hasFailed = !part;
     if (!part) break;
     const points = curve.points.concat(part.points).filter(([, time]) => time >= view.now - 1000 * curve.spanS);
+    Object.assign(curve.periodsS, part.periods_s);
+    curve.isCut ||= part.is_cut;
     Object.assign(curve, { points, next: part.next, isWhole: part.is_whole });
     if (!curve.isWhole) queueMicrotask(show);
   } while (!curve.isWhole && curve === view.curve);
@@ -100,7 +102,7 @@ async function askCurve() {
 }
 
 function plot(gauge, spanS) {
-  Object.assign(view, { chosen: gauge, curve: { id: gauge.id, spanS, next: null, points: [] } });
+  Object.assign(view, { chosen: gauge, curve: { id: gauge.id, spanS, next: null, points: [], periodsS: {} } });
   queueMicrotask(show);
   askCurve().then(show);
 }
@@ -119,7 +121,7 @@ function reveal(gauge) {
 }
 
 function begin(roster) {
-  const unknown = { state: "unheard", level: null, warning: null, excess: -Number.MAX_VALUE };
+  const unknown = { stateNow: "unheard", level: null, warning: null, excess: -Number.MAX_VALUE };
   view.nodes = roster.nodes.map(([url, km, isFounder, name], id) => ({ id, name, url, km, isFounder }));
   view.gauges = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
   parts = [
@@ -160,7 +162,13 @@ function show() {
 
   view.now = view.status.time_ms + view.unheardMs;
   const sinceSurvey = performance.now() - view.riverAt;
-  for (const gauge of view.gauges) gauge.age = 1000 * gauge.ageS + sinceSurvey;
+  for (const gauge of view.gauges) {
+    gauge.age = 1000 * gauge.ageS + sinceSurvey;
+    // While nothing is saved, every gauge falls silent. Only those that were overdue before are to blame.
+    const isCutOff = view.isStale && isOverdue(gauge.stateNow);
+    gauge.state = !isCutOff ? gauge.stateNow : isOverdue(gauge.stateWhenLogged) ? gauge.stateWhenLogged : "unseen";
+    gauge.isOverdue = isOverdue(gauge.state);
+  }
   showVerdict(view);
 
   // The voters are those that the margin counts.

@@ -10,7 +10,7 @@ const [LEFT, RIGHT, TOP, BOTTOM] = [44, 8, 12, 38];
 const COLUMN_PX = 4;
 const COLUMN_PX_MAX = 22;
 const RISE_MS = 600;
-const AGES = { unheard: colour.line, revoked: colour.line, on_time: colour.deep, late: `${colour.warn}88`, silent: colour.warn };
+const AGES = { unheard: colour.line, revoked: colour.line, unseen: colour.line, on_time: colour.deep, late: `${colour.warn}88`, silent: colour.warn };
 const BEST_FIRST = Object.keys(AGES);
 
 export function profile(view, choose) {

@@ -17,16 +17,22 @@ export function duration(ms) {
 export const ago = (ms) => (ms < -1000 ? `dated ${duration(-ms)} ahead` : `${duration(Math.max(ms, 0))} ago`);
 
 /** How a gauge is reporting. */
-export function reporting({ state, age }) {
+export function reporting({ state, age, owed = [] }) {
   if (state === "revoked") return "key revoked";
-  if (state === "unheard") return "no reading";
+  if (state === "unheard") return "has never reported";
   const when = Math.abs(age) < 10_000 ? "just now" : ago(age);
-  return state === "on_time" ? when : `${state}, ${when}`;
+  if (state === "unseen") return `last saved ${when}`;
+  if (state === "on_time") return when;
+  const others = owed.length > 0 && owed.join() !== "level";
+  return `${state}, ${when}${others ? `, owes ${owed.join(" and ")}` : ""}`;
 }
 
 /** How far a gauge is from its warning level, if it has one. */
 export function freeboard({ level, warning, isOver }) {
-  return level === null || warning === null ? "" : `${metres(Math.abs(level - warning))} ${isOver ? "over" : "under"}`;
+  if (level === null || warning === null) return "";
+  // From the figures as they are shown, so that they add up.
+  const distance = Math.abs(level.toFixed(2) - warning.toFixed(2));
+  return `${distance > 0 ? metres(distance) : isOver ? "just" : "at or just"} ${isOver ? "over" : "under"}`;
 }
 
 export const describe = (gauge) =>

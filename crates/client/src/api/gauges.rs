@@ -36,9 +36,12 @@ pub struct Gauge {
     pub name: String,
     /// Whether it is on time.
     pub state: Reporting,
-    /// Its period in the roster, or else the one that the node has seen, or else 15 minutes.
+    /// The kinds that it is late with, or silent about.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overdue: Vec<String>,
+    /// The roster's period for its level, or else for its first kind. It is 2 s if the roster states none.
     pub period_s: u32,
-    /// The date of its newest plausible level by its own clock, or of its newest reading if it gives no level.
+    /// The date of its newest plausible level by its own clock, or else of its first kind, or of its newest reading.
     pub time_ms: Option<u64>,
     /// Whole seconds since that date. It is negative if the gauge's clock is ahead.
     pub age_s: Option<i64>,
@@ -51,11 +54,11 @@ pub struct Gauge {
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Reporting {
-    /// It has missed two readings, or dates them far ahead.
+    /// It has missed two values of some kind, or has never given one, or dates them far ahead.
     Silent,
     /// It has missed one.
     Late,
-    /// The node holds no reading of it.
+    /// The node holds no reading of it, other than imports.
     Unheard,
     /// Its key is revoked, so no reading is expected.
     Revoked,

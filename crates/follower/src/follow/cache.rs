@@ -10,18 +10,20 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_rules::{Rule, Watch};
 
+/// What some watches knew at one index.
 #[derive(Default)]
-pub(super) struct Cache {
-    /// The id of its bookmark.
-    pub(super) id: u64,
+pub struct Cache {
+    /// Ties it to its bookmark, or to its log.
+    pub id: u64,
     /// The first index that its watches have not seen.
-    pub(super) next: u64,
-    pub(super) watches: Vec<Watch>,
+    pub next: u64,
+    /// The watches.
+    pub watches: Vec<Watch>,
 }
 
 impl Cache {
     /// With the watches that are of these rules.
-    pub(super) fn read(path: &Path, rules: &[Rule]) -> io::Result<Self> {
+    pub fn read(path: &Path, rules: &[Rule]) -> io::Result<Self> {
         let mut file = File::open(path)?;
         let length = file.metadata()?.len().saturating_sub(blake3::OUT_LEN as u64);
         if checksum(&file, length)? != <[u8; blake3::OUT_LEN]>::deserialize_reader(&mut file)? {
@@ -35,7 +37,7 @@ impl Cache {
     }
 
     /// Returns its size.
-    pub(super) fn write(self, path: &Path) -> io::Result<u64> {
+    pub fn write(self, path: &Path) -> io::Result<u64> {
         let draft = path.with_added_extension("part");
         let written = self.write_draft(&draft).and_then(|length| fs::rename(&draft, path).map(|()| length));
         // Half of it must not keep a full disk from the bookmark.

@@ -11,7 +11,7 @@ use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
 use tidewatch_proof::{
     Entry, FreshProof, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, NodeId, NonceTree, Pack,
-    Payload, Reading, Receipt, SensorId, Signable, Valley,
+    Payload, Reading, Receipt, RosterFile, SensorId, Signable, Valley,
 };
 use tidewatch_protocol::{Engine, Input, Log, Phase, Proved, Refusal, Rejected, Status, Time, View, Wire};
 use tidewatch_store::{MemoryDisk, Owner, Store};
@@ -79,7 +79,11 @@ impl Rig {
     }
 
     pub(crate) fn with_marks_and(config: Config) -> Self {
-        let rig = Self::start(config, Self::new_store);
+        Self::with_roster(config, |_| {})
+    }
+
+    pub(crate) fn with_roster(config: Config, edit: impl FnOnce(&mut RosterFile)) -> Self {
+        let rig = Self::start_in(config, edit, Self::new_store);
         rig.script().marks = Some(LogState::default());
         rig
     }
@@ -97,16 +101,26 @@ impl Rig {
     }
 
     fn start(config: Config, open: impl FnOnce(&Valley, MemoryDisk) -> Store) -> Self {
+        Self::start_in(config, |_| {}, open)
+    }
+
+    fn start_in(
+        config: Config,
+        edit: impl FnOnce(&mut RosterFile),
+        open: impl FnOnce(&Valley, MemoryDisk) -> Store,
+    ) -> Self {
         let addresses = free_addresses(5).unwrap();
         let valley = Valley::with([7; 32], 4, 3, |file| {
             for (node, address) in file.nodes.iter_mut().zip(&addresses) {
                 (node.udp, node.http) = (*address, format!("http://{address}"));
             }
+            edit(file);
         });
         let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
         let coap = addresses[4];
         let first_path = if config.tokens.is_some() { path::LAG } else { path::LOG };
-        let config = Config { http: address, coap: Some(coap), data: std::env::temp_dir(), ..config };
+        let data = if config.data.is_absolute() { config.data.clone() } else { std::env::temp_dir() };
+        let config = Config { http: address, coap: Some(coap), data, ..config };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
         let store = open(&valley, disk.clone());
 

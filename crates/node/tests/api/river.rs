@@ -1,11 +1,12 @@
 //! The rules, the metrics and the charts that a node makes of its own log.
 
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use serde_json::{Value, json};
-use tempfile::NamedTempFile;
+use tempfile::TempDir;
 use tidewatch_node::Config;
-use tidewatch_proof::{Entry, Gap, LogTime, Pack, Payload, Reading, SensorId};
+use tidewatch_proof::{Entry, Gap, LogTime, Pack, Payload, Reading, RosterFile, SensorId};
 
 use crate::rig::{Rig, decode, until};
 
@@ -13,10 +14,35 @@ const RULES: &str = "sender = 'a@b'
 [[rule]]\nname = 'weir'\ngauges = { gauge-1 = 1 }\nkind = 'level'\nabove = 2.5\nclear = 2\n
 [[rule]]\nname = 'ford'\ngauges = { gauge-2 = 2 }\nkind = 'level'\nabove = 3";
 
-pub(crate) fn with_rules() -> (Rig, NamedTempFile) {
-    let file = NamedTempFile::new().unwrap();
-    std::fs::write(&file, RULES).unwrap();
-    (Rig::with_marks_and(Config { rules: Some(file.path().into()), ..Config::default() }), file)
+/// A rules file, in a folder that also takes the node's cache of them.
+pub(crate) struct RulesFile(PathBuf, #[expect(dead_code, reason = "it is deleted when dropped")] TempDir);
+
+impl AsRef<Path> for RulesFile {
+    fn as_ref(&self) -> &Path {
+        &self.0
+    }
+}
+
+pub(crate) fn with_rules() -> (Rig, RulesFile) {
+    let folder = TempDir::new().unwrap();
+    let (path, data) = (folder.path().join("rules.toml"), folder.path().into());
+    std::fs::write(&path, RULES).unwrap();
+    let config = Config { rules: Some(path.clone()), data, ..Config::default() };
+    (Rig::with_marks_and(config), RulesFile(path, folder))
+}
+
+/// A node whose roster states these kinds for each gauge.
+fn stating(kinds: [&str; 3]) -> Rig {
+    Rig::with_roster(Config::default(), |file: &mut RosterFile| {
+        for (sensor, kinds) in file.sensors.iter_mut().zip(kinds) {
+            sensor.kinds = kinds.split_terminator(',').map(|it| it.parse().unwrap()).collect();
+        }
+    })
+}
+
+fn listed(rig: &Rig, field: &str) -> Value {
+    let (_, all) = decode::<Value>(rig.get("/v1/gauges"));
+    json!([0, 1, 2].map(|it| &all["gauges"][it][field]))
 }
 
 fn now_s() -> u64 {
@@ -85,7 +111,7 @@ fn a_gauge_whose_probe_has_never_worked_is_not_on_time() {
 
 #[test]
 fn rows_of_other_values_do_not_put_a_station_on_time_whose_probe_has_never_worked() {
-    let (rig, now) = (Rig::with_marks(), now_s());
+    let (rig, now) = (stating(["", "", "rain"]), now_s());
     // The last is a rain gauge whose unused channel was switched off a day ago.
     for (gauge, level_age_s, others) in [(0, 60, 1), (1, 600, 40), (2, 86_400, 40)] {
         let level = reading(gauge, 1, now - level_age_s, "level=-7999");
@@ -100,17 +126,64 @@ fn rows_of_other_values_do_not_put_a_station_on_time_whose_probe_has_never_worke
     });
 }
 
-/// The log is that of a rain gauge whose unused channel has been switched off.
 #[test]
-#[should_panic(expected = "its dead probe is hidden")]
-fn known_issue_a_station_whose_failed_levels_are_hours_apart_is_not_on_time() {
+fn a_station_whose_failed_levels_are_hours_apart_is_not_on_time() {
+    let (rig, now) = (stating(["", "level,rain", "rain"]), now_s());
+    for gauge in 0..3 {
+        let rain = (1..=40).map(|nth| reading(gauge, 1 + nth, now - 10 * (40 - nth) + 50, "rain=0.2"));
+        let rows = [reading(gauge, 1, now - 10_800, "level=-7999")].into_iter().chain(rain);
+        seal(&rig, now, rows.map(|it| rig.sign(gauge, &Payload::Reading(it))).collect());
+    }
+    assert_eq!(listed(&rig, "state"), json!(["silent", "silent", "on_time"]));
+}
+
+#[test]
+fn a_station_whose_failure_codes_never_reach_the_log_is_not_on_time() {
+    let (rig, now) = (stating(["", "level,rain", "battery"]), now_s());
+    for (gauge, value) in (0..).zip(["battery=12", "rain=0.2", "battery=12"]) {
+        report(&rig, gauge, 1, now + 50, value);
+    }
+    assert_eq!(listed(&rig, "state"), json!(["silent", "silent", "on_time"]));
+    assert_eq!(listed(&rig, "overdue"), json!([["level"], ["level"], null]));
+}
+
+#[test]
+fn levels_that_are_hours_apart_among_other_rows_have_their_own_period() {
+    let (rig, now) =
+        (stating(["level:7200,battery:60", "level:900,battery:60", "level:7200,rain:60"]), now_s());
+    for gauge in 0..3 {
+        let batteries = (1..=100).map(|nth| reading(gauge, 1 + nth, now - 60 * (100 - nth), "battery=12"));
+        let rows = [reading(gauge, 1, now - 6_000, "level=1")].into_iter().chain(batteries);
+        seal(&rig, now, rows.map(|it| rig.sign(gauge, &Payload::Reading(it))).collect());
+    }
+    assert_eq!(listed(&rig, "state"), json!(["on_time", "silent", "silent"]));
+    assert_eq!(listed(&rig, "overdue"), json!([null, ["level"], ["rain"]]));
+    assert_eq!(listed(&rig, "period_s"), json!([7_200, 900, 7_200]));
+}
+
+#[test]
+fn an_import_is_charted_and_is_no_present_level_or_sign_of_life() {
     let (rig, now) = (Rig::with_marks(), now_s());
-    let rain = (1..=40).map(|nth| reading(0, 1 + nth, now - 10 * (40 - nth) + 50, "rain=0.2"));
-    let rows = [reading(0, 1, now - 10_800, "level=-7999")].into_iter().chain(rain);
-    seal(&rig, now, rows.map(|it| rig.sign(0, &Payload::Reading(it))).collect());
-    let state = || decode::<Value>(rig.get("/v1/gauges")).1["gauges"][0]["state"].clone();
-    until(|| matches!(state().as_str(), Some("on_time" | "silent")));
-    assert_eq!(state(), "silent", "its dead probe is hidden");
+    report(&rig, 1, 1, now - 600, "level=1");
+    for (gauge, number) in [(1, 2), (2, 1)] {
+        let mut old = reading(gauge, number, now, "level=5");
+        old.measurements.push(Reading::IMPORT);
+        seal(&rig, now, vec![rig.sign(gauge, &Payload::Reading(old))]);
+    }
+    assert_eq!(listed(&rig, "state"), json!(["unheard", "silent", "unheard"]));
+    assert_eq!(listed(&rig, "values"), json!([{}, { "level": 1.0 }, {}]));
+    let (_, chart) = decode::<Value>(rig.get("/page/hydrograph.json?sensor=2&span_s=3600&from=0"));
+    assert_eq!(chart["points"], json!([[1, 1_000 * now, 5.0]]));
+}
+
+#[test]
+fn the_page_is_told_which_gauges_were_overdue_before_the_log_stopped() {
+    let (rig, then) = (Rig::with_marks(), now_s() - 600);
+    report(&rig, 1, 1, then - 600, "level=1");
+    report(&rig, 2, 1, then, "level=1");
+    let (_, river) = decode::<Value>(rig.get("/page/river.json"));
+    let states = [1, 2].map(|id| [&river["gauges"][id][0], &river["gauges"][id][6]]);
+    assert_eq!(json!(states), json!([["silent", "silent"], ["silent", "on_time"]]));
 }
 
 #[test]
@@ -147,10 +220,10 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
         });
         points
     };
-    assert_eq!(news(), [json!([1, 1_000 * now, 0.5, 4.5])]);
+    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, 1_000 * now, value])));
     report(&rig, 1, 6, now + 1, "level=-7999");
     report(&rig, 1, 7, now + 2, "level=2.5");
-    assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, 2.5])]);
+    assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5])]);
 }
 
 #[test]
@@ -205,18 +278,14 @@ fn the_first_look_revives_no_rise_that_was_over_or_too_slow() {
     assert_eq!(first_look_at([(0, 1), (600, 3), (1_200, 5), (1_800, 6)]), "unknown");
 }
 
-/// Only so many of its readings are read.
 #[test]
-#[should_panic(expected = "it is forgotten")]
-fn known_issue_the_first_look_finds_a_rise_behind_any_number_of_a_drowned_gauges_readings() {
+fn the_first_look_finds_a_rise_behind_any_number_of_a_drowned_gauges_readings() {
     let levels = (0..200).map(|nth| (2 * nth, if nth < 20 { 1 } else { 5 }));
     assert_eq!(first_look_at(levels), "alert", "it is forgotten");
 }
 
-/// Only a gauge whose last reading lies before the run's start gets the readings that lead up to it.
 #[test]
-#[should_panic(expected = "it is forgotten")]
-fn known_issue_the_first_look_finds_a_rise_that_began_just_before_what_it_reads() {
+fn the_first_look_finds_a_rise_that_began_just_before_what_it_reads() {
     let ((rig, rules), then) = (with_rules(), now_s() - 86_400);
     std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'")).unwrap();
     report(&rig, 2, 1, then, "level=1");

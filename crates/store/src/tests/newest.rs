@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
     Entry, Gap, Head, Kind, LogState, LogTime, Mark, Measurement, Pack, Payload, Reading, Seal, SensorId,
-    Snapshot,
+    SensorPublic, SensorRecord, Snapshot,
 };
 use tidewatch_protocol::{Log, PIECE_ENTRIES};
 
@@ -24,8 +24,8 @@ const KINDS: [Kind; 3] = [Kind::LEVEL, Kind::RAIN, Kind::BATTERY];
 type Round = (Vec<Payload>, Mark);
 /// For each gauge, the number of its newest reading and of its newest of each kind.
 type Numbers = BTreeMap<(SensorId, Option<Kind>), u64>;
-/// With those, each gauge's values and its period.
-type Shown = (Numbers, Vec<(Vec<String>, Option<u32>)>);
+/// With those, each gauge's values.
+type Shown = (Numbers, Vec<Vec<String>>);
 
 /// A node's store, beside all that it was given.
 struct Node {
@@ -130,13 +130,13 @@ impl Node {
     fn shown_by(&self, newest: &mut Newest) -> Shown {
         newest.follow();
         self.seek(newest, Sought::Values);
-        self.seek(newest, Sought::Kinds(&[Kind::LEVEL]));
+        self.seek(newest, Sought::Unstated(&[], &[Kind::LEVEL]));
         let values = Vec::from_iter(newest.gauges().iter().map(|gauge| {
             let mut values = Vec::from_iter(gauge.values().map(|it| it.to_string()));
             values.sort();
-            (values, gauge.period_s())
+            values
         }));
-        self.seek(newest, Sought::Kinds(&KINDS));
+        self.seek(newest, Sought::Unstated(&[], &KINDS));
         let found = newest.gauges().iter().flat_map(|gauge| {
             KINDS
                 .map(|kind| (Some(kind), gauge.reading_of(kind)))
@@ -173,7 +173,7 @@ fn by_definition(rounds: &[Round]) -> Numbers {
         let dated = marks().find(|it| !is_timed || it.dated >= *round);
         let by = dated.or(marks().next_back()).map_or(0, |it| it.time.to_bits());
         let latest_ms = time.unix_ms().max(dated.and_then(|it| it.time.unix_ms()));
-        for reading in payloads.iter().filter_map(reading_in) {
+        for reading in payloads.iter().filter_map(reading_in).filter(|it| !it.is_import()) {
             let is_ahead = latest_ms.is_some_and(|ms| reading.time_ms > ms + 120_000);
             let measured_ms = if is_ahead { time.unix_ms().map_or(0, |ms| ms - 1) } else { reading.time_ms };
             let slot = time.to_bits().max(by.saturating_sub(300)) / 300;
@@ -205,7 +205,7 @@ fn by_definition(rounds: &[Round]) -> Numbers {
     all.into_iter().map(|(series, rows)| (series, newest(rows))).collect()
 }
 
-/// Wrong clocks, backfills in any order, gaps and failed instruments, in a log whose time begins late, stalls, leaps and
+/// Wrong clocks, backfills in any order, imports, gaps and failed instruments, in a log whose time begins late, stalls, leaps and
 /// is set back.
 fn disorder(random: &mut ChaCha8Rng) -> Vec<Round> {
     let (mut now_s, mut mark, mut rounds) = (NOW_S, Mark::default(), Vec::new());
@@ -241,8 +241,12 @@ fn disorder(random: &mut ChaCha8Rng) -> Vec<Round> {
                 let value = if random.random_bool(0.1) { -7_999 } else { random.random_range(0..90) };
                 let kinds = [&KINDS[..1], &KINDS[..1], &KINDS[..2], &KINDS[2..], &KINDS[1..]];
                 let kinds = kinds[if id % 4 == 3 && turn > 30 { 3.. } else { 0.. }].choose(random).unwrap();
-                let measurements =
-                    kinds.iter().map(|&kind| Measurement { kind, exponent: 0, value }).collect();
+                let import = (turn % 17 == u64::from(id)).then_some(Reading::IMPORT);
+                let measurements = kinds
+                    .iter()
+                    .map(|&kind| Measurement { kind, exponent: 0, value })
+                    .chain(import)
+                    .collect();
                 let time_ms = 1_000 * now_s.saturating_add_signed(from_s + row * step_s);
                 *last += 1;
                 payloads.push(Payload::Reading(Reading { sensor, number: *last, time_ms, measurements }));
@@ -293,7 +297,7 @@ fn the_newest_readings_depend_on_the_log_alone() {
 
 /// Logs one gauge's rows, each in a round of its own, as (the minute of its date, that of log time, its value or "gap").
 /// Gives what a node then shows, which must be the same whether or not it was watching.
-fn after(rows: &[(u64, u64, &str)]) -> (String, Option<u32>) {
+fn after(rows: &[(u64, u64, &str)]) -> String {
     let (mut node, sensor) = (Node::new(), SensorId(0));
     let mut watched = Newest::new(&node.store.reader());
     let mut mark = Mark::default();
@@ -309,73 +313,35 @@ fn after(rows: &[(u64, u64, &str)]) -> (String, Option<u32>) {
     }
     let shown = node.shown_by(&mut watched);
     assert_eq!(node.restart().first_look(), shown);
-    (shown.1[0].0.join(" "), shown.1[0].1)
+    shown.1[0].join(" ")
 }
 
 #[test]
 fn a_backfill_hides_no_newer_reading_whatever_comes_between() {
     let (flood, old) = ((900, 900, "level=5"), (890, 901, "level=1"));
-    assert_eq!(after(&[flood, old, (20, 901, "level=1")]).0, "level=5");
-    assert_eq!(after(&[flood, (0, 900, "gap"), old, (0, 901, "gap")]).0, "level=5");
-    assert_eq!(after(&[flood, old, (901, 901, "battery=12")]).0, "battery=12 level=5");
-    assert_eq!(after(&[flood, (901, 901, "level=-7999"), old]).0, "level=5");
-    assert_eq!(after(&[flood, (10, 5_000, "level=1")]).0, "level=5");
-    assert_eq!(after(&[flood, old, (915, 915, "level=2")]).0, "level=2");
+    assert_eq!(after(&[flood, old, (20, 901, "level=1")]), "level=5");
+    assert_eq!(after(&[flood, (0, 900, "gap"), old, (0, 901, "gap")]), "level=5");
+    assert_eq!(after(&[flood, old, (901, 901, "battery=12")]), "battery=12 level=5");
+    assert_eq!(after(&[flood, (901, 901, "level=-7999"), old]), "level=5");
+    assert_eq!(after(&[flood, (10, 5_000, "level=1")]), "level=5");
+    assert_eq!(after(&[flood, old, (915, 915, "level=2")]), "level=2");
 }
 
 #[test]
 fn a_reading_from_just_after_an_outage_is_not_taken_for_one_from_a_wrong_clock() {
-    assert_eq!(after(&[(960, 900, "level=5"), (901, 900, "level=1"), (930, 960, "level=1")]).0, "level=5");
+    assert_eq!(after(&[(960, 900, "level=5"), (901, 900, "level=1"), (930, 960, "level=1")]), "level=5");
 }
 
 #[test]
 fn a_wrong_clock_hides_no_reading_for_long() {
-    assert_eq!(after(&[(5_000, 900, "level=1"), (900, 900, "level=5")]).0, "level=5");
+    assert_eq!(after(&[(5_000, 900, "level=1"), (900, 900, "level=5")]), "level=5");
     let set_back = [(900, 900, "level=1"), (1, 901, "level=2"), (2, 902, "level=2"), (62, 962, "level=5")];
-    assert_eq!(after(&set_back).0, "level=5");
+    assert_eq!(after(&set_back), "level=5");
     let late = [(870, 900, "level=1"), (2_300, 901, "level=1"), (872, 902, "level=5"), (9, 902, "level=1")];
-    assert_eq!(after(&late).0, "level=5");
-    assert_eq!(after(&[(2_300, 900, "level=1"), (960, 900, "level=5")]).0, "level=5");
+    assert_eq!(after(&late), "level=5");
+    assert_eq!(after(&[(2_300, 900, "level=1"), (960, 900, "level=5")]), "level=5");
     // Nor does a backfill hide the readings of a clock that is ahead.
-    assert_eq!(after(&[(960, 900, "level=5"), (10, 901, "level=1")]).0, "level=5");
-}
-
-#[test]
-fn an_outage_or_a_backfill_changes_no_period() {
-    let period =
-        |times: &[(u64, u64)]| after(&Vec::from_iter(times.iter().map(|it| (it.0, it.1, "level=1")))).1;
-    assert_eq!(period(&[(100, 100), (115, 115)]), None);
-    assert_eq!(period(&[(100, 100), (115, 115), (900, 900), (200, 900), (915, 915)]), Some(900));
-}
-
-#[test]
-fn the_stray_levels_of_a_failed_probe_teach_no_period() {
-    let value = |minute| if minute < 10 || minute % 100 == 0 { "level=1" } else { "battery=12" };
-    assert_eq!(after(&Vec::from_iter((1..300).map(|it| (it, it, value(it))))).1, Some(60));
-}
-
-#[test]
-fn neither_many_strays_nor_a_clock_that_was_just_set_right_lengthen_a_period() {
-    let value = |minute| if minute % 100 == 50 { "level=1" } else { "battery=12" };
-    let strays = Vec::from_iter((1..700).map(|it| (it, it, value(it))));
-    let set_right = Vec::from_iter((1..=30).map(|it| (if it < 29 { it + 60 } else { it }, it, "level=1")));
-    assert_eq!([strays, set_right].map(|rows| after(&rows).1), [Some(60); 2]);
-}
-
-/// The log is that of a failed probe's strays, whose station must not be on time.
-#[test]
-#[should_panic(expected = "the pace of its battery")]
-fn known_issue_levels_that_are_hours_apart_among_other_rows_have_their_own_period() {
-    let value = |minute| if minute % 120 == 0 { "level=1" } else { "battery=12" };
-    let rows = Vec::from_iter((1..700).map(|it| (it, it, value(it))));
-    assert_eq!(after(&rows).1, Some(7_200), "its level is held to the pace of its battery");
-}
-
-#[test]
-fn dates_that_are_far_ahead_teach_no_period() {
-    let dates = [101, 102, 103, 2_000, 105, 6_000, 107, 108];
-    let rows = Vec::from_iter(dates.into_iter().zip(101..).map(|(dated, logged)| (dated, logged, "level=1")));
-    assert_eq!(after(&rows).1, Some(120), "as if those two rows were missing");
+    assert_eq!(after(&[(960, 900, "level=5"), (10, 901, "level=1")]), "level=5");
 }
 
 #[test]
@@ -398,8 +364,7 @@ fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "the level is not found")]
-fn known_issue_a_level_is_found_behind_any_number_of_other_readings_in_the_archives() {
+fn a_stated_level_is_found_behind_any_number_of_other_readings_in_the_archives() {
     let mut node = Node::new();
     for round in 1..=2_000 {
         let (time, value) =
@@ -408,7 +373,12 @@ fn known_issue_a_level_is_found_behind_any_number_of_other_readings_in_the_archi
         let reading = Payload::Reading(Reading { sensor: SensorId(0), number: round, time_ms, measurements });
         node.log(&(vec![reading], Mark { round, dated: round - 1, time, ..Mark::default() }), false);
     }
-    assert_eq!(node.copy(7).first_look(), node.first_look(), "the level is not found");
+    let copy = node.copy(7);
+    let kinds = vec!["level".parse().unwrap()];
+    let record = SensorRecord { kinds, ..SensorRecord::new(SensorPublic([0; 32]), "weir".into(), 0.0) };
+    let mut newest = Newest::new(&copy.store.reader());
+    copy.seek(&mut newest, Sought::Stated(&[record]));
+    assert_eq!(copy.shown_by(&mut newest), node.first_look(), "the level is not found");
 }
 
 #[test]
@@ -445,35 +415,7 @@ fn a_second_level_is_not_shown_for_a_first_that_has_failed() {
             false,
         );
     }
-    assert_eq!(node.first_look().1[0].0, ["level=4.5"]);
-}
-
-fn period_of_levels_behind(tips: u64) -> Option<u32> {
-    let mut node = Node::new();
-    let levels = (0..4).map(|nth| (900 * nth, "level=1"));
-    for (round, (second, value)) in
-        (1..).zip(levels.chain((1..=tips).map(|nth| (2_700 + 20 * nth, "rain=0.2"))))
-    {
-        let time = LogTime::from_bits(NOW_S + second);
-        let measurements = vec![value.parse().unwrap()];
-        let reading =
-            Reading { sensor: SensorId(0), number: round, time_ms: time.unix_ms().unwrap(), measurements };
-        node.log(
-            &(vec![Payload::Reading(reading)], Mark { round, dated: round - 1, time, ..Mark::default() }),
-            false,
-        );
-    }
-    node.first_look().1[0].1
-}
-
-#[test]
-fn the_tips_of_a_bucket_do_not_set_the_period_of_a_level() {
-    assert_eq!(period_of_levels_behind(11), Some(900));
-}
-
-#[test]
-fn no_number_of_tips_sets_the_period_of_a_level() {
-    assert_eq!([30, 31, 32, 400].map(period_of_levels_behind), [Some(900); 4]);
+    assert_eq!(node.first_look().1[0], ["level=4.5"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@ use futures_util::{StreamExt, stream};
 use tidewatch_client::Http;
 use tidewatch_client::api::{Gauge, Gauges, Reporting, path};
 use tidewatch_follower::export::{as_cell, timestamp};
-use tidewatch_proof::{Kind, NodeId};
+use tidewatch_proof::{Kind, NodeId, SensorRecord};
 use tokio::time::{Duration, sleep};
 
 use super::connect::{Connect, block_on};
@@ -48,6 +48,8 @@ impl Args {
                 format!("{} {}", gauges.iter().filter(|it| it.state == state).count(), in_words(state))
             });
             gauges.retain(|gauge| self.all || gauge.state.is_overdue());
+            let is_unpaced = |it: &Gauge| u64::from(it.period_s) == SensorRecord::DEFAULT_PERIOD.as_secs();
+            let has_unstated = gauges.iter().any(|it| !it.overdue.is_empty() && is_unpaced(it));
             gauges.sort_by_key(|gauge| gauge.state);
             match self.format {
                 Format::Table => table(&gauges).into_iter().try_for_each(say)?,
@@ -55,6 +57,16 @@ impl Args {
                 Format::Json => gauges.iter().try_for_each(|it| say(serde_json::to_string(it)?))?,
             }
             warn(format!("{}, as node {node} sees it. Times are by the gauges' clocks.", counts.join(", ")));
+            if self.stale {
+                warn(
+                    "While nothing is saved, working gauges fall silent too. Go by the times of their last readings.",
+                );
+            }
+            if has_unstated {
+                warn(
+                    "A gauge with no period in the roster is expected every 2 s. State one with `tidewatch roster set-gauge --period-s`.",
+                );
+            }
             Ok(())
         })
     }
@@ -101,7 +113,12 @@ fn table(gauges: &[Gauge]) -> Vec<String> {
             gauge.time_ms.map(timestamp),
         ];
         let [age, level, time] = cells.map(|cell| cell.unwrap_or("-".into()));
-        line([&gauge.name, &in_words(gauge.state), &age, &span(gauge.period_s.into()), &level, &time])
+        let row =
+            line([&gauge.name, &in_words(gauge.state), &age, &span(gauge.period_s.into()), &level, &time]);
+        match gauge.overdue.join(", ").replace(char::is_control, " ") {
+            kinds if kinds.is_empty() => row,
+            kinds => format!("{row}  owes {kinds}"),
+        }
     };
     let header = line(["gauge", "state", "age", "period", "level", "last reading"]);
     [header].into_iter().chain(gauges.iter().map(row)).collect()

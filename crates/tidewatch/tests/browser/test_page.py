@@ -100,7 +100,7 @@ def in_flood(status, protocol):
 
 def calm_river() -> dict[str, Any]:
     now = time.time()
-    gauges = [["on_time", 1, 2, round(1.9 + math.sin(id / 300 - now / 3), 3), 3] for id in range(GAUGES)]
+    gauges = [["on_time", 1, 2, round(1.9 + math.sin(id / 300 - now / 3), 3), 3, [], "on_time"] for id in range(GAUGES)]
     rule = {"name": "banks", "condition": "level over 3 m", "severity": "Severe", "answer": "clear", "high": []}
     return {"gauges": gauges, "rules": [rule], "status": "Actual", "fault": None, "is_reading_back": False}
 
@@ -211,6 +211,7 @@ def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
     for change, title, tone in [
         ({"gauges": [["silent", 9000, 2, 4.2, 3], *others]}, "High water", "bad"),
         ({"gauges": [["silent", 9000, 2, 1.2, 3], *others]}, "Not all clear", "warn"),
+        ({"gauges": [["unheard", None, 2, None, 3], *others]}, "Not all clear", "warn"),
         ({"rules": []}, "No warning levels", ""),
         ({"rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
         ({"fault": "The rules cannot be run"}, "The river is unknown", "warn"),
@@ -223,10 +224,38 @@ def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
     expect(flood.locator("#verdict-title")).to_have_text("The river is unknown")
 
 
+def test_silent_and_unheard_gauges_are_faults_but_an_outage_is_not_blamed_on_gauges(flood: Page) -> None:
+    river = calm_river()
+    for gauge in river["gauges"]:
+        gauge[:2] = "silent", 300
+    river["gauges"][0][6] = "silent"
+    river["gauges"][1][0] = river["gauges"][1][6] = "unheard"
+    flood.route("**/page/river.json", lambda route: route.fulfill(json=river))
+    concerns = flood.locator("#concerns")
+    expect(concerns).to_contain_text("3,999 gauges silent")
+    expect(concerns).to_contain_text("1 gauge never heardgauge-1")
+    rewrite_status(flood, lambda status, _: status.update(condition="stale"))
+    expect(concerns).to_contain_text("1 gauge silentgauge-0")
+    expect(flood.locator("#verdict-title")).to_have_text("The river is unknown")
+    expect(flood.locator("#rows")).to_contain_text("last saved 5 min ago")
+
+
+def test_the_counts_and_the_figures_of_a_flood_add_up(flood: Page) -> None:
+    river = calm_river()
+    for gauge, level in zip(river["gauges"], [3.5, 3.004, 2.9, *[0.925] * GAUGES], strict=False):
+        gauge[3] = level
+    river["rules"][0].update(answer="alert", high=[0, 1, 2], level_above=3)
+    flood.route("**/page/river.json", lambda route: route.fulfill(json=river))
+    expect(flood.locator("#verdict-text")).to_contain_text("2 gauges over")
+    expect(flood.locator("#rules")).to_contain_text("2 gauges now · 1 back under, but not yet clear")
+    expect(flood.locator("#rows li").nth(1)).to_contain_text("just over")
+    expect(flood.locator("#rows li").nth(3)).to_contain_text(re.compile(r"0\.93 m.*2\.07 m under"))
+
+
 def test_a_week_of_a_gauge_is_reached_by_keyboard_on_a_phone_and_has_a_link(flood: Page) -> None:
     def serve_week(route: Route) -> None:
         is_first, is_week = "from=" not in route.request.url, "span_s=604800" in route.request.url
-        points = [[1, int(1000 * (time.time() - 200_000)), 1, 4.25]] if is_week and not is_first else []
+        points = [[1, int(1000 * (time.time() - 200_000)), 4.25]] if is_week and not is_first else []
         route.fulfill(json={"points": points, "next": 9, "is_whole": not is_first})
 
     flood.route("**/page/hydrograph.json*", serve_week)

@@ -37,9 +37,9 @@ fn river_under(count: usize) -> (Value, Guided) {
 }
 
 #[test]
-fn rules_that_outgrow_the_memory_limit_read_back_with_rougher_windows() {
+fn rules_that_may_outgrow_the_memory_limit_keep_an_old_flood() {
     let (river, _) = river_under(16);
-    assert_eq!((&river["fault"], river["rules"][0]["answer"].as_str()), (&Value::Null, Some("alert")));
+    assert_eq!(river["rules"][0]["high"], json!([0, 7]));
 }
 
 #[test]

@@ -1,9 +1,9 @@
-//! Which gauges are on time, each by its own period.
+//! Which gauges are on time, by the kinds and periods that the roster states.
 
 use std::collections::BTreeMap;
 
 use tidewatch_client::api::{Gauge, Gauges, Readings, Reporting};
-use tidewatch_proof::{Kind, Payload, Reading, Roster, SensorId, SensorRecord};
+use tidewatch_proof::{Kind, Payload, Roster, SensorId, SensorRecord};
 use tidewatch_store::newest::{self, Newest};
 
 use crate::http::read::decoded;
@@ -13,8 +13,6 @@ const LATE_S: u64 = 10;
 const SILENT_S: u64 = 30;
 /// A date that is further ahead counts as silence: a wrong clock must not make a dead gauge look alive.
 const AHEAD_S_MAX: i64 = 60;
-/// The period of a gauge that has none in the roster, until the log shows how often it reports.
-const USUAL_PERIOD_S: u32 = 900;
 
 /// Each gauge's last entry if that is a gap, or else its newest reading.
 pub(super) fn readings(newest: &Newest) -> Readings {
@@ -25,40 +23,63 @@ pub(super) fn readings(newest: &Newest) -> Readings {
     decoded(newest.size(), newest.gauges().iter().filter_map(listed), None).0
 }
 
-/// A gauge counts as silent if what could not be read of it, or not yet, may be well newer than what is shown.
 pub(super) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
     let describe = |(sensor, record): (SensorId, &SensorRecord)| {
-        let found = newest.gauges().get(sensor.index());
-        let values = found.into_iter().flat_map(newest::Gauge::values);
-        let values = BTreeMap::from_iter(values.map(|it| (it.kind.to_string(), it.to_f64())));
-        let timed_by = found.and_then(|it| it.reading_of(Kind::LEVEL).or(it.reading()));
-        let time_ms = timed_by.map(|(_, reading)| reading.time_ms);
-
-        let seen_s = found.and_then(newest::Gauge::period_s);
-        let period_s = record.period_s.map(u32::from).or(seen_s).unwrap_or(USUAL_PERIOD_S);
-        let age_s = time_ms.map(|then| ((i128::from(now_ms) - i128::from(then)) / 1_000) as i64);
-        let state = match found {
-            _ if !record.is_active() => Reporting::Revoked,
-            Some(it) if it.may_be_backfill() && age_s.is_none_or(|age_s| age_s > AHEAD_S_MAX) => {
-                Reporting::Silent
-            }
-            Some(it) if it.reading_of(Kind::LEVEL).is_none() && it.has_lately_given_level() => {
-                Reporting::Silent
-            }
-            _ if timed_by.is_some_and(|(_, reading)| has_failed(reading)) => Reporting::Silent,
-            _ => judge(age_s, period_s.into()),
-        };
-        Gauge { sensor, name: record.name.clone(), state, period_s, time_ms, age_s, values }
+        describe(sensor, record, newest.gauges().get(sensor.index()), now_ms)
     };
     Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }
 }
 
-fn has_failed(Reading { measurements, .. }: &Reading) -> bool {
-    !measurements.iter().any(|it| it.is_plausible())
+/// A gauge is in the worst state of any kind that it owes. It also counts as silent if what could not be read of it, or not
+/// yet, may be well newer than what is shown.
+fn describe(sensor: SensorId, record: &SensorRecord, found: Option<&newest::Gauge>, now_ms: u64) -> Gauge {
+    let date_of = |kind| Some(found?.reading_of(kind)?.1.time_ms);
+    let age_at = |date_ms| ((i128::from(now_ms) - i128::from(date_ms)) / 1_000) as i64;
+    let period_s = |kind| record.period(kind).unwrap_or(SensorRecord::DEFAULT_PERIOD).as_secs();
+    let state_of = |kind| date_of(kind).map_or(Reporting::Silent, |date| judge(age_at(date), period_s(kind)));
+
+    let owed = owed_kinds(record, found);
+    let main = if owed.contains(&Kind::LEVEL) { Kind::LEVEL } else { owed[0] };
+    let time_ms = date_of(main).or(found.and_then(|it| Some(it.reading()?.1.time_ms)));
+    let age_s = time_ms.map(age_at);
+    let is_hidden =
+        found.is_some_and(newest::Gauge::may_be_backfill) && age_s.is_none_or(|it| it > AHEAD_S_MAX);
+    let mut overdue = Vec::new();
+    let state = match time_ms {
+        _ if !record.is_active() => Reporting::Revoked,
+        _ if is_hidden => Reporting::Silent,
+        None => Reporting::Unheard,
+        Some(_) => {
+            overdue.extend(owed.iter().filter(|&&kind| state_of(kind).is_overdue()).map(Kind::to_string));
+            owed.iter().map(|&kind| state_of(kind)).fold(Reporting::OnTime, Reporting::min)
+        }
+    };
+
+    // Only the main kind is shown with its age, so another is shown only while it is recent.
+    let shown = owed.iter().copied().filter(|&kind| state_of(kind) != Reporting::Silent);
+    let values =
+        found.into_iter().flat_map(|it| it.values().chain(shown.clone().filter_map(|kind| it.value(kind))));
+    let values = values
+        .filter(|it| it.kind != Kind::LEVEL || main == Kind::LEVEL || state_of(it.kind) != Reporting::Silent);
+    let values = BTreeMap::from_iter(values.map(|it| (it.kind.to_string(), it.to_f64())));
+    let (name, period_s) = (record.name.clone(), period_s(main) as u32);
+    Gauge { sensor, name, state, overdue, period_s, time_ms, age_s, values }
 }
 
-fn judge(age_s: Option<i64>, period_s: u64) -> Reporting {
-    let Some(age_s) = age_s else { return Reporting::Unheard };
+/// Those that the roster states. A gauge with none owes a level, unless it has never given one, and measures something else
+/// besides its own battery. It then owes whichever it has measured last.
+fn owed_kinds(record: &SensorRecord, found: Option<&newest::Gauge>) -> Vec<Kind> {
+    if !record.kinds.is_empty() {
+        return record.kinds.iter().map(|it| it.kind).collect();
+    }
+    let other = found.filter(|it| !it.has_given_level()).and_then(|gauge| {
+        let kinds = gauge.values().map(|it| it.kind).filter(|&kind| kind != Kind::BATTERY);
+        kinds.max_by_key(|&kind| (gauge.reading_of(kind).map(|(_, reading)| reading.time_ms), kind))
+    });
+    vec![other.unwrap_or(Kind::LEVEL)]
+}
+
+fn judge(age_s: i64, period_s: u64) -> Reporting {
     let waited_s = u64::try_from(age_s).unwrap_or(0);
     if age_s < -AHEAD_S_MAX || waited_s > 2 * period_s + SILENT_S {
         Reporting::Silent
@@ -72,7 +93,7 @@ fn judge(age_s: Option<i64>, period_s: u64) -> Reporting {
 #[test]
 fn a_gauge_is_late_after_one_missed_reading_and_silent_after_two_or_with_a_clock_far_ahead() {
     use Reporting::{Late, OnTime, Silent};
-    let states = |period_s, ages: [i64; 6]| ages.map(|age_s| judge(Some(age_s), period_s));
+    let states = |period_s, ages: [i64; 6]| ages.map(|age_s| judge(age_s, period_s));
     let expected = [Silent, OnTime, OnTime, Late, Late, Silent];
     assert_eq!(states(900, [-61, -60, 1_090, 1_091, 1_830, 1_831]), expected);
     assert_eq!(states(2, [-61, -60, 12, 13, 34, 35]), expected);

@@ -1,6 +1,7 @@
 //! One gauge's readings over a span, for the page's chart.
 //!
-//! Samples could miss the crest, so every reading counts toward the least and the greatest of its moment. An answer is
+//! Every point is a reading, with its own date. Of each moment they are the first, the last, the least and the greatest,
+//! which draw the same line as all would. The last hour is as fine in every span, so all show one trend. An answer is
 //! bounded work, and says where to go on. So a long chart fills in as it is read, and then costs only its new readings.
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::SensorId;
+use tidewatch_proof::{Kind, LogTime, SensorId, SensorRecord};
 use tidewatch_store::{ReadError, Reader};
 
 use crate::http::Api;
@@ -19,7 +20,8 @@ use crate::http::failure::Answer;
 use crate::http::recency::Recency;
 
 /// The moments into which a span is cut.
-const POINTS: u64 = 1_800;
+const MOMENTS: u64 = 1_800;
+const FINE_MS: u64 = 3_600_000;
 /// An answer begins no further read after this.
 const WORK_TIME: Duration = Duration::from_millis(40);
 const STEP_ENTRIES: usize = 512;
@@ -35,8 +37,12 @@ pub(in crate::http) struct Asked {
 
 #[derive(Serialize)]
 pub(in crate::http) struct Part {
-    /// A kind's code, a date, and the least and the greatest plausible value about then.
-    points: Vec<(u8, u64, f64, f64)>,
+    /// A kind's code, a date, and a plausible value.
+    points: Vec<(Kind, u64, f64)>,
+    /// The period of each kind among them.
+    periods_s: BTreeMap<Kind, u64>,
+    /// Whether the span begins among entries that only the archives hold.
+    is_cut: bool,
     next: u64,
     is_whole: bool,
 }
@@ -49,26 +55,55 @@ pub(in crate::http) async fn hydrograph(
     let Query(asked) = query?;
     api.known(asked.sensor, recency).await?;
     api.seal()?;
-    Ok(Json(api.paced(move |api| read(&api.log, &asked)).await??))
+    Ok(Json(api.paced(move |api| read(api, &asked)).await??))
 }
 
-fn read(log: &Reader, &Asked { sensor, span_s, from }: &Asked) -> Result<Part, ReadError> {
-    let (began, size, moment_ms) = (Instant::now(), log.size(), (1_000 * u64::from(span_s) / POINTS).max(1));
-    let start = if from.is_some() { from } else { super::index_before(log, span_s.into())? };
-    let (mut next, mut points) = (start.unwrap_or(0).max(log.floor()), BTreeMap::new());
+fn read(api: &Api, &Asked { sensor, span_s, from }: &Asked) -> Result<Part, ReadError> {
+    let (log, began, span_ms) = (&api.log, Instant::now(), 1_000 * u64::from(span_s));
+    let (size, now_ms) = (log.size(), api.clock.wall_ms());
+    let start = match from.map_or_else(|| index_before(log, span_s.into()), Ok) {
+        Err(ReadError::Archived(_)) => 0,
+        start => start?,
+    };
+    let moment_of = |date_ms: u64| {
+        let width_ms = if date_ms < now_ms.saturating_sub(FINE_MS) { span_ms } else { FINE_MS } / MOMENTS;
+        (width_ms, date_ms / width_ms.max(1))
+    };
+    let (mut next, mut moments) = (start.max(log.floor()), BTreeMap::<_, [(u64, f64); 4]>::new());
     while next < size && began.elapsed() < WORK_TIME {
         let run = log.dated(sensor, next..size, STEP_ENTRIES)?;
         for reading in run.entries.iter().flat_map(|dated| dated.entry.readings()) {
-            for measured in reading.measurements.iter().filter(|it| it.is_plausible()) {
-                let (kind, value) = (measured.kind.0, measured.to_f64());
-                let first = (kind, reading.time_ms, value, value);
-                let (.., least, greatest) =
-                    points.entry((kind, reading.time_ms / moment_ms)).or_insert(first);
-                *least = value.min(*least);
-                *greatest = value.max(*greatest);
+            for measured in reading.values().iter().filter(|it| it.is_plausible()) {
+                let point @ (date, value) = (reading.time_ms, measured.to_f64());
+                let kept = moments.entry((measured.kind, moment_of(date))).or_insert([point; 4]);
+                let [first, last, least, greatest] = *kept;
+                let beats = [
+                    date < first.0,
+                    date >= last.0,
+                    value < least.1,
+                    (value, greatest.0) > (greatest.1, date),
+                ];
+                kept.iter_mut().zip(beats).filter(|(_, beats)| *beats).for_each(|(kept, _)| *kept = point);
             }
         }
         next = run.next;
     }
-    Ok(Part { points: points.into_values().collect(), next, is_whole: next >= size })
+
+    let (roster, mut points, mut periods_s) = (api.roster(), Vec::new(), BTreeMap::new());
+    for ((kind, _), mut kept) in moments {
+        kept.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        points.extend(kept.map(|(date, value)| (kind, date, value)));
+        let period = roster.sensor(sensor).and_then(|record| record.period(kind));
+        periods_s.insert(kind, period.unwrap_or(SensorRecord::DEFAULT_PERIOD).as_secs());
+    }
+    points.dedup();
+    Ok(Part { points, periods_s, is_cut: start < log.floor(), next, is_whole: next >= size })
+}
+
+/// Where the log stood so many seconds before its newest mark, or its start if it has no time.
+fn index_before(log: &Reader, seconds: u64) -> Result<u64, ReadError> {
+    let newest = log.newest_mark().map_or(LogTime::NONE, |(_, mark)| mark.time);
+    let then =
+        newest.seconds().and_then(|now| LogTime::new(newest.era(), now.saturating_sub(seconds).max(1)));
+    then.map_or(Ok(0), |then| log.index_at(then))
 }

@@ -7,7 +7,7 @@ use prometheus_client::registry::Registry;
 use tidewatch_client::api::{Gauges, Reporting};
 use tidewatch_rules::Answer;
 
-use super::rules::Lookout;
+use super::lookout::Lookout;
 
 /// One metric's series, each with its labels.
 #[derive(Debug, Default)]
@@ -57,7 +57,7 @@ fn gauges(registry: &mut Registry, survey: &Gauges, lookout: &Lookout) {
     registry.register("gauge_value", "A gauge's newest plausible value, in its kind's unit", values);
     registry.register("gauge_age_seconds", "Time since the date of its newest level, or else reading", ages);
     registry.register("gauge_warning_level_meters", "Its lowest threshold in the rules", warning_levels);
-    registry.register("gauge_silent", "1 if it has missed two readings, by its own period", silent);
+    registry.register("gauge_silent", "1 if it has missed two readings, by its stated periods", silent);
     registry.register("gauges", "Gauges, by how they are reporting", counts);
 }
 

@@ -1,13 +1,12 @@
 //! The river, for duty officers: how each gauge is reporting, and what the rules say.
 //!
-//! Nothing runs, and nothing is kept, until somebody asks. The `surveyor` then works on a thread of its own.
+//! Nothing runs until somebody first asks. The `surveyor` then works on a thread of its own.
 
 mod gauges;
 mod hydrograph;
-mod lead_up;
+mod lookout;
 mod metrics;
 mod overview;
-mod rules;
 mod seeker;
 mod surveyor;
 
@@ -18,8 +17,6 @@ use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{Gauges, GaugesQuery, Problem, Readings, path};
-use tidewatch_proof::LogTime;
-use tidewatch_store::{ReadError, Reader};
 use tokio::time::timeout;
 
 pub(super) use self::hydrograph::hydrograph;
@@ -83,7 +80,7 @@ pub(super) async fn overview(State(api): State<Arc<Api>>, recency: Recency) -> R
 
 impl Api {
     async fn survey(&self, form: Form) -> Result<Response, Failure> {
-        let asking = timeout(self.disk_wait(), self.surveyor.ask(self.roster(), form));
+        let asking = timeout(self.disk_wait(), self.surveyor.ask(form));
         let body = asking.await.map_err(|_| Failure::slow_disk())?.ok_or_else(Failure::busy)??;
         let media_type = if matches!(form, Form::Survey(View::Metrics { .. })) {
             OPEN_METRICS
@@ -93,12 +90,4 @@ impl Api {
         // The answer is copied, so that its memory is charged to the client.
         Ok(([(CONTENT_TYPE, media_type)], body.to_string()).into_response())
     }
-}
-
-/// Where the log stood so many seconds before its newest mark, if it has a time.
-fn index_before(log: &Reader, seconds: u64) -> Result<Option<u64>, ReadError> {
-    let newest = log.newest_mark().map_or(LogTime::NONE, |(_, mark)| mark.time);
-    let then =
-        newest.seconds().and_then(|now| LogTime::new(newest.era(), now.saturating_sub(seconds).max(1)));
-    then.map(|then| log.index_at(then)).transpose()
 }

@@ -5,14 +5,15 @@ use tidewatch_client::api::{Gauge, Gauges, Reporting};
 use tidewatch_proof::{Kind, SensorId};
 use tidewatch_rules::{Answer, Rule, RuleState, Severity, Status, Take, Watch};
 
-use super::rules::Lookout;
+use super::lookout::{Lookout, level_above};
 
-/// A gauge's state, age, period, level and warning level.
-type Row = (Reporting, Option<i64>, u32, Option<f64>, Option<f64>);
+/// A gauge's state, age, period, level and warning level, the kinds that it is overdue with, and its state when the log last
+/// moved. In an outage, only that one tells of the gauge.
+type Row<'a> = (Reporting, Option<i64>, u32, Option<f64>, Option<f64>, &'a [String], Reporting);
 
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {
-    gauges: Vec<Row>,
+    gauges: Vec<Row<'a>>,
     rules: Vec<Shown<'a>>,
     status: Status,
     fault: Option<&'a str>,
@@ -24,6 +25,8 @@ struct Shown<'a> {
     name: &'a str,
     condition: String,
     is_silence: bool,
+    /// Its threshold, if it is on the latest level.
+    level_above: Option<f64>,
     headline: Option<&'a str>,
     instruction: Option<&'a str>,
     area: Option<&'a str>,
@@ -33,13 +36,19 @@ struct Shown<'a> {
     high: Vec<SensorId>,
 }
 
-pub(super) fn of<'a>(survey: &Gauges, lookout: &'a Lookout, is_seeking: bool) -> Overview<'a> {
+pub(super) fn of<'a>(
+    survey: &'a Gauges,
+    when_logged: &Gauges,
+    lookout: &'a Lookout,
+    is_seeking: bool,
+) -> Overview<'a> {
     let level = Kind::LEVEL.to_string();
-    let row = |it: &Gauge| {
-        (it.state, it.age_s, it.period_s, it.values.get(&level).copied(), lookout.warning_level(it.sensor))
+    let row = |(it, then): (&'a Gauge, &Gauge)| {
+        let (level, warning) = (it.values.get(&level).copied(), lookout.warning_level(it.sensor));
+        (it.state, it.age_s, it.period_s, level, warning, &it.overdue[..], then.state)
     };
     Overview {
-        gauges: survey.gauges.iter().map(row).collect(),
+        gauges: survey.gauges.iter().zip(&when_logged.gauges).map(row).collect(),
         // The page learns from the status whether the log is current.
         rules: lookout.states(survey.time_ms, true).into_iter().map(shown).collect(),
         status: lookout.status,
@@ -54,6 +63,7 @@ fn shown((watch, RuleState { answer, high, why, .. }): (&Watch, RuleState)) -> S
         name: &rule.name,
         condition: in_words(rule),
         is_silence: rule.take == Take::Silence,
+        level_above: level_above(rule),
         headline: rule.headline.as_deref(),
         instruction: rule.instruction.as_deref(),
         area: rule.area.as_deref(),

@@ -3,7 +3,6 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -12,14 +11,15 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tidewatch_client::api::Gauges;
 use tidewatch_proof::Roster;
-use tidewatch_store::newest::{Gauge, Sought};
+use tidewatch_store::newest::{Gauge, Newest, Sought};
 use tidewatch_store::{ReadError, Reader};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use super::rules::Lookout;
+use super::lookout::{Lookout, Setting};
 use super::seeker::Seeker;
 use super::{gauges, metrics, overview};
+use crate::bridge::Bridge;
 use crate::http::archives::Archives;
 use crate::{Clock, Node, heap};
 
@@ -29,7 +29,7 @@ const WAITING_MAX: usize = 1024;
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// Between requests the rules follow the log this often, while its new entries are still in memory.
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
-/// With no request for this long, it forgets all and sleeps. A browser wakes a hidden tab once a minute.
+/// With no request for this long, it forgets the newest readings. A browser wakes a hidden tab once a minute.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// For so long, answers wait for the search to make sure of every gauge's values. The page says that it is reading back, so
 /// it need not wait.
@@ -62,24 +62,25 @@ struct Sources {
     log: Reader,
     archives: Arc<Archives>,
     clock: Clock,
-    rules: Option<PathBuf>,
-    memory_bytes: usize,
+    bridge: Arc<Bridge>,
+    setting: Setting,
 }
 
 struct Request {
-    roster: Arc<Roster>,
     form: Form,
     reply: oneshot::Sender<Document>,
 }
 
 type Document = Result<Arc<str>, ReadError>;
 
-/// What is kept for as long as requests keep coming.
-struct Shift<'a> {
-    sources: &'a Sources,
-    roster: Arc<Roster>,
-    seeker: Seeker,
+/// What the thread keeps.
+struct Shift {
+    sources: Sources,
+    runtime: Handle,
     lookout: Lookout,
+    /// It is kept for as long as requests keep coming, or the rules read back.
+    seeker: Option<Seeker>,
+    asked_at: Instant,
     /// The requests that wait for the search.
     waiting: Vec<Request>,
     /// Since when the search for the gauges' values has been under way.
@@ -88,135 +89,164 @@ struct Shift<'a> {
 
 impl Surveyor {
     pub(in crate::http) fn new(node: &Node, log: Reader, archives: Arc<Archives>) -> Self {
-        let sources = Sources {
-            log,
-            archives,
-            clock: node.clock.clone(),
-            rules: node.config.rules.clone(),
-            memory_bytes: node.config.limits.memory_bytes(),
-        };
-        Self { sources, requests: OnceLock::new() }
+        let (clock, bridge, setting) = (node.clock.clone(), node.bridge.clone(), Setting::of(&node.config));
+        Self { sources: Sources { log, archives, clock, bridge, setting }, requests: OnceLock::new() }
+    }
+
+    /// Starts the thread at once if the rules were at work before, so that they miss nothing which the node later drops.
+    pub(in crate::http) fn resume(&self, runtime: &Handle) {
+        if self.sources.setting.is_resumed() {
+            self.requests.get_or_init(|| self.start(runtime.clone()));
+        }
     }
 
     /// A document from a survey that begins after this call, unless too many are waiting.
-    pub(super) async fn ask(&self, roster: Arc<Roster>, form: Form) -> Option<Document> {
+    pub(super) async fn ask(&self, form: Form) -> Option<Document> {
         let (reply, answer) = oneshot::channel();
-        let requests = self.requests.get_or_init(|| heap::uncharged(|| self.start()));
-        requests.try_send(Request { roster, form, reply }).ok()?;
+        let requests = self.requests.get_or_init(|| heap::uncharged(|| self.start(Handle::current())));
+        requests.try_send(Request { form, reply }).ok()?;
         answer.await.ok()
     }
 
-    fn start(&self) -> SyncSender<Request> {
+    fn start(&self, runtime: Handle) -> SyncSender<Request> {
         let ((requests, queue), sources) = (mpsc::sync_channel(WAITING_MAX), self.sources.clone());
-        let runtime = Handle::current();
+        let work = move || heap::beside_the_limit(|| Shift::new(sources, runtime).work(&queue));
         // If there can be no thread, the queue is closed and requests are refused.
-        let _ = thread::Builder::new().name("river".into()).spawn(move || {
-            for first in &queue {
-                heap::beside_the_limit(|| Shift::work(&sources, &runtime, first, &queue));
-                heap::Trimmer::new().trim();
-            }
-        });
+        let _ = thread::Builder::new().name("river".into()).spawn(work);
         requests
     }
 }
 
-impl<'a> Shift<'a> {
-    fn work(sources: &'a Sources, runtime: &Handle, first: Request, queue: &Receiver<Request>) {
-        let mut shift = Self {
-            sources,
-            roster: first.roster.clone(),
-            seeker: Seeker::new(&sources.log, sources.archives.clone(), runtime.clone()),
-            lookout: Lookout::new(sources.rules.clone(), sources.memory_bytes),
-            waiting: Vec::new(),
-            seeking_since: None,
-        };
-        let (mut next, mut asked_at) = (Ok(first), Instant::now());
+impl Shift {
+    fn new(sources: Sources, runtime: Handle) -> Self {
+        let lookout = Lookout::new(sources.setting.clone(), sources.log.clone());
+        let (seeker, waiting, seeking_since) = Default::default();
+        Self { sources, runtime, lookout, seeker, asked_at: Instant::now(), waiting, seeking_since }
+    }
+
+    fn work(mut self, queue: &Receiver<Request>) {
+        let mut has_more = false;
         loop {
-            let began = Instant::now();
-            match next {
+            match queue.recv_timeout(if has_more { Duration::ZERO } else { FOLLOW_EVERY }) {
                 Ok(request) => {
-                    asked_at = began;
-                    shift.waiting.extend([request].into_iter().chain(queue.try_iter().take(WAITING_MAX)));
+                    self.asked_at = Instant::now();
+                    self.waiting.extend([request].into_iter().chain(queue.try_iter().take(WAITING_MAX)));
                 }
-                Err(RecvTimeoutError::Timeout) if asked_at.elapsed() < FORGET_AFTER => {}
-                Err(_) => return,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
             }
-            shift.waiting.retain(|request| !request.reply.is_closed());
-            shift.waiting.truncate(WAITING_MAX);
-            shift.seeker.newest.follow();
-            shift.list_readings();
-            shift.survey();
-            let has_more = shift.lookout.read_on(&sources.log) || !shift.waiting.is_empty();
+            self.waiting.retain(|request| !request.reply.is_closed());
+            self.waiting.truncate(WAITING_MAX);
+            if self.waiting.is_empty() && !self.sources.bridge.is_serving() {
+                has_more = false;
+                continue;
+            }
+            let began = Instant::now();
+            has_more = self.turn() || !self.waiting.is_empty();
             thread::sleep(began.elapsed().max(SURVEY_EVERY));
-            next = queue.recv_timeout(if has_more { Duration::ZERO } else { FOLLOW_EVERY });
         }
     }
 
+    /// Follows the log, and answers all who need wait no longer. Tells whether there is more to read.
+    fn turn(&mut self) -> bool {
+        let Sources { log, archives, clock, bridge, .. } = self.sources.clone();
+        let is_reading_back = self.lookout.is_reading_back();
+        let mut seeker = self.seeker.take();
+        if !self.waiting.is_empty() || is_reading_back {
+            seeker.get_or_insert_with(|| Seeker::new(&log, archives, self.runtime.clone()));
+        } else if seeker.take_if(|_| self.asked_at.elapsed() > FORGET_AFTER).is_some() {
+            heap::Trimmer::new().trim();
+        }
+        // The levels and the rules' answers are of one size of the log.
+        seeker.iter_mut().for_each(|seeker| seeker.newest.follow());
+        let size = seeker.as_ref().map_or_else(|| log.size(), |seeker| seeker.newest.size());
+        let roster = bridge.place().standing.roster.clone();
+        let is_surveyed = self.waiting.iter().any(|request| request.form != Form::Readings);
+        let is_watched = self.waiting.iter().any(|request| request.form.shows_rules());
+        let is_behind = (is_watched || self.lookout.is_at_work()) && self.lookout.follow(&roster, size);
+
+        // A clock that is behind must not make old readings look new.
+        let logged_ms = log.newest_mark().and_then(|(_, mark)| mark.time.unix_ms());
+        let now_ms = clock.wall_ms().max(logged_ms.unwrap_or(0));
+        let mut found = None;
+        if let Some(seeker) = &mut seeker {
+            self.list_readings(seeker);
+            if is_surveyed || is_reading_back {
+                let has_found_all = self.seek_values(seeker, &roster);
+                self.survey(&seeker.newest, &roster, now_ms, logged_ms);
+                found = has_found_all.then_some(&seeker.newest);
+            }
+        }
+        let has_more = is_behind || self.lookout.read_back(found, now_ms);
+        self.seeker = seeker;
+        has_more
+    }
+
     /// That list claims to be whole, so it waits for as long as its client does. It goes without what only failed archives have.
-    fn list_readings(&mut self) {
+    fn list_readings(&mut self, seeker: &mut Seeker) {
         if self.waiting.iter().all(|request| request.form != Form::Readings) {
             return;
         }
-        let found = self.seeker.seek(Sought::ReadingOrGap);
+        let found = seeker.seek(Sought::ReadingOrGap);
         if found != Ok(false) {
             let found = if let Err(ReadError::Archived(_)) = found { Ok(true) } else { found };
-            let document = found.map(|_| json(&gauges::readings(&self.seeker.newest)).into());
+            let document = found.map(|_| json(&gauges::readings(&seeker.newest)).into());
             let due = self.waiting.extract_if(.., |request| request.form == Form::Readings);
             due.for_each(|request| request.answer(document.clone()));
         }
     }
 
-    fn survey(&mut self) {
-        let Sources { log, clock, .. } = self.sources;
-        let Some(last) = self.waiting.iter().rfind(|request| request.form != Form::Readings) else { return };
-        self.roster = last.roster.clone();
-        let is_seeking = self.seek_values();
+    /// Searches for a moment, and tells whether all has been found. Answers do not wait for the kinds of a gauge that states
+    /// none: it may be a rain gauge, and it takes its whole history to tell that it has no level.
+    fn seek_values(&mut self, seeker: &mut Seeker, roster: &Roster) -> bool {
+        let mut has_found_all = true;
+        let mut is_unfinished = |sought| {
+            let found = seeker.seek(sought);
+            has_found_all &= found == Ok(true);
+            found == Ok(false)
+        };
+        let kinds = self.lookout.kinds();
+        let is_seeking = is_unfinished(Sought::Values) || is_unfinished(Sought::Stated(roster.sensors()));
         self.seeking_since = is_seeking.then(|| self.seeking_since.unwrap_or_else(Instant::now));
+        if !is_seeking {
+            is_unfinished(Sought::Unstated(roster.sensors(), &kinds));
+        }
+        has_found_all
+    }
+
+    fn survey(&mut self, newest: &Newest, roster: &Roster, now_ms: u64, logged_ms: Option<u64>) {
         let sought_for = self.seeking_since.map_or(Duration::MAX, |since| since.elapsed());
-        let due = Vec::from_iter(self.waiting.extract_if(.., |request| match request.form {
+        let due = self.waiting.extract_if(.., |request| match request.form {
             Form::Readings => false,
             Form::Survey(View::Overview) => sought_for > PAGE_PATIENCE,
             Form::Survey(_) => sought_for > SEARCH_PATIENCE,
-        }));
-        if due.iter().any(|request| !matches!(request.form, Form::Survey(View::List { .. }))) {
-            self.lookout.look(log, &self.seeker.newest, &self.roster);
-        }
-        // A clock that is behind must not make old readings look new.
-        let logged_ms = log.newest_mark().and_then(|(_, mark)| mark.time.unix_ms());
-        let now_ms = clock.wall_ms().max(logged_ms.unwrap_or(0));
-        let survey = LazyCell::new(|| gauges::survey(&self.seeker.newest, &self.roster, now_ms));
-        let mut documents = BTreeMap::<_, Arc<str>>::new();
-        for request in due {
-            let Form::Survey(view) = request.form else { continue };
-            let document = documents.entry(view).or_insert_with(|| self.write(view, &survey).into());
-            request.answer(Ok(document.clone()));
-        }
-    }
-
-    /// Tells whether the search has more to do that answers should wait for. A level that lies behind many other readings is
-    /// looked for too, but not waited for: a rain gauge has none, and that takes its whole history to tell.
-    fn seek_values(&mut self) -> bool {
-        if self.seeker.seek(Sought::Values) == Ok(false) {
-            return true;
-        }
-        _ = self.seeker.seek(Sought::Kinds(&self.lookout.kinds()));
-        false
-    }
-
-    fn write(&self, view: View, survey: &Gauges) -> String {
-        match view {
-            View::List { overdue: false } => json(survey),
+        });
+        let survey = LazyCell::new(|| gauges::survey(newest, roster, now_ms));
+        let write = |view| match view {
+            View::List { overdue: false } => json(&*survey),
             View::List { overdue: true } => {
                 let gauges = survey.gauges.iter().filter(|gauge| gauge.state.is_overdue()).cloned().collect();
                 json(&Gauges { gauges, ..*survey })
             }
-            View::Overview => json(&overview::of(
-                survey,
-                &self.lookout,
-                !self.seeker.newest.gauges().iter().all(Gauge::is_settled),
-            )),
-            View::Metrics { is_current } => metrics::of(survey, &self.lookout, is_current),
+            View::Overview => {
+                let when_logged = gauges::survey(newest, roster, logged_ms.unwrap_or(now_ms));
+                let is_seeking =
+                    self.seeking_since.is_some() || !newest.gauges().iter().all(Gauge::is_settled);
+                json(&overview::of(&survey, &when_logged, &self.lookout, is_seeking))
+            }
+            View::Metrics { is_current } => metrics::of(&survey, &self.lookout, is_current),
+        };
+        let mut documents = BTreeMap::<_, Arc<str>>::new();
+        for request in due {
+            let Form::Survey(view) = request.form else { continue };
+            request.answer(Ok(documents.entry(view).or_insert_with(|| write(view).into()).clone()));
         }
+    }
+}
+
+impl Form {
+    fn shows_rules(self) -> bool {
+        matches!(self, Self::Survey(View::Overview | View::Metrics { .. }))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! They are a function of the log, and do not depend on how rows are packed or on what the node has seen:
 //!
-//! - A *series* is all of a gauge's readings, or those that have a plausible value of one kind. Gaps are in none.
+//! - A *series* is all of a gauge's readings, or those that have a plausible value of one kind. Gaps and imports are in none.
 //! - A reading counts as measured at its date. If that is over two minutes after it was logged, the clock is wrong, and it
 //!   counts as measured when it was logged.
 //! - A reading *lapses* once those that follow it in the series span an hour of log time, or one lies in a later era. That
@@ -21,7 +21,7 @@ mod track;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Kind, LogTime, Round, SensorId};
+use tidewatch_proof::{Kind, LogTime, Round, SensorId, SensorRecord};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 pub use self::gauge::{Gauge, Row};
@@ -52,8 +52,11 @@ pub enum Sought<'a> {
     ReadingOrGap,
     /// All that [`Gauge::is_settled`] asks for.
     Values,
-    /// Its newest reading of each of these kinds. For a gauge that has never measured one, all its entries are read.
-    Kinds(&'a [Kind]),
+    /// Its newest value of each kind that its record states, however far back in the archives that lies.
+    Stated(&'a [SensorRecord]),
+    /// The same of these kinds, if its record states none. If it has never measured one, all that the node holds of it is
+    /// read, but little of the archives.
+    Unstated(&'a [SensorRecord], &'a [Kind]),
 }
 
 impl Newest {
@@ -104,6 +107,8 @@ impl Newest {
             if open.is_empty() {
                 return failure.map_or(Ok(true), Err);
             }
+            let mut is_open = vec![false; self.gauges.len()];
+            open.iter().for_each(|sensor| is_open[sensor.index()] = true);
             // Gauges that report together have their entries in the same pieces, so most need no turn of their own.
             let mut turns = Vec::from_iter(open.drain(..).map(|it| (it, self.gauges[it.index()].read_from)));
             turns.sort_unstable_by_key(|&(_, (_, index))| Reverse(index));
@@ -113,7 +118,7 @@ impl Newest {
                         return Ok(false);
                     }
                     let mut lookup = log.lookup();
-                    if self.step_back(&mut lookup, sensor).is_none() {
+                    if self.step_back(&mut lookup, sensor, &is_open).is_none() {
                         failure.get_or_insert(lookup.failure());
                         continue;
                     }
@@ -123,15 +128,22 @@ impl Newest {
         }
     }
 
-    fn lacks(&self, sensor: SensorId, sought: Sought) -> bool {
+    fn lacks<'a>(&self, sensor: SensorId, sought: Sought<'a>) -> bool {
         let gauge = &self.gauges[sensor.index()];
+        let stated =
+            |records: &'a [SensorRecord]| records.get(sensor.index()).map_or(&[][..], |it| &it.kinds);
         let is_in_reach =
             || gauge.read_from.0 + BORROWED_NUMBERS_MAX > self.log.shared.volumes.floor().number(sensor);
         !gauge.is_all_read()
             && match sought {
                 Sought::ReadingOrGap => gauge.last_gap().is_none() && !gauge.is_sure_of_reading(),
                 Sought::Values => !gauge.is_settled(),
-                Sought::Kinds(kinds) => kinds.iter().any(|&it| !gauge.has_found(it)) && is_in_reach(),
+                Sought::Stated(records) => stated(records).iter().any(|it| !gauge.is_sure_of(it.kind)),
+                Sought::Unstated(records, kinds) => {
+                    stated(records).is_empty()
+                        && kinds.iter().any(|&it| !gauge.is_sure_of(it))
+                        && is_in_reach()
+                }
             }
     }
 
@@ -164,8 +176,8 @@ impl Newest {
         Some(())
     }
 
-    /// Reads the piece that has a gauge's last unread entry, for every gauge whose last unread entry is there.
-    fn step_back(&mut self, lookup: &mut Lookup, sensor: SensorId) -> Option<()> {
+    /// Reads the piece that has a gauge's last unread entry, for every open gauge whose last unread entry is there.
+    fn step_back(&mut self, lookup: &mut Lookup, sensor: SensorId, is_open: &[bool]) -> Option<()> {
         let (number, below) = self.gauges[sensor.index()].read_from;
         let at_hand = self.log.shared.view.lock().find(sensor, number - 1).filter(|&index| index < below);
         let previous = match at_hand {
@@ -183,7 +195,7 @@ impl Newest {
                 let (number, below) = gauge.read_from;
                 let is_next =
                     index == previous || entry.number() + 1 == number || below <= entries_of(piece).end;
-                if index < below && is_next {
+                if index < below && is_next && is_open[entry.sensor().index()] {
                     gauge.take_earlier(index, &entry, timing);
                 }
             }

@@ -1,6 +1,10 @@
 //! The newest of one series of rows, which may be taken from both ends.
 
+use std::sync::Arc;
+
 use tidewatch_proof::LogTime;
+
+use super::Row;
 
 /// Rows lapse in batches, so that a series keeps a dozen at most, whatever its dates do.
 const SLOT_S: u64 = 300;
@@ -58,20 +62,20 @@ pub(super) struct Standing {
 }
 
 #[derive(Debug, Clone)]
-struct Contender<T> {
+struct Contender {
     rank: Moment,
     value: Option<f64>,
     is_ahead: bool,
     /// When the series' next row was logged.
     followed: Option<Stamp>,
-    row: T,
+    row: Arc<Row>,
 }
 
 /// An unbroken stretch of a series, up to its last row.
 #[derive(Debug, Clone)]
-pub(super) struct Track<T> {
+pub(super) struct Track {
     /// The newest row, and those that would take its place in turn as it lapsed. The last row ends the list.
-    contenders: Vec<Contender<T>>,
+    contenders: Vec<Contender>,
     /// The number and the stamp of the first row that was taken, and of the last.
     first: (u64, Stamp),
     last: (u64, Stamp),
@@ -81,14 +85,14 @@ pub(super) struct Track<T> {
     doubted_ms: Option<u64>,
 }
 
-impl<T> Contender<T> {
-    fn new(Standing { rank, value, is_ahead, .. }: Standing, followed: Option<Stamp>, row: T) -> Self {
+impl Contender {
+    fn new(Standing { rank, value, is_ahead, .. }: Standing, followed: Option<Stamp>, row: Arc<Row>) -> Self {
         Self { rank, value, is_ahead, followed, row }
     }
 }
 
-impl<T> Track<T> {
-    pub(super) fn new(standing: Standing, row: T, unread_until: Moment) -> Self {
+impl Track {
+    pub(super) fn new(standing: Standing, row: Arc<Row>, unread_until: Moment) -> Self {
         let end = (standing.number, standing.stamp);
         Self {
             contenders: vec![Contender::new(standing, None, row)],
@@ -100,7 +104,7 @@ impl<T> Track<T> {
     }
 
     /// Takes the row after the last.
-    pub(super) fn take_later(&mut self, standing: Standing, row: T) {
+    pub(super) fn take_later(&mut self, standing: Standing, row: Arc<Row>) {
         let Standing { number, rank, stamp, .. } = standing;
         self.note_doubt(standing);
         self.last = (number, stamp);
@@ -111,7 +115,7 @@ impl<T> Track<T> {
     }
 
     /// Takes the row before the first. One that it has had changes nothing.
-    pub(super) fn take_earlier(&mut self, standing: Standing, row: T) {
+    pub(super) fn take_earlier(&mut self, standing: Standing, row: Arc<Row>) {
         if standing.number >= self.first.0 || self.have_earlier_lapsed() {
             return;
         }
@@ -129,9 +133,9 @@ impl<T> Track<T> {
     }
 
     /// The newest of the rows that it has taken. After a wrong date it cannot be told which that is, so it is the higher.
-    pub(super) fn newest(&self) -> &T {
+    pub(super) fn newest(&self) -> &Row {
         let best = &self.contenders[0];
-        let is_lower = |it: &Contender<T>| it.value.zip(best.value).is_some_and(|(own, best)| own < best);
+        let is_lower = |it: &Contender| it.value.zip(best.value).is_some_and(|(own, best)| own < best);
         &self.contenders.iter().find(|it| !it.is_ahead).filter(|it| !is_lower(it)).unwrap_or(best).row
     }
 
@@ -150,11 +154,6 @@ impl<T> Track<T> {
 
     pub(super) fn last_number(&self) -> u64 {
         self.last.0
-    }
-
-    /// The rows that are or may become the newest, in the log's order.
-    pub(super) fn rows_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut T> {
-        self.contenders.iter_mut().map(|it| &mut it.row)
     }
 
     /// Whether it has doubted a date up to this one.
