@@ -20,20 +20,23 @@ const stateBroker, inputsBroker = "1883", "1884"
 
 var overMQTT = []string{"--mqtt", "127.0.0.1:" + stateBroker, "--secret", "valley/secret"}
 
+// The follower's secret, and the key that it prints for that.
+const followerSecret, followerKey = "the audit has no secrets", "a9c28c1ff7e51425aca79eb86689b52dd4d64c09031d976cd1dc461c8960fef3"
+
 // startField adds gauges on MQTT, gates for the loggers' rules, and gates that hear their state over MQTT.
 func (p *Programs) startField() {
 	var rules []string
 	for _, logger := range record.Loggers {
 		rules = append(rules, logger.Name)
 	}
-	kit.Check(os.WriteFile(p.File("secret"), p.KeyFile(record.Loner), 0o600))
+	kit.Check(os.WriteFile(p.File("secret"), []byte(followerSecret), 0o600))
 	go p.startBroker(stateBroker).meddle()
 	p.writers.Go(p.runSubscribers)
 	for i := range 2 {
 		go p.askGate(9030+i, record.Gate, rules, "--state", "valley/state")
 	}
 	for i := range 6 {
-		go p.askGate(9040+i, record.FarGate, slices.Concat(rules, levelRules), overMQTT...)
+		go p.askGate(9040+i, record.FarGate, slices.Concat(rules, levelRules), "--mqtt", "127.0.0.1:"+stateBroker, "--follower-key", followerKey)
 	}
 }
 

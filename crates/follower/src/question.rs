@@ -11,7 +11,7 @@ use rumqttc::{AsyncClient, Event, PublishOptions};
 use tidewatch_mqtt::Broker;
 use tokio::time::{Instant, timeout_at};
 
-use crate::credential::Credential;
+use crate::credential::FollowerKey;
 use crate::state::{Challenge, Clocks, State};
 
 /// How long a gate waits for the broker, and then for each message.
@@ -26,7 +26,7 @@ pub struct Question<'a> {
     /// The follower's prefix.
     pub prefix: &'a str,
     /// What its states are checked with.
-    pub credential: &'a dyn Credential,
+    pub key: FollowerKey,
     /// Whether any current state will do. Otherwise a nonce is sent, and no wall clock matters.
     pub trusts_clock: bool,
 }
@@ -58,9 +58,7 @@ impl Question<'_> {
                     if !self.trusts_clock {
                         let (topic, options) =
                             (Challenge::topic(self.prefix), PublishOptions::at_most_once());
-                        client
-                            .try_publish(topic, challenge.sealed(self.credential), options)
-                            .or(Err(malformed))?;
+                        client.try_publish(topic, challenge.sealed(&self.key), options).or(Err(malformed))?;
                     }
                     asked = Some(Asked { nonce, at, heard: None });
                     (why, deadline) = ("no follower is publishing there", Instant::now() + LISTEN);
@@ -80,17 +78,13 @@ impl Question<'_> {
     }
 
     fn believe(&self, json: &str, asked: &mut Asked) -> Result<State, &'static str> {
-        let (credential, now) = (Some(self.credential), Clocks::now());
-        let state = if self.trusts_clock {
-            State::believe(json, credential, &now)
-        } else {
-            State::open(json, credential)
-        }?;
-        if state.prefix.as_ref().is_some_and(|theirs| theirs != self.prefix) {
+        let (key, now) = (Some(&self.key), Clocks::now());
+        let state = if self.trusts_clock { State::believe(json, key, &now) } else { State::open(json, key) }?;
+        if state.prefix.as_deref() != Some(self.prefix) {
             return Err("the message is from a follower with another --prefix");
         }
         (self.trusts_clock || asked.is_answered_by(&state, &now)).then_some(state).ok_or(
-            "no message answers the challenge in time: is the follower down or too old, \
+            "no message answers the challenge in time: is the follower down, \
              or does the broker not let this gate publish?",
         )
     }
@@ -111,9 +105,9 @@ impl Asked {
         later_ms.is_some_and(|ms| now.ms_since(&self.at) < ms.saturating_add(state.valid_ms))
     }
 
-    /// Whether its view may be from before the question. A follower of an earlier release does not say.
+    /// Whether its view may be from before the question.
     fn may_precede(&self, state: &State) -> bool {
-        state.age_ms.is_some() && self.heard.as_ref().is_some_and(|heard| !state.is_newer_than(heard))
+        self.heard.as_ref().is_some_and(|heard| !state.is_newer_than(heard))
     }
 }
 

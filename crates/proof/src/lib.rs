@@ -65,7 +65,7 @@ pub use signers::Signers;
 pub use snapshot::{Prefix, Snapshot};
 pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use stated_kind::StatedKind;
-pub use tagger::{Addressee, Tagger};
+pub use tagger::Tagger;
 pub use unsealed::Unsealed;
 pub use update::{Cursor, Extract, Rows, States, Steps, Update};
 pub use valley::Valley;

@@ -12,15 +12,6 @@ use crate::{Roster, SensorId};
 /// A tag names one of so many places, which bounds what a stolen key gains by naming them all.
 const PLACES: u8 = 16;
 
-/// Whom a gauge believed that it made a tag for. A liar can pass another node's challenge on, but cannot change this.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Addressee {
-    /// The firmware of 0.1.0 does not say.
-    Unnamed,
-    /// The node at this place in the gauge's own list, modulo 16.
-    Place(u8),
-}
-
 /// A node's side of an X25519 agreement with each sensor.
 pub struct Tagger {
     roster: Arc<Roster>,
@@ -50,16 +41,15 @@ impl Tagger {
         self.public
     }
 
-    /// Whom the sensor made this tag of an Echo value for, if it made it.
-    pub fn addressee(&mut self, sensor: SensorId, echo: [u8; 8], tag: [u8; 8]) -> Option<Addressee> {
-        // As numbers, so that the time taken does not tell how many bytes agree.
-        let difference = |true_tag| u64::from_le_bytes(true_tag) ^ u64::from_le_bytes(tag);
-        if difference(self.tag(sensor, echo)?) == 0 {
-            return Some(Addressee::Unnamed);
-        }
+    /// If the sensor made this tag of an Echo value, the place in its own list of the node that it was made for. A liar can
+    /// pass another node's challenge on, but cannot change that.
+    pub fn addressee(&mut self, sensor: SensorId, echo: [u8; 8], tag: [u8; 8]) -> Option<u8> {
         let place = Some(tag[0]).filter(|&place| place < PLACES)?;
         let bound = Sha256::digest(tagged("tidewatch/2/place", &[&[place], &echo]));
-        (difference(self.tag(sensor, *bound.first_chunk()?)?) >> 8 == 0).then_some(Addressee::Place(place))
+        // As numbers, so that the time taken does not tell how many bytes agree.
+        let difference =
+            u64::from_le_bytes(self.tag(sensor, *bound.first_chunk()?)?) ^ u64::from_le_bytes(tag);
+        (difference >> 8 == 0).then_some(place)
     }
 
     /// `None` if there is no such sensor.

@@ -32,9 +32,6 @@ pub enum Stale {
     /// Most of them want credentials that this client lacks.
     #[error("the nodes do not let this client read: check its --token-file or --cert")]
     Denied,
-    /// Most of them do not know the question.
-    #[error("the nodes run an older version of Tidewatch: upgrade them before their followers")]
-    OlderVersion,
     /// It waits for an index that the log has not reached, and passes on nothing until then.
     #[error("the start, index {0}, is past the log's end")]
     PastEnd(u64),
@@ -156,10 +153,9 @@ impl Failures {
 fn explain(error: &HttpError) -> Stale {
     match error {
         HttpError::OtherNetwork { .. } => Stale::OtherRoster,
-        HttpError::OlderVersion => Stale::OlderVersion,
         HttpError::Tls(fault) => Stale::Tls(*fault),
         HttpError::Status { status: 401, .. } => Stale::Denied,
-        HttpError::Status { .. } => Stale::Halted,
+        HttpError::Status { .. } | HttpError::OlderVersion => Stale::Halted,
         HttpError::Connection(_) | HttpError::TimedOut | HttpError::Malformed(_) => Stale::Unreachable,
     }
 }

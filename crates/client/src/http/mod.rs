@@ -110,7 +110,7 @@ pub enum HttpError {
         /// The roster's.
         ours: Hash,
     },
-    /// The node is from before nonces went through the log.
+    /// The node cannot take part in a change of the roster.
     #[error("it runs an older version of Tidewatch: upgrade the nodes before their clients")]
     OlderVersion,
     /// The answer is not what the API describes.
@@ -236,9 +236,7 @@ impl Http {
         nonce: &Hash,
     ) -> Result<api::SensorLast, HttpError> {
         let path = path::SENSOR.replace("{sensor}", &sensor.0.to_string());
-        let last: api::SensorLast =
-            self.get_proof(node, &format!("{path}?nonce={}", hex::encode(nonce))).await?;
-        if last.fresh.is_some() { Ok(last) } else { Err(HttpError::OlderVersion) }
+        self.get_proof(node, &format!("{path}?nonce={}", hex::encode(nonce))).await
     }
 
     /// The proof that the log at size `from` is a prefix of the log at size `to`.
@@ -254,8 +252,7 @@ impl Http {
     /// Has the node get a nonce sealed.
     pub async fn prove(&self, node: NodeId, nonce: &Hash) -> Result<FreshProof, HttpError> {
         let path = path::NONCE.replace("{nonce}", &hex::encode(nonce));
-        let (headers, body) =
-            self.read(node, &path, Form::binary(PROOF_BYTES_MAX)).await.map_err(or_older)?;
+        let (headers, body) = self.read(node, &path, Form::binary(PROOF_BYTES_MAX)).await?;
         if is_binary(&headers) { decode_binary(&body) } else { decode(&body) }
     }
 
@@ -267,8 +264,7 @@ impl Http {
             _ => PAGE_BYTES_MAX,
         };
         let (place, path) = (self.place(node)?, format!("{}?{}", path::UPDATES, query.to_url_query()));
-        let answer: api::Updated =
-            decode_binary(&self.read(node, &path, Form::binary(bytes_max)).await.map_err(or_older)?.1)?;
+        let answer: api::Updated = decode_binary(&self.read(node, &path, Form::binary(bytes_max)).await?.1)?;
         self.catch_up(&place, answer.epoch()).await;
         Ok(answer)
     }
@@ -601,11 +597,6 @@ fn page_decoder() -> impl FnMut(&[u8], bool) -> Result<api::Page, HttpError> {
         true => frames.decode(piece).ok_or(HttpError::Malformed("a bad frame".into())),
         false => decode(piece),
     }
-}
-
-/// For a path that earlier releases lack.
-fn or_older(error: HttpError) -> HttpError {
-    if let HttpError::Status { status: 404, .. } = error { HttpError::OlderVersion } else { error }
 }
 
 fn decode_binary<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, HttpError> {

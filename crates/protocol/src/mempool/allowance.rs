@@ -100,11 +100,8 @@ impl Allowances {
     /// Takes the gauges' allowances. Until then nothing is refused, and all that is logged counts as beyond them.
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
         self.accounts = roster.sensors().iter().map(|it| Account::new(it, self.started_at)).collect();
-        // The authors of earlier releases carry whatever they are offered.
-        if roster.params().protocol >= 2 {
-            let gauges = self.accounts.iter().map(|it| (it.credit.per_s, it.may_borrow));
-            self.arrears = Arrears::new(gauges, self.pool.per_s);
-        }
+        let gauges = self.accounts.iter().map(|it| (it.credit.per_s, it.may_borrow));
+        self.arrears = Arrears::new(gauges, self.pool.per_s);
     }
 
     /// Trusts no gauge further than earlier books allow.

@@ -8,7 +8,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::gates::{ALERT, CLEAR, wait_for_answer};
+use crate::gates::{ALERT, CLEAR, key, wait_for_answer};
 use crate::harness::Site;
 use crate::mosquitto::Mosquitto;
 
@@ -52,7 +52,7 @@ fn a_forgotten_follower_answers_its_gate_again_without_waiting_for_pings() {
     runtime.spawn(nat(listener, broker.address, forgetting.clone()));
     site.write("secret", "sixteen bytes or more");
     let mut follower = site.spawn(&format!("follow --rules rules.toml --mqtt {near} --secret secret"));
-    let ask = format!("ford-high --mqtt {} --secret secret", broker.address);
+    let ask = format!("ford-high --mqtt {} {}", broker.address, key(&site));
     site.submit(0, "level=1");
     // The second answer shows that the first state's acknowledgement has reached the follower.
     (0..2).for_each(|_| wait_for_answer(&site, &ask, CLEAR, ""));

@@ -304,7 +304,7 @@ fn a_gauge_a_follower_and_a_gate_use_a_broker_through_tls() {
     let device = format!("{mqtt} --ca ca.pem --cert device.pem --cert-key device.key");
     let mut gauge = site.spawn(&format!("gauge {device} --topic weir --key sensors/0.key --spool spool"));
     let _follower = site.spawn(&format!("follow {device} --rules rules.toml --secret secret"));
-    let gate = format!("gate high --secret secret {device}");
+    let gate = format!("gate high {} {device}", crate::gates::key(&site));
     gauge.wait_for("listening to weir");
     broker.publish("weir", "1.0", &[]);
     comes_to_say(&site, &gate, "clear: ");
@@ -312,8 +312,16 @@ fn a_gauge_a_follower_and_a_gate_use_a_broker_through_tls() {
     broker.publish("weir", "4.0", &[]);
     comes_to_say(&site, &gate, "alert: ");
 
-    comes_to_say(&site, &format!("gate high --secret secret {mqtt}"), "a CA that is not trusted");
-    comes_to_say(&site, &format!("gate high --secret secret {mqtt} --ca ca.pem"), "CertificateRequired");
+    comes_to_say(
+        &site,
+        &format!("gate high {} {mqtt}", crate::gates::key(&site)),
+        "a CA that is not trusted",
+    );
+    comes_to_say(
+        &site,
+        &format!("gate high {} {mqtt} --ca ca.pem", crate::gates::key(&site)),
+        "CertificateRequired",
+    );
     site.spawn(&format!("gauge {mqtt} --topic weir --key sensors/1.key --spool other"))
         .wait_for("not trusted");
     site.spawn(&format!("follow {mqtt} --prefix other --rules rules.toml --secret secret"))

@@ -16,7 +16,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidewatch_proof::{Addressee, SensorId, Tagger};
+use tidewatch_proof::{SensorId, Tagger};
 
 use super::renewals::{Renewals, Serial};
 use crate::http::client::address_of;
@@ -58,7 +58,8 @@ pub(super) struct Offer {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Pass {
     Known(SensorId),
-    Tagged(SensorId, Addressee),
+    /// With the place of the node that its tag was made for.
+    Tagged(SensorId, u8),
 }
 
 #[derive(Clone, Copy)]
