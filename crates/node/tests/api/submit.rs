@@ -108,7 +108,7 @@ fn a_binary_batch_of_many_gauges_gets_their_receipts_and_a_forgery_spoils_only_i
 }
 
 #[test]
-fn while_the_log_is_slow_a_copy_is_held_unchecked_until_it_is_overdue() {
+fn while_the_log_is_slow_a_copy_is_held_until_it_is_overdue_and_a_forged_one_is_refused_at_once() {
     let rig = Rig::serving();
     rig.script().lag = Duration::from_secs(60);
     rig.submit(&[rig.reading(1, 1, 5)], LONG);
@@ -117,16 +117,14 @@ fn while_the_log_is_slow_a_copy_is_held_unchecked_until_it_is_overdue() {
     };
     let (entry, false_one) = (rig.reading(0, 1, 5), [Outcome::refused(Reason::BadSignature)]);
     assert_eq!(copy(90_000, forged(&entry)).next().unwrap().outcomes, false_one);
-    let (mut forgery, mut held) = (copy(1_000, forged(&entry)), copy(1_000, rig.reading(1, 2, 5)));
-    assert_eq!(
-        [&mut forgery, &mut held].map(|it| it.next().unwrap().outcomes),
-        [[Outcome::Waiting], [Outcome::Waiting]]
-    );
+    assert_eq!(copy(1_000, forged(&entry)).next().unwrap().outcomes, false_one);
+    let mut held = copy(1_000, rig.reading(1, 2, 5));
+    assert_eq!(held.next().unwrap().outcomes, [Outcome::Waiting]);
 
     rig.script().lag = Duration::from_millis(250);
     rig.status();
-    let verdict = forgery.next().unwrap();
-    assert_eq!((verdict.outcomes, verdict.lag_ms), (false_one.into(), Some(250)));
+    // Only a copy that has been held says that it is taken up.
+    assert_eq!(held.next().unwrap().lag_ms, Some(250));
     assert_eq!(receipts(&rig, &held.last().unwrap())[0].entry.number(), 2);
 }
 
