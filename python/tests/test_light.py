@@ -58,3 +58,16 @@ def test_a_watcher_gets_what_a_full_follower_does_whatever_it_is_told(
     assert [(at, it.payload, it.logged) for at, it in first + later] == [
         (at, it.payload, it.logged) for at, it in log
     ]
+
+
+def test_a_watcher_gets_through_more_entries_than_may_wait_for_their_proof(
+    roster: Roster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tidewatch("gauge --roster roster.toml --key sensors/8.key --spool long", "level=1\n" * 30)
+    expected, _ = up_to_now(Client(roster).watch([8]))
+    monkeypatch.setattr(light, "_UNPROVED_MAX", 10)
+    entries, _ = up_to_now(Client(roster, timeout=10).watch([8]))
+    assert len(expected) == 30
+    assert [(at, it.payload, it.logged) for at, it in entries] == [
+        (at, it.payload, it.logged) for at, it in expected
+    ]

@@ -418,10 +418,9 @@ fn a_liar_that_skips_the_marks_of_the_proofs_keeps_no_follower_fresh_on_a_lost_l
     }
 }
 
-/// The follower has just read a proof's mark, so the next proofs count without theirs.
+/// The follower has just read a proof's mark, and the liar skips those of the next proofs.
 #[test]
-#[should_panic(expected = "fresh on a lost log")]
-fn known_issue_a_liar_keeps_no_follower_fresh_on_a_log_that_was_lost_a_moment_ago() {
+fn a_liar_keeps_no_follower_fresh_on_a_log_that_was_lost_a_moment_ago() {
     let valley = Valley::new([1; 32], 4, SENSORS + 1).unwrap();
     let [mut lost, mut restored] = [(); 2].map(|()| World::new(&valley, 0));
     let mut follower =
@@ -445,6 +444,7 @@ fn known_issue_a_liar_keeps_no_follower_fresh_on_a_log_that_was_lost_a_moment_ag
             assert!(follower.complete_at() <= Some(restored_at), "fresh on a lost log");
         }
     }
+    assert!(follower.is_forked());
 }
 
 #[test]
@@ -479,8 +479,7 @@ fn a_light_follower_gets_through_a_long_import_in_a_valley_of_many_gauges() {
 
 /// An earlier release kept no states within such an import.
 #[test]
-#[should_panic(expected = "it takes a correct node for a liar")]
-fn known_issue_a_light_follower_gets_through_a_long_import_that_has_no_states() {
+fn a_light_follower_gets_through_a_long_import_that_has_no_states() {
     follow_a_long_import(false);
 }
 
@@ -507,11 +506,21 @@ fn follow_a_long_import(has_states: bool) {
     let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
     let (mut follower, mut now) =
         (Light::new(&[SensorId(100)].into(), vec![NodeId(0)], options), Duration::ZERO);
-    while follower.position() < Some(1_100_000) {
+    let mut numbers = Vec::new();
+    while follower.complete_at().is_none() {
         now = now.max(follower.deadline());
         for ask in follower.poll(now, &mut random).0 {
             let event = follower.hear(now, &ask, Ok(world.answer(&ask.want)), &AnySeal);
             assert!(!matches!(event, Some(Event::Left { .. })), "it takes a correct node for a liar");
+            if let Some(Event::Extract(extract)) = event {
+                for tidewatch_proof::Dated { index, entry, .. } in
+                    extract.entries.iter().filter(|it| !it.entry.is_mark())
+                {
+                    assert_eq!(entry.payload_bytes(), world.log[*index as usize].payload_bytes());
+                    numbers.push(entry.number());
+                }
+            }
         }
     }
+    assert!(numbers.into_iter().eq(1..=1_100_000));
 }

@@ -5,9 +5,8 @@ from __future__ import annotations
 import secrets
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
-from itertools import takewhile
 from typing import TYPE_CHECKING
 from urllib.parse import urlencode
 
@@ -57,7 +56,7 @@ class LightFollower:
             size = proved.index + 1 if proved else 0
             while self._cursor is None or self._cursor.next < size:
                 entries = self._client._retry(self._step)
-                yield from self._unmarked()
+                yield from self._whole()
                 if self._next < size:
                     yield self._view(entries)
             if proved and self._held.seal:
@@ -86,25 +85,33 @@ class LightFollower:
     def _step(self) -> list[tuple[int, Entry]]:
         """Reads from one node up to a proof that is of use. The time for that doubles when it runs out."""
         cursor, entries, began = self._cursor, list[tuple[int, Entry]](), time.monotonic()
+        count = 0
         while time.monotonic() < began + self._patience:
             update = self._ask(cursor)
             if not isinstance(update, Update):
                 raise Invalid("it answers another question")
             if cursor:
                 cursor, more = cursor.after(update, self._next)
-                entries += (it for it in more if it[0] >= self._next)
-                require(len(entries) <= _UNPROVED_MAX, "it puts off the proof of its entries")
+                more = [it for it in more if it[0] >= self._next]
+                count += len(more)
+                if count > _UNPROVED_MAX:
+                    entries.clear()
+                else:
+                    entries += more
             else:
                 cursor = Cursor.open(self._sensors, update)
                 if cursor.next > self._next:
                     require(update.marks[-1][1].previous is None, "its opening is too late")
-                    self._cursor = cursor
+                    self._cursor, self._held.seal = cursor, update.seal
                     return []
             if update.states and (cursor.next > self._next or cursor.next == update.seal.size):
                 require(cursor.next >= self._next, f"index {self._next} is past the end of its log")
                 self._patience = max(self._client._patience, 3 * (time.monotonic() - began))
                 # A liar could make true steps just too slowly to ever arrive.
                 self._client._order.rotate(-1 if self._cursor else 0)
+                if count > _UNPROVED_MAX:
+                    self._cursor, self._held.seal = cursor, update.seal
+                    return []
                 return self._move(update, cursor, entries)
         self._patience *= 2
         raise Invalid("it is too slow to prove its entries")
@@ -116,17 +123,22 @@ class LightFollower:
         self._held.seal = update.seal
         return entries
 
-    def _unmarked(self) -> Iterator[View]:
-        """No chain holds the entries before the log's first mark, so those are read whole."""
-        pages = self._client._pages(self._next)
-        while self._cursor and self._next < self._cursor.next:
-            page = next(pages)
-            leaves = enumerate(takewhile(lambda it: not isinstance(it, Mark), page.entries), page.start)
-            own = [
-                (at, it) for at, it in leaves if isinstance(it, Entry) and it.payload.sensor in self._sensors
-            ]
-            self._next = min(page.start + len(page.entries), self._cursor.next)
-            yield self._view(own)
+    def _whole(self) -> Iterator[View]:
+        """Reads whole pages up to the cursor.
+
+        No chain holds the entries before the log's first mark, and no memory a long stretch that has no states.
+        """
+        pages, undated = self._client._pages(self._next), list[tuple[int, Entry]]()
+        while self._cursor and self._held.seal and self._next < self._cursor.next:
+            page, dated = next(pages), list[tuple[int, Entry]]()
+            self._client._retry(partial(self._client._tie, page.seal, self._held.seal))
+            for index, leaf in zip(range(page.start, self._cursor.next), page.entries, strict=False):
+                if isinstance(leaf, Mark):
+                    dated += ((at, replace(it, logged=leaf.time)) for at, it in undated)
+                    self._next, undated = index + 1, []
+                elif isinstance(leaf, Entry) and leaf.payload.sensor in self._sensors:
+                    undated.append((index, leaf))
+            yield self._view(dated)
 
     def _ask(self, cursor: Cursor | None, **more: object) -> Update | FreshnessProof:
         """An answer whose seal is verified."""

@@ -14,8 +14,6 @@ use crate::freshness::{Proof, Proofs};
 
 /// The marks that are remembered. They reach back further than a proof that can still make a view fresh.
 const MARKS_MAX: usize = 1_024;
-/// A proof whose mark was skipped counts for so long after one whose mark was read. No valley is restored so quickly.
-const TIE_HOLDS_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -80,6 +78,21 @@ impl Held {
         }
     }
 
+    /// Takes the verified page of a proof's mark that was skipped. Returns whether it settles the matter, by being of the
+    /// log that has this tree or by contradicting that.
+    pub(super) fn look_back(&mut self, now: Duration, page: &Page, tree: &Frontier) -> bool {
+        let is_ours = page.is_in(tree);
+        match page.entries.first().and_then(Entry::mark) {
+            _ if !is_ours && page.seal.head.size < tree.size() => return false,
+            Some(mark) if is_ours => {
+                let place = self.marks.partition_point(|it| it.index < page.from);
+                self.marks.insert(place, Passed { index: page.from, mark, at: now });
+            }
+            _ => self.has_other_root = true,
+        }
+        true
+    }
+
     /// Returns whether a verified page agrees with the head, as far as it shows.
     pub(super) fn compare(&mut self, page: &Page) -> bool {
         if let Some(head) = self.head
@@ -125,16 +138,10 @@ impl Held {
     /// The latest moment at which all saved entries are proved to have had an index below `next`, for a follower that
     /// skips marks. Only a proof whose own mark it has read shows that it is on the valley's present log.
     pub(super) fn complete_at(&self, proofs: &Proofs, next: u64) -> Option<Duration> {
-        let tied_until = proofs.iter().rfind(|proof| self.has_read(proof))?.drawn_at + TIE_HOLDS_FOR;
-        Some(proofs.iter().rfind(|it| it.index < next && it.drawn_at <= tied_until)?.drawn_at)
+        Some(proofs.iter().rfind(|it| it.index < next && self.has_read(it))?.drawn_at)
     }
 
-    /// How many of the newest proofs, among those drawn after `since`, have marks that it has not read.
-    pub(super) fn skipped_since(&self, proofs: &Proofs, since: Duration) -> usize {
-        proofs.iter().rev().take_while(|proof| proof.drawn_at > since && !self.has_read(proof)).count()
-    }
-
-    fn has_read(&self, proof: &Proof) -> bool {
+    pub(super) fn has_read(&self, proof: &Proof) -> bool {
         let place = self.marks.binary_search_by_key(&proof.index, |it| it.index);
         place.is_ok_and(|place| self.marks[place].mark == proof.mark)
     }
@@ -227,33 +234,34 @@ mod tests {
         Mark { round, previous: Some(previous), ..Mark::default() }
     }
 
-    /// A light follower has skipped the lost log's mark at that index, and the restored log has no later time yet.
-    fn past_a_skipped_proof() -> (Held, Proofs) {
-        let (mut held, mut proofs) = (Held::default(), Proofs::default());
-        held.advance(Duration::from_secs(5), Head { round: 20, size: 100, root: [0; 32] });
-        held.pass(Duration::from_secs(5), [(99, &mark(20, 90).to_entry())].into_iter());
-        proofs.add(Duration::from_secs(4), 50, mark(9, 40));
-        (held, proofs)
-    }
-
+    /// The lost log and the restored one have the same rounds and times, so only the marks themselves tell them apart.
     #[test]
-    fn a_proof_from_another_log_does_not_count_among_marks_that_were_skipped() {
-        let (held, mut proofs) = past_a_skipped_proof();
-        assert_eq!(held.complete_at(&proofs, 100), None);
-        proofs.add(Duration::from_secs(5), 99, mark(20, 90));
-        for seconds in 6..60 {
-            proofs.add(Duration::from_secs(seconds), 100 + seconds, mark(21, 99));
+    fn a_proof_whose_mark_was_skipped_counts_only_once_that_is_looked_up_and_else_shows_the_fork() {
+        let seal = Valley::new([0; 32], 4, 1).unwrap().seal(Head { round: 1, size: 0, root: [0; 32] });
+        let mark = |is_lost: bool, index: u64| Mark {
+            nonces: [is_lost.into(); 32],
+            ..mark(index + 1, index.max(1) - 1)
+        };
+        let page = |is_lost, index: u64, size| {
+            let entry = |index| mark(is_lost, index).to_entry();
+            let root = |range: Range<u64>| merkle::root(&Vec::from_iter(range.map(|it| entry(it).leaf())));
+            let proof = merkle::range_proof(index..index + 1, size, |it| Some(root(it))).unwrap();
+            let seal = Seal { head: Head { round: size, size, root: root(0..size) }, ..seal.clone() };
+            Page { from: index, entries: vec![entry(index)], proof, seal }
+        };
+        for (reads_lost, shows_lost) in [(false, false), (true, true), (true, false)] {
+            let (mut held, mut proofs, last) = (Held::default(), Proofs::default(), page(reads_lost, 9, 10));
+            let (now, tree) = (Duration::from_secs(5), last.tree_at(10).unwrap());
+            held.advance(now, last.seal.head);
+            held.pass(now, (9..).zip(&last.entries));
+            proofs.add(Duration::from_secs(4), 5, mark(false, 5));
+            assert_eq!((held.complete_at(&proofs, 10), held.is_contradicted(&proofs)), (None, false));
+
+            assert!(!held.look_back(now, &page(!reads_lost, 5, 7), &tree), "a shorter log shows nothing");
+            assert!(held.look_back(now, &page(shows_lost, 5, 12), &tree));
+            assert_eq!(held.complete_at(&proofs, 10), (!reads_lost).then_some(Duration::from_secs(4)));
+            assert_eq!(held.is_contradicted(&proofs), reads_lost);
         }
-        assert_eq!(held.complete_at(&proofs, 200), Some(Duration::from_secs(5) + TIE_HOLDS_FOR));
-    }
-
-    /// That proof keeps no view fresh, but neither is the fork reported. An honest valley can give the same marks.
-    #[test]
-    #[should_panic(expected = "no fork is seen")]
-    fn known_issue_a_proof_from_another_log_is_refused_among_marks_that_were_skipped() {
-        let (held, proofs) = past_a_skipped_proof();
-        assert_eq!(held.complete_at(&proofs, 100), None);
-        assert!(held.is_contradicted(&proofs), "no fork is seen");
     }
 
     #[test]

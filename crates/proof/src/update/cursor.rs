@@ -59,6 +59,11 @@ impl Cursor {
         self.tree.root()
     }
 
+    /// The tree that has that root.
+    pub fn tree(&self) -> &Frontier {
+        &self.tree
+    }
+
     /// Its sensors.
     pub fn sensors(&self) -> impl Iterator<Item = SensorId> {
         self.sensors.iter().map(|(sensor, _)| *sensor)

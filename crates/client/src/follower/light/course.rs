@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use tidewatch_proof::{Cursor, Extract, Head, SensorId, Steps, Update};
 
+use super::refill::Refill;
 use crate::api::{Page, UpdateQuery};
 use crate::follower::held::Held;
-use crate::freshness::Proof;
+use crate::freshness::{Proof, Proofs};
 use crate::{Event, Verifier};
 
-/// The most entries that wait for the states that prove them.
+/// The most entries that wait for the states that prove them. A longer stretch gets a [`Refill`].
 const UNPROVED_MAX: usize = 1 << 20;
 
 /// What to ask a node for.
@@ -17,7 +18,7 @@ const UNPROVED_MAX: usize = 1 << 20;
 pub enum Want {
     /// An update, an opening or a nonce's proof.
     Update(UpdateQuery),
-    /// So many whole entries from an index on. No chain holds those before the log's first mark, and only a page shows a fork.
+    /// So many whole entries from an index on. No chain holds those before the log's first mark, and only a page shows a fork, or a mark that was skipped.
     Page(u64, u32),
 }
 
@@ -31,10 +32,18 @@ pub(super) struct Course {
     pub(super) next: Option<u64>,
     pub(super) cursor: Option<Cursor>,
     /// What one node has sent beyond the cursor, and has yet to prove.
-    unproved: Option<(Cursor, Extract)>,
+    unproved: Option<Unproved>,
+    refill: Option<Refill>,
     pub(super) held: Held,
     /// Whether an answer may have contradicted that.
     is_in_doubt: bool,
+}
+
+struct Unproved {
+    cursor: Cursor,
+    extract: Extract,
+    /// Whether entries have been dropped from that, for lack of room.
+    has_overflowed: bool,
 }
 
 impl Course {
@@ -45,6 +54,7 @@ impl Course {
             next,
             cursor: None,
             unproved: None,
+            refill: None,
             held: Held::default(),
             is_in_doubt: false,
         }
@@ -64,6 +74,11 @@ impl Course {
         self.unproved.is_none() && !self.is_in_doubt && self.base().is_some_and(|it| it.next() >= size)
     }
 
+    /// Whether it has been led past this proof's mark, and so cannot tell yet whether the proof is of its own log.
+    pub(super) fn has_skipped(&self, proof: &Proof) -> bool {
+        self.has_reached(proof.index + 1) && !self.held.has_read(proof)
+    }
+
     /// Whether another node could go on from here, with nothing lost.
     pub(super) fn is_settled(&self) -> bool {
         self.unproved.is_none() && self.cursor.as_ref().is_some_and(|it| Some(it.next()) >= self.next)
@@ -71,12 +86,16 @@ impl Course {
 
     /// The request that leads on from here, and the cursor to check its answer with. If it can, it asks for a proof's mark too.
     pub(super) fn step(&self, limit: u32, proof: Option<&Proof>) -> (Want, Option<Cursor>) {
-        let unmarked = self.next.zip(self.cursor.as_ref().map(Cursor::next)).filter(|(next, end)| next < end);
+        if let Some(proof) = proof.filter(|it| self.has_skipped(it)) {
+            return (Want::Page(proof.index, 1), None);
+        }
+        let unread = self.refill.as_ref().map(|it| it.next).or(self.next);
+        let unmarked = unread.zip(self.cursor.as_ref().map(Cursor::next)).filter(|(next, end)| next < end);
         match (self.held.head().filter(|_| self.is_in_doubt), unmarked) {
             (Some(held), _) => (Want::Page(held.size.saturating_sub(1), 1), None),
             (_, Some((next, end))) => (Want::Page(next, (end - next).min(limit.into()) as u32), None),
             _ => {
-                let base = self.unproved.as_ref().map(|(cursor, _)| cursor).or(self.base());
+                let base = self.unproved.as_ref().map(|it| &it.cursor).or(self.base());
                 let query = self.query(base, limit);
                 // An update has the last mark before its start, and no steps of log time before that.
                 let is_near = |proof: &&Proof| {
@@ -142,14 +161,19 @@ impl Course {
             self.is_in_doubt = self.held.head().is_some();
             return Err(Unproven);
         };
-        if let Some((_, mut earlier)) = self.unproved.take_if(|_| goes_on) {
-            earlier.entries.append(&mut extract.entries);
-            extract = earlier;
+        let mut has_overflowed = false;
+        if let Some(mut earlier) = self.unproved.take_if(|_| goes_on) {
+            earlier.extract.entries.append(&mut extract.entries);
+            (extract, has_overflowed) = (earlier.extract, earlier.has_overflowed);
         }
         extract.skip_to(next);
+        if has_overflowed || update.states.is_none() && extract.entries.len() > UNPROVED_MAX {
+            has_overflowed = true;
+            extract.entries = Vec::new();
+        }
         if update.states.is_none() {
-            (goes_on && extract.entries.len() <= UNPROVED_MAX).then_some(()).ok_or(Unproven)?;
-            self.unproved = Some((cursor, extract));
+            goes_on.then_some(()).ok_or(Unproven)?;
+            self.unproved = Some(Unproved { cursor, extract, has_overflowed });
             return Ok(None);
         }
         if self.cursor.as_ref().is_some_and(|own| own.next() >= cursor.next()) {
@@ -157,7 +181,8 @@ impl Course {
         }
         self.held.advance(now, head_at(&cursor, update));
         self.held.pass(now, extract.entries.iter().map(|it| (it.index, &it.entry)));
-        self.next = Some(next.max(cursor.next()));
+        self.next = Some(if has_overflowed { next } else { next.max(cursor.next()) });
+        self.refill = has_overflowed.then(|| Refill::new(next, extract.time_before));
         self.cursor = Some(cursor);
         self.unproved = None;
         self.is_in_doubt = false;
@@ -166,19 +191,37 @@ impl Course {
 
     pub(super) fn take_page(
         &mut self,
+        now: Duration,
         (from, limit): (u64, u32),
         page: Page,
+        proofs: &Proofs,
         verifier: &dyn Verifier,
     ) -> Result<Option<Event>, Unproven> {
         let is_whole = page.from == from && page.entries.len() == limit as usize;
         let seal = page.verify(verifier).filter(|_| is_whole).ok_or(Unproven)?;
         if std::mem::take(&mut self.is_in_doubt) {
             self.held.compare(&page);
-        } else if self.next == Some(from) && self.cursor.is_some() {
-            self.next = Some(from + u64::from(limit));
-            return Ok(Some(Event::Entries { from, entries: page.entries, seal }));
+            return Ok(None);
         }
-        Ok(None)
+        let Some(cursor) = &self.cursor else { return Ok(None) };
+        if proofs.iter().any(|it| it.index == from && self.has_skipped(it)) {
+            return self.held.look_back(now, &page, cursor.tree()).then_some(None).ok_or(Unproven);
+        }
+        page.is_in(cursor.tree()).then_some(()).ok_or(Unproven)?;
+        match &mut self.refill {
+            Some(refill) if refill.next == from => {
+                let Some(extract) = refill.take(page.entries, &self.sensors) else { return Ok(None) };
+                self.held.pass(now, extract.entries.iter().map(|it| (it.index, &it.entry)));
+                self.next = Some(extract.end());
+                self.refill.take_if(|_| extract.end() == cursor.next());
+                Ok(Some(Event::Extract(extract)))
+            }
+            None if self.next == Some(from) => {
+                self.next = Some(from + u64::from(limit));
+                Ok(Some(Event::Entries { from, entries: page.entries, seal }))
+            }
+            _ => Ok(None),
+        }
     }
 }
 

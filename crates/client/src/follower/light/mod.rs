@@ -5,6 +5,7 @@
 
 mod course;
 mod driver;
+mod refill;
 mod thrift;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -24,8 +25,8 @@ use crate::api::{Nonce, Page, UpdateQuery, Updated};
 use crate::freshness::{PERIODS, Proofs, resize};
 
 const LAGS: &str = "it lags behind what other nodes have sealed";
-/// A node is left once it has led past the marks of so many proofs in a row. Such proofs soon cease to count.
-const SKIPS_MAX: usize = 3;
+/// A node is left once it has led past the marks of so many proofs in a row. Each costs the view a further request.
+const SKIPS_MAX: u32 = 3;
 
 /// A light follower's whole policy. Times count from any start, on a steady clock.
 pub struct Light {
@@ -36,8 +37,8 @@ pub struct Light {
     period: Duration,
     /// Its own node, and then the others in the order in which they help.
     nodes: VecDeque<NodeId>,
-    /// Since when its node has been its own.
-    chosen_at: Duration,
+    /// How many proofs in a row have had their marks skipped by that node.
+    skips: u32,
     /// The size that the log is known to have, which is 0 until a proof or the caller has shown one.
     owed: u64,
     /// When its node last brought a proof, and a helper that has brought one since.
@@ -97,7 +98,7 @@ impl Light {
             paging: Paging::default(),
             period,
             nodes: nodes.into(),
-            chosen_at: Duration::ZERO,
+            skips: 0,
             owed: 0,
             served_at: Duration::ZERO,
             helper: None,
@@ -229,12 +230,17 @@ impl Light {
         self.read != Some(Read::Step) && !is_in_the_past
     }
 
+    /// Whether it has been led past its newest proof's mark. After a fork no mark is of use.
+    fn has_skipped(&self) -> bool {
+        self.proofs.iter().next_back().is_some_and(|it| self.course.has_skipped(it)) && !self.is_forked()
+    }
+
     /// Nothing is read before a size is known, since a log may have no mark until the first proof.
     fn next_read(&self) -> Option<(Duration, Read)> {
         if self.owed == 0 || self.read == Some(Read::Step) {
             return None;
         }
-        if !self.course.has_reached(self.owed) {
+        if !self.course.has_reached(self.owed) || self.has_skipped() {
             return Some((self.read_at, Read::Step));
         }
         self.thrift.spare_at().filter(|_| self.read.is_none()).map(|at| (at.max(self.read_at), Read::Wait))
@@ -248,9 +254,10 @@ impl Light {
         verifier: &dyn Verifier,
     ) -> Result<Option<Event>, Unproven> {
         let (before, mut epoch) = (self.course.base().map(Cursor::next), None);
+        let (had_skipped, was_complete_at) = (self.has_skipped(), self.complete_at());
         let event = match (&ask.want, reply) {
             (&Want::Page(from, limit), Reply::Page(page)) => {
-                self.course.take_page((from, limit), page, verifier)?
+                self.course.take_page(now, (from, limit), page, &self.proofs, verifier)?
             }
             (Want::Update(query), Reply::Update(answer)) => {
                 epoch = answer.epoch();
@@ -264,15 +271,15 @@ impl Light {
         if self.course.base().map(Cursor::next) != before {
             self.read = None;
         }
-        let is_level = self.course.has_reached(self.owed);
-        if is_level && self.complete_at() < self.proofs.proved_at() && !self.is_forked() {
-            self.thrift.draw_again(now);
-        }
+        let is_level = self.course.has_reached(self.owed) && !self.has_skipped();
         if is_level || event.is_some() && self.course.is_settled() {
             self.end_turn(now, is_level);
         }
-        if is_level && self.course.held.skipped_since(&self.proofs, self.chosen_at) >= SKIPS_MAX {
-            self.change_node(now);
+        if self.complete_at() > was_complete_at {
+            self.skips = if had_skipped { self.skips + 1 } else { 0 };
+        }
+        if self.skips >= SKIPS_MAX {
+            self.change_node();
         }
         if let Some((epoch, params)) = epoch.zip(verifier.params()) {
             self.await_roster(now, epoch > params.epoch);
@@ -318,7 +325,7 @@ impl Light {
             self.served_at = now;
             self.helper = None;
             if self.turn.is_none() && self.thrift.is_too_slow(now, ask.at) {
-                self.change_node(now);
+                self.change_node();
             }
         } else if is_news && self.served_at <= ask.at && self.turn.is_none() {
             // After a slow round all answers come together.
@@ -335,7 +342,7 @@ impl Light {
         self.patience = (3 * took).max(self.period * 3 / 2);
         self.catching_up = if is_level { Duration::ZERO } else { self.catching_up + took };
         if self.catching_up >= 3 * self.period {
-            self.change_node(now);
+            self.change_node();
         }
     }
 
@@ -344,21 +351,21 @@ impl Light {
         let (since, due) = self.roster_due.unwrap_or((now, now + 2 * self.period));
         self.roster_due = is_lacking.then_some((since, if now < due { due } else { now + (now - since) }));
         if is_lacking && now >= due {
-            self.change_node(now);
+            self.change_node();
         }
     }
 
     fn leave(&mut self, now: Duration, why: &str) -> Event {
         let node = self.nodes[0];
-        self.change_node(now);
+        self.change_node();
         self.failures = self.failures.saturating_add(1);
         self.read_at = now + pause_after(self.failures);
         self.thrift.hurry();
         Event::Left { node, why: why.into() }
     }
 
-    fn change_node(&mut self, now: Duration) {
-        self.chosen_at = now;
+    fn change_node(&mut self) {
+        self.skips = 0;
         self.nodes.rotate_left(1);
         self.course.change_node();
         self.read = None;

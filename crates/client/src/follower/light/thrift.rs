@@ -83,13 +83,6 @@ impl Thrift {
         is_slow
     }
 
-    /// The last proof does not count, since its mark was skipped. The next comes with its mark.
-    pub(super) fn draw_again(&mut self, now: Duration) {
-        if self.unproved == 0 {
-            self.draw_at = self.draw_at.min(now.max(self.drawn_at + self.period.min(HURRIED) / 4));
-        }
-    }
-
     /// Another node has taken its node's place.
     pub(super) fn hurry(&mut self) {
         if self.unproved > 0 {
