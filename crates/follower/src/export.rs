@@ -111,7 +111,7 @@ impl<'a> Logged<'a> {
         self.index.row.map(|_| {
             format!(
                 "{} packs its readings, so the export has indices such as {}. A program that rounds them takes \
-                 readings for repeats and LOSES them: compare them with their decimals",
+                 readings for repeats and LOSES them: drop repeats by `sensor` and `number` instead",
                 self.gauge(),
                 self.index
             )

@@ -148,6 +148,7 @@ fn a_document_that_the_disk_refused_is_written_later_and_is_not_false_once_its_k
     let mut follower = site.spawn(FOLLOW);
     follower.wait_for("fresh");
     fs::remove_dir(site.path("alerts")).unwrap();
+    site.write("alerts", "a file in its place");
     cut_off(&mut site);
     let flood = preview(&site, 0, 1, 0, "level=4");
     let is_refused = || {
@@ -155,7 +156,7 @@ fn a_document_that_the_disk_refused_is_written_later_and_is_not_false_once_its_k
         follower.has_said("has not gone out everywhere").then_some(())
     };
     eventually(|| format!("a failed write in {:#?}", follower.lines()), is_refused);
-    fs::create_dir(site.path("alerts")).unwrap();
+    fs::remove_file(site.path("alerts")).unwrap();
     let file = file_of(&follower.wait_for("ALERT"));
     eventually(|| file.clone(), || site.path(&file).exists().then_some(()));
 

@@ -209,14 +209,50 @@ fn a_document_that_the_broker_refused_keeps_its_wording_through_edits() {
 }
 
 #[test]
-#[should_panic(expected = "it waits")]
-fn known_issue_a_folder_of_alerts_that_is_moved_aside_is_made_again() {
+fn a_folder_of_alerts_that_is_moved_aside_is_made_again() {
     let site = Site::start();
     let mut follower = site.spawn("follow --rules rules.toml --alerts alerts");
     follower.wait_for("fresh:");
     std::fs::rename(site.path("alerts"), site.path("old-alerts")).unwrap();
     site.submit(0, "level=4");
     assert!(site.path(&file_of(&follower.wait_for("-ford-high:"))).exists(), "it waits for the folder");
+}
+
+/// An empty folder stands where the disk was, as when that is unmounted.
+#[test]
+fn a_folder_of_alerts_whose_disk_is_away_is_not_made_under_the_mount_point() {
+    let site = Site::start();
+    let mut follower = site.spawn("follow --rules rules.toml --alerts disk/alerts");
+    follower.wait_for("fresh:");
+    std::fs::rename(site.path("disk"), site.path("away")).unwrap();
+    std::fs::create_dir(site.path("disk")).unwrap();
+    site.submit(0, "level=4");
+    let file = site.path("disk").join(file_of(&follower.wait_for("-ford-high:")));
+    std::fs::rename(site.path("away"), site.path("disk")).expect("nothing is under the mount point");
+    eventually(|| "the document".into(), || file.exists().then_some(()));
+}
+
+/// The siren is paused while more entries come than the broker queues for it, and then the alert.
+#[test]
+fn a_siren_that_falls_behind_a_backlog_of_entries_still_gets_the_alert() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let (mut siren, mut steady) = (broker.subscribe_as("siren"), broker.identifiers_of_alerts());
+    site.write(
+        "rows.csv",
+        &String::from_iter((0..3_000).map(|it| format!("time={},flow=1\n", 1_700_000_000 + it))),
+    );
+    site.run("gauge --key sensors/7.key --spool spool --file rows.csv", "");
+    siren.signal(rustix::process::Signal::STOP);
+    let last = broker.subscribe_to("tidewatch/log/6");
+    site.submit(6, "flow=1");
+    let _follower = site.spawn(&format!("follow --rules rules.toml --mqtt {}", broker.address));
+    last.wait_until_said("\"sensor\":6");
+    site.submit(0, "level=4");
+    steady.wait_for("-ford-high");
+    siren.signal(rustix::process::Signal::CONT);
+    siren.wait_for("tidewatch/alerts/ford-high");
+    assert!(!siren.has_said("\"sensor\":6"), "the broker has dropped nothing");
 }
 
 #[test]

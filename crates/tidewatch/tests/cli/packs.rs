@@ -178,14 +178,13 @@ fn follow_two_packed_floods(options: &str) {
 }
 
 #[test]
-#[should_panic(expected = "taken for repeats")]
-fn known_issue_a_program_that_rounds_the_index_keeps_every_packed_reading() {
+fn packed_readings_differ_in_their_index_and_in_their_whole_number() {
     let site = Site::start();
     site.write("rows.csv", &rows(1..=700));
     site.run(&format!("{GAUGE} --file rows.csv"), "");
-    let mut lines = objects(&site.run("tail --from 0 --once --json", ""));
-    lines.dedup_by_key(|line| line["index"].as_f64().map(f64::trunc));
-    assert_eq!(lines.len(), 700, "the others are taken for repeats");
+    let lines = objects(&site.run("tail --from 0 --once --json", ""));
+    assert!(lines.iter().map(|line| line["number"].as_u64()).eq((1..=700).map(Some)));
+    assert!(lines.is_sorted_by(|one, next| one["index"].as_f64() < next["index"].as_f64()));
 }
 
 #[test]
