@@ -83,8 +83,9 @@ impl Default for FollowOptions {
 impl Follower {
     /// One that reads the whole log. It starts at the reader's home node, and must be called on a Tokio runtime.
     pub fn new(reader: Reader, options: FollowOptions) -> Self {
-        let view = View::new(options.stale_after);
-        Self::with(Feed::Whole(Box::new(Whole::new(reader.clone(), options, view.started))), reader, view)
+        let (view, held) = (View::new(options.stale_after), reader.anchor());
+        let feed = Feed::Whole(Box::new(Whole::new(reader.clone(), options, view.started)));
+        Self::with(feed, reader, view).resuming(held, None)
     }
 
     /// One that reads only these sensors' entries. There must be 1 to 256 of them.
@@ -95,9 +96,7 @@ impl Follower {
     }
 
     fn with(feed: Feed, reader: Reader, view: View) -> Self {
-        let held = reader.anchor();
         Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
-            .resuming(held, None)
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -136,7 +135,7 @@ impl Follower {
         self.feed.look(|it| it.held.head())
     }
 
-    /// A reader of the very log that it holds. A follower that is made from that holds the same.
+    /// A reader of the very log that it holds. A follower of the whole log that is made from that holds the same.
     pub fn tied_reader(&self) -> Reader {
         self.held().map_or_else(|| self.reader.clone(), |head| self.reader.tied_to(head))
     }
