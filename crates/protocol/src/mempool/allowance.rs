@@ -61,6 +61,8 @@ struct Account {
     terms: Terms,
     /// The number at which that trust ended by the books, and their time of day.
     booked: Option<(u64, Time)>,
+    /// How long the node's clock may have stood still since then.
+    unseen: Time,
 }
 
 /// The last time in which a gauge logged nothing, by the node's steady clock.
@@ -115,6 +117,12 @@ impl Allowances {
             }
         }
         self.arrears.recall(None, books.owed.last().copied().unwrap_or_default(), self.started_at);
+    }
+
+    /// A clock with no battery stands still in a blackout, so after one the books may be of any age. A thief can cause no
+    /// reboot, and [`Arrears`] still count all that it logs.
+    pub(crate) fn note_reboot(&mut self) {
+        self.accounts.iter_mut().for_each(|account| account.unseen = SILENCE_MAX);
     }
 
     /// The books, if they are due. `last` gives a gauge's last number.
@@ -225,6 +233,7 @@ impl Account {
             trust,
             terms: ([a, b, c, d], per_hour),
             booked: None,
+            unseen: Time::ZERO,
         }
     }
 
@@ -245,7 +254,7 @@ impl Account {
     /// The highest number that it can have earned by this time of day, as far as the books tell.
     fn trusted_up_to(&self, clock: Option<Time>) -> u64 {
         self.booked.zip(clock).map_or(u64::MAX, |((reach, at), clock)| {
-            let earned = self.credit.per_s * clock.saturating_sub(at).as_secs_f64();
+            let earned = self.credit.per_s * (clock.saturating_sub(at) + self.unseen).as_secs_f64();
             reach.saturating_add(earned as u64)
         })
     }
@@ -411,15 +420,19 @@ mod tests {
         assert!(log(&mut allowances, 0, 50_600, [0; 1000]) <= 42);
     }
 
-    /// The node's clock has stood still in a blackout of an hour. A thief who dates ahead after a restart looks the same.
+    /// The node's clock has stood still in a blackout of an hour. After a mere restart, such dates are a thief's.
     #[test]
-    #[should_panic(expected = "the flood waits")]
-    fn known_issue_a_backlog_passes_at_once_though_the_nodes_clock_has_missed_a_blackout() {
+    fn a_backlog_passes_at_once_though_the_nodes_clock_has_missed_a_blackout() {
         let mut before = allowances();
         assert_eq!(log(&mut before, 0, 100, [100]), 1);
-        let mut after = allowances();
-        after.recall(&before.draw_up(|_| 0, Time::from_secs(100), START).unwrap());
-        assert_eq!(log(&mut after, 0, 0, (0..3600).step_by(2)), 1800, "the flood waits");
+        let books = before.draw_up(|_| 0, Time::from_secs(100), START).unwrap();
+        let [mut restarted, mut rebooted] = [allowances(), allowances()];
+        restarted.recall(&books);
+        rebooted.recall(&books);
+        rebooted.note_reboot();
+        assert!(log(&mut restarted, 0, 0, (0..3600).step_by(2)) < 200);
+        assert_eq!(log(&mut rebooted, 0, 0, (0..3600).step_by(2)), 1800);
+        assert!(log(&mut rebooted, 0, 0, 0..200_000) <= 86_400 - 1800 + SPARE_ENTRIES as usize);
     }
 
     #[test]
