@@ -111,7 +111,8 @@ func (j *judge) spilt(gauge record.Kind, counts map[int64]int) map[int64]bool {
 	return values
 }
 
-// checkSubscribers wants each message that was published to be in the log once. The earlier program may have doubled its own.
+// checkSubscribers wants each message that was published to be in the log once. One without a time may have
+// a gap in its place, unless it is among the last, which were live. The earlier program may have doubled its own.
 func (j *judge) checkSubscribers() {
 	for _, end := range j.all(record.Published) {
 		for _, name := range record.Subscribers {
@@ -119,13 +120,16 @@ func (j *judge) checkSubscribers() {
 			for _, e := range j.all(record.Publishing) {
 				theirs = kit.If(e.At < upgraded, e.Value, theirs)
 			}
-			var lost, doubled int
+			var lost, doubled, setAside int
 			for value := int64(1); value <= end.Value; value++ {
-				lost += max(0, 1-counts[value])
+				mayBeLate := name == "undated" && value <= end.Value-record.LiveMessages
+				isSetAside := counts[value] == 0 && mayBeLate && j.hasGapFor(record.Kind(name), value)
+				setAside += kit.If(isSetAside, 1, 0)
+				lost += kit.If(counts[value] == 0 && !isSetAside, 1, 0)
 				doubled += kit.If(value > theirs, max(0, counts[value]-1), 0)
 			}
-			j.remark("%d %s messages were published", end.Value, name)
-			j.expect(MQTTKeeps, lost == 0 && int64(len(counts)) == end.Value, nil, "%d of %d %s messages are not in the log, which has %d values", lost, end.Value, name, len(counts))
+			j.remark("%d %s messages were published, and %d set aside", end.Value, name, setAside)
+			j.expect(MQTTKeeps, lost == 0 && int64(len(counts)+setAside) == end.Value, nil, "%d of %d %s messages are not in the log, which has %d values", lost, end.Value, name, len(counts))
 			j.expect(MQTTOnce, doubled == 0, nil, "%d %s messages gave %d readings too many", end.Value, name, doubled)
 		}
 	}

@@ -120,7 +120,7 @@ type subscriber struct {
 
 func (s *subscriber) start() {
 	s.gauge = s.launch(record.Kind(s.name), s.command("gauge", "--key", s.key(s.name, s.Sensor(s.name)), "--spool", s.File(s.name),
-		"--mqtt", "127.0.0.1:"+s.port, "--topic", s.name, "--columns", kit.If(s.isDated, "time,rain", "rain")))
+		"--mqtt", "127.0.0.1:"+s.port, "--topic", s.name, "--columns", kit.If(s.isDated, "time,level", "level")))
 }
 
 // startStoring starts the gauge, and waits until it begins to store its backlog.
@@ -189,8 +189,18 @@ func (p *Programs) runSubscribers() {
 		p.Record.Add(record.Event{Kind: record.Publishing, Value: value})
 		b.disturb(dice, all, func(s *subscriber) { s.publish(first, value, firstSecond) })
 	}
+	first := value + 1
+	value += record.LiveMessages
+	p.Record.Add(record.Event{Kind: record.Publishing, Value: value})
+	kit.Each(all, func(s *subscriber) {
+		s.gauge.stop(syscall.SIGTERM)
+		starts := s.listenings()
+		s.start()
+		kit.Await(60_000, 50, func() bool { return s.listenings() > starts })
+		s.publish(first, value, firstSecond)
+	})
 	p.Record.Add(record.Event{Kind: record.Published, Value: value})
-	kit.Each(all, func(s *subscriber) { s.finish(value) })
+	kit.Each(all, func(s *subscriber) { s.finish(kit.If[int64](s.isDated, value, record.LiveMessages)) })
 }
 
 // disturb stops the gauges in the middle of a backlog, or restarts their broker cleanly.

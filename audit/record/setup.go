@@ -35,6 +35,9 @@ var Tools = []string{"firmware", "forgetful", "submit", "python"}
 // Subscribers are gauges on MQTT. Messages to the first have a time, so it is also killed. The second is only stopped cleanly.
 var Subscribers = []string{"dated", "undated"}
 
+// LiveMessages is how many are published last, while both listen.
+const LiveMessages = 20
+
 // Setup is what the clients and the judge must both know of a run.
 type Setup struct {
 	Plan         string

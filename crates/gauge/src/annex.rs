@@ -31,10 +31,6 @@ impl Annex {
         self.open(&mut File::options())?.read_to_end(&mut bytes).map(|_| bytes)
     }
 
-    pub(crate) fn modified(&self) -> io::Result<std::time::SystemTime> {
-        self.open(&mut File::options())?.metadata()?.modified()
-    }
-
     /// Opens it for writing, and makes it if need be.
     pub(crate) fn create(&self) -> io::Result<File> {
         self.open(File::options().write(true).create(true).mode(0o600))

@@ -2,12 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::Kind;
-
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
 use crate::source::Lead;
-use crate::watch::{Arrival, Fit};
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -17,10 +14,6 @@ const SHELVED: u8 = 0xff;
 
 pub(crate) enum Delivery {
     Message(Message),
-    /// To be committed once the source has ended, and every row has its receipt.
-    OnceSaved(Progress),
-    /// The broker will not send the messages with these packet identifiers again.
-    Forget(Box<dyn Fn(u16) -> bool + Send>),
     /// The input with this [identifier](crate::Source::stream_id) is read from here on.
     Opened {
         stream: u64,
@@ -30,13 +23,13 @@ pub(crate) enum Delivery {
     /// No pipe, socket or port holds or has given anything that is not delivered.
     Closed,
     Notice(Notice),
+    /// The input breaks the gauge's terms, for this reason. The gauge fails once it has handed in what it holds.
+    Refused(String),
     Failed(String),
 }
 
 /// An MQTT message, or the records of one read.
 pub(crate) struct Message {
-    /// `None` if no broker can send it again.
-    pub(crate) origin: Option<Origin>,
     /// Whether readings are known to be missing before it.
     pub(crate) has_gap: bool,
     pub(crate) rows: Rows,
@@ -53,25 +46,10 @@ pub(crate) struct Rows {
     pub(crate) skipped: Vec<Notice>,
     /// What was skipped, as lines for the spool's file of them.
     pub(crate) kept: String,
-    /// So many of the first may have come long after their dates, if they have no times.
-    pub(crate) early: usize,
-    /// Whether some may have come long before their dates.
-    pub(crate) may_be_older: bool,
-    /// Whether another declaration has read their bytes. Any rain that it gave stands, or both would add up.
-    pub(crate) is_read_again: bool,
-    /// Whether they are the first of a pipe, or of a file that no rotation has begun.
-    pub(crate) are_first: bool,
-}
-
-/// How a broker's message is known if it comes again.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Origin {
-    /// The packet identifier, which a broker uses again once it has the acknowledgement.
-    pub(crate) id: u16,
-    /// Of its bytes.
-    pub(crate) digest: u64,
-    /// Whether the broker may have sent it before.
-    pub(crate) is_repeat: bool,
+    /// Whether some were skipped since they have no times, and may have waited. A gap goes before the others.
+    pub(crate) has_waited: bool,
+    /// Whether their input keeps them.
+    pub(crate) are_of_file: bool,
 }
 
 /// The parts of [`Saved`] that change with a message.
@@ -97,8 +75,6 @@ pub(crate) struct Saved {
     pub(crate) decoder: Vec<u8>,
     /// What the broker's session holds.
     pub(crate) session: Vec<u8>,
-    /// The digest of each stored message that the broker may send again, by its packet identifier.
-    pub(crate) marks: BTreeMap<u16, u64>,
     pub(crate) lead: Lead,
 }
 
@@ -142,11 +118,15 @@ impl Delivery {
 
 impl Message {
     pub(crate) fn new(rows: Rows, progress: Progress) -> Self {
-        Self { origin: None, has_gap: false, rows, progress, stored: Box::new(|| ()) }
+        Self { has_gap: false, rows, progress, stored: Box::new(|| ()) }
     }
 }
 
 impl Rows {
+    pub(crate) fn of_file() -> Self {
+        Self { are_of_file: true, ..Self::default() }
+    }
+
     pub(crate) fn add(&mut self, place: impl Fn() -> String, decoded: Decoded) {
         self.append(Self { rows: decoded.rows, losses: decoded.losses, ..Self::default() });
         for SetAside { why, kept } in decoded.set_aside {
@@ -166,34 +146,7 @@ impl Rows {
         self.rows.extend(more.rows);
         self.skipped.extend(more.skipped);
         self.kept += &more.kept;
-        self.early = if more.early > 0 { before + more.early } else { self.early };
-        self.may_be_older |= more.may_be_older;
-    }
-
-    /// Notes how well the rows from this place on are dated, where they have no times.
-    pub(crate) fn note_fit(&mut self, from: usize, fit: Fit) {
-        match fit {
-            Fit::Exact | Fit::Near => {}
-            Fit::Early => self.early = self.rows.len(),
-            Fit::Unknown => self.may_be_older |= self.rows[from..].iter().any(|row| !row.is_dated),
-        }
-    }
-
-    /// Gives the first `count` the date of the last line, if that has a newer value of all their kinds. They cannot then
-    /// pass for the present, and an early date would flatten a rise or lengthen a hold.
-    pub(crate) fn share_last_date(&mut self, count: usize, arrival: Arrival) {
-        let ((earlier, last), last_ms) = (self.rows.split_at_mut(count), arrival.last().time_ms);
-        let has_date = |row: &Row, time_ms| !row.is_dated && row.sample.time_ms == time_ms;
-        let newer = last.iter().filter(|row| has_date(row, last_ms)).flat_map(|row| &row.sample.measurements);
-        let kinds = Vec::from_iter(newer.map(|it| it.kind));
-        if earlier.iter().flat_map(|row| &row.sample.measurements).all(|it| kinds.contains(&it.kind)) {
-            let waited = earlier.iter_mut().filter(|row| has_date(row, arrival.time_ms));
-            let mut kept = count;
-            for row in waited {
-                (row.sample.time_ms, kept) = (last_ms, kept - 1);
-            }
-            (self.early, self.may_be_older) = (self.early.min(kept), false);
-        }
+        self.has_waited |= more.has_waited;
     }
 
     /// Each row, and each loss in its place among them.
@@ -203,12 +156,6 @@ impl Rows {
             let lost = losses.next_if(|lost| rows.peek().is_none_or(|(at, _)| lost.after <= *at));
             lost.map(Err).or_else(|| Some(Ok(rows.next()?.1)))
         })
-    }
-
-    /// Whether any row has rain.
-    pub(crate) fn has_rain(&self) -> bool {
-        let mut values = self.rows.iter().flat_map(|row| &row.sample.measurements);
-        values.any(|it| it.kind == Kind::RAIN)
     }
 
     /// What it counts for against [`AHEAD_MAX`].

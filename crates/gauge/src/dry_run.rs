@@ -41,10 +41,8 @@ pub async fn dry_run(
                 message.rows.skipped.into_iter().for_each(&mut tell);
             }
             Some(Delivery::Notice(notice)) => tell(notice),
-            Some(Delivery::Failed(why)) => return Err(Error::Source(why)),
-            Some(
-                Delivery::OnceSaved(_) | Delivery::Forget(_) | Delivery::Opened { .. } | Delivery::Closed,
-            ) => {}
+            Some(Delivery::Failed(why) | Delivery::Refused(why)) => return Err(Error::Source(why)),
+            Some(Delivery::Opened { .. } | Delivery::Closed) => {}
         }
     }
 }

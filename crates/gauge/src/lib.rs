@@ -5,6 +5,7 @@
 
 mod ahead;
 mod annex;
+mod arrival;
 mod blocking;
 mod config;
 pub mod decode;
@@ -16,13 +17,11 @@ mod migrate;
 mod mqtt;
 mod notice;
 mod probe;
-mod pulse;
 mod restored;
 mod run;
 mod settings;
 mod source;
 mod spool;
-mod watch;
 
 use std::collections::VecDeque;
 use std::fs::File;

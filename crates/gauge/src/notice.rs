@@ -27,6 +27,8 @@ pub enum Notice {
     RainLost,
     /// Rows would mislead a rule, for this reason, so a gap is signed behind them.
     Misleading(&'static str),
+    /// The input is not read, for this reason.
+    Refused(String),
     /// The broker's session still holds these earlier topics.
     Leaving(String),
     /// A line, message or value was skipped.
@@ -110,6 +112,9 @@ impl fmt::Display for Notice {
             Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
             Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
             Self::Misleading(why) => write!(f, "{why}: signing a gap"),
+            Self::Refused(why) => {
+                write!(f, "the input is refused, so only what the spool holds is handed in: {why}")
+            }
             Self::Leaving(topics) => {
                 write!(f, "leaving {topics}, which the broker's session still holds")
             }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::ahead::Ahead;
 use crate::decode::Declaration;
-use crate::delivery::{Delivery, Message, Progress, Rows};
+use crate::delivery::Delivery;
 use crate::source::{Outlet, Source, Start};
 use crate::spool::{Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
@@ -50,7 +50,8 @@ struct Inlet {
     /// What has been delivered and is not stored yet, and why not.
     held: Vec<Delivery>,
     no_room: Option<io::Error>,
-    once_saved: Option<Progress>,
+    /// Why the input is not read.
+    refusal: Option<String>,
 }
 
 impl Gauge {
@@ -70,7 +71,6 @@ impl Gauge {
             let can_wait = source.can_wait();
             spool.counts_rain = declaration.counts_rain();
             spool.has_rain_counter = declaration.has_rain_counter();
-            spool.spreads_rain = !declaration.keeps_repeats();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();
@@ -81,7 +81,7 @@ impl Gauge {
         let (source, can_wait, start) = self.with_spool(start).await?;
         tokio::spawn(source.run(start, outlet));
         let mut inlet =
-            Inlet { deliveries, is_open: true, can_wait, held: Vec::new(), no_room: None, once_saved: None };
+            Inlet { deliveries, is_open: true, can_wait, held: Vec::new(), no_room: None, refusal: None };
 
         let worked = self.work(&mut inlet, stop).await;
         // A pipe usually ends with its reader, so what is in it must reach the intake even if the store has failed.
@@ -105,9 +105,7 @@ impl Gauge {
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
             if is_idle && !inlet.is_open && self.inquiry.is_settled() {
-                let saved = inlet.once_saved.take().map(|progress| Message::new(Rows::default(), progress));
-                inlet.held.extend(saved.map(Delivery::Message));
-                return Ok(());
+                return inlet.refusal.take().map_or(Ok(()), |why| Err(Error::Source(why)));
             }
             // Outcomes are left while a reading waits for a new number, which no later row may take.
             let is_full = inlet.no_room.is_some() || !self.outcomes.is_empty();
@@ -242,14 +240,17 @@ impl Gauge {
                         (message.stored)();
                         message.rows.skipped.into_iter().for_each(&mut self.tell);
                     }
-                    Delivery::OnceSaved(progress) => inlet.once_saved = Some(progress),
+                    Delivery::Refused(why) => {
+                        (self.tell)(Notice::Refused(why.clone()));
+                        inlet.refusal = Some(why);
+                    }
                     Delivery::Notice(notice) => {
                         if matches!(notice, Notice::Resumed(_)) {
                             self.inquiry.rely_on_log();
                         }
                         (self.tell)(notice);
                     }
-                    Delivery::Forget(_) | Delivery::Opened { .. } | Delivery::Closed => {}
+                    Delivery::Opened { .. } | Delivery::Closed => {}
                     Delivery::Failed(why) => return Err(Error::Source(why)),
                 }
             }

@@ -7,21 +7,6 @@ pub fn matches(name: &str, filter: &str) -> bool {
         .any(|filter| rumqttc::mqttbytes::matches(&format!("/{name}"), &format!("/{filter}")))
 }
 
-/// Whether some topic may fit both filters.
-pub fn may_overlap(one: &str, other: &str) -> bool {
-    let overlap = |one: &str, other: &str| {
-        let (mut one, mut other) = (one.split('/'), other.split('/'));
-        loop {
-            match (one.next(), other.next()) {
-                (None, None) | (Some("#"), _) | (_, Some("#")) => return true,
-                (Some(one), Some(other)) if one == other || one == "+" || other == "+" => {}
-                _ => return false,
-            }
-        }
-    };
-    [one, unshared(one)].iter().any(|one| overlap(one, other) || overlap(one, unshared(other)))
-}
-
 /// The filter without the prefix that shares its messages among subscribers.
 pub fn unshared(filter: &str) -> &str {
     let shared = filter.strip_prefix("$share/").and_then(|rest| Some(rest.split_once('/')?.1));
@@ -38,19 +23,4 @@ pub fn is_filter(filter: &str) -> bool {
             .is_some_and(|(group, rest)| !group.is_empty() && !group.contains(['+', '#']) && !rest.is_empty())
     });
     rumqttc::mqttbytes::valid_filter(filter) && !filter.contains(char::is_control) && is_shared_well
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{matches, may_overlap};
-
-    #[test]
-    fn filters_overlap_just_if_a_topic_fits_both() {
-        let filters = ["a", "b", "+", "#", "a/#", "a/+", "+/b", "a/a", "b/+/#", "$share/g/a"];
-        let names = ["a", "b", "a/a", "a/b", "b/a", "b/b"];
-        for (one, other) in filters.iter().flat_map(|one| filters.map(|other| (one, other))) {
-            let has_common = names.iter().any(|name| matches(name, one) && matches(name, other));
-            assert_eq!(may_overlap(one, other), has_common, "{one} and {other}");
-        }
-    }
 }

@@ -33,6 +33,10 @@ impl Decoder {
         self.state.added.counted_from = [0, 1].map(|at| if now[at] == 0 { then[at] } else { now[at] });
     }
 
+    pub(crate) fn has_counter(&self) -> bool {
+        self.declaration.has_counter()
+    }
+
     /// It tells whether there were any.
     pub(crate) fn forget_counters(&mut self) -> bool {
         let had_any = !self.state.counters.is_empty();

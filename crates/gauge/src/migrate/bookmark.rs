@@ -7,11 +7,11 @@ use serde::Deserialize;
 
 use super::files::{Files, records};
 use super::old::{Key, Old, OldOrigin};
+use crate::arrival::{Age, Arrival};
 use crate::decode::{BadInput, Declaration};
 use crate::delivery::{Message, Rows};
 use crate::now_ms;
-use crate::source::{Doubt, FilePlace, Identity, Line, Lines, Place, boot, input_id};
-use crate::watch::Arrival;
+use crate::source::{Doubt, FilePlace, Line, Lines, Place, boot, input_id};
 
 /// At a stop with no room, so many reads behind the pending one were copied, under the keys that follow its own.
 const COPIES_MAX: u64 = 4096;
@@ -21,7 +21,6 @@ struct Bookmark {
     stream: String,
     /// Of a regular file. It begins with the inode.
     version: Option<String>,
-    modified: Option<(i64, i64)>,
     boot: Option<String>,
     place: OldPlace,
     pending: Option<Pending>,
@@ -57,8 +56,8 @@ pub(super) fn pending_key(files: &Files) -> Option<Key> {
 
 /// The cursors of the last file that was saved and of the last input, with the rows of a port's last read.
 pub(super) fn messages(old: &Old, declaration: &Declaration) -> Vec<Message> {
-    let saved = first(&old.files.read("input-saved")).map(|saved| saved.convert(old, declaration, true));
-    saved.into_iter().chain(newest(&old.files).map(|last| last.convert(old, declaration, false))).collect()
+    let saved = first(&old.files.read("input-saved")).map(|saved| saved.convert(old, declaration));
+    saved.into_iter().chain(newest(&old.files).map(|last| last.convert(old, declaration))).collect()
 }
 
 fn newest(files: &Files) -> Option<Bookmark> {
@@ -80,7 +79,7 @@ fn first(bytes: &[u8]) -> Option<Bookmark> {
 }
 
 impl Bookmark {
-    fn convert(self, old: &Old, declaration: &Declaration, is_saved: bool) -> Message {
+    fn convert(self, old: &Old, declaration: &Declaration) -> Message {
         let (place, rows_stored, is_past) = self.settle(old);
         let doubt = match place {
             OldPlace { is_torn: true, .. } => Doubt::Torn,
@@ -88,11 +87,11 @@ impl Bookmark {
             _ => Doubt::None,
         };
         let OldPlace { lines: count, is_after_return, .. } = *place;
-        let line = Line { count, is_after_return, doubt, rows_stored, ..Line::default() };
+        let line = Line { count, is_after_return, doubt, rows_stored };
         let (mut lines, mut rows) = (Lines::new(declaration.clone(), &[], line), Rows::default());
         lines.decoder.adopt(place.columns.clone());
         let place = match &self.version {
-            Some(version) => Place::File(FilePlace { is_saved, ..self.file_place(version, place) }),
+            Some(version) => Place::File(file_place(version, place)),
             None => {
                 let mut begun = place.partial.clone();
                 let held = if self.is_device() && !is_past { page(old, "input-read") } else { Vec::new() };
@@ -102,7 +101,9 @@ impl Bookmark {
                 } else {
                     begun.extend(held);
                     let time_ms = self.pending.as_ref().and_then(|it| it.time_ms).unwrap_or_else(now_ms);
-                    begun.drain(..lines.read(&begun.clone(), false, Arrival::at(time_ms), &mut rows));
+                    begun.drain(
+                        ..lines.read(&begun.clone(), false, Arrival { time_ms, age: Age::Live }, &mut rows),
+                    );
                 }
                 if self.stream.starts_with('/') {
                     lines.line.rows_stored = 0;
@@ -147,27 +148,14 @@ impl Bookmark {
     fn is_device(&self) -> bool {
         self.stream.starts_with("/dev/")
     }
+}
 
-    fn file_place(&self, version: &str, old: &OldPlace) -> FilePlace {
-        let inode = version.split(' ').next().and_then(|inode| inode.parse().ok()).unwrap_or(0);
-        let has_times =
-            old.columns["cells"].as_array().is_some_and(|cells| cells.iter().any(|cell| cell == "Time"));
-        let mut place = FilePlace {
-            identity: Identity {
-                boot: input_id(self.boot.as_deref().unwrap_or_default().trim()),
-                inode,
-                born: None,
-            },
-            modified: self.modified.unwrap_or_default(),
-            position: old.position,
-            hash: old.hash,
-            is_spent: true,
-            has_undated: !has_times,
-            ..FilePlace::default()
-        };
-        place.retreat(&old.partial);
-        place
-    }
+fn file_place(version: &str, old: &OldPlace) -> FilePlace {
+    let inode = version.split(' ').next().and_then(|inode| inode.parse().ok()).unwrap_or(0);
+    let mut place =
+        FilePlace { inode, position: old.position, hash: old.hash, has_rows: true, ..FilePlace::default() };
+    place.retreat(&old.partial);
+    place
 }
 
 /// What was read into one of its pages.

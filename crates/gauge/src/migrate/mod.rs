@@ -1,10 +1,11 @@
-//! Imports the spools of release 0.1.0 and earlier. Nothing else knows their formats.
+//! Imports the spools of release 0.1.0 and earlier, and reads [old cursors](cursor). Nothing else knows their formats.
 //!
 //! First the file `lock` gives way to a folder of that name, on which those programs fail to start. The old files are
 //! then read as inputs are: each commit says how far it has come in them, so an import that is killed goes on. Only
 //! what is committed is cut out of them, and only if the disk has no room for both.
 
 mod bookmark;
+mod cursor;
 mod files;
 mod old;
 
@@ -16,6 +17,7 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, fallocate};
 use tidewatch_proof::{Hash, SensorId};
 
+pub(crate) use self::cursor::OldCursor;
 use self::files::{LOCK, OLD_LOCK, PAGE_BYTES};
 pub(crate) use self::old::Old;
 use self::old::{DONE, Item};
@@ -81,7 +83,11 @@ pub(crate) fn import(folder: &Path, spool: &mut Spool, declaration: &Declaration
         }
         spool.notices.extend(old.remove()?.into_iter().map(Notice::Unread));
     }
-    if spool.imported().is_empty() { Ok(()) } else { spool.import(Vec::new(), BTreeMap::new()) }
+    if !spool.imported().is_empty() {
+        spool.import(Vec::new(), BTreeMap::new())?;
+    }
+    let cursors = spool.saved().cursors;
+    spool.close_guesses(cursors.values().filter_map(|it| OldCursor::read(it)?.unremembered_ms()).max())
 }
 
 fn import_in_steps(

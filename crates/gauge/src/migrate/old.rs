@@ -11,7 +11,7 @@ use tidewatch_proof::{Entry, Hash, Kind, Measurement, SensorId};
 use super::bookmark;
 use super::files::{Files, first_number, lines, records};
 use crate::decode::{BadInput, Declaration, Row, Sample};
-use crate::delivery::{Message, Origin, Progress, Rows};
+use crate::delivery::{Message, Progress, Rows};
 use crate::now_ms;
 use crate::spool::Imported;
 
@@ -182,16 +182,9 @@ impl Old {
             .take_while(move |_| !is_done)
     }
 
-    /// What is no row: the broker's marks and topics, refused rows that had no room, and the place in the input.
+    /// What is no row: the broker's topics, refused rows that had no room, and the place in the input.
     pub(super) fn last_items(&self, declaration: &Declaration) -> Vec<Imported> {
         let mut messages = bookmark::messages(self, declaration);
-        for (&key, &Mark { digest, .. }) in &self.marks {
-            // Of a message that is stored in part, it is better to double some rows than to lose the others.
-            if let (Key::Packet(id), Some([])) = (key, self.missing(OldOrigin { key, digest }).as_deref()) {
-                let origin = Some(Origin { id, digest, is_repeat: false });
-                messages.push(Message { origin, ..Message::new(Rows::default(), Progress::default()) });
-            }
-        }
         // Each holds a beginning of the same lines.
         let overflow = [self.files.read("skipped-overflow"), self.files.annexed("skipped-overflow")];
         let mut kept =

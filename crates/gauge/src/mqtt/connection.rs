@@ -5,48 +5,55 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use tidewatch_mqtt::link::{Answer, Event, Link, Message, Request, Welcome};
-use tidewatch_mqtt::may_overlap;
 use tokio::time::{Instant, sleep_until};
 
-use super::change::Change;
-use super::identifiers::Identifiers;
 use super::inbox::Stored;
-use super::{End, Session, uptime};
-use crate::Notice;
-use crate::decode::digest;
+use super::liveness::Liveness;
+use super::{End, Session};
+use crate::arrival::is_too_long;
+use crate::{Notice, now_ms};
 
 /// The identifiers of requests. No more than one of each is ever unanswered.
 const TAKE: u16 = 1;
 const LEAVE: u16 = 2;
-const CONFIRM: u16 = 3;
-const TAKE_UPTIME: u16 = 4;
-const LEAVE_UPTIME: u16 = 5;
 /// From this one on, they ask for [retained messages](super::retention).
-const TAKE_AGAIN: u16 = 6;
+const TAKE_AGAIN: u16 = 3;
 
-/// How long after giving the new topic a broker has to end the others.
+/// How long a broker has to end the earlier topics, or to begin with the queue of a session of the other version.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
+/// A session that never runs dry is given up once it has brought no dated row for this long.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(5);
 /// A proxy hangs up while its broker starts, just as some brokers do on MQTT 5. So it takes so many fallbacks in a row.
 const FALLBACKS_MIN: u32 = 3;
 
 pub(super) struct Connection<'a> {
     session: &'a mut Session,
     link: Link,
-    identifiers: Identifiers,
-    /// While the session may hold other topics than the gauge's.
-    change: Option<Change>,
+    liveness: Liveness,
+    /// The topics that are yet to be left, and when that is given up. A message that fits two may come twice meanwhile.
+    earlier: Vec<String>,
+    leave_by: Option<Instant>,
+    renewal: Option<Renewal>,
     /// Whether the gauge has listened before, and so may have missed something since.
     is_return: bool,
     is_version_5: bool,
     /// Whether the other version has subscribed the session. The retain flag then means what it does in that, even after
-    /// a new subscription at Mosquitto. So such a session is only emptied, and then discarded.
+    /// a new subscription at Mosquitto.
     is_foreign: bool,
-    /// What the broker is to put on the messages of the gauge's topic.
-    label: Option<usize>,
     topic: Topic,
-    /// Whether a subscription has been granted, and its retained messages may still be coming.
-    expects_old: bool,
     is_stopping: bool,
+    /// Whether a ping has followed the last acknowledgement, and no message has come since.
+    is_probing: bool,
+    /// Whether the broker may not have read the last acknowledgement.
+    is_unconfirmed: bool,
+}
+
+/// A session that cannot be gone on with. It is emptied, and then discarded, which loses what is published meanwhile.
+struct Renewal {
+    /// What the broker does.
+    why: &'static str,
+    probe_at: Instant,
+    give_up_at: Instant,
 }
 
 /// How far the gauge's own topic has come.
@@ -58,67 +65,83 @@ enum Topic {
 }
 
 impl<'a> Connection<'a> {
-    /// After a stop it takes no more messages, and ends once the broker has confirmed the acknowledgements of the rest.
+    /// After a stop it takes no more messages, and ends once the broker has read the acknowledgements of the rest.
     pub(super) async fn serve(
         session: &'a mut Session,
         link: Link,
         welcome: &Welcome,
     ) -> Result<Infallible, End> {
-        let (identifiers, is_return) = (Identifiers::default(), !session.noted.is_empty());
-        let label = welcome.has_labels.then(|| 1 + (digest(&[session.topic.as_bytes()]) >> 37) as usize);
+        session.is_unused |= !welcome.has_session;
+        let liveness = Liveness::new(welcome, session.is_unused, now_ms());
         let mut this = Self {
-            label,
+            is_return: !session.inbox.noted.topics.is_empty(),
             session,
             link,
-            identifiers,
-            change: None,
-            is_return,
+            liveness,
+            earlier: Vec::new(),
+            leave_by: None,
+            renewal: None,
             is_version_5: welcome.is_version_5,
             is_foreign: false,
             topic: Topic::Unasked,
-            expects_old: false,
             is_stopping: false,
+            is_probing: false,
+            is_unconfirmed: false,
         };
         this.begin(welcome).await?;
-        while !(this.is_stopping && this.identifiers.are_confirmed()) {
-            let probe_at =
-                this.change.as_ref().and_then(Change::probe_at).filter(|_| this.session.inbox.is_idle());
-            let has_room = this.session.inbox.has_room();
+        while !this.is_stopping || this.is_unconfirmed {
+            let (has_room, probe_at) = (this.session.inbox.has_room(), this.probe_at());
             // The connection is served while messages wait for the disk, or the broker would hang up on a slow one.
             tokio::select! {
                 biased;
                 _ = this.session.stop.changed(), if !this.is_stopping => this.is_stopping = true,
                 stored = this.session.inbox.stored() => this.on_stored(stored.ok_or(End::Stopped)?)?,
+                Some(()) = OptionFuture::from(this.leave_by.map(sleep_until)) => {
+                    this.leave_by = None;
+                    this.renew("does not let the earlier topic be left", Duration::ZERO);
+                }
                 event = this.link.next(has_room) => this.on_event(event?).await?,
                 Some(()) = OptionFuture::from(probe_at.map(sleep_until)) => {
                     this.link.send(Request::Ping)?;
-                    this.on_change(Change::probe);
+                    this.is_probing = true;
                 }
             }
-            if this.identifiers.start_confirming() {
-                let topic = format!("{}/acknowledged", this.session.hello.client_id);
-                this.link.send(Request::Unsubscribe(CONFIRM, topic))?;
+            if this.liveness.is_blind() && this.session.inbox.noted.is_undated {
+                this.renew("may have kept messages without times waiting", Duration::ZERO);
             }
         }
         Err(End::Stopped)
     }
 
+    /// When to send a ping, whose answer shows that the broker has read all before it, and had no message to send.
+    fn probe_at(&self) -> Option<Instant> {
+        let at = if self.is_stopping { Instant::now() } else { self.renewal.as_ref()?.probe_at };
+        (!self.is_probing && self.session.inbox.is_idle()).then_some(at)
+    }
+
+    fn renew(&mut self, why: &'static str, pause: Duration) {
+        let probe_at = Instant::now() + pause;
+        self.renewal.get_or_insert(Renewal { why, probe_at, give_up_at: probe_at + DRAIN_PATIENCE });
+    }
+
     async fn begin(&mut self, welcome: &Welcome) -> Result<(), End> {
         let session = &mut *self.session;
-        session.inbox.reconnect(welcome.has_session).await;
+        session.inbox.reconnect();
         if !welcome.has_session {
-            session.is_in_doubt = false;
-            session.inbox.forget(|_| true).await;
-            if !std::mem::take(&mut session.noted).is_empty() {
+            session.inbox.noted.is_in_doubt = false;
+            if !std::mem::take(&mut session.inbox.noted.topics).is_empty() {
                 session.inbox.miss("has kept no session for the gauge").await;
             }
+        } else if session.inbox.noted.loses_rows_in_an_absence() {
+            session.inbox.miss("keeps nothing that is published at QoS 0, as these rows are").await;
         }
-        let was_version_5 = session.inbox.habits.is_version_5;
-        session.inbox.habits.signs.is_inherited |= !session.noted.is_empty() && was_version_5.is_none();
-        self.is_foreign = !session.noted.is_empty() && was_version_5 == Some(!welcome.is_version_5);
+        let noted = &session.inbox.noted;
+        // Earlier releases did not note their version.
+        self.is_foreign =
+            !noted.topics.is_empty() && noted.is_version_5.unwrap_or(true) != welcome.is_version_5;
         session.fallbacks = if welcome.is_version_5 { 0 } else { session.fallbacks.saturating_add(1) };
         if !welcome.is_version_5 {
-            if was_version_5 != Some(false) && session.fallbacks < FALLBACKS_MIN {
+            if noted.is_version_5 != Some(false) && session.fallbacks < FALLBACKS_MIN {
                 return Err(End::Fallback);
             }
             session.warn("speaks only MQTT 3.1.1".into()).await;
@@ -126,11 +149,7 @@ impl<'a> Connection<'a> {
         if let Some(seconds) = welcome.expiry_s.filter(|&seconds| seconds < session.hello.expiry_s) {
             session.warn(format!("keeps messages for only {seconds} s while the gauge is away")).await;
         }
-        if session.inbox.wants_uptime().await {
-            self.link.send(Request::Fetch(TAKE_UPTIME, uptime::TOPIC.into()))?;
-            self.link.send(Request::Unsubscribe(LEAVE_UPTIME, uptime::TOPIC.into()))?;
-        }
-        if session.is_in_doubt {
+        if session.inbox.noted.is_in_doubt {
             // A session that was made unseen has no topic. So a message before this ping's answer shows the old one.
             return Ok(self.link.send(Request::Ping)?);
         }
@@ -140,160 +159,109 @@ impl<'a> Connection<'a> {
 
     /// Once it is known whether the broker has kept the session.
     async fn take_up_session(&mut self) {
-        let session = &mut *self.session;
-        session.is_in_doubt = false;
-        if self.is_foreign {
-            self.change.insert(Change::new(Vec::new())).give_up_at(Instant::now() + LEAVE_PATIENCE);
-            return session.inbox.note_topics(&session.noted).await;
+        let Session { inbox, topic, .. } = &mut *self.session;
+        inbox.noted.is_in_doubt = false;
+        if !self.is_foreign {
+            inbox.noted.is_version_5 = Some(self.is_version_5);
+            inbox.noted.topics.retain(|other| other != topic);
+            self.earlier.clone_from(&inbox.noted.topics);
+            inbox.noted.topics.push(topic.clone());
         }
-        session.inbox.habits.is_version_5 = Some(self.is_version_5);
-        let earlier = Vec::from_iter(session.noted.iter().filter(|topic| **topic != session.topic).cloned());
-        // Each new topic is a change of its own.
-        session.inbox.habits.keeps_topics &= session.noted.last() == Some(&session.topic);
-        if !earlier.is_empty() && !session.inbox.habits.keeps_topics {
-            session.inbox.tell(Notice::Leaving(earlier.join(" and "))).await;
-            self.change = Some(Change::new(earlier));
+        if !self.earlier.is_empty() {
+            inbox.tell(Notice::Leaving(self.earlier.join(" and "))).await;
         }
-        session.noted.retain(|topic| *topic != session.topic);
-        session.noted.push(session.topic.clone());
         // A topic is on disk before the broker is asked for it, or a kill could leave it in the session for ever.
-        session.inbox.note_topics(&session.noted).await;
+        inbox.note_topics().await;
+        if self.is_foreign {
+            self.renew("has changed its version of MQTT", LEAVE_PATIENCE);
+        }
     }
 
     /// To leave an earlier topic first would lose what is published in between.
     fn subscribe(&mut self) -> Result<(), End> {
-        self.link.send(Request::Subscribe(TAKE, self.session.topic.clone(), self.label))?;
-        self.topic = Topic::Asked;
+        self.link.send(Request::Subscribe(TAKE, self.session.topic.clone(), self.liveness.label))?;
+        (self.topic, self.session.is_unused) = (Topic::Asked, false);
         self.leave_next()
     }
 
     fn leave_next(&mut self) -> Result<(), End> {
-        if let Some(topic) = self.change.as_ref().and_then(|change| change.earlier.last()) {
+        if let Some(topic) = self.earlier.last() {
             self.link.send(Request::Unsubscribe(LEAVE, topic.clone()))?;
         }
         Ok(())
     }
 
     fn on_stored(&mut self, stored: Stored) -> Result<(), End> {
+        let inbox = &self.session.inbox;
         match stored {
             Stored::Topics
-                if self.topic == Topic::Unasked
-                    && !self.is_foreign
-                    && !self.session.is_in_doubt
-                    && self.session.inbox.has_noted_topics() =>
+                if self.topic == Topic::Unasked && !self.is_foreign && inbox.has_noted_topics() =>
             {
-                self.subscribe()?
+                self.subscribe()
             }
-            Stored::Message(id) => {
-                self.link.send(Request::Acknowledge(id))?;
-                self.identifiers.acknowledge(id);
-                if self.session.inbox.queue.acknowledge() {
-                    self.link.send(Request::Ping)?;
+            Stored::Message(id, since_ms) => {
+                // The broker sends only so many ahead, and has kept the rest waiting.
+                if is_too_long(since_ms, now_ms()) {
+                    self.liveness.lapse();
                 }
+                Ok(self.link.send(Request::Acknowledge(id))?)
             }
-            Stored::Topics | Stored::Other => {}
+            Stored::Topics | Stored::Other => Ok(()),
         }
-        Ok(())
     }
 
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
-        self.expects_old |= matches!(event, Event::Answer(TAKE | TAKE_AGAIN.., _));
-        // What comes after a stop stays at the broker.
-        if matches!(event, Event::Pong) && !self.is_stopping && self.session.inbox.queue.hear_pong() {
-            self.link.send(Request::Ping)?;
-        }
+        self.liveness.hear(now_ms());
         match event {
-            Event::Message(message) if message.topic == uptime::TOPIC && message.id.is_none() => {
-                self.session.inbox.hear_uptime(&message.payload).await;
-            }
-            Event::Answer(LEAVE_UPTIME, _) => self.session.inbox.doubt_uptime().await,
-            Event::Message(mut message) => {
-                // Only a subscription brings old messages.
-                let habits = &mut self.session.inbox.habits;
-                if habits.signs.is_inherited
-                    && !self.is_foreign
-                    && message.is_old
-                    && !message.is_repeat
-                    && !self.expects_old
-                {
-                    (habits.is_version_5, self.is_foreign) = (Some(true), true);
-                    self.take_up_session().await;
-                }
-                message.is_retained |= self.is_foreign && std::mem::take(&mut message.is_old);
-                if self.session.is_in_doubt {
-                    self.take_up_session().await;
-                }
-                self.on_change(Change::hear_message);
-                self.on_message(&message).await?;
-            }
+            // What comes after a stop stays at the broker, if that keeps it.
+            Event::Message(message) if self.is_stopping && message.id.is_some() => {}
+            Event::Message(message) => self.on_message(message).await?,
             Event::Answer(TAKE, answer) => self.on_taken(answer).await?,
             Event::Answer(LEAVE, answer) => self.on_left(answer).await?,
-            Event::Answer(CONFIRM, _) => {
-                let confirmed = self.identifiers.confirm();
-                self.session.inbox.forget(move |id| confirmed.contains(&id)).await;
-            }
-            Event::Pong if self.session.is_in_doubt => {
+            Event::Pong if self.session.inbox.noted.is_in_doubt => {
                 self.session.inbox.miss("may have begun a new session at a connection that broke off").await;
+                self.is_probing = false;
                 self.take_up_session().await;
             }
-            Event::Pong if self.session.inbox.queue.is_draining() => {}
-            Event::Pong if !self.is_stopping && self.change.as_ref().is_some_and(Change::is_drained) => {
-                self.on_drained().await?;
-            }
-            Event::Pong if self.session.inbox.is_idle() => {
-                self.expects_old = false;
-                self.session.inbox.pulse.note(self.session.inbox.queue.watch);
-                self.session.inbox.relapse.end_replay();
-                if !self.identifiers.has_repeated {
-                    self.session.inbox.doubt_twin().await;
-                }
+            Event::Pong if std::mem::take(&mut self.is_probing) => {
+                self.is_unconfirmed = false;
+                self.discard_session().await?;
             }
             Event::Answer(..) | Event::Pong => {}
         }
         Ok(())
     }
 
-    /// The session has subscriptions that the gauge cannot be rid of. To discard it loses what is published meanwhile.
-    async fn on_drained(&mut self) -> Result<(), End> {
-        let session = &mut *self.session;
-        let why = match self.is_foreign {
-            true => "has changed its version of MQTT",
-            false => "does not let the earlier topic be left",
+    /// Ends the connection if its session is to be begun anew.
+    async fn discard_session(&mut self) -> Result<(), End> {
+        let Some(Renewal { why, .. }) = self.renewal.as_ref().filter(|_| !self.is_stopping) else {
+            return Ok(());
         };
-        let brings_copies = |topic: &String| *topic != session.topic && may_overlap(topic, &session.topic);
-        if self.is_foreign || session.noted.iter().any(brings_copies) {
-            session.warn(format!("{why}, so its session is begun anew")).await;
-            return Err(End::Stuck);
-        }
-        session.warn(format!("{why}, so its messages are ignored")).await;
-        (self.change, session.inbox.habits.keeps_topics) = (None, true);
-        session.inbox.note_topics(&session.noted).await;
-        self.tell_if_listening().await;
-        Ok(())
+        self.session.warn(format!("{why}, so its session is begun anew")).await;
+        Err(End::Renew)
     }
 
-    async fn on_message(&mut self, message: &Message) -> Result<(), End> {
-        let inbox = &mut self.session.inbox;
-        let is_repeat = message.is_repeat;
-        match message.id {
-            Some(id) if self.is_stopping => {
-                self.identifiers.pass_over(id);
-                inbox.forget(move |other| other == id && !is_repeat).await;
-                return Ok(());
-            }
-            Some(id) => {
-                inbox.habits.signs.counts_up |= !is_repeat && self.identifiers.has_free_below(id);
-                if let Some(open) = self.identifiers.take(id, is_repeat) {
-                    inbox.forget(move |id| !open.contains(&id)).await;
-                }
-            }
-            None => {}
+    async fn on_message(&mut self, mut message: Message) -> Result<(), End> {
+        message.is_retained |= self.is_foreign && std::mem::take(&mut message.is_old);
+        if self.session.inbox.noted.is_in_doubt {
+            self.take_up_session().await;
         }
-        let change = self.change.as_mut().filter(|_| self.topic == Topic::Taken);
-        let is_copy = || change.is_some_and(|change| change.is_copy(message));
-        let new_topic = inbox.take(message, is_copy, self.is_version_5).await;
-        if let Some(nth) = new_topic.filter(|_| self.topic != Topic::Unasked) {
-            self.link.send(Request::Subscribe(TAKE_AGAIN + nth, self.session.topic.clone(), self.label))?;
+        self.is_probing &= self.is_stopping;
+        self.is_unconfirmed |= message.id.is_some();
+        let taken =
+            self.session.inbox.take(&message, self.liveness.age_of(&message), self.is_version_5).await;
+        if taken.has_waited {
+            self.liveness.lapse();
+        }
+        if let Some(nth) = taken.question.filter(|_| self.topic != Topic::Unasked) {
+            self.link.send(Request::Subscribe(TAKE_AGAIN + nth, self.session.topic.clone(), None))?;
+        }
+        match &mut self.renewal {
+            Some(renewal) if taken.has_dated => renewal.give_up_at = Instant::now() + DRAIN_PATIENCE,
+            Some(renewal) if taken.has_waited && renewal.give_up_at <= Instant::now() => {
+                self.discard_session().await?
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -315,42 +283,29 @@ impl<'a> Connection<'a> {
             }
         }
         self.topic = Topic::Taken;
-        if !self.is_stopping {
-            self.session.inbox.queue.hear_grant();
-        }
-        self.on_change(|change| change.give_up_at(Instant::now() + LEAVE_PATIENCE));
+        self.leave_by = (!self.earlier.is_empty()).then(|| Instant::now() + LEAVE_PATIENCE);
         self.tell_if_listening().await;
         Ok(())
     }
 
     async fn on_left(&mut self, answer: Answer) -> Result<(), End> {
-        let Some(change) = &mut self.change else { return Ok(()) };
         if let Answer::Refused(words) = answer {
-            change.give_up_at(Instant::now());
             self.session.warn(format!("refuses to end the earlier topic: it says {words}")).await;
             return Ok(());
-        }
-        change.leave_one();
-        if !change.earlier.is_empty() {
+        } else if self.earlier.pop().is_none() || !self.earlier.is_empty() {
             return self.leave_next();
         }
-        self.change = None;
-        self.session.noted = vec![self.session.topic.clone()];
-        self.session.inbox.note_topics(&self.session.noted).await;
+        self.leave_by = None;
+        self.session.inbox.noted.topics = vec![self.session.topic.clone()];
+        self.session.inbox.note_topics().await;
         self.tell_if_listening().await;
         Ok(())
     }
 
     async fn tell_if_listening(&mut self) {
-        if self.topic == Topic::Taken && self.change.is_none() {
+        if self.topic == Topic::Taken && self.earlier.is_empty() && self.renewal.is_none() {
             self.session.complaint = None;
             self.session.inbox.tell(Notice::Listening(self.session.topic.clone())).await;
-        }
-    }
-
-    fn on_change(&mut self, act: impl FnOnce(&mut Change)) {
-        if let Some(change) = &mut self.change {
-            act(change);
         }
     }
 }

@@ -17,7 +17,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use super::cursor::{boot, input_id};
 use crate::annex::Annex;
-use crate::watch::{Arrival, Fit};
+use crate::arrival::{Age, Arrival};
 use crate::{digest, encode, insist};
 
 const FILE: &str = "intake";
@@ -27,9 +27,11 @@ const PAGE_BYTES: usize = 4096;
 /// The longest read that shares one page with its label and the blanks behind it.
 pub(super) const PAGE_READ_BYTES: usize = PAGE_BYTES - 2 * LABEL_BYTES;
 const MAGIC: [u8; 4] = *b"twi1";
-/// Flags in the byte of a label's joint: its rows may be dated early, and the time of its last byte follows.
-const EARLY: u8 = 0x80;
-const HAS_LAST: u8 = 0x40;
+/// Flags in the byte of a label's joint, for bytes that were not live.
+const WAITED: u8 = 0x80;
+const STORED: u8 = 0x20;
+/// Earlier releases set this one if four more bytes followed.
+const HAS_MORE: u8 = 0x40;
 /// What stands where a read is about to go. No text in UTF-8 has it, so after a kill it shows where the read ended.
 const BLANK: u8 = 0xff;
 /// What is taken in advance. Half of it is kept for what a pipe holds at a stop.
@@ -59,28 +61,29 @@ pub(super) struct About {
 
 impl BorshSerialize for About {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Arrival { time_ms, fit, last_after_ms } = self.arrival;
-        let flags = self.joint as u8
-            | if fit == Fit::Early { EARLY } else { 0 }
-            | last_after_ms.map_or(0, |_| HAS_LAST);
-        (self.serial, self.input, self.declaration, time_ms, flags).serialize(writer)?;
-        last_after_ms.map_or(Ok(()), |after_ms| after_ms.serialize(writer))
+        let age = match self.arrival.age {
+            Age::Live => 0,
+            Age::Waited => WAITED,
+            Age::Stored => STORED,
+        };
+        (self.serial, self.input, self.declaration, self.arrival.time_ms, self.joint as u8 | age)
+            .serialize(writer)
     }
 }
 
 impl BorshDeserialize for About {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (serial, input, declaration, time_ms, flags) = <(_, _, _, _, u8)>::deserialize_reader(reader)?;
-        let last_after_ms = (flags & HAS_LAST != 0).then(|| u32::deserialize_reader(reader)).transpose()?;
-        let arrival =
-            Arrival { time_ms, fit: if flags & EARLY == 0 { Fit::Near } else { Fit::Early }, last_after_ms };
-        Ok(Self {
-            serial,
-            input,
-            declaration,
-            arrival,
-            joint: borsh::from_slice(&[flags & !(EARLY | HAS_LAST)])?,
-        })
+        if flags & HAS_MORE != 0 {
+            u32::deserialize_reader(reader)?;
+        }
+        let age = match flags & (WAITED | STORED) {
+            0 => Age::Live,
+            WAITED => Age::Waited,
+            _ => Age::Stored,
+        };
+        let joint = borsh::from_slice(&[flags & !(WAITED | STORED | HAS_MORE)])?;
+        Ok(Self { serial, input, declaration, arrival: Arrival { time_ms, age }, joint })
     }
 }
 
@@ -249,12 +252,19 @@ impl Intake {
     }
 
     fn label(&self, about: &About, extent: &Extent) -> Vec<u8> {
-        encode(&(MAGIC, about, extent, digest(&[&encode(&(self.spool, about, extent))])))
+        self.sealed(&encode(&(about, extent)))
+    }
+
+    fn sealed(&self, fields: &[u8]) -> Vec<u8> {
+        let checksum = digest(&[&[&self.spool.to_le_bytes(), fields].concat()]);
+        [&MAGIC, fields, &checksum.to_le_bytes()].concat()
     }
 
     fn parse(&self, bytes: &[u8]) -> Option<Read> {
-        let (about, extent) = <(About, Extent)>::deserialize(&mut bytes.strip_prefix(&MAGIC)?).ok()?;
-        let rest = bytes.get(LABEL_BYTES..).filter(|_| bytes.starts_with(&self.label(&about, &extent)))?;
+        let mut behind = bytes.strip_prefix(&MAGIC)?;
+        let (about, extent) = <(About, Extent)>::deserialize(&mut behind).ok()?;
+        let label = self.sealed(&bytes[MAGIC.len()..bytes.len() - behind.len()]);
+        let rest = bytes.get(LABEL_BYTES..).filter(|_| bytes.starts_with(&label))?;
         let (bytes, is_sound) = match extent {
             Extent::Closed { length, checksum } => {
                 let bytes = &rest[..rest.len().min(length as usize)];

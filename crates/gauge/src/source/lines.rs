@@ -3,14 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::cursor::{Cursor, Place};
-use super::sketch::Sketch;
-use super::tally::Tally;
-use super::tips::Tips;
+use crate::arrival::{Age, Arrival};
 use crate::decode::{
     BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Missing, Oversize, Record, SetAside,
 };
 use crate::delivery::{Rows, Saved};
-use crate::watch::Arrival;
+
+type Decode = fn(&mut Decoder, Record<'_>) -> Decoded;
 
 #[derive(Clone)]
 pub(crate) struct Lines {
@@ -22,15 +21,10 @@ pub(crate) struct Lines {
     pub(super) is_only_copy: bool,
     /// The time of the last row that was set aside.
     refused_ms: u64,
-    tips: Tips,
-    keeps_repeats: bool,
     /// Whether a counter's next step is missing.
     has_lost_count: bool,
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
-    pub(super) was_emptied: bool,
-    pub(super) footer_lines: u64,
-    pub(super) tally: Tally,
     begun: Option<(u32, Arrival)>,
 }
 
@@ -41,8 +35,6 @@ pub(crate) struct Line {
     pub(crate) count: u64,
     pub(crate) is_after_return: bool,
     pub(crate) doubt: Doubt,
-    /// How the last line with a row in it ended, or the most decimals that such lines have had.
-    pub(crate) ending: Ending,
     /// How many of the next rows an earlier release has stored without taking them from the input.
     pub(crate) rows_stored: u32,
 }
@@ -61,30 +53,16 @@ pub(crate) enum Doubt {
     Document(Oversize),
 }
 
-/// How many decimals a line's last number has, or else how many digits. A number that is cut short has fewer.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Ending {
-    #[default]
-    NoNumber,
-    Digits(u8),
-    Decimals(u8),
-}
-
 impl Lines {
     pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
-        let (keeps_repeats, decoder) = (declaration.keeps_repeats(), Decoder::new(declaration, saved));
+        let decoder = Decoder::new(declaration, saved);
         Self {
             is_declared_anew: decoder.state() != saved,
             decoder,
             line,
             is_only_copy: false,
             refused_ms: 0,
-            tips: Tips::default(),
             watched_ms: None,
-            was_emptied: false,
-            footer_lines: 0,
-            tally: Tally::default(),
-            keeps_repeats,
             begun: None,
             has_lost_count: false,
         }
@@ -100,15 +78,7 @@ impl Lines {
     pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
         let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
         lines.has_lost_count = !lines.decoder.take_over_counters(&saved.decoders(), crate::now_ms());
-        Self {
-            tips: cursor.tips.clone(),
-            watched_ms: cursor.watched_ms,
-            begun: cursor.begun,
-            was_emptied: cursor.was_emptied,
-            footer_lines: cursor.footer_lines,
-            tally: cursor.tally.clone(),
-            ..lines
-        }
+        Self { watched_ms: cursor.watched_ms, begun: cursor.begun, ..lines }
     }
 
     pub(crate) fn cursor(&self, place: Place) -> Cursor {
@@ -116,13 +86,8 @@ impl Lines {
             place,
             line: self.line.clone(),
             decoder: self.decoder.state(),
-            tips: self.tips.clone(),
             watched_ms: self.watched_ms,
-            sketch: Sketch::default(),
             begun: self.begun,
-            was_emptied: self.was_emptied,
-            footer_lines: self.footer_lines,
-            tally: self.tally.clone(),
         }
     }
 
@@ -131,8 +96,6 @@ impl Lines {
         self.decoder.begin();
         self.is_declared_anew = false;
         self.line = Line::default();
-        self.tips = Tips::default();
-        (self.footer_lines, self.tally) = Default::default();
         self.begun = None;
     }
 
@@ -144,17 +107,12 @@ impl Lines {
             self.begun.take_if(|_| rest.len() < bytes.len());
             let length = match self.decoder.frame(rest, has_ended) {
                 Frame::Incomplete => {
-                    self.begun = (!rest.is_empty())
-                        .then(|| (rest.len() as u32, self.arrival_of(rest, arrival.last())));
+                    self.begun =
+                        (!rest.is_empty()).then(|| (rest.len() as u32, self.arrival_of(rest, arrival)));
                     return bytes.len() - rest.len();
                 }
                 Frame::Record(length) => {
-                    let (is_last, count) =
-                        (length == rest.len() && arrival.last_after_ms.is_some(), rows.rows.len());
-                    self.record(&rest[..length], if is_last { arrival.last() } else { arrival }, rows);
-                    if is_last {
-                        rows.share_last_date(count, arrival);
-                    }
+                    self.record(&rest[..length], arrival, rows);
                     length
                 }
                 Frame::TooLong => {
@@ -188,32 +146,14 @@ impl Lines {
         own.len()
     }
 
-    /// Whether a file's last row, which has no newline, ends as the rows before it did. What is left of `12.52` may
-    /// be `1`, while a logger is writing or after a download broke off. So a value there must have its decimals.
-    pub(super) fn looks_whole(&self, last: &[u8], now_ms: u64) -> bool {
-        // Another last digit shows whether that is a part of a value, of a time, or of a cell that is ignored.
-        let (ending, mut changed) = (Ending::of(last), last.to_vec());
-        changed.iter_mut().rfind(|byte| byte.is_ascii_digit()).into_iter().for_each(|digit| *digit ^= 1);
-        let [own, other] = [last, &changed].map(|it| self.decoder.clone().decode(Record::line(it, now_ms)));
-        let values = |it: &Decoded| Vec::from_iter(it.rows.iter().map(|row| row.sample.measurements.clone()));
-        let is_time = other.set_aside.iter().any(|it| matches!(it.why, BadInput::Time(_)));
-        // A counter's first total gives no value, but the next step depends on it.
-        let is_value = own.losses.iter().any(|lost| lost.what == Missing::Rain)
-            || !is_time && values(&own) != values(&other);
-        let is_ignored =
-            ending != Ending::NoNumber && !is_value && !own.rows.is_empty() && own.rows == other.rows;
-        is_ignored
-            || !last.ends_with(b".")
-                && ending >= self.line.ending
-                && !(matches!(ending, Ending::Digits(_)) && is_value)
-    }
-
-    /// Sets aside the end of an input, unless it holds no value.
-    pub(super) fn cut_short(&self, last: &[u8], now_ms: u64, rows: &mut Rows) {
-        let decoded = self.decoder.clone().decode(Record::line(last, now_ms));
-        if self.line.doubt != Doubt::Rest && !(decoded.rows.is_empty() && decoded.set_aside.is_empty()) {
-            rows.skip(&self.place(), BadInput::CutShort, last, now_ms);
+    /// Reads the end of an input, whose last row may have no newline. The place stays before these bytes.
+    pub(super) fn read_last(&mut self, bytes: &[u8], arrival: Arrival, rows: &mut Rows) {
+        let line = self.line.clone();
+        let last = &bytes[self.read(bytes, true, arrival, rows)..];
+        if !last.is_empty() {
+            self.take(last, arrival, rows, Decoder::decode_unended);
         }
+        (self.line, self.begun) = (line, None);
     }
 
     /// Says what is wrong with the input as a whole, after its last record.
@@ -224,47 +164,31 @@ impl Lines {
     /// That of the next record. Some loggers write its newline only together with the line that follows.
     fn arrival_of(&self, record: &[u8], of_end: Arrival) -> Arrival {
         let was_whole = |length| record.iter().skip(length).all(|byte| b"\r\n\0".contains(byte));
-        self.begun.filter(|it| was_whole(it.0 as usize)).map_or(of_end, |it| it.1)
+        self.begun.filter(|it| it.1.age != Age::Live || was_whole(it.0 as usize)).map_or(of_end, |it| it.1)
     }
 
     pub(super) fn record(&mut self, bytes: &[u8], arrival: Arrival, rows: &mut Rows) {
-        let (Arrival { time_ms: now_ms, fit, .. }, first) =
-            (self.arrival_of(bytes, arrival), rows.rows.len());
+        self.take(bytes, arrival, rows, Decoder::decode);
+    }
+
+    fn take(&mut self, bytes: &[u8], arrival: Arrival, rows: &mut Rows, decode: Decode) {
+        let arrival = self.arrival_of(bytes, arrival);
         self.begun = None;
         if std::mem::take(&mut self.has_lost_count) {
             rows.losses.push(Lost { after: rows.rows.len(), time_ms: None, what: Missing::Rain });
         }
-        let (count, mut has_rows) = (self.line.count, false);
         match std::mem::take(&mut self.line.doubt) {
             Doubt::Rest | Doubt::Document(_) => {}
-            Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),
+            Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, arrival.time_ms),
             Doubt::Headless if self.decoder.may_misread_tail(bytes) => {
-                rows.skip(&self.place(), BadInput::Headless, bytes, now_ms);
+                rows.skip(&self.place(), BadInput::Headless, bytes, arrival.time_ms);
             }
             Doubt::Headless | Doubt::None => {
-                let mut decoded = self.decode(bytes, now_ms);
-                if !decoded.rows.is_empty() {
-                    self.line.ending = match (self.line.ending, Ending::of(bytes)) {
-                        (most @ Ending::Decimals(_), own) if own != Ending::NoNumber => most.max(own),
-                        (_, own) => own,
-                    };
-                }
-                has_rows = !decoded.rows.is_empty();
-                if self.keeps_repeats && !self.is_only_copy {
-                    decoded.rows.retain(|row| self.tally.admit(row));
-                }
-                let stored = decoded.rows.len().min(self.line.rows_stored as usize);
-                decoded.rows.drain(..stored);
-                self.line.rows_stored -= stored as u32;
-                let tips =
-                    Vec::from_iter(decoded.rows.iter().filter(|row| self.tips.may_hide_tip(row)).cloned());
+                let decoded = self.decode(bytes, arrival, rows, decode);
                 rows.add(|| self.place(), decoded);
-                tips.iter().for_each(|tip| rows.add(|| self.place(), Tips::set_aside(tip, now_ms)));
             }
         }
-        rows.note_fit(first, fit);
         self.count_lines(bytes);
-        self.footer_lines = if has_rows { 0 } else { self.footer_lines + self.line.count - count };
     }
 
     fn count_lines(&mut self, bytes: &[u8]) {
@@ -276,35 +200,29 @@ impl Lines {
 
     /// Each row that is set aside gets a millisecond of its own. That becomes its time when it is given to a gauge
     /// again, and two tips of a bucket must not then be taken for one.
-    fn decode(&mut self, bytes: &[u8], now_ms: u64) -> Decoded {
-        let before = (now_ms <= self.refused_ms).then(|| self.decoder.clone());
-        let mut decoded = self.decoder.decode(Record::line(bytes, now_ms));
+    fn decode(&mut self, bytes: &[u8], arrival: Arrival, rows: &mut Rows, decode: Decode) -> Decoded {
+        let (stored, mut passed) = (self.line.rows_stored as usize, 0);
+        let mut at = |decoder: &mut Decoder, time_ms| {
+            arrival.decode(decoder, bytes, rows, |decoder| {
+                let mut decoded = decode(decoder, Record::line(bytes, time_ms));
+                passed = decoded.rows.drain(..stored.min(decoded.rows.len())).count();
+                decoded
+            })
+        };
+        let before = (arrival.time_ms <= self.refused_ms).then(|| self.decoder.clone());
+        let mut decoded = at(&mut self.decoder, arrival.time_ms);
         if decoded.set_aside.iter().any(|it| !it.kept.is_empty() && !it.kept.starts_with('#')) {
-            self.refused_ms = now_ms.max(self.refused_ms + 1);
+            self.refused_ms = arrival.time_ms.max(self.refused_ms + 1);
             if let Some(before) = before {
                 self.decoder = before;
-                decoded = self.decoder.decode(Record::line(bytes, self.refused_ms));
+                decoded = at(&mut self.decoder, self.refused_ms);
             }
         }
+        self.line.rows_stored -= passed as u32;
         decoded
     }
 
     fn place(&self) -> String {
         format!("line {}", self.line.count + 1)
-    }
-}
-
-impl Ending {
-    fn of(line: &[u8]) -> Self {
-        // In UTF-16, every other byte is 0.
-        let mut backwards =
-            line.iter().rev().filter(|&&byte| byte != 0).skip_while(|byte| byte.is_ascii_whitespace());
-        let digits = backwards.clone().take_while(|byte| byte.is_ascii_digit()).take(u8::MAX.into()).count();
-        let is_point = |&byte: &u8| byte == b'.' || byte == b',' && line.iter().any(|it| b";\t".contains(it));
-        match digits {
-            0 => Self::NoNumber,
-            _ if backwards.nth(digits).is_some_and(is_point) => Self::Decimals(digits as u8),
-            _ => Self::Digits(digits as u8),
-        }
     }
 }

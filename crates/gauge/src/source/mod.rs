@@ -3,7 +3,6 @@
 mod cursor;
 mod file;
 mod follow;
-mod glance;
 pub(crate) mod intake;
 mod lead;
 mod lines;
@@ -12,13 +11,11 @@ mod once;
 mod outlet;
 mod pump;
 mod reads;
-mod sketch;
 mod stream;
-mod tally;
 #[cfg(test)]
 mod tests;
-mod tips;
 mod unread;
+mod watch;
 mod zeros;
 
 use std::fs::{self, File};
@@ -27,7 +24,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-pub(crate) use self::cursor::{FilePlace, Identity, Place, boot, input_id};
+pub(crate) use self::cursor::{Cursor, FilePlace, Place, boot, input_id};
 use self::follow::Follower;
 pub(crate) use self::lead::Lead;
 pub(crate) use self::lines::{Doubt, Line, Lines};
@@ -36,7 +33,8 @@ pub(crate) use self::outlet::Outlet;
 use self::pump::Pump;
 use self::reads::Reads;
 use self::stream::Stream;
-use crate::decode::Declaration;
+use crate::arrival::IS_STORED;
+use crate::decode::{Dating, Declaration};
 use crate::delivery::{Delivery, Saved};
 use crate::{Subscription, blocking, mqtt};
 
@@ -93,6 +91,24 @@ impl Source {
         self.metadata().filter(|it| !it.is_file()).map_or(0, |it| input_id(&name(it)))
     }
 
+    /// Whether it is a file or a named pipe, where nothing shows how long a row has lain.
+    fn stores_rows(&self) -> bool {
+        let kind = self.metadata().map(|it| it.file_type());
+        let is_drivers = |file: &File| once::is_drivers(file).unwrap_or(false);
+        match self {
+            Self::Port { .. } | Self::Mqtt(_) => false,
+            _ if kind.is_some_and(|kind| kind.is_char_device() || kind.is_socket()) => false,
+            Self::Open(input) if kind.is_some_and(|kind| kind.is_fifo()) => has_path(input),
+            Self::Open(input) => !is_drivers(input),
+            // A shell gives an unnamed pipe as a path such as `/dev/fd/63`.
+            Self::File { path, .. } | Self::Follow(path) if kind.is_some_and(|kind| kind.is_fifo()) => {
+                path.canonicalize().is_ok()
+            }
+            Self::File { path, is_growing: false } => File::open(path).is_ok_and(|file| !is_drivers(&file)),
+            Self::File { .. } | Self::Follow(_) => true,
+        }
+    }
+
     fn opening(&self) -> Delivery {
         let is_pipe = self.metadata().is_some_and(|it| it.file_type().is_fifo());
         let was_emptied = matches!(self, Self::Follow(path) if is_pipe && !named_pipe::has_reader(path));
@@ -117,10 +133,17 @@ impl Source {
     async fn deliver(self, Start { declaration, saved, folder }: Start, outlet: Outlet) -> io::Result<()> {
         // What an earlier gauge took from a pipe or port comes first, whatever this one reads.
         let pump = Pump::resume(&folder, Reads::new(declaration.clone(), saved), outlet.clone()).await;
-        let (kind, opened, source) =
-            blocking(move || (self.metadata().map(|it| it.file_type()), self.opening(), self)).await;
+        let look =
+            move || (self.metadata().map(|it| it.file_type()), self.opening(), self.stores_rows(), self);
+        let (kind, opened, stores_rows, source) = blocking(look).await;
         outlet.send(opened).await;
-        let path = if let Self::File { path, .. } = &source { Some(path.clone()) } else { None };
+        if stores_rows && matches!(declaration.dating(), Dating::Arrival | Dating::Never) {
+            pump.finish().await;
+            outlet
+                .send(Delivery::Refused(format!("its declaration gives rows no time, and {IS_STORED}")))
+                .await;
+            return Ok(());
+        }
         let source = match source {
             Self::Follow(path) if kind.is_some_and(|kind| kind.is_fifo()) => {
                 return pump.read_to_end(Vec::new(), Some(NamedPipe::new(path))).await;
@@ -140,12 +163,15 @@ impl Source {
         match source {
             Self::Port { path, baud } => pump.read_port(&path, baud).await,
             Self::Open(input) if !kind.is_some_and(|kind| kind.is_file()) => {
-                pump.read_to_end(vec![blocking(|| Stream::new(input)).await?], None).await
+                pump.read_to_end(vec![blocking(|| Stream::new(input)?.locked()).await?], None).await
             }
             source => {
                 let Some(saved) = pump.finish().await else { return Ok(()) };
                 match source {
-                    Self::Open(input) => once::read_once(input, path, declaration, saved, outlet).await,
+                    Self::Open(input) if stores_rows => {
+                        once::read_once(input, declaration, saved, outlet).await
+                    }
+                    Self::Open(input) => once::read_driver(input, declaration, saved, outlet).await,
                     Self::File { path, .. } => {
                         Follower::new(&path, declaration, &saved)?.run(outlet, false).await
                     }
@@ -164,6 +190,10 @@ impl Source {
 /// A path, or a name such as `pipe:[1234]`.
 fn name_of(input: &File) -> Option<PathBuf> {
     fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).ok()
+}
+
+fn has_path(input: &File) -> bool {
+    name_of(input).is_some_and(|name| name.is_absolute())
 }
 
 fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -2,147 +2,91 @@
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
-use std::path::PathBuf;
 
-use super::cursor::{Cursor, FilePlace, Place, input_id, modified};
-use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at, read_last};
-use super::glance::Glance;
+use super::cursor::{Cursor, Place, input_id};
+use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at};
 use super::lines::Lines;
-use super::tally::take_up;
 use super::{Outlet, name_of};
-use crate::decode::{Declaration, Lost, Missing};
+use crate::arrival::{Age, Arrival};
+use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
 use crate::{Notice, blocking};
 
-const MAY_BE_NEW: &str = "begins with rows without times that are logged already, which are not read again: \
-                          add --growing if it only grows, or give it on standard input if they are new";
+/// A driver's file is a new measurement each time that it is read, and shows that by a false length.
+pub(super) fn is_drivers(file: &File) -> io::Result<bool> {
+    let length = file.metadata()?.len();
+    Ok(length == 0 || read_at(file, length - 1, 1)?.is_empty())
+}
 
-const MAY_BE_OLD: &str = "begins with as many equal rows without times as it had before, which are logged as new ones: \
-                          add --growing if it only grows, or give it on standard input if they are new";
+pub(super) async fn read_driver(
+    file: File,
+    declaration: Declaration,
+    saved: Saved,
+    outlet: Outlet,
+) -> io::Result<()> {
+    let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
+    let mut lines = Lines::after(declaration, &saved);
+    lines.begin();
+    lines.read_last(&bytes, Arrival::now(Age::Live), &mut rows);
+    lines.end(&mut rows);
+    let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
+    outlet.send(Delivery::Message(Message::new(rows, progress))).await;
+    Ok(())
+}
 
-/// Reads a file that may have been added to or written anew. Standard input has no `path`.
 pub(super) async fn read_once(
     file: File,
-    path: Option<PathBuf>,
     declaration: Declaration,
     saved: Saved,
     outlet: Outlet,
 ) -> io::Result<()> {
     let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
-    let mut lines = Lines::after(declaration.clone(), &saved);
-    lines.begin();
-    // A driver's file is a new measurement each time that it is read, and shows that by a false length.
-    let length = file.metadata()?.len();
-    if length == 0 || read_at(&file, length - 1, 1)?.is_empty() {
-        let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
-        read_last(&mut lines, &bytes, &mut rows);
-        let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
-        outlet.send(Delivery::Message(Message::new(rows, progress))).await;
-        return Ok(());
-    }
-    let is_named = path.is_some();
-    let (mut open, held);
-    (open, lines, held) = blocking(move || {
-        let Some(cursor @ Cursor { place: Place::File(place), .. }) = &Cursor::of(input, &saved) else {
-            return afresh(file, lines, Holds::No);
-        };
-        let mut resumed = Lines::at(declaration, cursor, &saved);
-        match holds(&file, place, &resumed, is_named)? {
-            Holds::No if is_named => match take_up(&file, &mut resumed)? {
-                Some(open) => Ok((open, resumed, Holds::No)),
-                None => afresh(file, lines, Holds::No),
-            },
-            held @ (Holds::No | Holds::Unlikely | Holds::ToReadAgain(_)) => afresh(file, lines, held),
-            holds => Ok((OpenFile::resume(file, place.clone(), &mut resumed)?, resumed, holds)),
-        }
-    })
-    .await?;
-    if let Some(path) = path.filter(|_| matches!(held, Holds::Likely | Holds::Unlikely)) {
-        outlet.tell(Notice::Unsure(path, if held == Holds::Likely { MAY_BE_NEW } else { MAY_BE_OLD })).await;
-        let rows =
-            Rows { losses: vec![Lost { after: 0, time_ms: None, what: Missing::Value }], ..Rows::default() };
-        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
-    }
+    let (mut open, mut lines) = blocking(move || take_up(file, input, declaration, &saved)).await?;
     if lines.line.count > 0 {
         outlet.tell(Notice::Resumed(lines.line.count)).await;
     }
-    // So that no read has both old rows and new ones.
-    if let Holds::ToReadAgain(end) = held {
-        open.end = end;
-    }
     while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
-        let is_read_again = matches!(held, Holds::ToReadAgain(end) if open.place.position < end);
-        let are_first = open.place.position == open.place.start;
-        let step;
-        (step, open, lines) = blocking(move || {
-            let step = open.next(&mut lines).and_then(|next| match next {
-                Next::Rows(rows) => Ok((rows, false)),
-                Next::End if std::mem::replace(&mut open.end, u64::MAX) != u64::MAX => {
-                    Ok((Rows::default(), false))
-                }
-                Next::End => Ok((open.finish(&mut lines)?, true)),
-                Next::Changed => Err(io::Error::other("the file was written anew while it was being read")),
-            });
-            (step, open, lines)
-        })
-        .await;
-        let (mut rows, has_ended) = step?;
-        (rows.is_read_again, rows.are_first) = (is_read_again, are_first);
+        let next;
+        (next, open, lines) = blocking(move || (open.next(&mut lines), open, lines)).await;
+        let (rows, has_ended) = match next? {
+            Next::Rows(rows) => (rows, false),
+            Next::End => {
+                let mut rows = open.last_row(&mut lines);
+                lines.end(&mut rows);
+                (rows, true)
+            }
+            Next::Changed => {
+                return Err(io::Error::other("the file was written anew while it was being read"));
+            }
+        };
         outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
         if has_ended {
-            // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
-            (&open.file).seek(SeekFrom::Start(open.place.position))?;
-            open.place.is_saved = true;
-            outlet.send(Delivery::OnceSaved(open.progress(input, &lines))).await;
+            // Whoever shares this opening of the file expects it to be read.
+            (&open.file).seek(SeekFrom::Start(open.place.position + open.rest.len() as u64))?;
             break;
         }
     }
     Ok(())
 }
 
-fn afresh(mut file: File, lines: Lines, held: Holds) -> io::Result<(OpenFile, Lines, Holds)> {
+/// Goes on behind the bytes that were read, unless they have changed or may give more now.
+fn take_up(
+    mut file: File,
+    input: u64,
+    declaration: Declaration,
+    saved: &Saved,
+) -> io::Result<(OpenFile, Lines)> {
     let offset = file.stream_position()?;
-    Ok((OpenFile::from(file, offset)?, lines, held))
-}
-
-/// Whether the rows before a place are to be passed over.
-#[derive(PartialEq)]
-enum Holds {
-    Surely,
-    /// They may also be new ones, which look just alike.
-    Likely,
-    /// They are taken for new tips, but may also be the old ones.
-    Unlikely,
-    /// They are the same up to this offset, but may give more now.
-    ToReadAgain(u64),
-    No,
-}
-
-/// Rows without times on standard input are new each time that all was saved, as they are in a pipe.
-fn holds(mut file: &File, place: &FilePlace, lines: &Lines, is_named: bool) -> io::Result<Holds> {
-    let (offset, found) = (file.stream_position()?, file.metadata()?);
-    let has_longer_row =
-        place.lacks_newline && !matches!(read_at(file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
-    let is_unchanged = place.identity.is_of(&found) && place.modified == modified(&found);
-    let is_shared = offset > place.start && offset <= place.position;
-    // Dated rows can be read again for what they may give now, and none is doubled.
-    let has_more_to_give = place.has_refused && (place.is_saved || !is_unchanged) || lines.is_declared_anew;
-    Ok(if offset > place.position || has_longer_row || !begins_with(file, place)? {
-        Holds::No
-    } else if is_shared
-        || if place.has_undated { is_unchanged && (is_named || !place.is_saved) } else { !has_more_to_give }
-    {
-        Holds::Surely
-    } else if is_named && place.has_undated && !Glance::up_to(place.position, file, lines)?.are_equal() {
-        Holds::Likely
-    } else if is_named
-        && found.len() > place.position
-        && Glance::up_to(place.position, file, lines)?.are_equal_rain()
-    {
-        Holds::Unlikely
-    } else if lines.is_declared_anew {
-        Holds::ToReadAgain(place.position)
-    } else {
-        Holds::No
-    })
+    if let Some(cursor @ Cursor { place: Place::File(place), .. }) = &Cursor::of(input, saved) {
+        let mut lines = Lines::at(declaration.clone(), cursor, saved);
+        // The last gauge has left its opening of the file there.
+        let is_shared = offset > place.start;
+        let may_give_more = place.has_refused || lines.is_declared_anew;
+        if offset <= place.position && (is_shared || !may_give_more) && begins_with(&file, place)? {
+            return Ok((OpenFile::resume(file, place.clone(), &mut lines)?, lines));
+        }
+    }
+    let mut lines = Lines::after(declaration, saved);
+    lines.begin();
+    Ok((OpenFile::from(file, offset)?, lines))
 }

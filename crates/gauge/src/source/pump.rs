@@ -16,21 +16,21 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::intake::{About, Intake, Joint, PAGE_READ_BYTES, Read};
-use super::named_pipe::{NamedPipe, outlast_writers};
+use super::named_pipe::NamedPipe;
 use super::reads::Reads;
 use super::stream::Stream;
 use super::unread::Unread;
 use super::{Outlet, about};
 use crate::decode::BadInput;
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
-use crate::pulse::Pulse;
-use crate::watch::{LOOK_PERIOD, Watch};
 use crate::{Notice, blocking, now_ms};
 
 /// The least and the most that one read asks for. It asks for more while a long record is coming.
 const READ_BYTES: (usize, usize) = (PAGE_READ_BYTES, 64 << 10);
 /// How long a stream is left unread while the gauge stores nothing.
 const STORE_PATIENCE: Duration = Duration::from_millis(200);
+/// How often a silent stream is looked at, which shows that its next row has not waited.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct Pump {
@@ -69,7 +69,7 @@ impl Pump {
             outlet.send(Delivery::Message(message)).await;
         }
         for read in found {
-            outlet.send(Delivery::Message(reads.decode(read))).await;
+            outlet.send(Delivery::Message(reads.decode(read, None))).await;
         }
         Self {
             intake,
@@ -140,7 +140,7 @@ impl Pump {
 
     /// Of several streams, an earlier one is read first.
     async fn pump(&mut self, mut streams: Vec<Stream>, mut named: Option<NamedPipe>) -> io::Result<()> {
-        let (outlet, mut pulse) = (self.outlet.clone(), None);
+        let outlet = self.outlet.clone();
         loop {
             outlet
                 .unless_stopped(timeout_at(self.busy_since + STORE_PATIENCE, outlet.ahead_at_most(0)))
@@ -153,29 +153,25 @@ impl Pump {
                 named.look(&mut streams).await?;
             }
             for stream in &mut streams {
-                if let Some(watch) = stream.keep_watch() {
-                    pulse.get_or_insert_with(|| Pulse::of(self.reads.saved.spool, stream.id)).note(watch);
-                }
+                let input = stream.id;
+                stream.begin_watch(|| self.reads.watched_ms(input));
+                stream.look();
             }
-            let period = streams.first().map_or(LOOK_PERIOD, Stream::look_period);
-            let look_at = named.as_ref().map_or_else(|| Instant::now() + period, |named| named.look_at);
+            let look_at = named.as_ref().map_or_else(|| Instant::now() + LOOK_PERIOD, |named| named.look_at);
             let Some(ready) = outlet.unless_stopped(self.wait_for(&mut streams, look_at)).await else {
                 break;
             };
             let Some(stream) = ready?.map(|nth| &mut streams[nth]) else { continue };
             if named.is_some() && stream.queued_bytes() == 0 {
-                outlast_writers(stream)?;
+                stream.outlast_writers()?;
                 continue;
             }
             let cannot_wait = stream.is_device;
             let length =
                 if outlet.ahead() < AHEAD_MAX { self.read(stream, cannot_wait).await } else { Ok(None) };
             match length {
-                Ok(Some(0)) => {
-                    self.end_watch(stream, Watch::now()).await;
-                    return Ok(());
-                }
-                Ok(Some(_)) if named.is_some() => outlast_writers(stream)?,
+                Ok(Some(0)) => return Ok(()),
+                Ok(Some(_)) if named.is_some() => stream.outlast_writers()?,
                 Ok(Some(_)) => {}
                 Ok(None) if stream.is_port => self.drop_bytes(stream)?,
                 Ok(None) => _ = outlet.unless_stopped(timeout(REOPEN_PAUSE, outlet.ahead_at_most(0))).await,
@@ -191,20 +187,13 @@ impl Pump {
                 let Some(length @ 1..) = self.read(stream, true).await? else { break };
                 left = left.saturating_sub(length);
             }
-            let now = Watch::now();
-            if stream.queued_bytes() > 0 {
-                self.has_left_bytes = true;
-            } else if !stream.may_be_held(now) {
-                self.end_watch(stream, now).await;
+            stream.look();
+            self.has_left_bytes |= stream.queued_bytes() > 0;
+            if let Some(message) = self.reads.end_watch(stream.id, stream.watched_ms()) {
+                self.outlet.send(Delivery::Message(message)).await;
             }
         }
         Ok(())
-    }
-
-    async fn end_watch(&self, stream: &Stream, watch: Watch) {
-        if let Some(message) = self.reads.end_watch(stream.id, stream.is_named_pipe, watch) {
-            self.outlet.send(Delivery::Message(message)).await;
-        }
     }
 
     /// Reads that are long in being stored are synced meanwhile. This must not be cancelled.
@@ -252,15 +241,13 @@ impl Pump {
         cannot_wait: bool,
         serial: u64,
     ) -> Option<io::Result<Read>> {
-        stream.watch.get_or_insert_with(|| self.reads.watch_of(stream.id));
-        let (input, asked, (arrival, length)) =
-            (stream.input.clone(), Watch::now(), stream.next_arrival(length));
+        let (input, (arrival, length)) = (stream.input.clone(), stream.next_arrival(length));
         let about = About { serial, ..self.reads.next(stream.id, stream.joint, arrival) };
         let fill = move |intake: &mut Intake| {
             let slot = intake.slot(length, cannot_wait)?;
             Some(intake.fill(slot, &input, about))
         };
-        Some(self.with_intake(fill).await?.inspect(|read| stream.note_read(read.bytes.len(), asked)))
+        Some(self.with_intake(fill).await?.inspect(|read| stream.note_read(read.bytes.len())))
     }
 
     /// Gives the read's length, or `None` if the intake has no room for one.
@@ -286,7 +273,7 @@ impl Pump {
         self.is_synced = false;
         self.tell_dropped().await;
         let length = read.bytes.len();
-        self.outlet.send(Delivery::Message(self.reads.decode(read))).await;
+        self.outlet.send(Delivery::Message(self.reads.decode(read, stream.watched_ms()))).await;
         Ok(Some(length))
     }
 
@@ -305,6 +292,7 @@ impl Pump {
             return Err(ErrorKind::UnexpectedEof.into());
         };
         self.dropped.get_or_insert((0, Timestamp::now())).0 += length;
+        stream.note_read(length);
         stream.joint = Joint::WithinRow;
         Ok(())
     }

@@ -1,14 +1,13 @@
 //! Turns the reads of pipes, sockets and ports into messages. A read that is found in the intake after a kill goes the
 //! same way as a fresh one, and so gives the same rows.
 
-use super::cursor::{Cursor, Place, input_id};
+use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
 use super::lead::Lead;
 use super::lines::{Doubt, Lines};
+use crate::arrival::Arrival;
 use crate::decode::{BadInput, Declaration, Decoder, Lost, Missing};
 use crate::delivery::{Message, Progress, Rows, Saved};
-use crate::pulse::Pulse;
-use crate::watch::{Arrival, Watch};
 use crate::{digest, now_ms};
 
 pub(super) struct Reads {
@@ -50,19 +49,13 @@ impl Reads {
     }
 
     /// When the last gauge saw this input hold nothing more.
-    pub(super) fn watch_of(&self, input: u64) -> Watch {
-        let stored = |input| Cursor::of(input, &self.saved).and_then(|cursor| cursor.watched_ms);
-        Watch::resume(
-            stored(input).max(stored(watch_key(input))).max(Pulse::last_ms(self.saved.spool, input)),
-        )
+    pub(super) fn watched_ms(&self, input: u64) -> Option<u64> {
+        Cursor::of(input, &self.saved)?.watched_ms
     }
 
-    /// Notes that for the next gauge. A named pipe keeps its watch even while it has no cursor.
-    pub(super) fn end_watch(&self, input: u64, is_named: bool, watch: Watch) -> Option<Message> {
-        let blank = || Lines::after(self.declaration.clone(), &self.saved).cursor(Place::Stream(Vec::new()));
-        let own = Cursor::of(input, &self.saved).map(|cursor| (input, cursor));
-        let (key, cursor) = own.or_else(|| is_named.then(|| (watch_key(input), blank())))?;
-        let progress = Cursor { watched_ms: watch.time_ms(), ..cursor }.progress(key);
+    /// Notes that for the next gauge.
+    pub(super) fn end_watch(&self, input: u64, watched_ms: Option<u64>) -> Option<Message> {
+        let progress = Cursor { watched_ms, ..Cursor::of(input, &self.saved)? }.progress(input);
         Some(Message::new(Rows::default(), Progress { decoder: None, ..progress }))
     }
 
@@ -83,10 +76,15 @@ impl Reads {
         rows.skip("a part of the spool's file intake", BadInput::Damaged, why.as_bytes(), now_ms());
     }
 
-    pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
+    /// The input's next bytes came after `watched_ms`, if that is known.
+    pub(super) fn decode(
+        &mut self,
+        Read { about, bytes, is_damaged }: Read,
+        watched_ms: Option<u64>,
+    ) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
-        (lines.is_only_copy, rows.are_first) = (true, !self.saved.cursors.contains_key(&about.input));
-        lines.watched_ms = Some(about.arrival.last().time_ms);
+        lines.is_only_copy = true;
+        lines.watched_ms = watched_ms.or(lines.watched_ms);
         if about.serial > self.saved.reads {
             self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);
         }
@@ -121,15 +119,17 @@ impl Reads {
             }
             self.saved.lead.note(begun.drain(..length).as_slice());
         }
+        if has_ended {
+            // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
+            lines.read_last(&begun, about.arrival, &mut rows);
+            lines.end(&mut rows);
+        }
         let mut progress = lines.cursor(Place::Stream(begun.clone())).progress(about.input);
         self.saved.reads = about.serial + 1;
         self.saved.decoder = lines.decoder.state();
         progress.reads = Some(self.saved.reads);
         progress.lead = Some(self.saved.lead.clone());
         if has_ended {
-            // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
-            lines.cut_short(&begun, about.arrival.time_ms, &mut rows);
-            lines.end(&mut rows);
             progress.cursor = Some((about.input, None));
             self.saved.cursors.remove(&about.input);
         } else {
@@ -157,8 +157,4 @@ impl Reads {
         }
         (lines, Vec::new())
     }
-}
-
-fn watch_key(input: u64) -> u64 {
-    input_id(&format!("the watch of {input}"))
 }

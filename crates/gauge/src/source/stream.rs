@@ -1,6 +1,6 @@
 //! Pipes, sockets and serial ports: inputs that give each byte once.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -17,16 +17,18 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
-use super::cursor::{Identity, boot, input_id, modified};
+use super::cursor::{boot, input_id};
 use super::intake::Joint;
 use super::name_of;
-use crate::watch::{Arrival, LOOK_PERIOD, Watch};
+use super::watch::Watch;
+use crate::arrival::{Age, Arrival};
+use crate::now_ms;
 
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
-/// How long a writer that has waited for a reader, or for room, may take to write what it had in hand.
-const WRITER_PATIENCE: Duration = Duration::from_secs(2);
+/// How often a lock is tried, since a gauge that has just been killed may still hold it, and the pause before each try.
+const LOCK_TRIES: (u32, Duration) = (20, Duration::from_millis(50));
 
 pub(super) struct Stream {
     /// Dropped before the input is closed. A device such as `/dev/null` has none, and is always ready.
@@ -41,13 +43,11 @@ pub(super) struct Stream {
     /// What lies before its next byte.
     pub(super) joint: Joint,
     opened_at: Instant,
-    pub(super) is_named_pipe: bool,
-    /// When a writer may have been let go on, whose rows are then of any time since the last look.
-    pub(super) freed_at: Option<Watch>,
+    is_named_pipe: bool,
     /// `None` until the spool has been asked.
-    pub(super) watch: Option<Watch>,
-    /// So many of its next bytes came while nobody looked.
-    waiting: Option<(usize, Arrival)>,
+    watch: Option<Watch>,
+    /// An opening of a named pipe or port that is the gauge's own, and is locked.
+    lock: Option<File>,
 }
 
 impl Stream {
@@ -79,9 +79,8 @@ impl Stream {
             joint,
             opened_at: Instant::now(),
             is_named_pipe,
-            freed_at: is_named_pipe.then(|| Watch::of_process().unwrap_or_else(Watch::now)),
             watch: None,
-            waiting: None,
+            lock: None,
         })
     }
 
@@ -90,6 +89,7 @@ impl Stream {
         let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let port = rustix::fs::open(path, flags, Mode::empty())?;
         let mut settings = tcgetattr(&port)?;
+        let lock = lock(port.try_clone()?.into())?;
         let framing = settings.control_modes;
         settings.make_raw();
         settings.control_modes = framing | ControlModes::CLOCAL | ControlModes::CREAD;
@@ -97,70 +97,68 @@ impl Stream {
             settings.set_speed(baud)?;
         }
         tcsetattr(&port, OptionalActions::Now, &settings)?;
+        let port = Self::new(port.into())?;
         // A port keeps nothing while it is closed.
-        Self::new(port.into()).map(|port| Self { watch: port.is_port.then(Watch::now), ..port })
+        Ok(Self { watch: port.is_port.then(|| Watch::since(now_ms())), lock: Some(lock), ..port })
     }
 
-    /// Gives the watch, if the stream is seen to hold nothing.
-    pub(super) fn keep_watch(&mut self) -> Option<Watch> {
-        let now = Watch::now();
-        if self.is_ready() || self.may_be_held(now) {
-            return None;
+    /// Keeps other gauges from a named pipe, where each would take the other's rows.
+    pub(super) fn locked(mut self) -> io::Result<Self> {
+        // Standard input's own opening may outlast the gauge, and its lock with it.
+        if self.is_named_pipe
+            && let Ok(own) = self.open_again()
+        {
+            self.lock = Some(lock(own)?);
         }
-        (self.watch, self.waiting) = (Some(now), None);
-        self.watch
+        Ok(self)
     }
 
-    /// Whether what is written at this time may have waited in its writer.
-    pub(super) fn may_be_held(&self, written: Watch) -> bool {
-        self.freed_at.is_some_and(|freed_at| written.since(freed_at) < WRITER_PATIENCE)
+    /// Opens a named pipe anew if it is empty and its last writer has gone, who may have died in the middle of a row.
+    pub(super) fn outlast_writers(&mut self) -> io::Result<()> {
+        if self.is_ready() && self.queued_bytes() == 0 {
+            *self = Self { id: self.id, lock: self.lock.take(), ..Self::new(self.open_again()?)? };
+        }
+        Ok(())
     }
 
-    /// How soon it wants its next look.
-    pub(super) fn look_period(&self) -> Duration {
-        if self.watch.is_some_and(Watch::is_kept) { LOOK_PERIOD } else { WRITER_PATIENCE / 8 }
+    fn open_again(&self) -> io::Result<File> {
+        open_now(Path::new(&format!("/proc/self/fd/{}", self.input.as_raw_fd())))
+    }
+
+    /// Takes over the last gauge's watch. With none, a pipe's bytes are no older than the pipe, and others count from now.
+    pub(super) fn begin_watch(&mut self, watched_ms: impl FnOnce() -> Option<u64>) {
+        let pipe = || self.input.metadata().ok().filter(|it| it.file_type().is_fifo());
+        let made_ms =
+            || pipe().and_then(|it| u64::try_from(it.atime() * 1_000 + it.atime_nsec() / 1_000_000).ok());
+        self.watch =
+            self.watch.or_else(|| Some(Watch::since(watched_ms().or_else(made_ms).unwrap_or_else(now_ms))));
+    }
+
+    /// Its next bytes came after this time.
+    pub(super) fn watched_ms(&self) -> Option<u64> {
+        self.watch.map(Watch::since_ms)
+    }
+
+    /// Counts the bytes that it holds now.
+    pub(super) fn look(&mut self) {
+        let (now_ms, bytes) = (now_ms(), self.queued_bytes());
+        // Long writes can leave half of each page empty.
+        let is_full = bytes > 0 && fcntl_getpipe_size(&self.input).is_ok_and(|size| bytes >= size / 2);
+        self.watch.iter_mut().for_each(|watch| watch.look(now_ms, bytes, is_full));
     }
 
     /// The arrival of the next read of up to `length` bytes, and how many may share it.
     pub(super) fn next_arrival(&mut self, length: usize) -> (Arrival, usize) {
-        let watch = self.watch.unwrap_or_default();
-        if !watch.is_kept() {
-            let watch = self.waiting.map_or(watch, |(_, arrival)| Watch::resume(Some(arrival.time_ms)));
-            // In this order, a write in between can only have its row dated early.
-            let (lapse, bytes) = (self.lapse(watch), self.queued_bytes());
-            self.waiting = lapse.map(|arrival| (bytes, arrival));
-            // Long writes can leave half of each page empty.
-            if fcntl_getpipe_size(&self.input).is_ok_and(|size| bytes >= size / 2) {
-                self.freed_at = Some(Watch::now());
-            }
-        }
-        match &mut self.waiting {
-            Some((bytes @ 1.., arrival)) => (arrival.next(length >= *bytes), length.min(*bytes)),
-            _ => (Arrival::now(), length),
+        self.look();
+        match self.watch.and_then(|watch| watch.late_bytes(now_ms())) {
+            _ if self.is_named_pipe => (Arrival::now(Age::Stored), length),
+            Some(bytes) => (Arrival::now(Age::Waited), length.min(bytes)),
+            None => (Arrival::now(Age::Live), length),
         }
     }
 
-    /// Only a named pipe is sure to have the time of its last write. Any pipe has that of its making or of a read.
-    fn lapse(&self, watch: Watch) -> Option<Arrival> {
-        let Some(pipe) = self.input.metadata().ok().filter(|it| it.file_type().is_fifo()) else {
-            return watch.lapse();
-        };
-        let made = Identity::of(&pipe).birth().map(Watch::of_file).unwrap_or_default();
-        let watch = watch.max(made).or(Watch::of_file((pipe.atime(), pipe.atime_nsec())));
-        let written = Watch::of_file(modified(&pipe));
-        if self.is_named_pipe && !self.may_be_held(written) {
-            watch.lapse_until(written)
-        } else {
-            watch.lapse()
-        }
-    }
-
-    /// Notes a read of so many bytes, for which [`Self::next_arrival`] was `asked` at that time.
-    pub(super) fn note_read(&mut self, length: usize, asked: Watch) {
-        let held = self.waiting.filter(|_| self.may_be_held(asked));
-        self.watch = Some(held.map_or(asked, |(_, arrival)| Watch::resume(Some(arrival.last().time_ms))));
-        self.waiting =
-            self.waiting.filter(|it| it.0 > length).map(|(bytes, arrival)| (bytes - length, arrival));
+    pub(super) fn note_read(&mut self, length: usize) {
+        self.watch.iter_mut().for_each(|watch| watch.note_read(length));
     }
 
     /// Returns once a read would not wait. The input may be shared, so it is not made non-blocking.
@@ -196,4 +194,20 @@ impl Stream {
         let baud = tcgetattr(&self.input).map_or(0, |port| port.output_speed());
         Duration::from_secs(12 * self.queued_bytes() as u64).checked_div(baud).unwrap_or_default()
     }
+}
+
+/// Opens a pipe without waiting for a writer.
+pub(super) fn open_now(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn lock(input: File) -> io::Result<File> {
+    for _ in 0..LOCK_TRIES.0 {
+        match input.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_TRIES.1),
+            Ok(()) | Err(TryLockError::Error(_)) => return Ok(input),
+        }
+    }
+    let why = "another program reads it, and each would take the other's rows: have both follow a file";
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, why))
 }

@@ -62,7 +62,7 @@ impl Unread {
             if read.is_damaged && !is_whole {
                 continue;
             }
-            let more = then.decode(read).rows;
+            let more = then.decode(read, None).rows;
             if !done.iter().any(|run| run.contains(&serial)) {
                 rows.append(more);
                 let first = done.pop_if(|run| run.end == serial).map_or(serial, |run| run.start);

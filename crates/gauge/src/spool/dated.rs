@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewatch_proof::{Kind, Measurement};
+use tidewatch_proof::Measurement;
 
 use super::mirror::Mirror;
 use super::rows::{Leaf, Span, Stored, paged};
@@ -93,17 +93,6 @@ impl Known {
         } else {
             stored.extend(keys(&all));
             Verdict::New(row)
-        }
-    }
-
-    /// Takes the rain out of a row whose time has some already.
-    pub(super) fn spare_rain(&self, row: &mut Row) {
-        if self
-            .values
-            .get(&row.sample.time_ms)
-            .is_some_and(|stored| stored.iter().any(|key| key.0 == Kind::RAIN.0))
-        {
-            row.sample.measurements.retain(|it| it.kind != Kind::RAIN);
         }
     }
 

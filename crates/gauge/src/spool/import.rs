@@ -35,6 +35,17 @@ impl Spool {
         self.state.hot.queue.unnumbered.end == 0
     }
 
+    /// Closes what a release that took rows without times from any input has left open.
+    pub(crate) fn close_guesses(&mut self, unremembered_ms: Option<u64>) -> io::Result<()> {
+        let hot = &mut self.state.hot;
+        hot.marks.clear();
+        hot.forgotten = Span::widen(hot.forgotten, unremembered_ms.into_iter().flat_map(|last| [0, last]));
+        if hot.misdated.early_ms.take().is_some() {
+            self.state.push_gap();
+        }
+        self.flush()
+    }
+
     /// Stores `items`, with which the import has come as far as `done`.
     pub(crate) fn import(&mut self, items: Vec<Imported>, done: BTreeMap<String, u64>) -> io::Result<()> {
         let (mut next, mut deliveries) = (self.state.clone(), Vec::new());

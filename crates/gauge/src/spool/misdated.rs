@@ -10,51 +10,24 @@ use super::state::State;
 use super::{Rain, Spool, is_full};
 use crate::Notice;
 use crate::decode::Row;
-use crate::watch::NEAR_MS;
 
 /// The rules believe a date that is this far ahead of its log time.
 const TOLERANCE_MS: u64 = 60_000;
 /// What is added to that, since the clock is not looked at all the time: when a date comes round, and when it is ahead.
 const SLACK_MS: (u64, u64) = (2_000, 10_000);
 
-pub(super) const DATED_EARLY: Notice =
-    Notice::Misleading("nothing shows when the rows were measured that came while the gauge was away");
-pub(super) const UNKNOWN_AGE: Notice =
-    Notice::Misleading("nothing shows how old the rows without times are that the input already had");
 const HELD_UNTIL_DATE: Notice =
     Notice::Misleading("a row that was dated ahead has waited until its date, and would pass for a new one");
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Misdated {
-    /// A row may be of any time up to the next row's, which needs a gap if it is over a minute after this time. Its rain
-    /// would leave its windows too soon, and its level would flatten a rise or end a hold too soon.
-    early_ms: Option<u64>,
+    /// An earlier release set this if it had dated a row early, and a gap was to follow.
+    pub(super) early_ms: Option<u64>,
     /// The last row that was seen to be dated ahead, and its date. If it waits until then, it passes for a new one.
     ahead: Option<(u64, u64)>,
 }
 
 impl State {
-    /// To be called before each row is stored. It tells whether a gap has gone before that.
-    pub(super) fn close_early_rows(&mut self, row: &Row, may_be_newer: bool, now_ms: u64) -> bool {
-        if row.is_dated {
-            return false;
-        }
-        let (early_ms, time_ms) = (&mut self.hot.misdated.early_ms, row.sample.time_ms);
-        let needs_gap = early_ms.take_if(|early_ms| time_ms > *early_ms + TOLERANCE_MS).is_some();
-        let limits = row.sample.measurements.iter().filter_map(|it| match it.kind {
-            Kind::LEVEL | Kind::FLOW | Kind::VELOCITY => {
-                Some((time_ms + NEAR_MS).saturating_sub(TOLERANCE_MS))
-            }
-            Kind::RAIN if it.value == 0 => None,
-            _ => (now_ms > time_ms + TOLERANCE_MS).then_some(time_ms),
-        });
-        *early_ms = limits.chain(*early_ms).min().filter(|_| may_be_newer);
-        if needs_gap {
-            self.push_gap();
-        }
-        needs_gap
-    }
-
     /// Holds the `newest` row and its date against the clock, which may have been set back since that row came.
     pub(super) fn note_ahead(&mut self, newest: Option<(u64, u64)>, now_ms: u64) {
         let is_ahead = |&(row, time_ms): &(u64, u64)| {

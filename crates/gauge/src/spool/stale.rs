@@ -27,8 +27,12 @@ impl Spool {
                 self.state.push_gap();
                 self.notices.push(HAS_NO_TOTAL);
             }
-            // Somebody who signs other values with the same key must not cost a step at each start.
-            Some(entry) if may_have_rain(entry) => self.state.mark_total(true),
+            // Only an entry that has all the foreign numbers can show that none has rain.
+            Some(entry)
+                if may_have_rain(entry) || entry.readings().next().map(|it| it.number - 1) > given =>
+            {
+                self.state.mark_total(true)
+            }
             _ => {}
         }
         self.learn(number).map(|()| foreign.is_some() && given.is_some())

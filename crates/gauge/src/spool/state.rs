@@ -21,7 +21,6 @@ use super::given::Given;
 use super::is_full;
 use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
 use super::misdated::Misdated;
-use super::overlap::Overlap;
 use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
@@ -60,7 +59,7 @@ pub(super) struct Hot {
     /// How many reads of pipes, sockets and ports are stored.
     pub(super) reads: u64,
     pub(super) session: Vec<u8>,
-    /// The digest of each message that the broker may send again, by its packet identifier.
+    /// Only earlier releases had these, of a broker's messages.
     pub(super) marks: BTreeMap<u16, u64>,
     /// How many bytes of each file of an earlier release are imported, until those files are gone.
     pub(super) imported: BTreeMap<String, u64>,
@@ -87,7 +86,8 @@ pub(super) struct Hot {
     pub(super) restored_at: u32,
     /// The numbers up to this one had their receipts before that, and have not been looked for since.
     pub(super) unchecked: u64,
-    pub(super) overlap: Overlap,
+    /// Only earlier releases used these bytes.
+    unused: [u8; 2],
     /// A digest of the public key that it was last opened with.
     pub(super) key: u64,
     /// Whether that key has had another sensor's id.

@@ -7,18 +7,21 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
-use super::misdated::{DATED_EARLY, UNKNOWN_AGE, spread};
+use super::mirror::Mirror;
+use super::misdated::spread;
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
-use crate::decode::{BadInput, Lost, Missing, Row, Sample};
-use crate::delivery::{Delivery, Message, Progress, Saved};
+use crate::decode::{BadInput, Sample};
+use crate::delivery::{Delivery, Progress, Saved};
 use crate::{Notice, now_ms};
 
 /// The most rows that wait: 46 days at one every 2 s.
 const WAITING_MAX: u64 = 2_000_000;
 /// The most cursors that are kept, of which a followed file has two. The one that moved longest ago is forgotten first.
 const CURSORS_MAX: usize = 128;
+
+const HAS_WAITED: Notice = Notice::Misleading("rows without times came while the gauge was away or held up");
 
 impl Spool {
     /// Stores all of these deliveries. If the disk or the spool is full, it stores none.
@@ -55,25 +58,22 @@ impl Spool {
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
+        let mut forgotten = None;
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut notices);
-            let Some(message) = delivery.message().filter(|message| next.mark(message)) else { continue };
-            next.begin(message);
+            let Some(message) = delivery.message() else { continue };
+            next.advance(&message.progress);
+            // A run of late rows needs one gap.
+            let is_late = message.rows.has_waited && !next.ends_in_gap(&self.mirror);
+            if message.has_gap || is_late {
+                next.push_gap();
+            }
+            notices.extend(is_late.then_some(HAS_WAITED));
             refused += &message.rows.kept;
-            let mut early = 0..message.rows.early;
             for item in message.rows.with_losses() {
-                if item.is_ok_and(|row| next.close_early_rows(row, early.next().is_some(), now_ms)) {
-                    notices.push(DATED_EARLY);
-                }
-                let verdict = item.map(|row| {
-                    let mut offered = row.clone();
-                    if message.rows.is_read_again && row.is_dated {
-                        known.spare_rain(&mut offered);
-                    }
-                    (row, known.admit(offered))
-                });
+                let verdict = item.map(|row| (row, known.admit(row.clone())));
                 let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
-                if next.has_lost_rain(item, new, self.counts_rain) {
+                if next.hot.rain.needs_gap(item, new, self.counts_rain) {
                     next.push(Stored::GAP);
                     notices.push(Notice::RainLost);
                 }
@@ -86,7 +86,7 @@ impl Spool {
                                 continue;
                             }
                         }
-                        if self.spreads_rain && !row.is_dated {
+                        if !row.is_dated {
                             spread(&mut row, &mut next.hot.given_ms);
                         }
                         newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
@@ -94,14 +94,14 @@ impl Spool {
                         next.note_ahead(newest, now_ms);
                     }
                     Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
+                    // A file that is read again may have millions, and keeps them.
+                    Verdict::Unsure(row) if message.rows.are_of_file => {
+                        forgotten = forgotten.or(Some(time_of(&row.sample)))
+                    }
                     Verdict::Unsure(row) => {
                         notices.push(refuse(&row.sample, BadInput::Forgotten, &mut refused))
                     }
                 }
-            }
-            if message.rows.may_be_older {
-                next.push_gap();
-                notices.push(UNKNOWN_AGE);
             }
         }
         let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
@@ -116,6 +116,10 @@ impl Spool {
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));
+        if let Some(time) = forgotten.filter(|_| !std::mem::replace(&mut self.has_told_forgotten, true)) {
+            let place = format!("the file's row of {time}, and any others like it");
+            self.notices.push(Notice::Skipped { place, why: BadInput::Forgotten });
+        }
         self.has_told_repeat |= repeat.is_some();
         self.has_passed_over |= repeat.is_some();
         Ok(())
@@ -124,7 +128,6 @@ impl Spool {
     /// Takes a delivery that has no rows.
     fn note_input(&self, next: &mut State, delivery: &Delivery, notices: &mut Vec<Notice>) {
         match delivery {
-            Delivery::Forget(is_past) => next.hot.marks.retain(|&id, _| !is_past(id)),
             &Delivery::Opened { stream, was_emptied } => {
                 let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
                 if is_lost && !self.counts_rain && next.lose_unseen() {
@@ -161,43 +164,9 @@ impl State {
         needs_gap
     }
 
-    /// Takes the input's next loss, or its next row and what is `new` of that, and tells whether a gap is due.
-    fn has_lost_rain(&mut self, item: Result<&Row, &Lost>, new: Option<&Row>, counts_rain: bool) -> bool {
-        let missed = Lost { after: 0, time_ms: Some(0), what: Missing::Value };
-        let missed = item.is_ok_and(|row| self.hot.overlap.misses(row, new)).then_some(Err(&missed));
-        let gaps =
-            missed.into_iter().chain([item]).filter(|&it| self.hot.rain.needs_gap(it, new, counts_rain));
-        gaps.count() > 0
-    }
-
-    /// Marks a broker's message as stored. False if it was already.
-    fn mark(&mut self, Message { origin, rows, has_gap, .. }: &Message) -> bool {
-        let Some(origin) = origin else { return true };
-        if origin.is_repeat && self.hot.marks.get(&origin.id) == Some(&origin.digest) {
-            return false;
-        }
-        // Dated rows are known without a mark, which would cost a second commit when it is forgotten.
-        if !rows.rows.is_empty()
-            && rows.rows.iter().all(|row| row.is_dated)
-            && rows.kept.is_empty()
-            && !has_gap
-        {
-            self.hot.marks.remove(&origin.id);
-        } else {
-            self.hot.marks.insert(origin.id, origin.digest);
-        }
-        true
-    }
-
-    /// Takes all of a message that goes before its rows.
-    fn begin(&mut self, message: &Message) {
-        self.advance(&message.progress);
-        if message.has_gap {
-            self.push_gap();
-        }
-        if message.rows.are_first {
-            self.hot.overlap.begin();
-        }
+    fn ends_in_gap(&self, mirror: &Mirror) -> bool {
+        let last = self.hot.queue.unnumbered.end.checked_sub(1);
+        last.and_then(|row| self.rows_from(mirror, row).ok()).is_some_and(|rows| rows == [Stored::GAP])
     }
 
     pub(super) fn advance(&mut self, progress: &Progress) {

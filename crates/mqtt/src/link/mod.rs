@@ -39,8 +39,6 @@ pub enum Request {
     /// Under this identifier, take a filter at QoS 1, without its retained messages. The broker is to label the
     /// filter's messages with the last number, which is under 2^28 and not 0.
     Subscribe(u16, String, Option<usize>),
-    /// Under this identifier, take a topic at QoS 0, with its retained message.
-    Fetch(u16, String),
     /// Under this identifier, leave a filter.
     Unsubscribe(u16, String),
     /// The message with this identifier is stored.

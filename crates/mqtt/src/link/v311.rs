@@ -24,9 +24,6 @@ pub(super) fn write(request: Request, to: &mut BytesMut) -> Result<(), LinkError
         Request::Subscribe(pkid, filter, _) => {
             Packet::Subscribe(Subscribe { pkid, ..Subscribe::new(filter, QoS::AtLeastOnce) })
         }
-        Request::Fetch(pkid, topic) => {
-            Packet::Subscribe(Subscribe { pkid, ..Subscribe::new(topic, QoS::AtMostOnce) })
-        }
         Request::Unsubscribe(pkid, filter) => {
             Packet::Unsubscribe(Unsubscribe { pkid, ..Unsubscribe::new(filter) })
         }

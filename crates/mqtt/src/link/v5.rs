@@ -43,16 +43,6 @@ pub(super) fn write(request: Request, to: &mut BytesMut) -> Result<(), LinkError
             let properties = id.map(|_| SubscribeProperties { id, user_properties: Vec::new() });
             Packet::Subscribe(Subscribe { pkid, filters: vec![filter], properties })
         }
-        Request::Fetch(pkid, path) => {
-            let filter = SubscribeFilter {
-                path,
-                qos: QoS::AtMostOnce,
-                nolocal: false,
-                preserve_retain: false,
-                retain_forward_rule: RetainForwardRule::OnEverySubscribe,
-            };
-            Packet::Subscribe(Subscribe { pkid, filters: vec![filter], properties: None })
-        }
         Request::Unsubscribe(pkid, filter) => {
             Packet::Unsubscribe(Unsubscribe { pkid, ..Unsubscribe::new(filter, None) })
         }

@@ -1,4 +1,4 @@
-//! `tidewatch gauge` logs each message once, whether or not it has a time, and whatever it looks like.
+//! `tidewatch gauge` logs each dated message once, and takes any other only live.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use crate::bad_disk::{Fault, KILLED, PAGE_BYTES, PAGES, heads, on_bad_disk};
-use crate::gauges::{GAUGE, counted, listening, logged, logged_before_a_mark};
+use crate::gauges::{GAUGE, counted, listening, logged, logged_before_a_mark, timed, timed_lines};
 use crate::harness::{PATIENCE, Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
@@ -16,7 +16,6 @@ const PUBACK: u8 = 4;
 const SUBSCRIBE: u8 = 8;
 const UNSUBSCRIBE: u8 = 10;
 const PINGREQ: u8 = 12;
-const TIP: &str = "rain=1";
 
 /// One connection to a broker that does just as the test says.
 struct Scripted(TcpStream);
@@ -31,13 +30,33 @@ impl Scripted {
 
     /// It says that it has the gauge's session.
     fn accept(listener: &TcpListener) -> Self {
+        Self::welcome(listener, true).0
+    }
+
+    /// With the properties of the gauge's subscription, which hold its label.
+    fn welcome(listener: &TcpListener, has_session: bool) -> (Self, Vec<u8>) {
         let mut broker = Self(listener.accept().expect("a gauge").0);
         broker.0.set_read_timeout(Some(PATIENCE)).expect("a socket");
         broker.packet();
-        broker.send(0x20, &[1, 0, 0]);
-        let id = broker.expect(SUBSCRIBE);
-        broker.send(0x90, &[id[0], id[1], 0, 1]);
-        broker
+        broker.send(0x20, &[has_session.into(), 0, 0]);
+        let request = broker.expect(SUBSCRIBE);
+        broker.send(0x90, &[request[0], request[1], 0, 1]);
+        (broker, request[2..3 + usize::from(request[2])].into())
+    }
+
+    /// Answers pings until the gauge hangs up, and then lets it discard its session and begin another.
+    fn renew(mut self, listener: &TcpListener) -> Self {
+        let mut head = [0; 2];
+        while self.0.read_exact(&mut head).is_ok() {
+            self.0.read_exact(&mut vec![0; head[1].into()]).expect("a whole packet");
+            if head[0] >> 4 == PINGREQ {
+                self.0.write_all(&[0xd0, 0]).ok();
+            }
+        }
+        let mut broker = Self(listener.accept().expect("a gauge").0);
+        assert_eq!(broker.packet().1[7] & 2, 2, "it asks for no clean start");
+        broker.send(0x20, &[0, 0, 0]);
+        Self::welcome(listener, false).0
     }
 
     fn publish(&mut self, id: u8, is_repeat: bool, text: &str) {
@@ -50,22 +69,15 @@ impl Scripted {
         assert_eq!(self.expect(PUBACK)[..2], [0, id]);
     }
 
-    /// With a subscription identifier.
-    fn deliver_labelled(&mut self, id: u8, label: u8, text: &str) {
-        self.send(0x32, &[&[0, 1, b't', 0, id, 2, 0x0b, label], text.as_bytes()].concat());
+    fn deliver_labelled(&mut self, id: u8, properties: &[u8], text: &str) {
+        self.send(0x32, &[&[0, 1, b't', 0, id], properties, text.as_bytes()].concat());
         assert_eq!(self.expect(PUBACK)[..2], [0, id]);
     }
 
-    /// Answers the request that follows acknowledgements.
+    /// Answers a request to leave a topic.
     fn confirm(&mut self) {
         let id = self.expect(UNSUBSCRIBE);
         self.send(0xb0, &[id[0], id[1], 0, 0x11]);
-    }
-
-    /// Answers a ping, and sends nothing else.
-    fn idle(&mut self) {
-        self.expect(PINGREQ);
-        self.send(0xd0, &[]);
     }
 
     fn expect(&mut self, kind: u8) -> Vec<u8> {
@@ -80,7 +92,7 @@ impl Scripted {
         }
     }
 
-    /// Every packet here is short enough for its length to fit one byte.
+    /// Every packet of the gauge's is short enough for its length to fit one byte.
     fn packet(&mut self) -> (u8, Vec<u8>) {
         let mut head = [0; 2];
         self.0.read_exact(&mut head).expect("a packet");
@@ -90,13 +102,15 @@ impl Scripted {
     }
 
     fn send(&mut self, first: u8, body: &[u8]) {
-        self.0.write_all(&[&[first, body.len() as u8], body].concat()).expect("the gauge listens");
+        let (low, high) = (body.len() as u8 & 0x7f, (body.len() >> 7) as u8);
+        let length = if high == 0 { vec![low] } else { vec![low | 0x80, high] };
+        self.0.write_all(&[&[first], &length[..], body].concat()).expect("the gauge listens");
     }
 }
 
 /// Has a last message saved, and gives what was logged before it.
 fn logged_in_all(site: &Site, broker: &mut Scripted, gauge: &mut Program) -> Vec<String> {
-    broker.deliver(99, false, "5999");
+    broker.deliver(99, false, &timed(5999));
     let all = || Some(logged(site, 1)).filter(|all| all.last().is_some_and(|last| last == "5999"));
     let mut all = eventually(|| format!("the last message: {:#?}", gauge.lines()), all);
     all.pop();
@@ -104,56 +118,73 @@ fn logged_in_all(site: &Site, broker: &mut Scripted, gauge: &mut Program) -> Vec
 }
 
 #[test]
-fn a_message_without_a_time_that_comes_again_is_logged_once() {
+fn a_message_that_comes_again_is_logged_once() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     let gauge = site.spawn(&command);
     // The acknowledgements are lost, first with the connection and then with the gauge.
-    Scripted::accept(&listener).deliver(1, false, "1\n2");
+    Scripted::accept(&listener).deliver(1, false, &timed_lines(1..=2));
     let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, "1\n2");
-    broker.deliver(2, false, "3");
+    broker.deliver(1, true, &timed_lines(1..=2));
+    broker.deliver(2, false, &timed(3));
     drop(gauge);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, true, "1\n2");
-    broker.deliver(2, true, "3");
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
-}
-
-/// Nobody repeats a message at QoS 0.
-#[test]
-fn messages_that_come_with_the_end_of_the_connection_are_logged() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    let message = |value| [0x30, 5, 0, 1, b't', 0, value];
-    // The last packet says that the broker is shutting down.
-    broker.0.write_all(&[&message(b'1')[..], &message(b'2'), &[0xe0, 2, 0x8b, 0]].concat()).unwrap();
-    assert_eq!(logged_in_all(&site, &mut Scripted::accept(&listener), &mut gauge), counted(2));
+    broker.deliver(1, true, &timed_lines(1..=2));
+    broker.deliver(2, true, &timed(3));
+    // Nor does the flag cost a message whose first sending was lost.
+    broker.deliver(2, true, &timed(4));
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(4));
 }
 
 #[test]
-fn true_readings_that_look_alike_are_all_logged() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
-    broker.deliver(1, false, TIP);
-    // Each repeat is of a message whose first sending was lost.
-    broker.deliver(2, true, TIP);
-    broker.deliver(3, true, &format!("{TIP}\n{TIP}"));
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 5]);
+fn live_messages_without_a_time_are_all_logged_though_they_look_alike() {
+    for has_session in [false, true] {
+        let site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        let (mut gauge, (mut broker, label)) =
+            (site.spawn(&command), Scripted::welcome(&listener, has_session));
+        for (id, text) in [(1, "1"), (1, "1"), (2, "1\n1")] {
+            broker.deliver_labelled(id, if has_session { &label } else { &[0] }, text);
+        }
+        assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 4]);
+    }
 }
 
+/// It may come again with the flag, or without it from a broker that has gone back to an old state.
 #[test]
-fn a_message_is_forgotten_once_the_broker_has_its_acknowledgement() {
+fn a_message_without_a_time_that_comes_again_is_set_aside_behind_a_gap() {
+    for is_repeat in [true, false] {
+        let site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        let (mut gauge, (mut broker, label)) = (site.spawn(&command), Scripted::welcome(&listener, true));
+        broker.deliver_labelled(1, &label, "1");
+        drop(broker);
+        let mut broker = Scripted::accept(&listener);
+        broker.send(if is_repeat { 0x3a } else { 0x32 }, &[&[0, 1, b't', 0, 1], &label[..], b"1"].concat());
+        let mut broker = broker.renew(&listener);
+        broker.deliver(1, false, "2");
+        assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "gap 2-2", "2"]);
+        assert!(site.read("spool/skipped").ends_with(": 1\n"));
+    }
+}
+
+/// The spool is new, and the queue that of a lost one. This broker labels a message only when it sends it.
+#[test]
+fn no_part_of_a_queue_without_times_is_signed_whatever_its_labels_and_through_a_restart() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
+    let (gauge, (mut broker, label)) = (site.spawn(&command), Scripted::welcome(&listener, true));
+    broker.publish(1, false, "7");
+    broker.send(0x32, &[&[0, 1, b't', 0, 2], &label[..], b"8"].concat());
+    (0..2).for_each(|_| _ = broker.expect(PUBACK));
+    drop(gauge);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
-    broker.confirm();
-    broker.deliver(1, true, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
+    broker.publish(3, false, "9");
+    broker.publish(4, false, &timed(1));
+    let mut broker = broker.renew(&listener);
+    broker.deliver(1, false, "2");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["gap 1-1", "1", "gap 3-3", "2"]);
+    assert_eq!(site.read("spool/skipped").lines().count(), 3);
 }
 
 #[test]
@@ -161,15 +192,25 @@ fn a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
+    broker.deliver(1, false, &timed(1));
     gauge.signal(Signal::TERM);
+    broker.expect(PINGREQ);
     thread::sleep(Duration::from_millis(200));
-    broker.confirm();
+    assert!(!gauge.has_ended());
+    broker.send(0xd0, &[]);
     assert_eq!(gauge.exit_code(), Some(0));
-    // So the identifier is known to be free.
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, true, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
+}
+
+/// Nobody repeats a message at QoS 0.
+#[test]
+fn messages_that_come_with_the_end_of_the_connection_are_logged() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::welcome(&listener, false).0);
+    let message = |value| [0x30, 5, 0, 1, b't', 0, value];
+    // The last packet says that the broker is shutting down.
+    broker.0.write_all(&[&message(b'1')[..], &message(b'2'), &[0xe0, 2, 0x8b, 0]].concat()).unwrap();
+    assert_eq!(logged_in_all(&site, &mut Scripted::accept(&listener), &mut gauge), ["1", "2", "gap 3-3"]);
 }
 
 /// Has the spool note that the broker's session holds this topic.
@@ -185,13 +226,12 @@ fn a_dated_message_is_logged_once_however_it_comes_again() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, "time=1700000000,rain=1");
-    broker.confirm();
-    broker.deliver(2, false, "time=1700000000,rain=1");
+    broker.deliver(1, false, "time=1700000000,level=1");
+    broker.deliver(2, false, "time=1700000000,level=1");
     drop(gauge);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, "time=1700000000,rain=1");
-    broker.deliver(2, true, "time=1700000001,rain=1");
+    broker.deliver(1, false, "time=1700000000,level=1");
+    broker.deliver(2, true, "time=1700000001,level=1");
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
@@ -203,10 +243,10 @@ fn the_rows_of_a_message_whose_commit_was_torn_are_each_logged_once() {
         let (mut gauge, mut broker) =
             (Program::spawn(&mut on_bad_disk(&site, &command)), Scripted::accept(&listener));
         Fault::Kill("spool/pages", steps).set(&site);
-        broker.publish(1, false, &counted(40).join("\n"));
+        broker.publish(1, false, &timed_lines(1..=40));
         assert_eq!(gauge.exit_code(), KILLED);
         let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-        broker.deliver(1, true, &counted(40).join("\n"));
+        broker.deliver(1, true, &timed_lines(1..=40));
         assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(40));
     }
 }
@@ -218,12 +258,12 @@ fn the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once
         let (listener, command) = Scripted::listen(&site);
         site.nodes.fill_with(|| None);
         let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-        broker.deliver(1, false, "1\n2\n3");
+        broker.deliver(1, false, &timed_lines(1..=3));
         drop(gauge);
         site.write(file, "");
         site.start_all();
         let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-        broker.deliver(1, true, "1\n2\n3");
+        broker.deliver(1, true, &timed_lines(1..=3));
         assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
     }
 }
@@ -236,48 +276,18 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
     for id in 1..=2 {
         let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
         assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
-        broker.deliver(id, false, "1");
+        broker.deliver(id, false, &timed(1));
         // If it outlived the broker, it would connect again, and the next accept would get that dead connection.
         drop(gauge);
     }
     let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     broker.confirm();
-    broker.deliver(3, false, "1");
+    broker.deliver(3, false, &timed(1));
     drop(gauge);
-    // The change is noted as done, so the next request to leave is the one that follows an acknowledgement.
+    // The change is noted as done, so no request to leave comes before the acknowledgement.
     let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.publish(4, false, "1");
-    assert!(broker.expect(UNSUBSCRIBE).ends_with(b"/acknowledged"));
-}
-
-#[test]
-fn a_message_in_the_instant_of_a_change_of_topic_is_logged_once_and_its_twins_are_all_logged() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    take_topic(&site, "+");
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    let leave = broker.expect(UNSUBSCRIBE);
-    // The broker has yet to read that request. Three tips come by the earlier topic, and the last two by the new one too.
-    for (id, label) in (1..).zip([7, 8, 7, 7, 8]) {
-        broker.deliver_labelled(id, label, TIP);
-    }
-    // A broker may also send one copy for both.
-    broker.send(0x30, &[&[0, 1, b't', 4, 0x0b, 7, 0x0b, 8], TIP.as_bytes()].concat());
-    broker.send(0xb0, &[leave[0], leave[1], 0, 0]);
-    broker.deliver_labelled(6, 8, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 5]);
-}
-
-/// They may be two tips of a bucket.
-#[test]
-fn equal_messages_with_no_labels_in_the_instant_of_a_change_of_topic_are_both_logged() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    take_topic(&site, "+");
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
-    broker.deliver(2, false, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
+    broker.publish(4, false, &timed(1));
+    assert_eq!(std::iter::repeat_with(|| broker.packet().0).find(|&kind| kind != PINGREQ), Some(PUBACK));
 }
 
 /// As rumqttd 0.20 does, this broker ignores a request to leave a topic of a resumed session.
@@ -290,7 +300,7 @@ fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind
     // While a message comes before the answer to each ping, the session is not empty.
     for id in 1..=3 {
         broker.expect(PINGREQ);
-        broker.publish(id, false, &id.to_string());
+        broker.publish(id, false, &timed(id.into()));
         broker.send(0xd0, &[]);
         broker.expect(PUBACK);
     }
@@ -305,7 +315,7 @@ fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind
     let id = broker.expect(SUBSCRIBE);
     broker.send(0x90, &[id[0], id[1], 0, 1]);
     gauge.wait_for("listening to t");
-    broker.deliver(1, false, TIP);
+    broker.deliver(1, false, "1");
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "2", "3", "gap 4-4", "1"]);
 }
 
@@ -339,7 +349,7 @@ fn a_brokers_answer_that_never_came_leaves_a_gap_unless_the_session_holds_a_mess
         let (mut gauge, mut broker) = connect();
         broker.send(0x20, &[1, 0, 0]);
         if has_message {
-            broker.send(0x30, &[0, 1, b't', 0, b'1']);
+            broker.send(0x30, &[&[0, 1, b't', 0], timed(1).as_bytes()].concat());
         }
         broker.expect(SUBSCRIBE);
         assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), [expected]);
@@ -370,12 +380,12 @@ fn totals_that_come_again_do_not_move_a_counter() {
     let (listener, command) = Scripted::listen(&site);
     let command = format!("{command} --declare rain={{counter=true,resets=true}}");
     let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, "rain=2");
-    broker.deliver(2, false, "rain=9");
+    broker.deliver(1, false, "time=1700000001,rain=2");
+    broker.deliver(2, false, "time=1700000002,rain=9");
     drop(gauge);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, true, "rain=2");
-    broker.deliver(3, false, "rain=10");
+    broker.deliver(1, true, "time=1700000001,rain=2");
+    broker.deliver(3, false, "time=1700000003,rain=10");
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["7", "1"]);
 }
 
@@ -399,8 +409,8 @@ fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
     };
     drop(connect());
     let mut broker = connect();
-    broker.send(0x30, &[0, 1, b't', 2, 0x0b, 1, b'1']);
-    broker.publish(1, false, "2");
+    broker.send(0x30, &[&[0, 1, b't', 2, 0x0b, 1], timed(1).as_bytes()].concat());
+    broker.publish(1, false, &timed(2));
     let next = std::iter::repeat_with(|| broker.packet().0).find(|&kind| kind != PINGREQ);
     assert_eq!(next, Some(PUBACK));
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(2));
@@ -417,114 +427,11 @@ fn a_topic_that_was_taken_just_before_a_kill_is_left_at_the_next_change() {
     broker.expect(UNSUBSCRIBE);
     drop(gauge);
     let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // If no other request to leave comes first, one follows this message's acknowledgement.
-    broker.publish(1, false, "1");
     assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"), "the topic in between is never left");
 }
 
-/// The broker gives each message the lowest identifier that is free.
 #[test]
-fn a_twin_is_not_lost_once_twins_have_come_under_one_identifier() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // No acknowledgement is confirmed. The third message's first sending is lost with the connection.
-    (0..2).for_each(|_| broker.deliver(1, false, TIP));
-    drop(broker);
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, TIP);
-    broker.deliver(1, false, TIP);
-    // A message that has had no twin is still known again, here after a kill.
-    broker.deliver(2, false, "2");
-    drop(gauge);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(2, true, "2");
-    broker.deliver(1, true, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "1", "1", "1", "2", "1"]);
-}
-
-/// On a link that breaks often, no connection may bring two messages.
-#[test]
-fn a_twin_is_not_lost_once_twins_have_come_on_different_connections() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let mut gauge = site.spawn(&command);
-    (0..2).for_each(|_| Scripted::accept(&listener).deliver(1, false, TIP));
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 3]);
-}
-
-#[test]
-fn rain_that_is_taken_for_a_repeat_leaves_a_gap_once_the_broker_has_used_an_identifier_again() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, "rain=2");
-    broker.deliver(1, false, TIP);
-    drop(gauge);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, true, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["2", "1", "gap 3-3"]);
-    assert!(site.read("spool/skipped").contains(TIP));
-}
-
-/// A broker may repeat a message on the same connection if the gauge is slow, as MQTT 3 allowed.
-#[test]
-fn a_repeat_on_the_same_connection_is_no_twin() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // No acknowledgement reaches the broker in time.
-    [false, true, true].into_iter().for_each(|is_repeat| broker.deliver(1, is_repeat, TIP));
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"]);
-}
-
-/// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
-#[test]
-fn a_twin_under_the_same_identifier_leaves_a_gap_though_no_message_follows_it() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let _gauge = site.spawn(&command);
-    Scripted::accept(&listener).deliver(1, false, TIP);
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, TIP);
-    broker.idle();
-    assert_eq!(logged(&site, 2), ["1", "gap 2-2"]);
-}
-
-#[test]
-fn a_repeat_leaves_no_gap_at_a_broker_that_has_passed_over_a_free_identifier() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
-    broker.confirm();
-    broker.deliver(2, false, TIP);
-    drop(broker);
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(2, true, TIP);
-    broker.idle();
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
-}
-
-/// To the gauge, this is just what a new message is that looks alike.
-#[test]
-#[should_panic(expected = "a message was logged twice")]
-fn known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.deliver(1, false, TIP);
-    broker.confirm();
-    drop(broker);
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, false, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged twice");
-}
-
-#[test]
-fn a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills() {
+fn a_backlog_of_equal_levels_is_logged_once_through_stops_and_kills() {
     end_gauges_on_a_backlog(1);
 }
 
@@ -539,11 +446,14 @@ fn end_gauges_on_a_backlog(commits: u64) {
     let broker = Mosquitto::start(&site);
     site.run(GAUGE, "");
     listening(&site, &broker, "weir").stop();
-    site.write("tips", &"rain=1\n".repeat(200));
     let count_in = |head: &[u8]| u64::from_le_bytes(std::array::from_fn(|at| head[9 + at]));
     let stored = || heads(&site).chunks(PAGE_BYTES).map(count_in).max().unwrap_or(0);
-    for is_clean in [true, false, true, false] {
-        broker.publish_lines("weir", &site.path("tips"));
+    for (first, is_clean) in (1_700_000_000..).step_by(200).zip([true, false, true, false]) {
+        site.write(
+            "levels",
+            &String::from_iter((first..first + 200).map(|time| format!("time={time},level=1\n"))),
+        );
+        broker.publish_lines("weir", &site.path("levels"));
         let before = stored();
         let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic weir", broker.address));
         eventually(|| "a message to be stored".into(), || (stored() >= before + commits).then_some(()));
@@ -578,36 +488,4 @@ fn a_message_that_fits_an_earlier_topic_too_is_logged_once() {
     broker.publish("weir", "1", &[]);
     assert_eq!(logged_before_a_mark(&site, &broker), 1);
     assert_eq!(logged(&site, 2), ["1", "5999"]);
-}
-
-#[test]
-fn a_session_is_kept_if_the_topic_that_cannot_be_left_shares_no_message_with_the_new_one() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    take_topic(&site, "u");
-    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    // The second ping shows that the gauge has stayed.
-    for _ in 0..2 {
-        broker.expect(PINGREQ);
-        broker.send(0xd0, &[]);
-    }
-    broker.deliver(1, false, TIP);
-    drop(gauge);
-    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
-    broker.send(0x32, &[&[0, 1, b'u', 0, 2, 0], TIP.as_bytes()].concat());
-    broker.expect(PUBACK);
-    broker.deliver(3, false, TIP);
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
-}
-
-#[test]
-fn rain_that_was_taken_for_a_repeat_leaves_a_gap_once_the_broker_uses_an_identifier_again() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    let mut gauge = site.spawn(&command);
-    Scripted::accept(&listener).deliver(1, false, TIP);
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, TIP);
-    broker.deliver(1, false, "rain=2");
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "gap 2-2", "2"]);
 }

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use crate::bad_disk::{Fault, on_bad_disk};
 use crate::changes::{enact, pilot};
 use crate::gauge_inputs::readings;
+use crate::gauges::timed_lines;
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
@@ -46,12 +47,13 @@ fn each_of_many_gauges_logs_its_own_rows_once_through_a_kill() {
     let command = format!("gauge --config all.toml --mqtt {}", broker.address);
     let gauges = site.spawn(&command);
     wait_for_all(&gauges, "listening", COUNT / 2);
-    feed("25", "25\n");
+    let rows = ["time=1700000001,level=25\n", "time=1700000002,level=75\n"];
+    feed(rows[0], rows[0]);
     wait_for_all(&gauges, "saved number 1 ", COUNT);
     assert!(fs::read_dir(format!("/proc/{}/task", gauges.pid().as_raw_nonzero())).unwrap().count() < 50);
     drop(gauges);
 
-    feed("75", "25\n75\n");
+    feed(rows[1], &rows.concat());
     let mut gauges = site.spawn(&command);
     wait_for_all(&gauges, "saved number 2 ", COUNT);
     gauges.stop();
@@ -68,7 +70,7 @@ fn a_gauge_that_fails_stops_no_other_and_is_started_again() {
         |name, key: &str| format!("{name} = {{ key = '{key}', spool = '{name}', follow = 'rows' }}\n");
     let gauges = [gauge("a", "sensors/0.key"), gauge("b", "sensors/1.key"), gauge("c", secret.trim())];
     site.write("all.toml", &format!("[gauge]\n{}", gauges.concat()));
-    site.write("rows", "1\n");
+    site.write("rows", &timed_lines([1]));
     site.write("b", "a file is in the way");
     let mut gauges = site.spawn("gauge --config all.toml");
     for text in ["a: saved number 1 ", "b: it has failed", "c: it has failed"] {
@@ -110,13 +112,14 @@ fn gauges_whose_disk_hangs_stop_no_other() {
     }
     site.write("all.toml", &config);
     let mut gauges = Program::spawn(&mut on_bad_disk(&site, "gauge --config all.toml"));
-    let mut feed = || loggers.iter_mut().for_each(|logger| logger.write_all(b"1\n").unwrap());
-    feed();
+    let mut feed =
+        |level| loggers.iter_mut().for_each(|it| it.write_all(timed_lines([level]).as_bytes()).unwrap());
+    feed(1);
     wait_for_all(&gauges, "saved number 1 ", HUNG + 1);
     let fault = Fault::Stall("/card/");
     fault.set(&site);
     for number in 2..=3 {
-        feed();
+        feed(number);
         gauges.wait_for(&format!("g{HUNG}: saved number {number} "));
     }
     fault.lift(&site);
@@ -130,7 +133,7 @@ fn a_rekeyed_gauge_that_starts_on_its_old_roster_in_an_outage_is_not_left_out() 
     site.write("new.toml", &site.run("keygen sensor --key new.key --name gauge-3", ""));
     enact(&site, "rekey new.toml");
     site.nodes.fill_with(|| None);
-    site.write("rows", "1\n");
+    site.write("rows", &timed_lines([1]));
     site.write("all.toml", "gauge.a = { key = 'new.key', spool = 'a', follow = 'rows' }");
     let mut gauges = site.spawn("gauge --roster old.toml --config all.toml");
     assert!(gauges.wait_for("no sensor with this key").contains("starts again"));
@@ -146,7 +149,7 @@ fn a_gauge_starts_once_its_key_and_declaration_can_be_read_unless_another_has_th
         [("a", "'sensors/0.key', declaration = 'late.toml'"), ("b", "'late.key'"), ("c", "'copy.key'")]
             .map(|(name, key)| format!("gauge.{name} = {{ follow = 'rows', key = {key} }}\n"));
     site.write("all.toml", &format!("spools = 's'\n{}", gauges.concat()));
-    site.write("rows", "1\n");
+    site.write("rows", &timed_lines([1]));
     let gauges = site.spawn("gauge --config all.toml");
     wait_for_all(&gauges, "it has failed, and starts again in 2 s", 3);
     site.write("draft.toml", "columns = 'level'");

@@ -1,6 +1,6 @@
 //! `tidewatch gauge` with rain, on a spool that is new or is an old copy.
 
-use crate::gauges::{GAUGE, logged};
+use crate::gauges::{GAUGE, complaints, logged, timed};
 use crate::harness::{Site, eventually};
 
 fn counter() -> String {
@@ -46,26 +46,23 @@ fn a_key_that_is_used_elsewhere_for_other_values_costs_a_counter_no_step() {
     assert_eq!(logged(&site, 3), ["1", "12", "2"]);
 }
 
-/// The log then ends as it does if the key was used elsewhere.
 #[test]
-#[should_panic(expected = "rain is signed again")]
-fn known_issue_an_old_copy_of_a_spool_doubles_no_counters_rain_though_the_last_reading_has_none() {
+fn an_old_copy_of_a_spool_doubles_no_counters_rain_though_the_last_reading_has_none() {
     let site = put_copy_back_after("rain=130\nbattery=12\n");
+    let notices = || String::from_utf8_lossy(&site.output(&counter(), "").stderr).contains("an old copy");
+    eventually(|| "a start at which the nodes answer in time".into(), || notices().then_some(()));
     site.output(&counter(), "rain=132\n");
-    assert_ne!(logged(&site, 4)[3], "31", "rain is signed again");
+    assert_eq!(logged(&site, 4), ["1", "29", "12", "gap 4-4"]);
 }
 
 #[test]
-#[should_panic(expected = "a row is logged again")]
-fn known_issue_an_old_copy_of_a_spool_doubles_no_row_of_a_file_without_times() {
+fn an_old_copy_of_a_spool_signs_no_row_of_a_file_under_a_second_date() {
     let (site, gauge) = (Site::start(), format!("{GAUGE} --file rows --growing"));
-    for change in [
-        "echo rain=1 > rows",
-        "cp -r spool copy; echo rain=2 >> rows",
-        "rm -r spool; mv copy spool; echo rain=3 >> rows",
-    ] {
-        site.shell(change);
-        site.run(&gauge, "");
+    for (level, change) in (1..).zip(["true", "cp -r spool copy", "rm -r spool; mv copy spool"]) {
+        site.shell(&format!("{change}; echo {} >> rows; echo 9 >> rows", timed(level)));
+        assert!(complaints(&site, &gauge).contains("needs its own time"));
     }
-    assert_ne!(logged(&site, 3)[2], "2", "a row is logged again");
+    let readings = site.readings(4).into_iter().flat_map(|(_, entry)| Vec::from_iter(entry.readings()));
+    let rows = readings.map(|it| format!("time={},{}", it.time_ms / 1_000, it.measurements[0]));
+    assert_eq!(Vec::from_iter(rows), [1, 2, 2, 3].map(timed));
 }

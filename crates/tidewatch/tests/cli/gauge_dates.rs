@@ -1,6 +1,6 @@
 //! `tidewatch gauge` lets no old row pass for a new one.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -8,103 +8,155 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::process::Signal;
 
 use crate::gauge_lines::last_reading;
-use crate::gauges::{GAUGE, listening, logged, restart_nodes};
-use crate::harness::{Program, Site};
+use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_outage, timed, waiting};
+use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
-/// Longer than a row may wait and still count as new, at a start and in a running gauge.
-const WAITS: (Duration, Duration) = (Duration::from_millis(2_200), Duration::from_millis(10_200));
-/// Each read or message that has waited is dated a millisecond after the one before it.
-const SPREAD_MS: u64 = 500;
+/// Longer than a row without a time may wait.
+const TOO_LONG: Duration = Duration::from_millis(10_200);
+
+/// Returns once all its threads have stopped, which they do some time after the signal.
+fn pause(gauge: &Program) {
+    gauge.signal(Signal::STOP);
+    let threads = || fs::read_dir(format!("/proc/{}/task", gauge.pid().as_raw_nonzero())).expect("it runs");
+    let is_stopped =
+        |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "));
+    eventually(|| "the gauge to stop".into(), || threads().flatten().all(is_stopped).then_some(()));
+}
 
 fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).expect("a clock").as_millis() as u64
 }
 
-/// Waits, and gives the latest time that what was written before may have.
-fn wait(span: Duration) -> u64 {
-    let written_by = now_ms();
-    sleep(span);
-    written_by + SPREAD_MS
-}
-
 #[test]
-fn a_row_without_a_time_that_waits_for_10_ms_while_no_gauge_runs_is_not_dated_late() {
+fn a_row_without_a_time_that_has_waited_in_a_pipe_is_set_aside_behind_a_gap() {
     let site = Site::start();
     let (pipe, mut logger) = io::pipe().unwrap();
-    logger.write_all(b"1\n").unwrap();
-    let written_by = now_ms();
-    sleep(Duration::from_millis(10));
-    let _gauge = Program::spawn_on(&mut site.command(GAUGE), pipe);
-    assert!(last_reading(&site, 1).time_ms <= written_by, "it has the time at which it was read");
-}
-
-#[test]
-fn a_row_without_a_time_that_waits_in_a_pipe_is_not_dated_late() {
-    let site = Site::start();
-    let (pipe, mut logger) = io::pipe().unwrap();
-    let mut stopped_at = 0;
-    for number in [1, 3] {
-        logger.write_all(b"1\n").unwrap();
-        let written_by = wait(WAITS.0);
+    // It waits for the first start, and then for the second.
+    for number in [3, 6] {
+        writeln!(logger, "9\n{}", timed(number - 1)).unwrap();
+        sleep(TOO_LONG);
         let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
-        assert!((stopped_at..=written_by).contains(&last_reading(&site, number).time_ms));
+        gauge.wait_for("may have waited");
         let written_from = now_ms();
-        logger.write_all(b"2\n").unwrap();
-        assert!(last_reading(&site, number + 1).time_ms >= written_from, "a new row is dated early");
-        stopped_at = now_ms() - SPREAD_MS;
-        gauge.stop();
+        writeln!(logger, "{number}").unwrap();
+        gauge.wait_until_said(&format!("saved number {number} "));
+        assert!(last_reading(&site, number as u64).time_ms >= written_from, "a new row is dated early");
+        gauge.stop_after_a_skip();
     }
+    assert_eq!(logged(&site, 6), ["gap 1-1", "2", "3", "gap 4-4", "5", "6"]);
+    assert_eq!(site.read("spool/skipped").lines().filter(|line| line.ends_with(": 9")).count(), 2);
 }
 
 #[test]
-fn a_row_that_comes_while_its_gauge_is_paused_is_not_dated_late() {
+fn a_pipe_that_was_long_silent_costs_no_row_of_a_running_gauge_or_of_one_that_is_restarted_at_once() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let start = || Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
+    let mut gauge = start();
+    sleep(TOO_LONG);
+    writeln!(logger, "1").unwrap();
+    gauge.wait_for("saved number 1 ");
+    sleep(TOO_LONG);
+    gauge.stop();
+    writeln!(logger, "2").unwrap();
+    let _gauge = start();
+    assert_eq!(logged(&site, 2), ["1", "2"]);
+}
+
+#[test]
+fn a_row_that_comes_while_its_gauge_is_paused_is_set_aside_behind_a_gap() {
     let site = Site::start();
     let mut gauge = site.spawn(GAUGE);
     gauge.type_line("1");
     gauge.wait_for("saved number 1 ");
-    gauge.signal(Signal::STOP);
-    gauge.type_line("2");
-    let written_by = wait(WAITS.1);
+    pause(&gauge);
+    gauge.type_line("9");
+    sleep(TOO_LONG);
     gauge.signal(Signal::CONT);
-    assert!(last_reading(&site, 2).time_ms <= written_by);
+    gauge.wait_for("may have waited");
+    gauge.type_line("3");
+    assert_eq!(logged(&site, 3), ["1", "gap 2-2", "3"]);
 }
 
 #[test]
-fn messages_that_wait_at_a_broker_are_not_dated_late() {
+fn a_message_that_comes_while_its_gauge_is_paused_is_set_aside_behind_a_gap() {
     let site = Site::start();
     let broker = Mosquitto::start(&site);
-    let (mut gauge, mut number) = (listening(&site, &broker, "weir"), 0);
-    for count in [1, 300] {
-        gauge.stop();
-        site.write("levels", &"1\n".repeat(count));
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "1", &[]);
+    gauge.wait_for("saved number 1 ");
+    pause(&gauge);
+    broker.publish("weir", "9", &[]);
+    sleep(TOO_LONG);
+    gauge.signal(Signal::CONT);
+    gauge.wait_for("listening");
+    broker.publish("weir", "3", &[]);
+    assert_eq!(logged(&site, 3), ["1", "gap 2-2", "3"]);
+}
+
+#[test]
+fn messages_without_times_that_wait_at_a_broker_are_set_aside_behind_one_gap() {
+    for (count, loses_spool) in [(1, false), (300, false), (300, true)] {
+        let site = Site::start();
+        let broker = Mosquitto::start(&site);
+        listening(&site, &broker, "weir").stop();
+        if loses_spool {
+            site.shell("rm -r spool");
+        }
+        site.write("levels", &"9\n".repeat(count));
         broker.publish_lines("weir", &site.path("levels"));
-        let written_by = wait(WAITS.0);
-        gauge = listening(&site, &broker, "weir");
-        number += count as u64 + 1;
-        assert!(last_reading(&site, number - 1).time_ms <= written_by, "in a queue of {count}");
+        let mut gauge = listening(&site, &broker, "weir");
         let written_from = now_ms();
         broker.publish("weir", "2", &[]);
-        assert!(last_reading(&site, number).time_ms >= written_from, "a new message is dated early");
+        assert_eq!(logged(&site, 2), ["gap 1-1", "2"]);
+        assert!(last_reading(&site, 2).time_ms >= written_from, "a new message is dated early");
+        gauge.signal(Signal::TERM);
+        assert_eq!((gauge.exit_code(), site.read("spool/skipped").lines().count()), (Some(1), count));
     }
 }
 
 #[test]
-fn a_row_that_waits_in_a_file_is_not_dated_at_its_rotation() {
-    for rotation in ["mv rows rows.1; echo '#' > rows", "cp rows rows.1; : > rows", "chmod 600 rows"] {
-        let site = Site::start();
-        let command = format!("{GAUGE} --file rows --growing");
-        site.write("rows", "1\n");
-        site.run(&command, "");
-        File::options().append(true).open(site.path("rows")).unwrap().write_all(b"2\n").unwrap();
-        let written_by = wait(WAITS.0);
-        site.shell(rotation);
-        site.run(&command, "");
-        // Only the times of their making tell a copy from a file that was renamed.
-        let can_tell =
-            fs::metadata(site.path("rows")).unwrap().created().is_ok() || !rotation.starts_with("cp");
-        assert_eq!(last_reading(&site, 2).time_ms <= written_by, can_tell, "{rotation}");
+fn a_restart_in_which_nothing_is_published_leaves_no_gap_between_messages_without_times() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    for number in 1..=3 {
+        let mut gauge = listening(&site, &broker, "weir");
+        broker.publish("weir", &number.to_string(), &[]);
+        gauge.wait_for(&format!("saved number {number} "));
+        gauge.stop();
     }
+    assert_eq!(logged(&site, 3), ["1", "2", "3"]);
+}
+
+#[test]
+fn a_named_pipe_takes_no_row_without_a_time_whichever_side_opens_it_first() {
+    let site = Site::start();
+    site.shell("mkfifo rows");
+    let gauge = format!("! {} {GAUGE} --roster roster.toml 2>> said", env!("CARGO_BIN_EXE_tidewatch"));
+    for (number, (input, pause_ms)) in (1..).zip([("<", 0), ("<", 1_000), ("--file", 0), ("--file", 1_000)]) {
+        let path = site.path("rows");
+        std::thread::spawn(move || {
+            sleep(Duration::from_millis(pause_ms));
+            fs::write(path, format!("9\n{}\n", timed(number)))
+        });
+        site.shell(&format!("{gauge} {input} rows"));
+    }
+    assert_eq!(logged(&site, 4), ["1", "2", "3", "4"]);
+    assert_eq!(site.read("said").matches("date +%s").count(), 4);
+}
+
+#[test]
+fn an_input_that_is_refused_at_the_start_keeps_no_backlog_from_the_log() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    store_during_an_outage(&mut site, &["2", "3"]);
+    site.write("rows", "9\n");
+    let mut gauge = site.spawn(&format!("{GAUGE} --follow rows --declare time.format=arrival"));
+    assert!(gauge.wait_for("the input is refused").contains("date +%s"));
+    restart_nodes(&mut site);
+    assert_eq!((gauge.exit_code(), waiting(&site)), (Some(1), 0));
+    assert_eq!(logged(&site, 3), ["1", "2", "3"]);
 }
 
 #[test]
@@ -127,66 +179,4 @@ fn each_row_of_rain_in_one_read_has_a_date_of_its_own() {
     let times =
         Vec::from_iter(site.readings(3).iter().flat_map(|(_, it)| it.readings()).map(|it| it.time_ms));
     assert!(times[0] < times[1] && times[1] < times[2], "{times:?}");
-}
-
-#[test]
-fn a_message_that_comes_just_after_a_kill_is_not_dated_before_a_long_silence() {
-    let site = Site::start();
-    let broker = Mosquitto::start(&site);
-    let gauge = listening(&site, &broker, "weir");
-    let silent_from = wait(2 * WAITS.1);
-    drop(gauge);
-    broker.publish("weir", "rain=7", &[]);
-    let _gauge = listening(&site, &broker, "weir");
-    assert!(last_reading(&site, 1).time_ms > silent_from);
-}
-
-#[test]
-fn a_row_whose_writer_has_waited_for_a_named_pipes_reader_is_not_dated_late() {
-    let site = Site::start();
-    site.shell("mkfifo rows");
-    for number in 1..=2 {
-        let path = site.path("rows");
-        std::thread::spawn(move || fs::write(path, "1\n"));
-        let written_by = wait(WAITS.0);
-        let mut gauge = site.spawn(&format!("{GAUGE} --follow rows"));
-        assert!(last_reading(&site, number).time_ms <= written_by);
-        gauge.stop();
-    }
-}
-
-#[test]
-fn a_named_pipe_on_standard_input_has_its_row_dated_by_which_side_has_waited() {
-    let site = Site::start();
-    site.shell("mkfifo rows");
-    let write_after = |pause| {
-        let path = site.path("rows");
-        std::thread::spawn(move || {
-            sleep(pause);
-            let written_from = now_ms() - SPREAD_MS;
-            fs::write(path, "1\n").map(|()| written_from).unwrap()
-        })
-    };
-    let gauge = format!("{} {GAUGE} --roster roster.toml < rows", env!("CARGO_BIN_EXE_tidewatch"));
-    write_after(Duration::ZERO);
-    let written_by = wait(WAITS.0);
-    site.shell(&format!("exec {gauge}"));
-    assert!(last_reading(&site, 1).time_ms <= written_by, "an old row is dated late");
-    let writer = write_after(WAITS.1);
-    site.shell(&format!("exec {gauge}"));
-    assert!(last_reading(&site, 2).time_ms >= writer.join().unwrap(), "a new row is dated early");
-}
-
-#[test]
-fn a_message_that_has_waited_for_a_lost_spool_is_not_dated_late_or_leaves_a_gap() {
-    let site = Site::start();
-    let broker = Mosquitto::start(&site);
-    listening(&site, &broker, "weir").stop();
-    site.shell("rm -r spool");
-    broker.publish("weir", "1", &[]);
-    let written_by = wait(WAITS.0);
-    let _gauge = listening(&site, &broker, "weir");
-    let is_late = site.readings(1)[0].1.readings().any(|it| it.time_ms > written_by);
-    broker.publish("weir", "2", &[]);
-    assert!(!is_late || logged(&site, 2)[1].starts_with("gap"), "an old level passes for a new one");
 }

@@ -11,7 +11,9 @@ use crate::bad_disk::{
     Fault, KILLED, PAGES, copy_folder, heads, lose_parity, on_bad_disk, rot_page, rot_value,
 };
 use crate::gauge_lines::{feed, last_reading, serial_port};
-use crate::gauges::{GAUGE, counted, logged, oldest, restart_nodes, store_during_an_outage, waiting};
+use crate::gauges::{
+    GAUGE, counted, logged, oldest, restart_nodes, store_during_an_outage, timed_lines, waiting,
+};
 use crate::harness::{Program, Site, eventually};
 
 const FULL_STORE: Fault<'_> = Fault::Refuse("spool/pages");
@@ -44,8 +46,9 @@ fn wait_until_held(site: &Site, count: u64) {
 
 /// Stores the values 1 to `count` in one commit, with no valley to give a first number.
 fn store_unnumbered(site: &Site, count: usize) {
-    site.write("rows.csv", &(counted(count).join("\n") + "\n"));
-    let mut gauge = site.spawn(&format!("{GAUGE} --file rows.csv"));
+    let (pipe, mut logger) = io::pipe().expect("a pipe");
+    logger.write_all((counted(count).join("\n") + "\n").as_bytes()).expect("it has room");
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe);
     wait_until_held(site, count as u64);
     gauge.stop();
 }
@@ -185,7 +188,7 @@ fn a_gauge_on_a_pipe_or_a_file_leaves_the_room_that_a_port_needs() {
     let has_room = || fs::metadata(site.path("spool/intake")).is_ok_and(|file| file.len() > 0);
     site.run(GAUGE, "1\n");
     assert!(has_room());
-    site.write("rows.csv", "2\n");
+    site.write("rows.csv", &timed_lines([2]));
     site.run(&format!("{GAUGE} --file rows.csv"), "");
     assert!(has_room());
 }
@@ -337,10 +340,12 @@ fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_cursor() {
 }
 
 #[test]
-fn a_file_without_times_is_logged_once_through_a_kill_at_each_write() {
+fn a_file_is_logged_once_through_a_kill_at_each_write() {
     let site = Site::start();
-    let rows = String::from_iter((1..=1_000).map(|value| format!("{value},{}\n", "x".repeat(40))));
-    site.write("rows.csv", &format!("kind200,-\n{rows}"));
+    let rows = String::from_iter(
+        (1..=1_000).map(|value| format!("{},{value},{}\n", 1_700_000_000 + value, "x".repeat(40))),
+    );
+    site.write("rows.csv", &format!("time,kind200,-\n{rows}"));
     let is_killed = |&steps: &u32| {
         Fault::Kill("spool/", steps).set(&site);
         Program::spawn(&mut on_bad_disk(&site, &format!("{GAUGE} --file rows.csv --growing"))).exit_code()

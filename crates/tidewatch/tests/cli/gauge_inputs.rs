@@ -50,6 +50,12 @@ fn cases() -> Vec<Case> {
     files.flat_map(|text| toml::from_str::<Kind>(&text.expect("text")).expect("cases").case).collect()
 }
 
+fn piped(bytes: &[u8]) -> std::io::PipeReader {
+    let (pipe, mut logger) = std::io::pipe().expect("a pipe");
+    logger.write_all(bytes).expect("it fits");
+    pipe
+}
+
 impl Case {
     /// Gives the exit code of each run, and all that they printed.
     fn play(&self, site: &Site, nth: usize, words: &str) -> (Vec<Option<i32>>, Vec<String>) {
@@ -64,19 +70,14 @@ impl Case {
             let mut gauge = match how.as_str() {
                 "example" => {
                     let sample = Path::new(EXAMPLES).join(text);
-                    Program::spawn(
-                        command
-                            .arg("--declaration")
-                            .arg(sample.with_extension("toml"))
-                            .arg("--file")
-                            .arg(sample),
-                    )
+                    command.arg("--declaration").arg(sample.with_extension("toml"));
+                    if self.logged.starts_with("arrival") {
+                        Program::spawn_on(&mut command, piped(&fs::read(sample).expect("it is there")))
+                    } else {
+                        Program::spawn(command.arg("--file").arg(sample))
+                    }
                 }
-                "pipe" => {
-                    let (pipe, mut logger) = std::io::pipe().expect("a pipe");
-                    logger.write_all(text.as_bytes()).expect("it fits");
-                    Program::spawn_on(&mut command, pipe)
-                }
+                "pipe" => Program::spawn_on(&mut command, piped(text.as_bytes())),
                 "mqtt" => {
                     let broker = Mosquitto::with_settings(site, &nth.to_string(), "allow_anonymous true");
                     let mut gauge = Program::spawn(command.arg(format!("--mqtt={}", broker.address)));
@@ -182,7 +183,10 @@ fn a_dry_run_prints_just_what_would_be_logged() {
 #[test]
 fn a_dry_run_needs_no_roster_and_leaves_the_spool_alone() {
     let site = Site::laid_out();
-    site.write("rows", &"1.25\n".repeat(20_000));
+    site.write(
+        "rows",
+        &String::from_iter((0..20_000).map(|nth| format!("time={},level=1.25\n", 1_700_000_000 + nth))),
+    );
     for words in ["", " --key sensors/0.key --spool spool"] {
         let mut command = site.command(&format!("gauge --dry-run --json --file rows{words}"));
         let output = command.env_remove("TIDEWATCH_ROSTER").output().unwrap();

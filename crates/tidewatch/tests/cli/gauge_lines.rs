@@ -14,7 +14,7 @@ use serde_json::Value;
 use tidewatch_proof::Receipt;
 
 use crate::bad_disk::{Fault, KILLED, heads, on_bad_disk};
-use crate::gauges::{GAUGE, counted, logged, restart_nodes, waiting};
+use crate::gauges::{GAUGE, counted, logged, restart_nodes, timed, timed_lines, waiting};
 use crate::harness::{Program, Site, eventually};
 
 fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
@@ -36,29 +36,19 @@ pub(crate) fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading
 }
 
 #[test]
-fn a_regular_files_last_line_needs_no_newline() {
+fn a_regular_files_last_line_needs_no_newline_if_the_file_is_declared_whole() {
     let site = Site::start();
-    site.write("rows.csv", "level\r\n1.5\r\n2.5");
-    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    site.write("rows.csv", "time,level\r\n1700000001,1.5\r\n1700000002,2");
+    let whole = format!("{GAUGE} --declare whole=true");
+    let mut gauge = Program::spawn_on(&mut site.command(&whole), File::open(site.path("rows.csv")).unwrap());
     assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
-    assert_eq!(logged(&site, 2), ["1.5", "2.5"]);
-    site.write("whole.csv", "level\r\n1\r\n2");
+    assert_eq!(logged(&site, 2), ["1.5", "2"]);
+    site.write("whole.csv", "time,level\r\n1700000003,1\r\n1700000004,2");
     let output = site.output(&format!("{GAUGE} --file whole.csv"), "");
     assert!(String::from_utf8_lossy(&output.stderr).contains("line 3: it has no newline"));
     assert_eq!(output.status.code(), Some(1));
     assert!(site.fail(GAUGE, "3").contains("may be cut short"));
-    assert!(site.fail(GAUGE, "rainfall\n12\n").contains("taken for a header"));
-}
-
-/// The same file comes from a download that has broken off within `25`.
-#[test]
-#[should_panic(expected = "line 3: it has no newline")]
-fn known_issue_a_regular_files_last_whole_number_needs_no_newline() {
-    let site = Site::start();
-    site.write("rows.csv", "level\r\n1\r\n2");
-    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
-    assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
-    assert_eq!(logged(&site, 2), counted(2));
+    assert!(site.fail("gauge --dry-run", "rainfall\n12\n").contains("taken for a header"));
 }
 
 #[test]
@@ -93,10 +83,10 @@ fn a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused(
     let open = || File::options().read(true).write(true).open(site.path("fifo")).unwrap();
     let (gauge, mut logger) =
         (Program::spawn_on(&mut site.command(GAUGE), open()), OwnedFd::from(open()).into());
-    feed(&mut logger, "1.");
+    feed(&mut logger, "time=1700000000,level=1.");
     drop(gauge);
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), open());
-    feed(&mut logger, "250\n1.251\n");
+    feed(&mut logger, "250\ntime=1700000001,level=1.251\n");
     gauge.wait_for("restarted in the middle of it");
     assert_eq!(logged(&site, 1), ["1.251"]);
 }
@@ -126,8 +116,10 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
     let mut site = Site::start();
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
-    let rows = String::from_iter((1..=500).map(|value| format!("{value},{}\n", "x".repeat(900))));
-    site.write("rows.csv", &format!("level,-\n{}", rows.trim_end()));
+    let rows = String::from_iter(
+        (1..=500).map(|value| format!("{},{value},{}\n", 1_700_000_000 + value, "x".repeat(900))),
+    );
+    site.write("rows.csv", &format!("time,level,-\n{}", rows.trim_end()));
     let start =
         |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
     let gauge = start(&site);
@@ -138,25 +130,15 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
     assert_eq!(last_reading(&site, 500).number, 500);
     assert_eq!(logged(&site, 500), counted(500));
 
-    // Once all is saved, the same file is a new input.
-    site.nodes.fill_with(|| None);
-    let mut gauge = start(&site);
-    eventually(|| "every row".into(), || (waiting(&site) == 500).then_some(()));
-    gauge.stop();
-    restart_nodes(&mut site);
+    // Once all is saved, it still gives nothing.
     assert_eq!(start(&site).exit_code(), Some(0));
-    assert_eq!(last_reading(&site, 1_000).number, 1_000);
+    site.run(GAUGE, "level=501\n");
+    assert_eq!(logged(&site, 501), counted(501));
 }
 
 #[test]
 fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
-    add_to_a_file_between_starts("4.0");
-}
-
-#[test]
-#[should_panic(expected = "a row is set aside in \"1700000004,4\"")]
-fn known_issue_a_file_that_is_added_to_behind_a_whole_number_with_no_newline_is_logged_with_no_fault() {
-    add_to_a_file_between_starts("4");
+    ["4.0", "4"].into_iter().for_each(add_to_a_file_between_starts);
 }
 
 fn add_to_a_file_between_starts(fourth: &str) {
@@ -164,7 +146,8 @@ fn add_to_a_file_between_starts(fourth: &str) {
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
     let start = |site: &Site| {
-        Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).expect("a file"))
+        let mut command = site.command(&format!("{GAUGE} --declare whole=true"));
+        Program::spawn_on(&mut command, File::open(site.path("rows.csv")).expect("a file"))
     };
     site.write("rows.csv", "time,level\n1700000001,1\n1700000002,2\n");
     let mut gauge = start(&site);
@@ -193,8 +176,9 @@ fn add_to_a_file_between_starts(fourth: &str) {
 #[test]
 fn a_file_that_is_written_anew_loses_no_row_that_looks_like_an_earlier_one() {
     let site = Site::start();
-    for rows in ["1\n2\n", "1\n2\n3\n", "rain=4\n", "rain=4\n"] {
-        site.write("rows.csv", rows);
+    for (nth, levels) in (0..).zip([&[1, 2][..], &[1, 2, 3], &[4], &[4]]) {
+        let row = |level| format!("time={},level={level}\n", 1_700_000_000 + 10 * nth + level);
+        site.write("rows.csv", &String::from_iter(levels.iter().map(row)));
         let input = File::open(site.path("rows.csv")).unwrap();
         assert_eq!(Program::spawn_on(&mut site.command(GAUGE), input).exit_code(), Some(0));
     }
@@ -223,16 +207,21 @@ fn rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times() {
 }
 
 #[test]
-fn a_file_without_times_that_is_said_to_grow_is_logged_once() {
+fn a_file_that_is_said_to_grow_is_logged_once() {
     let mut site = Site::start();
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
-    site.write("rows.csv", "1\n2\n");
+    site.write("rows.csv", &timed_lines(1..=2));
     let start = |site: &Site| site.spawn(&format!("{GAUGE} --file rows.csv --growing"));
     let mut gauge = start(&site);
     eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
     gauge.stop();
-    File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(b"3\n").unwrap();
+    File::options()
+        .append(true)
+        .open(site.path("rows.csv"))
+        .unwrap()
+        .write_all((timed(3) + "\n").as_bytes())
+        .unwrap();
     restart_nodes(&mut site);
     assert_eq!(start(&site).exit_code(), Some(0));
     assert_eq!(logged(&site, 3), counted(3), "the earlier rows were logged again");
@@ -299,13 +288,16 @@ fn a_whole_row_that_comes_as_a_serial_port_is_opened_is_named_and_kept() {
 }
 
 #[test]
-#[should_panic(expected = "a whole row was set aside")]
-fn known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_logged() {
-    let (site, (logger, port)) = (Site::start(), serial_port());
-    let mut logger = File::from(logger);
-    logger.write_all(b"250\n251\n").unwrap();
-    let _gauge = Program::spawn_on(&mut site.command(GAUGE), port);
-    assert_eq!(logged(&site, 1)[0], "250", "a whole row was set aside");
+fn a_whole_row_with_a_time_or_a_name_that_comes_as_a_serial_port_is_opened_is_logged() {
+    for (row, columns) in
+        [("level=250", "level"), ("1700000000,250", "time,level"), ("{\"level\":250}", "level")]
+    {
+        let (site, (logger, port)) = (Site::start(), serial_port());
+        let mut logger = File::from(logger);
+        writeln!(logger, "{row}").unwrap();
+        let _gauge = Program::spawn_on(&mut site.command(&format!("{GAUGE} --columns {columns}")), port);
+        assert_eq!(logged(&site, 1), ["250"], "{row}");
+    }
 }
 
 /// So it is if another program opens a serial port in the middle of a row.
@@ -404,7 +396,7 @@ fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
 #[test]
 fn a_reader_that_comes_late_gets_every_receipt() {
     let site = Site::start();
-    site.write("rows.csv", &"1\n".repeat(300));
+    site.write("rows.csv", &timed_lines(1..=300));
     let mut command = site.command(&format!("{GAUGE} --json"));
     let gauge =
         command.stdin(File::open(site.path("rows.csv")).unwrap()).stdout(std::process::Stdio::piped());

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use rustix::process::Signal;
 
 use crate::bad_disk::copy_folder;
-use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_outage};
+use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_outage, timed};
 use crate::harness::{Program, Site};
 use crate::mosquitto::Mosquitto;
 
@@ -44,12 +44,12 @@ fn a_gap_whose_number_is_taken_gets_another() {
 }
 
 #[test]
-fn an_absence_leaves_a_gap_while_rain_is_published_at_qos_0() {
+fn an_absence_leaves_a_gap_while_levels_are_published_at_qos_0() {
     let site = Site::start();
     let broker = Mosquitto::start(&site);
-    for (qos, rain, code) in [("0", "1", 0), ("1", "3", 1), ("1", "4", 0)] {
+    for (qos, level, code) in [("0", 1, 0), ("1", 3, 1), ("1", 4, 0)] {
         let mut gauge = listening(&site, &broker, "weir");
-        broker.publish("weir", &format!("rain={rain}"), &["-q", qos]);
+        broker.publish("weir", &timed(level), &["-q", qos]);
         gauge.wait_for("saved number");
         gauge.signal(Signal::TERM);
         assert_eq!(gauge.exit_code(), Some(code), "{:#?}", gauge.lines());

@@ -11,7 +11,7 @@ use tidewatch_client::Http;
 use tidewatch_proof::{NodeId, Roster, SensorId};
 
 use crate::bad_disk::{Fault, KILLED, on_bad_disk};
-use crate::gauges::{GAUGE, counted, waiting};
+use crate::gauges::{GAUGE, complaints, counted, logged, timed_lines, waiting};
 use crate::harness::{Program, Site, eventually};
 use crate::upgrades::unpack;
 
@@ -63,12 +63,20 @@ fn gauge(sensor: u32) -> String {
     format!("gauge --key sensors/{sensor}.key --spool spool-{sensor}")
 }
 
-/// Starts a sensor's gauge on its file, if it had one, and waits for its end.
-fn go_on(site: &Site, sensor: u32) -> Program {
+/// Runs a sensor's gauge on its file, if it had one, and gives its `last` value. A file's rows have no times, so those
+/// that the earlier release had not stored must all be set aside, and it gives the last that was stored.
+fn go_on(site: &Site, sensor: u32, last: usize) -> usize {
     let input = File::open(site.path(if sensor >= FIRST_FILE { "rows.csv" } else { "/dev/null" }));
     let mut gauge = Program::spawn_on(&mut on_bad_disk(site, &gauge(sensor)), input.expect("it is there"));
-    gauge.exit_code();
-    gauge
+    assert_eq!(
+        gauge.exit_code(),
+        Some((sensor >= FIRST_FILE).into()),
+        "sensor {sensor}: {:#?}",
+        gauge.lines()
+    );
+    let refused = gauge.lines().iter().filter(|line| line.contains("needs its own time")).count();
+    assert!(sensor < FIRST_FILE || last - refused > 10 * sensor as usize);
+    last - refused
 }
 
 /// Gives the sensor one more value. The log must then have each from 1 on, once and under its own number.
@@ -114,6 +122,41 @@ fn a_spool_of_197bc41e_opens_with_nothing_lost() {
     assert_opens_whole(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-197bc41e.tar.gz"));
 }
 
+/// A running valley with the spools that `fixtures/record-inputs` made, and the command that reads one's input to its end.
+fn with_inputs_of_8bd0aed1(name: &str) -> (Site, String) {
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+    let mut site = unpack(&format!("{fixtures}/spool-197bc41e.tar.gz"));
+    site.shell(&format!("tar -xf {fixtures}/inputs-8bd0aed1.tar.gz"));
+    site.start_all();
+    (site, format!("gauge --key sensors/1.key --spool {name} --growing --file /proc/self/cwd/{name}.csv"))
+}
+
+#[test]
+fn a_spool_of_8bd0aed1_hands_in_its_files_rows_without_times_and_goes_on_with_dated_ones() {
+    let (site, gauge) = with_inputs_of_8bd0aed1("undated");
+    site.write("undated.csv", &format!("{}9\n{}", site.read("undated.csv"), timed_lines([4])));
+    assert_eq!(complaints(&site, &gauge).matches("needs its own time").count(), 1);
+    assert_eq!(logged(&site, 9)[5..], counted(4));
+}
+
+#[test]
+fn a_spool_of_8bd0aed1_hands_in_the_rows_without_times_that_it_had_only_read_from_a_named_pipe() {
+    let (site, _) = with_inputs_of_8bd0aed1("piped");
+    assert!(site.run("backlog piped", "").starts_with("1 waiting, and 2 in the reserve"));
+    site.run("gauge --key sensors/1.key --spool piped", "4\n");
+    assert_eq!(logged(&site, 9)[5..], counted(4));
+}
+
+#[test]
+fn rows_that_8bd0aed1_stored_under_keep_repeats_are_not_doubled_when_their_file_is_read_again() {
+    let (site, gauge) = with_inputs_of_8bd0aed1("repeats");
+    site.write("repeats.csv", &format!("{}1700000003,3\n", site.read("repeats.csv")));
+    site.run(&gauge, "");
+    site.write("repeats.csv", &format!("# A new download\n{}1700000004,4\n", site.read("repeats.csv")));
+    assert!(complaints(&site, &gauge).contains("no longer knows"));
+    assert_eq!(logged(&site, 10)[5..], ["1", "1", "2", "3", "4"]);
+}
+
 /// `fixtures/record-spool` made it.
 fn assert_opens_whole(fixture: &str) {
     let mut site = unpack(fixture);
@@ -151,8 +194,7 @@ fn the_spools_of_c020446c_open_with_nothing_lost() {
             sensor >= FIRST_FILE || backlog["waiting"] == if sensor == 1 { last } else { last - 5 },
             "{backlog}"
         );
-        let mut gauge = go_on(&site, sensor);
-        assert_eq!(gauge.exit_code(), Some(0), "sensor {sensor}: {:#?}", gauge.lines());
+        let last = go_on(&site, sensor, last);
         assert_whole(&site, sensor, &format!("spool-{sensor}"), last);
     }
     assert!(site.read("spool-0/skipped").ends_with("depth=7\n"));
@@ -176,23 +218,22 @@ fn the_spools_of_c020446c_are_imported_once_on_a_full_disk_through_a_kill_at_eac
             }
         }
         Fault::Kill(&spool, 0).lift(&site);
-        assert_eq!(go_on(&site, sensor).exit_code(), Some(0));
-        assert_whole(&site, sensor, &spool, last);
+        assert_whole(&site, sensor, &spool, go_on(&site, sensor, last));
     }
 }
 
 #[test]
-fn a_message_that_c020446c_had_stored_is_known_when_it_comes_again() {
+fn a_message_that_c020446c_had_stored_is_not_logged_when_it_comes_again() {
     let (site, listener) = (released(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut gauge =
         site.spawn(&format!("{} --mqtt {} --topic t", gauge(BROKER), listener.local_addr().unwrap()));
     let mut broker = listener.accept().unwrap().0;
     assert!(broker.read(&mut [0; 512]).unwrap() > 0);
     // The session is present, message 7 comes again, and message 8 is new.
-    broker.write_all(b"\x20\x03\x01\0\0\x3a\x07\0\x01t\0\x07\x006\x32\x07\0\x01t\0\x08\x007").unwrap();
-    gauge.wait_for("saved number 7 ");
-    drop(gauge);
-    assert_whole(&site, BROKER, "spool-4", 7);
+    let new = b"\x32\x1d\0\x01t\0\x08\0time=1700000007,level=7";
+    broker.write_all(&[&b"\x20\x03\x01\0\0\x3a\x07\0\x01t\0\x07\x006"[..], new].concat()).unwrap();
+    gauge.wait_for("saved number 8 ");
+    assert!(gauge.has_said("saved a gap up to number 7 ") && site.read("spool-4/skipped").ends_with(": 6\n"));
 }
 
 #[test]

@@ -26,9 +26,8 @@ fn nodes_that_have_lost_their_index_and_hold_one_piece_each_mend_each_other() {
 #[cfg(test)]
 fn mend_each_other(rotten_pieces: [&[usize]; 4]) {
     let (mut site, entries) = (Site::start(), 4 * 512);
-    site.write("levels", &String::from_iter((0..entries).map(|value| format!("{value}\n"))));
-    let mut gauge = site.command("gauge --key sensors/0.key --spool spool --columns kind200");
-    assert!(gauge.stdin(fs::File::open(site.path("levels")).unwrap()).output().unwrap().status.success());
+    let levels = String::from_iter((0..entries).map(|value| format!("{value}\n")));
+    site.run("gauge --key sensors/0.key --spool spool --columns kind200", &levels);
     let last = site.index(entries - 1);
     for node in 0..4 {
         site.wait_for_status(node, |node| node.status.log_size > last);

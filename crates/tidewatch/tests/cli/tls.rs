@@ -309,6 +309,7 @@ fn a_gauge_a_follower_and_a_gate_use_a_broker_through_tls() {
     broker.publish("weir", "1.0", &[]);
     comes_to_say(&site, &gate, "clear: ");
     broker.restart();
+    gauge.wait_for("listening to weir");
     broker.publish("weir", "4.0", &[]);
     comes_to_say(&site, &gate, "alert: ");
 

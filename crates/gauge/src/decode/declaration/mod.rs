@@ -167,10 +167,6 @@ impl Declaration {
         rule.counter && !rule.may_reset() && turn_mm.is_none_or(|mm| mm > STORM_MM.into())
     }
 
-    pub(crate) fn keeps_repeats(&self) -> bool {
-        self.keep_repeats
-    }
-
     /// Adds `--columns`.
     pub fn with_columns(mut self, columns: Columns) -> Result<Self, String> {
         if !self.fields.is_empty() {

@@ -5,8 +5,11 @@ use crate::decode::RECORD_BYTES_MAX;
 
 /// Each of its rows could pass for a record of its own.
 fn long_document(end: &str) -> String {
-    let row = format!("{{\"level\":9,\"note\":\"]}}\\\"{}\"}}\n,\n", "x".repeat(4000));
-    format!("{{\"level\":1}}\n[\n{}{end}\n{{\"level\":2}}\n", row.repeat(RECORD_BYTES_MAX / 4000 + 50))
+    let row = format!("{{\"level\":9,\"time\":1700000009,\"note\":\"]}}\\\"{}\"}}\n,\n", "x".repeat(4000));
+    format!(
+        "{{\"level\":1,\"time\":1700000001}}\n[\n{}{end}\n{{\"level\":2,\"time\":1700000002}}\n",
+        row.repeat(RECORD_BYTES_MAX / 4000 + 50)
+    )
 }
 
 #[test]

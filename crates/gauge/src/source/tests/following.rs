@@ -1,4 +1,4 @@
-//! What a followed file can undergo that the [model of a logger](super::logger) leaves out, since it has no one right answer.
+//! What a followed file can undergo that the [model of a logger](super::logger) leaves out.
 
 use std::os::unix::fs::{FileExt, symlink};
 
@@ -16,6 +16,10 @@ impl Rig {
 
     pub(super) fn rain(&mut self) -> String {
         self.stored().join(" ").replace("rain=", "")
+    }
+
+    pub(super) fn heights(&mut self) -> String {
+        self.stored().join(" ").replace("level=", "")
     }
 
     fn overwrite(&mut self, at: usize, text: &str) {
@@ -43,37 +47,23 @@ fn a_value_that_is_filled_into_the_middle_of_a_table_is_stored() {
 }
 
 #[test]
-fn an_edit_among_rows_without_times_doubles_none() {
-    let mut rig = Rig::new();
-    rig.write("rows", &"rain=1\n".repeat(400));
-    let mut follower = rig.follower("rows");
-    rig.catch_up(&mut follower);
-    rig.stored();
-    rig.overwrite(7 * 200, "rain=2");
-    rig.catch_up(&mut follower);
-    rig.append("rows", "rain=3\n");
-    rig.read(true);
-    assert_eq!(rig.rain(), "gap 3");
-}
-
-#[test]
 fn rows_that_a_rotated_file_gains_after_it_was_left_are_stored_under_its_own_header() {
     for is_restarted in [false, true] {
         let mut rig = Rig::new();
-        rig.write("rows", "rain\n1\n");
+        rig.write("rows", "time,flow\n@1,1\n");
         let mut follower = rig.follower("rows");
         rig.catch_up(&mut follower);
         rig.rotate(false);
-        rig.append("rows", "level\n2\n");
+        rig.append("rows", "time,level\n@2,2\n");
         rig.catch_up(&mut follower);
-        rig.append("rows.1", "3\n");
+        rig.append("rows.1", "@3,3\n");
         if is_restarted {
             follower = rig.follower("rows");
         }
         rig.catch_up(&mut follower);
-        rig.append("rows", "4\n");
+        rig.append("rows", "@4,4\n");
         rig.read(true);
-        assert_eq!(rig.rain(), "1 level=2 3 level=4");
+        assert_eq!(rig.heights(), "flow=1 2 flow=3 4");
     }
 }
 
@@ -86,16 +76,16 @@ fn a_file_that_a_link_has_passed_is_read_though_the_newest_is_still_empty() {
         symlink(name, rig.path("new")).unwrap();
         std::fs::rename(rig.path("new"), rig.path("rows")).unwrap();
     };
-    turn(&mut rig, 1, "rain=0\nrain=1\n");
+    turn(&mut rig, 1, "time=@0,level=0\ntime=@1,level=1\n");
     let mut follower = rig.follower("rows");
     rig.catch_up(&mut follower);
-    turn(&mut rig, 2, "rain=2\n");
+    turn(&mut rig, 2, "time=@2,level=2\n");
     turn(&mut rig, 3, "");
     rig.catch_up(&mut follower);
-    assert_eq!(rig.rain(), "0 1 2");
-    rig.append("rows", "rain=3\n");
+    assert_eq!(rig.heights(), "0 1 2");
+    rig.append("rows", "time=@3,level=3\n");
     rig.catch_up(&mut follower);
-    assert_eq!(rig.rain(), "3");
+    assert_eq!(rig.heights(), "3");
 }
 
 #[test]
@@ -103,10 +93,163 @@ fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
     let mut rig = Rig::new();
     symlink(".", rig.path("link")).unwrap();
     for (value, name) in (1..).zip(["rows", "link/rows", "rows", "link/link/rows"]) {
-        rig.append("rows", &format!("rain={value}\n"));
+        rig.append("rows", &format!("time=@{value},level={value}\n"));
         rig.catch_up(&mut rig.follower(name));
     }
-    assert_eq!(rig.rain(), "1 2 3 4");
+    assert_eq!(rig.heights(), "1 2 3 4");
+}
+
+#[test]
+fn a_folder_that_is_copied_with_new_times_doubles_no_row() {
+    let mut rig = Rig::new();
+    rig.write("rows", "");
+    for value in 1..=3 {
+        rig.read(true);
+        rig.rotate(false);
+        rig.append("rows", &format!("time=@{value},level={value}\n"));
+    }
+    for name in ["rows", "rows.1", "rows.2", "rows.3"] {
+        rig.write("copy", &fs::read_to_string(rig.path(name)).unwrap());
+        fs::rename(rig.path("copy"), rig.path(name)).unwrap();
+    }
+    rig.read(true);
+    assert_eq!(rig.heights(), "1 2 3");
+}
+
+#[test]
+fn a_file_of_which_no_row_was_read_loses_none_if_it_is_rotated_by_copying_and_then_by_renaming() {
+    let mut rig = Rig::new();
+    rig.write("other", "time=@1,level=1\n");
+    rig.catch_up(&mut rig.follower("other"));
+    rig.write("rows", "");
+    rig.read(true);
+    for (rows, copies) in [("time=@2,level=2\n", true), ("time=@3,level=3\n", false)] {
+        rig.append("rows", rows);
+        rig.rotate(copies);
+    }
+    rig.append("rows", "time=@4,level=4\n");
+    rig.read(true);
+    assert_eq!(rig.heights(), "1 2 3 4");
+}
+
+#[test]
+fn a_second_file_that_gets_the_same_rows_under_a_rotated_name_doubles_none() {
+    let mut rig = Rig::new();
+    rig.write("rows", "time=@9,level=9\n");
+    for value in 1..=3 {
+        ["rows", "rows.old"]
+            .into_iter()
+            .for_each(|name| rig.append(name, &format!("time=@{value},level={value}\n")));
+        rig.read(true);
+    }
+    assert_eq!(rig.heights(), "9 1 2 3");
+}
+
+/// Each is a way to put rows in the place of a file's own.
+const REPLACEMENTS: [fn(&mut Rig, &str); 5] = [
+    |rig, rows| rig.write("rows", rows),
+    |rig, rows| {
+        rig.write("draft", rows);
+        fs::rename(rig.path("draft"), rig.path("rows")).unwrap();
+    },
+    |rig, rows| {
+        fs::rename(rig.path("rows"), rig.path("rows~")).unwrap();
+        rig.write("rows", rows);
+    },
+    |rig, rows| {
+        rig.rotate(true);
+        rig.append("rows", rows);
+    },
+    |rig, rows| {
+        rig.rotate(false);
+        rig.append("rows", rows);
+    },
+];
+
+/// The levels are all the same, so only their times tell them apart.
+#[test]
+fn each_row_is_stored_once_whichever_rows_a_new_file_repeats_drops_or_adds_and_however_it_comes() {
+    for seed in 0..300 {
+        let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
+        let (mut rows, mut given) = (Vec::<u32>::new(), std::collections::BTreeSet::new());
+        rig.write("rows", "");
+        let mut follower = rig.follower("rows");
+        for _ in 0..12 {
+            let (from, new) = (random.random_range(0..=rows.len()), given.len() as u32);
+            let to = if random.random() { from } else { random.random_range(from..=rows.len()) };
+            rows.splice(from..to, new..new + random.random_range(0..60));
+            given.extend(rows.iter().copied());
+            let text = String::from_iter(rows.iter().map(|row| format!("{},1\n", 1_700_000_000 + row)));
+            REPLACEMENTS[random.random_range(0..5)](&mut rig, &format!("time,level\n{text}"));
+            match seed % 3 {
+                0 => rig.read(false),
+                1 => rig.read(true),
+                _ => {
+                    rig.catch_up(&mut follower);
+                    follower.recheck_now();
+                    rig.catch_up(&mut follower);
+                }
+            }
+            assert_eq!(rig.spool.counts().waiting, given.len() as u64, "seed {seed}");
+        }
+        assert_eq!((rig.stored(), rig.skipped), (levels(&vec![1; given.len()]), Vec::new()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_download_that_stalls_or_breaks_off_at_any_byte_doubles_no_row_and_signs_no_half() {
+    let text = format!("{}# end\n", dated(10..=13));
+    for (cut, patience_s) in (0..text.len()).flat_map(|cut| [(cut, 0), (cut, 60)]) {
+        let mut rig = Rig::new();
+        rig.write("rows", &dated(10..=11));
+        let mut follower = rig.follower("rows");
+        follower.patience = Duration::from_secs(patience_s);
+        for part in [&dated(10..=11), &text[..cut], &text] {
+            rig.write("rows", part);
+            rig.catch_up(&mut follower);
+        }
+        assert_eq!(rig.heights(), "10 11 12 13", "cut at {cut}");
+    }
+}
+
+#[test]
+fn a_file_that_is_renamed_to_a_name_of_no_known_form_is_finished() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new();
+        rig.write("rows", &dated([1]));
+        let mut follower = rig.follower("rows");
+        rig.catch_up(&mut follower);
+        rig.append("rows", &dated([2]));
+        fs::rename(rig.path("rows"), rig.path("last week")).unwrap();
+        rig.write("rows", &dated([3]));
+        if is_restarted {
+            follower = rig.follower("rows");
+        }
+        rig.catch_up(&mut follower);
+        assert_eq!(rig.heights(), "1 2 3");
+    }
+}
+
+#[test]
+fn rotated_files_from_before_the_first_start_stay_unread_at_every_doubt() {
+    let mut rig = Rig::new();
+    rig.write("rows.1", &dated([9]));
+    for (value, replace) in (1..).zip(REPLACEMENTS) {
+        replace(&mut rig, &dated([value]));
+        rig.read(true);
+    }
+    assert_eq!(rig.heights(), "1 2 3 4 5");
+}
+
+#[test]
+fn a_followed_file_that_is_declared_whole_has_its_last_row_stored_with_no_newline() {
+    for (declaration, expected) in [("", "1"), ("whole = true", "1 2")] {
+        let mut rig = Rig::new();
+        rig.declaration = declaration.parse().unwrap();
+        rig.write("rows", "time,level\n@1,1\n@2,2");
+        rig.read(true);
+        assert_eq!(rig.heights(), expected);
+    }
 }
 
 /// That release named an input by its resolved folder, kept no trail, and wrote cursors of version 1.
@@ -114,170 +257,19 @@ fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
 fn a_cursor_of_197bc41e_goes_on_through_a_link_and_rotations() {
     let mut rig = Rig::new();
     symlink(".", rig.path("link")).unwrap();
-    rig.write("rows.1", "rain=9\n");
-    rig.write("rows", "rain=1\n");
-    let file = rig.path("rows").metadata().unwrap();
-    let (identity, modified) = (Identity::of(&file), cursor::modified(&file));
-    let mut place =
-        FilePlace { identity, modified, is_spent: true, has_undated: true, ..FilePlace::default() };
-    place.advance(b"rain=1\n");
+    rig.write("rows.1", &dated([9]));
+    rig.write("rows", &dated([1]));
+    let (file, mut read) = (rig.path("rows").metadata().unwrap(), FilePlace::default());
+    read.advance(dated([1]).as_bytes());
+    let place = ((0u64, file.ino(), None::<u64>), (file.mtime(), 0i64), [0, read.position, read.hash], true);
     let input = input_id(&rig.path("rows").canonicalize().unwrap().to_string_lossy());
-    let cursor = crate::encode(&(1u8, Place::File(place), Line::default(), Vec::<u8>::new()));
-    let progress = crate::delivery::Progress { cursor: Some((input, Some(cursor))), ..Default::default() };
-    rig.spool.take(&[Delivery::Message(Message::new(Rows::default(), progress))]).unwrap();
+    let cursor = Some((input, Some(crate::encode(&([1u8, 1], place)))));
+    let progress = crate::delivery::Progress { cursor, ..Default::default() };
+    rig.spool.take(&[Delivery::Message(crate::delivery::Message::new(Rows::default(), progress))]).unwrap();
     for value in 2..=4 {
-        rig.append("rows", &format!("rain={value}\n"));
+        rig.append("rows", &dated([value]));
         rig.rotate(false);
     }
     rig.catch_up(&mut rig.follower("link/rows"));
-    assert_eq!(rig.rain(), "2 3 4");
-}
-
-#[test]
-fn a_folder_that_is_copied_with_new_times_has_no_rotated_file_read_again() {
-    let mut rig = Rig::new();
-    rig.write("rows", "");
-    for value in 1..=3 {
-        rig.read(true);
-        rig.rotate(false);
-        rig.append("rows", &format!("rain={value}\n"));
-    }
-    for name in ["rows", "rows.1", "rows.2", "rows.3"] {
-        rig.write("copy", &fs::read_to_string(rig.path(name)).unwrap());
-        fs::rename(rig.path("copy"), rig.path(name)).unwrap();
-    }
-    rig.read(true);
-    assert_eq!(rig.rain(), "1 2 3");
-}
-
-#[test]
-fn equal_tips_without_times_that_may_have_been_written_anew_leave_one_gap() {
-    let changes: [fn(&mut Rig); 3] = [
-        |rig| rig.rotate(true),
-        |rig| fs::rename(rig.path("rows"), rig.path("rows~")).unwrap(),
-        |rig| rig.write("rows", ""),
-    ];
-    for (change, (tips, expected)) in
-        changes.into_iter().zip([(3, "1 1 gap 1"), (3, "1 1 gap 1"), (2, "1 1 gap")])
-    {
-        let mut rig = Rig::new();
-        rig.write("rows", "rain=1\nrain=1\n");
-        rig.read(true);
-        change(&mut rig);
-        rig.append("rows", &"rain=1\n".repeat(tips));
-        (0..2).for_each(|_| rig.read(true));
-        assert_eq!(rig.rain(), expected);
-    }
-}
-
-#[test]
-fn equal_tips_of_one_time_leave_a_gap_and_rows_that_overlap_leave_none() {
-    let stored = |parts: &[&str]| {
-        let mut rig = Rig::new();
-        rig.write("rows", "time,rain\n");
-        for part in parts {
-            rig.append("rows", &(part.replace(' ', "\n").replace('@', "170000000") + "\n"));
-            rig.read(true);
-        }
-        (rig.rain(), rig.skipped.len())
-    };
-    assert_eq!(stored(&["@1,2 @1,2 @1,2 @2,0 @3,2"]), ("2 gap 0 2".into(), 2));
-    assert_eq!(stored(&["@1,2", "@1,2"]), ("2 gap".into(), 1));
-    assert_eq!(stored(&["@1,0 @1,0 @2,2 @3,2 @2,2 @3,2 @4,6 @4,6"]), ("0 2 2 6".into(), 0));
-}
-
-/// An old, low level must not pass for the present one.
-#[test]
-fn a_row_without_a_time_that_has_waited_in_a_file_is_no_newer_than_that_file() {
-    let mut rig = Rig::new();
-    rig.write("rows", "1\n");
-    let written_by = crate::now_ms();
-    std::thread::sleep(Duration::from_millis(2_100));
-    rig.read(true);
-    let held = rig.spool.hand_out(1, false).unwrap();
-    assert!(
-        matches!(&held[0], Held::Reading { sample, .. } if (written_by - 600_000..=written_by).contains(&sample.time_ms))
-    );
-}
-
-/// So few rows look just like a new file.
-#[test]
-#[should_panic(expected = "rows are doubled")]
-fn known_issue_an_edit_among_rows_without_times_doubles_none_while_no_gauge_runs() {
-    let mut rig = Rig::new();
-    for rows in ["1\n2\n3\n", "1\n4\n3\n"] {
-        rig.write("rows", rows);
-        rig.read(true);
-    }
-    assert_eq!(rig.stored(), levels(&[1, 2, 3]), "rows are doubled");
-}
-
-#[test]
-fn each_rewrite_of_a_file_gets_its_own_time_to_put_the_rows_back() {
-    let mut rig = Rig::new();
-    let (mut follower, mut rows) = (rig.follower("rows"), String::new());
-    follower.patience = Duration::from_millis(10);
-    for value in 1..=4 {
-        rows += &format!("rain={value}\n");
-        rig.write("rows", "");
-        rig.catch_up(&mut follower);
-        rig.append("rows", &rows);
-        rig.catch_up(&mut follower);
-        std::thread::sleep(follower.patience);
-    }
-    assert_eq!(rig.rain(), "1 2 3 4");
-}
-
-/// It may be an old one that was unpacked, or the next of a logger that counts upwards and has had its clock set back.
-#[test]
-fn a_rotated_file_that_turns_up_and_is_not_read_leaves_one_gap() {
-    let mut rig = Rig::new();
-    rig.write("rows", "rain=1\n");
-    rig.read(true);
-    rig.write("rows.2", "rain=9\n");
-    for rows in ["rain=2\n", "rain=3\n"] {
-        rig.append("rows", rows);
-        rig.read(true);
-    }
-    assert_eq!(rig.rain(), "1 gap 2 3");
-}
-
-#[test]
-fn a_file_of_which_no_row_was_read_loses_none_if_it_is_rotated_by_copying_and_then_by_renaming() {
-    let mut rig = Rig::new();
-    rig.write("other", "rain=1\n");
-    rig.catch_up(&mut rig.follower("other"));
-    rig.write("rows", "");
-    rig.read(true);
-    for (rows, copies) in [("rain=2\n", true), ("rain=3\n", false)] {
-        rig.append("rows", rows);
-        rig.rotate(copies);
-    }
-    rig.append("rows", "rain=4\n");
-    rig.read(true);
-    assert_eq!(rig.rain(), "1 2 3 4");
-}
-
-#[test]
-fn a_second_file_that_gets_the_same_rows_under_a_rotated_name_doubles_none() {
-    let mut rig = Rig::new();
-    rig.write("rows", "rain=9\n");
-    for value in 1..=3 {
-        ["rows", "rows.old"].into_iter().for_each(|name| rig.append(name, &format!("rain={value}\n")));
-        rig.read(true);
-    }
-    assert_eq!(rig.rain(), "9 1 2 3");
-}
-
-#[test]
-fn steady_rows_that_follow_a_file_which_was_moved_to_another_folder_are_new() {
-    let mut rig = Rig::new();
-    fs::create_dir(rig.path("old")).unwrap();
-    rig.write("rows", "level=1\nrain=2\n");
-    let mut follower = rig.follower("rows");
-    rig.catch_up(&mut follower);
-    fs::rename(rig.path("rows"), rig.path("old/rows")).unwrap();
-    rig.write("rows", "level=1\nrain=2\n");
-    rig.catch_up(&mut follower);
-    assert_eq!(rig.rain(), "level=1 2 level=1 2");
+    assert_eq!(rig.heights(), "2 3 4");
 }

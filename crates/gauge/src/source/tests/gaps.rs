@@ -2,13 +2,12 @@
 
 use super::*;
 
-/// What is stored of these files, which replace each other. A blank stands for a newline, and `@` for a time's start.
+/// What is stored of these downloads. A blank stands for a newline, and `@` for a time's start.
 fn stored(declaration: &str, files: &[&str]) -> String {
     let mut rig = Rig::new();
     rig.declaration = declaration.parse().unwrap();
     for text in files {
-        rig.write("rows", &(text.replace(' ', "\n").replace('@', "170000000") + "\n"));
-        rig.read(false);
+        rig.pipe(&(text.replace(' ', "\n") + "\n"));
     }
     rig.stored().join(" ").replace("rain=", "")
 }
@@ -49,16 +48,6 @@ fn a_loss_that_comes_again_in_each_download_leaves_one_gap() {
 #[test]
 fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
     assert_eq!(stored("rain.counter = true", &["rain 10 11 NAN -9999 1,2 13 4 7"]), "1 2 gap 3");
-}
-
-#[test]
-fn a_followed_file_that_was_replaced_while_no_gauge_ran_leaves_a_gap_unless_the_two_overlap() {
-    let mut rig = Rig::new();
-    for seconds in [[1, 2], [2, 3], [5, 6]] {
-        rig.write("rows", &seconds.map(|it| format!("time=170000000{it},rain={it}\n")).concat());
-        rig.read(true);
-    }
-    assert_eq!(rig.stored().join(" ").replace("rain=", ""), "1 2 3 gap 5 6");
 }
 
 #[test]

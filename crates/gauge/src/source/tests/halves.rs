@@ -21,15 +21,24 @@ fn a_new_pipe_that_begins_within_a_row_of_a_steady_logger_has_that_row_set_aside
     }
 }
 
-/// To the gauge, this is just a level of 250.
+/// `echo 250` gives the same bytes as a relay that starts within `1.250`. Any other form of row shows its beginning.
 #[test]
-#[should_panic(expected = "half a row was signed")]
-fn known_issue_half_a_row_that_comes_alone_as_a_gauges_very_first_is_not_signed() {
-    let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
-    logger.write_all(&b"1.250\n"[2..]).unwrap();
-    drop(logger);
-    rig.read_pipe(&pipe, usize::MAX);
-    assert!(rig.stored().is_empty(), "half a row was signed");
+fn a_bare_number_that_comes_alone_is_signed_and_no_half_of_a_value_behind_a_name_or_a_time_is() {
+    let stored = |declaration: &str, text: &str| {
+        let mut rig = Rig::new();
+        rig.declaration = declaration.parse().unwrap();
+        rig.pipe(text);
+        rig.heights()
+    };
+    assert_eq!(stored("", "250\n"), "250");
+    for (declaration, row) in
+        [("columns = 'time,level'", "1700000000,1.251\n"), ("format = 'json'", "{\"level\":1.251}\n")]
+    {
+        assert_eq!(stored(declaration, row), "1.251");
+        for tail in (1..row.len()).map(|cut| &row[cut..]) {
+            assert!(["", "1.251"].contains(&&*stored(declaration, tail)), "{tail}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -40,7 +49,9 @@ async fn the_row_of_a_named_pipes_dead_writer_is_not_joined_to_the_next_writers(
     let start = Start { declaration: Declaration::default(), saved: rig.spool.saved(), folder: rig.path("") };
     tokio::spawn(Source::Follow(rig.path("rows")).run(start, outlet));
     let mut values = Vec::new();
-    for (text, last) in [("1.25\n1", "1.25"), ("1.27\n1.28\n", "1.28")] {
+    for (text, last) in
+        [("level,time\n1.25,1700000001\n1", "1.25"), ("1.27,1700000002\n1.28,1700000003\n", "1.28")]
+    {
         // A process of its own, since any child of this one would hold the pipe open for a moment.
         let mut writer = std::process::Command::new("sh");
         writer.args(["-c", "printf %s \"$0\" > rows", text]).current_dir(rig.path(""));
@@ -65,8 +76,9 @@ fn a_row_that_comes_in_two_openings_of_a_named_pipe_is_named_and_not_signed() {
         let mut reads = Reads::new("columns = 'level,rain'".parse().unwrap(), Saved::default());
         let mut rows = Rows::default();
         for part in parts {
-            let about = reads.next(1, Joint::PipeOpened, crate::watch::Arrival::now());
-            rows.append(reads.decode(Read { about, bytes: part.into(), is_damaged: false }).rows);
+            let about =
+                reads.next(1, Joint::PipeOpened, crate::arrival::Arrival::now(crate::arrival::Age::Live));
+            rows.append(reads.decode(Read { about, bytes: part.into(), is_damaged: false }, None).rows);
         }
         assert_eq!((rows.rows.len(), rows.skipped.len(), rows.losses.len()), (0, 1, 1), "{parts:?}");
     }

@@ -4,7 +4,7 @@ use std::os::unix::fs::{FileExt, symlink};
 
 use super::*;
 
-const HEADER: &str = "rain\n";
+const HEADER: &str = "time,level\n";
 
 /// How it names the files that it puts aside.
 #[derive(Debug, Clone, Copy)]
@@ -24,10 +24,6 @@ struct Logger {
     file: File,
     offset: u64,
     rows: u32,
-    /// Those before which zeros stand, where rain may have been.
-    behind_zeros: Vec<u32>,
-    /// Of the open file.
-    first_row: u32,
     rotations: u32,
     day: u32,
     gauge: Option<Follower>,
@@ -49,8 +45,6 @@ impl Logger {
             file,
             offset: 0,
             rows: 0,
-            behind_zeros: Vec::new(),
-            first_row: 1,
             rotations: 0,
             day: 0,
             gauge: None,
@@ -80,13 +74,12 @@ impl Logger {
     }
 
     fn begin_file(&mut self) {
-        self.first_row = self.rows + 1;
         (self.file, self.offset) = (self.create("rows", HEADER.as_bytes()), HEADER.len() as u64);
     }
 
     fn write_row(&mut self) {
         self.rows += 1;
-        let row = format!("{}\n", self.rows);
+        let row = format!("{},{}\n", 1_700_000_000 + self.rows, self.rows);
         for part in <[&str; 2]>::from(row.split_at(self.random.random_range(0..row.len()))) {
             self.file.write_all_at(part.as_bytes(), self.offset).unwrap();
             self.offset += part.len() as u64;
@@ -137,14 +130,6 @@ impl Logger {
 
     /// As rsync does.
     fn replace_by_copy(&mut self) {
-        // A copy is known by its rows: two that differ, of which the gauge has read one. Otherwise it may leave a gap.
-        while self.rows < self.first_row + 1 {
-            self.write_row();
-        }
-        let gaps = self.behind_zeros.iter().filter(|row| (2..=self.first_row).contains(row)).count();
-        if self.rig.spool.counts().waiting < u64::from(self.first_row) + gaps as u64 {
-            self.catch_up();
-        }
         self.file = self.create(".draft", &fs::read(self.path("rows")).unwrap());
         let other = [self.path("rows~"), self.rig.path("snapshot"), self.path("absent/name")];
         fs::hard_link(self.path("rows"), &other[self.random.random_range(0..3)]).ok();
@@ -165,7 +150,6 @@ impl Logger {
             // A power cut leaves zeros.
             8 => {
                 self.offset = self.file.metadata().unwrap().len() + 10;
-                self.behind_zeros.push(self.rows + 1);
                 self.write_row();
             }
             9 => {
@@ -173,8 +157,7 @@ impl Logger {
                 self.catch_up();
                 self.rig.seconds -= 3600;
                 for nth in 0..3 {
-                    // Only their times show that counts run upwards.
-                    if nth > 0 || matches!(self.naming, Naming::Upwards) {
+                    if nth > 0 {
                         self.write_row();
                     }
                     self.rotate();
@@ -233,9 +216,8 @@ fn each_row_is_stored_once_and_in_order_whatever_a_logger_does_to_its_file() {
         (0..4 + seed / 8 % 50).for_each(|_| logger.act());
         logger.write_row();
         logger.catch_up();
-        let stored = logger.rig.stored().join(" ").replace("rain=", "");
-        let gap = |row| if row > 1 && logger.behind_zeros.contains(&row) { "gap " } else { "" };
-        let written = Vec::from_iter((1..=logger.rows).map(|row| format!("{}{row}", gap(row)))).join(" ");
+        let stored = logger.rig.stored().join(" ").replace("level=", "");
+        let written = Vec::from_iter((1..=logger.rows).map(|row| row.to_string())).join(" ");
         (stored != written).then(|| {
             format!(
                 "seed {seed}, {:?}, copies {}: {stored}\nand not {written}\n{:?}",

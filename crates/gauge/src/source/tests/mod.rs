@@ -1,15 +1,12 @@
 //! Sources on real files and pipes, before a spool in memory that is killed when the test says.
 
 mod again;
-mod bucket;
-mod dates;
 mod documents;
-mod downloads;
 mod following;
 mod gaps;
 mod halves;
 mod logger;
-mod replacing;
+mod undated;
 
 use std::io::Write;
 use std::os::fd::OwnedFd;
@@ -22,7 +19,7 @@ use tidewatch_disk::MemoryDisk;
 use tidewatch_proof::SensorId;
 
 use super::*;
-use crate::delivery::{Message, Rows};
+use crate::delivery::Rows;
 use crate::spool::{Held, Spool};
 
 struct Rig {
@@ -48,10 +45,11 @@ impl Rig {
         self.folder.path().join(name)
     }
 
+    /// `@` stands for the first nine digits of a time.
     fn append(&mut self, name: &str, text: &str) {
         let mut file = File::options().append(true).create(true).open(self.path(name)).unwrap();
         self.seconds += 1;
-        file.write_all(text.as_bytes()).unwrap();
+        file.write_all(text.replace('@', "170000000").as_bytes()).unwrap();
         file.set_modified(UNIX_EPOCH + Duration::from_secs(self.seconds)).unwrap();
     }
 
@@ -89,8 +87,11 @@ impl Rig {
             for count in 0.. {
                 let message = match next().await.filter(|_| count < deliveries_max) {
                     Some(Delivery::Message(message)) => message,
-                    Some(Delivery::OnceSaved(progress)) => Message::new(Rows::default(), progress),
                     Some(Delivery::Failed(why)) => panic!("{why}"),
+                    Some(Delivery::Refused(why)) => {
+                        self.skipped.push(why);
+                        continue;
+                    }
                     Some(_) => continue,
                     None => break,
                 };
@@ -111,6 +112,14 @@ impl Rig {
         self.run_until(Source::Open(OwnedFd::from(pipe.try_clone().unwrap()).into()), deliveries_max);
     }
 
+    /// Reads a pipe that gives this text and ends.
+    fn pipe(&mut self, text: &str) {
+        let (pipe, mut logger) = io::pipe().unwrap();
+        logger.write_all(text.replace('@', "170000000").as_bytes()).unwrap();
+        drop(logger);
+        self.read_pipe(&pipe, usize::MAX);
+    }
+
     /// The values that have been stored since the last call.
     fn stored(&mut self) -> Vec<String> {
         let all = self.spool.hand_out(100_000, false).unwrap();
@@ -128,20 +137,25 @@ fn ended_pipe() -> io::PipeReader {
     io::pipe().unwrap().0
 }
 
+/// A row for each level, whose time rises with it.
+fn dated(values: impl IntoIterator<Item = u32>) -> String {
+    values.into_iter().map(|value| format!("time={},level={value}\n", 1_700_000_000 + value)).collect()
+}
+
 fn levels(values: &[u32]) -> Vec<String> {
     values.iter().map(|value| format!("level={value}")).collect()
 }
 
 #[test]
-fn a_file_without_times_is_stored_once_through_rotations_kills_and_half_written_lines() {
+fn a_file_is_stored_once_through_rotations_kills_and_half_written_lines() {
     for seed in 0..120 {
         let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
         let (copies, are_alike) = (seed % 2 == 0, seed % 4 < 2);
         let written = Vec::from_iter((1..60).map(|value| if are_alike { 125 } else { 100 + value }));
         rig.write("rows", "");
         rig.read(true);
-        for value in &written {
-            let line = format!("{value}\r\n");
+        for (time, value) in (1_700_000_000..).zip(&written) {
+            let line = format!("time={time},level={value}\r\n");
             for part in <[&str; 2]>::from(line.split_at(random.random_range(0..line.len()))) {
                 rig.append("rows", part);
                 if random.random_bool(0.15) {
@@ -152,30 +166,12 @@ fn a_file_without_times_is_stored_once_through_rotations_kills_and_half_written_
                 }
             }
             if random.random_bool(0.2) {
-                // Without this, it is the known issue below.
-                if copies && are_alike {
-                    rig.append("rows", &format!("# Closed at {}.\n", rig.seconds));
-                }
                 rig.rotate(copies);
             }
         }
-        rig.append("rows", "# The logger goes on.\n");
         rig.read(true);
         assert_eq!((rig.stored(), rig.skipped), (levels(&written), Vec::new()), "seed {seed}");
     }
-}
-
-/// To the gauge, this is just what a file is that was copied and not emptied.
-#[test]
-#[should_panic(expected = "equal rows are lost")]
-fn known_issue_a_file_that_is_emptied_and_gets_the_very_same_rows_while_no_gauge_runs_has_them_stored() {
-    let mut rig = Rig::new();
-    rig.write("rows", "1\n");
-    rig.read(true);
-    rig.rotate(true);
-    rig.append("rows", "1\n1\n");
-    rig.read(true);
-    assert_eq!(rig.stored(), levels(&[1; 3]), "equal rows are lost");
 }
 
 #[test]
@@ -186,9 +182,9 @@ fn rows_that_come_to_an_empty_file_and_are_rotated_away_between_two_looks_are_st
         let mut follower =
             Follower::new(&rig.path("rows"), Declaration::default(), &Saved::default()).unwrap();
         while follower.step().unwrap() {}
-        rig.append("rows", "1\n");
+        rig.append("rows", &dated([1]));
         rig.rotate(copies);
-        rig.append("rows", "2\n");
+        rig.append("rows", &dated([2]));
         while follower.step().unwrap() {}
         rig.spool.take(&follower.out).unwrap();
         assert_eq!(rig.stored(), levels(&[1, 2]));
@@ -199,12 +195,15 @@ fn rows_that_come_to_an_empty_file_and_are_rotated_away_between_two_looks_are_st
 fn neither_half_of_a_row_that_a_rotation_splits_is_signed() {
     for deliveries in 0..4 {
         let mut rig = Rig::new();
-        rig.write("rows", "9\n1");
+        rig.write("rows", "level,time\n9,@1\n1");
         rig.read(true);
         rig.rotate(true);
-        rig.append("rows", "0\n");
+        rig.append("rows", "0,@2\n");
         rig.run_until(Source::File { path: rig.path("rows"), is_growing: true }, deliveries);
-        rig.append("rows", "11\n");
+        rig.append("rows", "11,@3\n");
+        rig.read(true);
+        // It is read again from its top.
+        rig.write("rows", "0,@2\n11,@3\n".replace("11", "11.0").as_str());
         rig.read(true);
         assert_eq!(rig.stored(), levels(&[9, 11]));
         assert!(rig.skipped.len() >= 2);
@@ -214,10 +213,10 @@ fn neither_half_of_a_row_that_a_rotation_splits_is_signed() {
 #[test]
 fn a_last_row_whose_newline_begins_the_next_file_is_whole() {
     let mut rig = Rig::new();
-    rig.write("rows", "\n10\n9");
+    rig.write("rows", "time,level\n@1,10\n@2,9");
     rig.read(true);
     rig.rotate(false);
-    rig.append("rows", "\n8\n7");
+    rig.append("rows", "\n@3,8\n@4,7");
     rig.read(true);
     assert_eq!((rig.stored(), rig.skipped), (levels(&[10, 9, 8]), Vec::new()));
 }
@@ -225,12 +224,12 @@ fn a_last_row_whose_newline_begins_the_next_file_is_whole() {
 #[test]
 fn a_backup_beside_a_followed_file_is_not_taken_for_its_successor() {
     let mut rig = Rig::new();
-    rig.write("rows", "1\n2\n");
+    rig.write("rows", &dated(1..=2));
     rig.read(true);
-    rig.append("rows", "3\n");
-    rig.write("rows.bak", "1\n2\n3\n");
+    rig.append("rows", &dated([3]));
+    rig.write("rows.bak", &dated([1, 2, 3, 9]));
     rig.rotate(false);
-    rig.append("rows", "4\n");
+    rig.append("rows", &dated([4]));
     rig.read(true);
     assert_eq!(rig.stored(), levels(&[1, 2, 3, 4]));
 }
@@ -238,9 +237,9 @@ fn a_backup_beside_a_followed_file_is_not_taken_for_its_successor() {
 #[test]
 fn a_logger_that_writes_on_at_its_old_offset_in_an_emptied_file_loses_no_row() {
     let mut rig = Rig::new();
-    rig.write("rows", "1\n2\n3\n");
+    rig.write("rows", &dated(1..=3));
     rig.read(true);
-    rig.write("rows", "\0\0\0\0\0\x004\n");
+    rig.write("rows", &("\0".repeat(72) + &dated([4])));
     rig.read(true);
     assert_eq!((rig.stored(), rig.skipped), (levels(&[1, 2, 3, 4]), Vec::new()));
 }
@@ -248,43 +247,17 @@ fn a_logger_that_writes_on_at_its_old_offset_in_an_emptied_file_loses_no_row() {
 #[test]
 fn a_file_goes_on_under_its_header_when_the_declaration_changes() {
     let mut rig = Rig::new();
-    rig.write("rows", "Stage,Volts\n1,12\n");
+    rig.write("rows", "When,Stage,Volts\n@1,1,12\n");
     rig.read(true);
     // Nothing of it could be read, so it is read again.
-    rig.declaration = "time = { format = 'arrival' }\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }"
-        .parse()
-        .unwrap();
+    rig.declaration =
+        "time.from = 'When'\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }".parse().unwrap();
     rig.read(true);
     rig.declaration =
-        "time = { format = 'arrival' }\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }\nbattery = { from = 'Volts', unit = 'V' }".parse().unwrap();
-    rig.append("rows", "2,11\n");
+        "time.from = 'When'\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }\nbattery = { from = 'Volts', unit = 'V' }".parse().unwrap();
+    rig.append("rows", "@2,2,11\n");
     rig.read(true);
     assert_eq!(rig.stored(), ["level=1", "level=2", "battery=11"]);
-}
-
-#[test]
-fn a_file_without_times_that_is_written_anew_has_each_row_stored_though_the_last_gauge_was_killed() {
-    for deliveries in [1, usize::MAX] {
-        let mut rig = Rig::new();
-        for rows in ["1\n", "1\n", "1\n2\n"] {
-            rig.write("rows", rows);
-            rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, deliveries);
-        }
-        assert_eq!(rig.stored(), levels(&[1, 1, 1, 2]));
-    }
-}
-
-#[test]
-fn an_unfinished_file_is_not_stored_again_for_a_new_link_or_for_another_inode_after_a_boot() {
-    let mut rig = Rig::new();
-    rig.write("rows", "1\n2\n");
-    rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, 1);
-    fs::hard_link(rig.path("rows"), rig.path("link")).unwrap();
-    rig.read(false);
-    assert_eq!(rig.stored(), levels(&[1, 2]));
-    let file = rig.path("rows").metadata().unwrap();
-    let own = Identity::of(&file);
-    assert!(Identity { boot: 0, inode: 0, ..own }.is_of(&file) && !Identity { inode: 0, ..own }.is_of(&file));
 }
 
 #[test]
@@ -340,16 +313,16 @@ fn each_pipe_goes_on_in_its_own_row_and_under_its_own_header_through_kills_and_o
 }
 
 #[test]
-fn new_rows_in_a_named_pipe_are_stored_though_they_equal_those_of_a_read_that_was_not() {
+fn rows_of_a_named_pipe_are_stored_though_their_gauge_was_killed_after_reading_them() {
     let mut rig = Rig::new();
     rustix::fs::mkfifoat(rustix::fs::CWD, rig.path("rows"), rustix::fs::Mode::RWXU).unwrap();
     let mut logger = File::options().read(true).write(true).open(rig.path("rows")).unwrap();
     for deliveries in [0, 1] {
-        logger.write_all(b"1\n1\n1\n").unwrap();
+        logger.write_all(dated(3 * deliveries as u32..3 * deliveries as u32 + 3).as_bytes()).unwrap();
         rig.run_until(Source::Follow(rig.path("rows")), deliveries);
     }
     rig.read_pipe(&ended_pipe(), usize::MAX);
-    assert_eq!(rig.stored(), levels(&[1; 6]));
+    assert_eq!(rig.stored(), levels(&[0, 1, 2, 3, 4, 5]));
 }
 
 #[test]

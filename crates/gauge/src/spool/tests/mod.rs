@@ -13,7 +13,7 @@ use tidewatch_proof::{Kind, Measurement};
 use super::mirror::{FILES, PAGE_BYTES};
 use super::*;
 use crate::decode::{Row, Sample};
-use crate::delivery::{Delivery, Message, Origin, Progress, Rows};
+use crate::delivery::{Delivery, Message, Progress, Rows};
 
 use crate::{digest, encode};
 
@@ -118,32 +118,6 @@ fn a_spool_whose_files_are_both_cut_off_or_removed_says_so() {
 }
 
 #[test]
-fn a_message_is_known_by_its_mark_alone_until_that_is_forgotten() {
-    let disk = MemoryDisk::new();
-    let origin = Some(Origin { id: 1, digest: 2, is_repeat: true });
-    let again = || {
-        disk.power_cut(0);
-        let mut spool = open(&disk);
-        give(&mut spool, Message { origin, ..message((0..400).map(|second| row(second, 1, false))) })
-            .unwrap();
-        spool
-    };
-    let mut spool = again();
-    spool.hand_out(1, false).unwrap();
-    spool.renumber(1).unwrap();
-    // Its first rows cannot be read, and are then gone.
-    lose_third_copies(&disk);
-    FILES.iter().for_each(|name| disk.fail_reads(name, 2 * PAGE..3 * PAGE));
-    assert_eq!(again().counts().waiting, 400);
-    disk.allow_reads();
-    lose_third_copies(&disk);
-    FILES.iter().for_each(|name| disk.flip(name, 2 * PAGE));
-    assert_eq!(again().counts().waiting, 400);
-    again().take(&[Delivery::Forget(Box::new(|_| true))]).unwrap();
-    assert_eq!(again().counts().waiting, 800);
-}
-
-#[test]
 fn a_bad_sector_is_given_up_only_while_the_disk_takes_a_write() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
@@ -218,13 +192,15 @@ fn the_bytes_of_format_3_stay_as_they_are() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
     spool.state.hot.id = 7;
+    spool.state.hot.marks.insert(3, 4);
     for (input, seconds) in [(1, 0..400), (2, 400..403)] {
         let mut message = message(seconds.map(|second| row(second, 1 + second as u8 / 100, second % 2 == 0)));
-        message.origin = Some(Origin { id: 3, digest: 4, is_repeat: false });
         let cursor = Some((input, Some(vec![5])));
         message.progress =
             Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]), lead: None };
-        give(&mut spool, message).unwrap();
+        let mut next = spool.state.clone();
+        message.rows.rows.drain(..).for_each(|row| next.push(rows::Stored(row)));
+        spool.take_into(next, &[Delivery::Message(message)], SLACK_PAGES).unwrap();
     }
-    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [10_953_040_957_945_540_844; 2]);
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [5_372_381_425_565_150_717; 2]);
 }

@@ -58,6 +58,20 @@ fn a_row_from_a_forgotten_time_is_set_aside_and_one_wrong_date_widens_that_by_no
 }
 
 #[test]
+fn the_forgotten_rows_of_a_file_that_is_read_again_are_named_once_and_not_copied() {
+    let disk = MemoryDisk::new();
+    let mut spool = forgetful(&disk, 100, 5_000);
+    for first in (100..5_200).step_by(100) {
+        let mut again = message((first..first + 100).map(|second| row(second, 1, true)));
+        again.rows.are_of_file = true;
+        give(&mut spool, again).unwrap();
+    }
+    assert!(drain(&mut spool).into_iter().eq(5_100..5_200));
+    assert_eq!(spool.notices.iter().filter(|it| matches!(it, Notice::Skipped { .. })).count(), 1);
+    assert!(spool.mirror.disk().open(skipped::FILE).unwrap().is_none());
+}
+
+#[test]
 fn forgotten_rows_from_a_clock_that_was_ahead_do_not_hold_up_the_present() {
     let now = (crate::now_ms() / 1_000 - 1_600_000_000) as i32;
     let mut spool = forgetful(&MemoryDisk::new(), now - 500, 5_000);
@@ -65,14 +79,13 @@ fn forgotten_rows_from_a_clock_that_was_ahead_do_not_hold_up_the_present() {
     assert_eq!(drain(&mut spool), [now]);
 }
 
-/// The same rows come from an old download that is given again.
+/// The same rows come from an old download that is given again, and from any file with both that is read again.
 #[test]
-#[should_panic(expected = "the corrected value stays")]
-fn known_issue_a_correction_that_is_taken_back_is_logged() {
+fn a_correction_that_is_taken_back_leaves_both_values_in_the_log_once() {
     let (mut spool, mut corrected) = (open(&MemoryDisk::new()), row(5, 1, true));
     corrected.sample.measurements[0].value = 6;
     for row in [row(5, 1, true), corrected, row(5, 1, true)] {
         give(&mut spool, message([row])).unwrap();
     }
-    assert_eq!(drain(&mut spool), [5, 6, 5], "the corrected value stays");
+    assert_eq!(drain(&mut spool), [5, 6]);
 }
