@@ -143,6 +143,11 @@ func TestReceiptsAreJudgedAcrossEpochs(t *testing.T) {
 }
 
 func TestALostLogIsRefusedAfterARestore(t *testing.T) {
+	judgeRestore(t, "restores.json")
+	judgeRestore(t, "restored-heads.json")
+}
+
+func judgeRestore(t *testing.T, name string) {
 	var file struct {
 		Roster   string
 		Receipts []struct {
@@ -150,7 +155,7 @@ func TestALostLogIsRefusedAfterARestore(t *testing.T) {
 			Valid   bool
 		}
 	}
-	if err := json.Unmarshal(read(t, "restores.json"), &file); err != nil {
+	if err := json.Unmarshal(read(t, name), &file); err != nil {
 		t.Fatal(err)
 	}
 	roster, err := ParseRoster(file.Roster)

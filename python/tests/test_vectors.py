@@ -175,8 +175,9 @@ def test_receipts_are_judged_across_epochs(published):
     judge_receipts(roster, vectors)
 
 
-def test_receipts_of_a_lost_log_are_refused_after_a_restore(published):
-    vectors = loads(published("restores.json"))
+@pytest.mark.parametrize("name", ["restores.json", "restored-heads.json"])
+def test_receipts_of_a_lost_log_are_refused_after_a_restore(published, name):
+    vectors = loads(published(name))
     judge_receipts(Roster(vectors["roster"]), vectors)
 
 

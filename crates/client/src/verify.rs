@@ -82,9 +82,9 @@ impl SealCache {
         self.roster.subscribe()
     }
 
-    /// Goes on under this roster of the same valley, if it is a later one.
+    /// Goes on under this roster of the same valley, if it [outranks](Roster::outranks) the present one.
     pub fn advance(&self, next: Arc<Roster>) {
-        let is_later = || next.params().epoch > self.roster().params().epoch;
+        let is_later = || next.outranks(&self.roster());
         if is_later() {
             (self.keeper)(&next);
         }

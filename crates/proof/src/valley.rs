@@ -111,7 +111,16 @@ impl Valley {
         round: crate::Round,
         log: &mut Vec<Entry>,
     ) -> Result<Transition> {
-        let text = change.to_text()?;
+        self.enact_text(change.to_text()?, round, log)
+    }
+
+    /// The same for a change that has its text already.
+    pub fn enact_text(
+        &mut self,
+        text: crate::ChangeText,
+        round: crate::Round,
+        log: &mut Vec<Entry>,
+    ) -> Result<Transition> {
         let terms = Successor::new(&self.roster, &text)?.terms;
         let order = self.order(Purpose::Enact, terms).to_entry();
         let entry = Mark { round, is_closing: true, roster: terms.roster, ..Mark::default() }.to_entry();

@@ -157,6 +157,50 @@ fn no_epoch_of_a_lost_log_outlives_a_restore_as_the_vectors_say() {
     publish("restores.json", &format!("{:#}\n", json!({ "roster": roster, "receipts": receipts })));
 }
 
+/// The journals that were left have put two entries in one round, where the lost log had sealed one.
+#[test]
+fn only_the_heads_that_a_restore_names_outlive_it_as_the_vectors_say() {
+    let (mut story, mut lost) = (Story::new(), Story::new());
+    let save = |story: &mut Story, id: u32| story.save(id, &story.valley.sensors[id as usize].clone());
+    let kept = [0, 0, 1].map(|id| save(&mut story, id));
+    let other = [0, 1].map(|id| save(&mut lost, id));
+    let mut heads = kept.each_ref().map(|it| it.seal.head).to_vec();
+    let (last, round) = (heads[2], heads[2].round + 3);
+    heads.push(Head { round, ..last });
+    let text = story.change(|it| it.restored_at = Some(1_800_000_000)).to_text().unwrap();
+    let text = text.restoring(&heads, &[[7; 32], [8; 32]]).unwrap();
+    assert_eq!((Vec::from_iter(text.heads()), text.nonces().count()), (heads, 2));
+    let later = |it: &Receipt| Receipt {
+        seal: story.valley.seal(Head { round: round - 1, ..it.seal.head }),
+        ..it.clone()
+    };
+    let mut cases = vec![(other[1].clone(), false), (later(&kept[1]), false), (later(&kept[2]), true)];
+    cases.extend(kept.map(|it| (it, true)));
+    story.valley.enact_text(text, round, &mut story.log).unwrap();
+    for (receipt, valid) in &cases {
+        assert_eq!(receipt.verify(story.roster()).err(), (!valid).then_some(Error::PastClosing(1)));
+    }
+    let receipts = Vec::from_iter(cases.iter().map(|(it, valid)| json!({ "valid": valid, "receipt": it })));
+    let vectors = json!({ "roster": story.roster().to_toml(), "receipts": receipts });
+    publish("restored-heads.json", &format!("{vectors:#}\n"));
+}
+
+#[test]
+fn only_a_later_restore_that_ones_own_holders_have_signed_takes_a_roster_back() {
+    let after = |edits: &[&dyn Fn(&mut Change)]| {
+        let mut story = Story::new();
+        edits.iter().for_each(|edit| _ = story.enact(edit));
+        story.roster().clone()
+    };
+    let holders = Story::new().valley.with_authority(&[9; 32], 3, None).unwrap().roster.authority().cloned();
+    let (first, second) =
+        (after(&[&|it| it.restored_at = Some(5)]), after(&[&|it| it.restored_at = Some(6)]));
+    let (lost, handed_on) = (after(&[&|_| (), &|_| ()]), after(&[&|it| it.authority.clone_from(&holders)]));
+    assert!(first.outranks(&lost) && second.outranks(&first) && lost.outranks(&after(&[&|_| ()])));
+    assert!(!lost.outranks(&first) && !first.outranks(&second) && !first.outranks(&first));
+    assert!(!first.outranks(&handed_on), "holders that were replaced have taken it back");
+}
+
 fn publish(name: &str, content: &str) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors").join(name);
     if env::var_os("REWRITE").is_some() {

@@ -103,6 +103,9 @@ pub const NETWORK_HEADER: &str = "tidewatch-network";
 /// The header in which a node names the epoch of its newest roster, from the second on.
 pub const EPOCH_HEADER: &str = "tidewatch-epoch";
 
+/// The header in which a node names the date of its roster's last restore, if there has been one.
+pub const RESTORED_HEADER: &str = "tidewatch-restored";
+
 /// The header in which a node that has just started names the round of its newest seal, and so asks for any later one.
 pub const SEALED_HEADER: &str = "tidewatch-sealed";
 

@@ -12,9 +12,10 @@ mod view;
 mod whole;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId, Steps};
+use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Roster, Round, Seal, SensorId, Steps};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -65,6 +66,7 @@ pub enum Event {
 pub struct Follower {
     reader: Reader,
     view: View,
+    began_with: Arc<Roster>,
     feed: Feed,
     _vigil: JoinSet<()>,
 }
@@ -96,7 +98,13 @@ impl Follower {
     }
 
     fn with(feed: Feed, reader: Reader, view: View) -> Self {
-        Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
+        Self {
+            _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]),
+            began_with: reader.roster(),
+            feed,
+            reader,
+            view,
+        }
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -168,7 +176,11 @@ impl Follower {
 
     /// For how much longer the entries reported so far may be taken for the whole log, or why they may not.
     pub fn fresh_for(&mut self) -> Result<Duration, Stale> {
-        self.feed.look(|it| self.view.fresh_for(it, &self.reader.roster()))
+        let roster = self.reader.roster();
+        // Its owner may know gauges by ids that a restore has taken back, and given to others.
+        let is_undone = !roster.follows_from(&self.began_with);
+        let fresh_for = self.feed.look(|it| self.view.fresh_for(it, &roster))?;
+        if is_undone { Err(Stale::LacksChange) } else { Ok(fresh_for) }
     }
 
     /// The latest moment at which this round is proved not to have been sealed.

@@ -22,8 +22,8 @@ pub enum Stale {
     OtherRoster,
     /// The log's marks name a roster that it does not have.
     #[error(
-        "the log has a change of the roster that this follower lacks: if a restore has undone one that it knows, give it \
-         the valley's present roster"
+        "the log has a change of the roster that this follower lacks: if a restore has undone one that it knew, start it \
+         again with the valley's present roster"
     )]
     LacksChange,
     /// TLS fails with most of them, in this way.

@@ -33,7 +33,7 @@ use self::pieces::{Form, Pieces};
 use self::pool::Pool;
 pub(crate) use self::witness::Witness;
 use crate::api::{self, path};
-use crate::roster::Tracker;
+use crate::roster::{Named, Tracker};
 use crate::{Answers, Request, SealCache, Transport, Trouble};
 
 /// The longest that a read may take, and a stream may take to begin.
@@ -265,7 +265,7 @@ impl Http {
         };
         let (place, path) = (self.place(node)?, format!("{}?{}", path::UPDATES, query.to_url_query()));
         let answer: api::Updated = decode_binary(&self.read(node, &path, Form::binary(bytes_max)).await?.1)?;
-        self.catch_up(&place, answer.epoch()).await;
+        self.catch_up(&place, answer.epoch(), None).await;
         Ok(answer)
     }
 
@@ -391,7 +391,7 @@ impl Http {
         let values = futures_util::TryStreamExt::and_then(values, move |value: T| {
             let source = source.clone();
             async move {
-                source.0.catch_up(&source.1, value.epoch()).await;
+                source.0.catch_up(&source.1, value.epoch(), None).await;
                 Ok(value)
             }
         });
@@ -485,9 +485,10 @@ impl Http {
     ) -> Result<(HeaderMap, Incoming), HttpError> {
         let (head, body) = response.into_parts();
         self.check_network(&head.headers)?;
-        let epoch = head.headers.get(api::EPOCH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let [epoch, restored_at] = [api::EPOCH_HEADER, api::RESTORED_HEADER]
+            .map(|name| head.headers.get(name)?.to_str().ok()?.parse().ok());
         self.bear_witness(place, &head.headers);
-        self.catch_up(place, epoch).await;
+        self.catch_up(place, epoch, restored_at).await;
         match head.status {
             StatusCode::OK => Ok((head.headers, body)),
             StatusCode::UPGRADE_REQUIRED => Err(HttpError::Tls(TlsFault::Required)),
@@ -517,11 +518,12 @@ impl Http {
         place.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))
     }
 
-    async fn catch_up(&self, place: &Place, epoch: Option<u32>) {
+    async fn catch_up(&self, place: &Place, epoch: Option<u32>, restored_at: Option<u32>) {
         if let Some((tracker, epoch)) = self.tracker.as_ref().zip(epoch)
-            && epoch > tracker.seals.roster().params().epoch
+            && let claim = (Named { epoch, restored_at })
+            && claim.is_after(&tracker.seals.roster())
         {
-            tracker.catch_up(place.url.clone(), self.only(place), epoch).await;
+            tracker.catch_up(place.url.clone(), self.only(place), claim).await;
         }
     }
 

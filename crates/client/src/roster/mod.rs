@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
-pub(crate) use self::tracker::Tracker;
+pub(crate) use self::tracker::{Named, Tracker};
 use crate::Http;
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
@@ -66,22 +66,41 @@ async fn next_noting(roster: &Roster, note: &(impl Fn(Claim) + Sync)) -> Next {
         let status = timeout(STATUS_TIME_MAX, http.roster_status(node)).await.ok()?.ok()?;
         let claim = Claim { epoch: status.epoch, hash: status.roster };
         note(claim);
-        if status.epoch <= params.epoch {
-            // A node that has yet to catch up may have forgotten a change. One with another roster has been restored.
-            return (status.serving && claim.is_known_to(roster)).then_some(None);
+        if claim.is_known_to(roster) {
+            // A node that has yet to catch up may have forgotten a change.
+            return status.serving.then_some(None);
         }
-        timeout(TRANSITION_TIME_MAX, http.transition(node, params.epoch)).await.ok()?.ok().map(Some)
+        timeout(TRANSITION_TIME_MAX, shown_by(http, node, roster, claim.epoch)).await.ok()?.map(Some)
     };
     let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
     while witnesses < params.quorum()
         && let Some(answer) = answers.next().await
     {
         witnesses += usize::from(matches!(answer, Some(None)));
-        if let Some(next) = answer.flatten().and_then(|transition| roster.follow(&transition).ok()) {
+        if let Some(next) = answer.flatten() {
             return Next::Roster(Box::new(next));
         }
     }
     Next::Unknown { witnesses }
+}
+
+/// The first roster that [outranks](Roster::outranks) this one, among those that a node proves up to the epoch which it names.
+/// That is the next, unless a restore has undone some of this one's changes.
+async fn shown_by(http: &Http, node: NodeId, roster: &Roster, epoch: u32) -> Option<Roster> {
+    let follow = async |roster: Roster| {
+        let transition = http.transition(node, roster.params().epoch).await.ok()?;
+        tokio::task::spawn_blocking(move || roster.follow(&transition).ok()).await.ok()
+    };
+    if epoch > roster.params().epoch
+        && let Some(next) = follow(roster.clone()).await?
+    {
+        return Some(next);
+    }
+    let mut other = roster.first();
+    while other.params().epoch < epoch && !other.outranks(roster) {
+        other = follow(other).await??;
+    }
+    other.outranks(roster).then_some(other)
 }
 
 /// Walks to the newest roster that can be had. Also returns how many of its nodes know of no later one.

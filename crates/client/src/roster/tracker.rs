@@ -1,13 +1,13 @@
 //! Keeping a running client's roster up to date, at no cost while it stays the same.
 //!
-//! Every answer names its node's epoch. A node that names a later one is asked for the transitions, and nobody else is. So
+//! Every answer names its node's epoch and last restore. A node that names a later one is asked for the transitions, and nobody else is. So
 //! a liar can waste only what it sends itself, and can hold up only its own answers.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{NodeId, Roster};
 use tokio::time::{Instant, timeout};
 
 use crate::http::Witness;
@@ -34,6 +34,20 @@ pub(crate) struct Tracker {
     pub(crate) witness: Witness,
 }
 
+/// The roster that an answer names. A line of a stream names only the epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct Named {
+    pub(crate) epoch: u32,
+    pub(crate) restored_at: Option<u32>,
+}
+
+impl Named {
+    pub(crate) fn is_after(self, roster: &Roster) -> bool {
+        let own = roster.params();
+        (self.restored_at.unwrap_or(own.restored_at), self.epoch) > (own.restored_at, own.epoch)
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Attempt {
     Began(Instant),
@@ -50,17 +64,17 @@ impl Tracker {
         }
     }
 
-    /// Takes the word of the node at `url` that this epoch has begun. `source` reaches that node alone.
-    pub(crate) async fn catch_up(self: &Arc<Self>, url: String, source: Http, epoch: u32) {
-        if self.begin(url, source, epoch) {
+    /// Takes the word of the node at `url` that this roster is in force. `source` reaches that node alone.
+    pub(crate) async fn catch_up(self: &Arc<Self>, url: String, source: Http, named: Named) {
+        if self.begin(url, source, named) {
             let mut rosters = self.seals.rosters();
             // The answer is judged by whichever roster there is by then.
-            _ = timeout(WAIT_MAX, rosters.wait_for(|roster| roster.params().epoch >= epoch)).await;
+            _ = timeout(WAIT_MAX, rosters.wait_for(|roster| !named.is_after(roster))).await;
         }
     }
 
     /// Returns whether a download from that node is under way. It has its own task, since requests are often cancelled.
-    fn begin(self: &Arc<Self>, url: String, source: Http, epoch: u32) -> bool {
+    fn begin(self: &Arc<Self>, url: String, source: Http, named: Named) -> bool {
         let mut attempts = self.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         attempts.retain(|_, attempt| !matches!(attempt, Attempt::Failed(at) if at.elapsed() >= REST));
         if let Some(attempt) = attempts.get(&url) {
@@ -72,7 +86,7 @@ impl Tracker {
             attempts.insert(url.clone(), Attempt::Began(Instant::now()));
             let tracker = self.clone();
             tokio::spawn(async move {
-                let outcome = timeout(DOWNLOAD_TIME_MAX, tracker.download(&source, epoch)).await;
+                let outcome = timeout(DOWNLOAD_TIME_MAX, tracker.download(&source, named)).await;
                 let mut attempts = tracker.attempts.lock().unwrap_or_else(PoisonError::into_inner);
                 match outcome {
                     Ok(Some(())) => attempts.remove(&url),
@@ -83,17 +97,16 @@ impl Tracker {
         true
     }
 
-    async fn download(&self, source: &Http, epoch: u32) -> Option<()> {
+    async fn download(&self, source: &Http, named: Named) -> Option<()> {
         let _turn = timeout(TURN, self.turn.lock()).await;
         loop {
             let roster = self.seals.roster();
-            if roster.params().epoch >= epoch {
+            if !named.is_after(&roster) {
                 return Some(());
             }
-            let transition = source.transition(NodeId(0), roster.params().epoch).await.ok()?;
-            let seals = self.seals.clone();
-            let follow = move || roster.follow(&transition).map(|next| seals.advance(Arc::new(next)));
-            tokio::task::spawn_blocking(follow).await.ok()?.ok()?;
+            let (next, seals) =
+                (super::shown_by(source, NodeId(0), &roster, named.epoch).await?, self.seals.clone());
+            tokio::task::spawn_blocking(move || seals.advance(Arc::new(next))).await.ok()?;
         }
     }
 }

@@ -21,10 +21,13 @@ fn undo(proposal: &str) -> Guided {
 #[test]
 fn apply_does_not_confirm_a_change_that_a_restore_has_undone() {
     let site = &undo("revoke gauge-3").site;
-    let apply = || site.fail("roster apply undone.toml --roster lost.toml", "");
-    assert!(apply().contains("a restore has undone"));
+    let apply = || {
+        site.write("copy.toml", &site.read("lost.toml"));
+        site.fail("roster apply undone.toml --roster copy.toml", "")
+    };
+    assert!(apply().contains("the change is stale"));
     enact(site, "revoke gauge-4");
-    assert!(apply().contains("a restore has undone"));
+    assert!(apply().contains("the change is stale"));
 }
 
 fn write_rule(site: &Site, gauges: &str) {
@@ -42,12 +45,15 @@ fn no_reader_is_fresh_under_a_change_that_a_restore_has_undone() {
         }
         site.submit(5, "level=0.1");
         for mode in ["light", "whole-log"] {
-            let follow = format!("follow --roster lost.toml --rules rules.toml --state {mode} --{mode}");
+            site.write("copy.toml", &site.read("lost.toml"));
+            let follow = format!("follow --roster copy.toml --rules rules.toml --state {mode} --{mode}");
             let mut follower = site.spawn(&follow);
             follower.wait_for("that this follower lacks");
             wait_for_answer(site, &format!("high --state {mode}"), UNKNOWN, "");
         }
-        assert!(site.fail("tail --once --roster lost.toml", "").contains("restore"));
+        site.write("copy.toml", &site.read("lost.toml"));
+        let read = site.run("tail --once --from 0 --roster copy.toml", "");
+        assert!(read.contains("gauge-5") && !read.contains("culvert"), "{read}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Restores whose dates are in doubt, or missing.
 
 use tidewatch_archive::MadeUpLog;
-use tidewatch_proof::{Change, Roster, SensorId, Valley};
+use tidewatch_proof::{Change, Roster, SensorId};
 
 use crate::harness::eventually;
 use crate::retention::Guided;
@@ -51,7 +51,15 @@ fn a_receipt_that_a_restore_with_no_date_has_lost_is_refused_where_nodes_answer(
     let (code, said) = eventually(|| "the nodes to answer".into(), refusal);
     assert!(code == Some(1) && said.contains("lost in a restore"), "{said}");
     guided.site.run("verify", &kept);
-    guided.site.run("verify --offline", &kept);
+
+    // By the roster alone, either log might be the one that went on.
+    for receipt in [&kept, &lost] {
+        let output = guided.site.output("verify --offline", receipt);
+        assert!(
+            output.status.success()
+                && String::from_utf8_lossy(&output.stderr).contains("only its nodes can tell")
+        );
+    }
 }
 
 #[test]
@@ -80,20 +88,4 @@ fn a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
     site.shell("rm -rf machine node-0/data node-0/node.key.*; cp first.toml roster.toml");
     let vote = site.output("restore node --config node-0/node.toml north", "");
     assert!(!vote.status.success(), "the date is used twice");
-}
-
-/// By the roster alone, the lost log might as well be the one that went on.
-#[test]
-#[should_panic(expected = "the lost receipt verifies")]
-fn known_issue_a_receipt_that_a_restore_with_no_date_has_lost_is_refused_offline() {
-    let valley = Valley::new([1; 32], 4, 8).and_then(|it| it.with_authority(&[1; 32], 1, None)).unwrap();
-    let [lost, kept] = [999, 11].map(|level| {
-        let mut log = MadeUpLog::new(valley.clone(), 1_800_000_000);
-        log.grow_to(10, 1..7);
-        log.enact(&Change::to(&log.valley.roster));
-        log.log(&[(SensorId(1), 1, level)]);
-        log
-    });
-    let verdict = lost.receipt(lost.size() - 2).verify(&kept.valley.roster);
-    assert!(verdict.is_err(), "the lost receipt verifies");
 }

@@ -62,17 +62,30 @@ fn an_old_disk_with_a_lost_change_reports_the_fork_and_a_file_with_one_misleads_
     site.submit(5, "level=1");
 }
 
-/// Its epoch is above the restored valley's, so it takes its peers for stale, and clients take its changes for news.
+/// Its epoch is above the restored valley's, and its changes are true. So a client that meets only it must take them.
 #[test]
-#[should_panic(expected = "a lost change has spread")]
-fn known_issue_an_old_disk_with_its_old_roster_gives_no_client_the_changes_that_were_lost() {
+fn clients_that_an_old_disk_has_given_lost_changes_go_back_to_the_restore_and_save() {
     let site = &mut with_an_old_disk(2).site;
+    site.nodes[..3].fill_with(|| None);
     site.write("nodes.toml", &site.read("before.toml"));
     site.start_node(3);
-    site.wait_for_status(3, |it| it.uptime_ms > 10_000);
-    site.nodes[..3].fill_with(|| None);
+    site.wait_for_status(3, |_| true);
     site.output("roster update --roster before.toml", "");
-    assert!(!site.read("before.toml").contains("revoked"), "a lost change has spread");
+    assert!(site.read("before.toml").contains("revoked"));
+    site.shell("cp before.toml gauge.toml; cp before.toml submit.toml; cp roster.toml nodes.toml");
+    let mut gauge = site.spawn("gauge --roster gauge.toml --key sensors/2.key --spool spool --json");
+    gauge.type_line("level=3");
+
+    (0..3).for_each(|node| site.start_node(node));
+    gauge.wait_for("\"seal\"");
+    site.run(
+        "verify",
+        &site.run("submit --roster submit.toml --timeout 90s --key sensors/3.key level=1", ""),
+    );
+    site.run("roster update --roster before.toml", "");
+    for name in ["before.toml", "gauge.toml", "submit.toml"] {
+        assert!(site.read(name).contains("restored_at") && !site.read(name).contains("revoked"), "{name}");
+    }
 }
 
 #[test]

@@ -82,9 +82,7 @@ impl Guided {
     }
 
     pub(crate) fn restore(&mut self) -> String {
-        (0..4).for_each(|node| {
-            fs::remove_dir_all(self.site.path(&format!("node-{node}/data"))).expect("it is there")
-        });
+        self.site.shell("rm -rf node-[0-3]/data");
         let said = self.follow("Every disk is lost");
         self.site.write("nodes.toml", &self.site.read("roster.toml"));
         self.site.start_all();

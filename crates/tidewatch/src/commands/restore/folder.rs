@@ -10,9 +10,11 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_node::Node;
-use tidewatch_proof::{Entry, Hash, Roster, Transition, epoch_of};
+use tidewatch_proof::{Entry, Hash, Transition, epoch_of};
 use tidewatch_protocol::{Log, Recovered, reset_journal};
 use tidewatch_store::{FolderDisk, Owner, Store};
+
+use crate::commands::roster::copy;
 
 /// How far a node has come in a restore.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -24,8 +26,23 @@ pub(super) enum Note {
 }
 
 impl Note {
+    /// An offer makes no data folder, since the lost one may yet be put in its place.
     fn path(node: &Node) -> PathBuf {
-        node.config.data.join("restore")
+        if node.config.data.is_dir() { node.config.data.join("restore") } else { Self::beside(node) }
+    }
+
+    fn beside(node: &Node) -> PathBuf {
+        node.config.data.with_added_extension("restore")
+    }
+
+    /// Locks a node's data folder, which it makes if need be, and returns the note.
+    pub(super) fn lock(node: &Node) -> anyhow::Result<(FolderDisk, Option<Self>)> {
+        let (note, is_new) = (Self::read(node)?, !node.config.data.is_dir());
+        let disk = node.disk()?;
+        note.iter().filter(|_| is_new).try_for_each(|note| note.write(node))?;
+        // There is seldom one.
+        _ = fs::remove_file(Self::beside(node));
+        Ok((disk, note))
     }
 
     pub(super) fn read(node: &Node) -> anyhow::Result<Option<Self>> {
@@ -57,15 +74,6 @@ pub(super) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<
     })
 }
 
-/// The roster to which these changes lead from the valley's first.
-pub(super) fn roster_after(roster: &Roster, changes: &[Transition]) -> anyhow::Result<Roster> {
-    let is_start = roster.transitions().count() <= changes.len()
-        && roster.transitions().zip(changes).all(|(own, other)| own.text == other.text);
-    let start = if is_start { roster.clone() } else { roster.first() };
-    let later = &changes[start.transitions().count()..];
-    later.iter().try_fold(start, |roster, change| roster.follow(change)).context("it has a false change")
-}
-
 pub(super) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
     store.append(entries, &Vec::from_iter(entries.iter().map(Entry::leaf)))
 }
@@ -75,9 +83,11 @@ pub(super) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
 /// The nonce that it voted for was drawn in this folder, and the node has not run since. So the restored epoch has no vote of
 /// its, and its journal speaks for all from there on. An offer lapses, since the node may now save more than it has offered.
 pub(crate) fn take_up(node: &Node) -> anyhow::Result<()> {
-    let Some(note) = Note::read(node)? else { return Ok(()) };
-    let (disk, path) = (node.disk()?, Note::path(node));
-    let mut _lock = None;
+    if !Note::path(node).exists() && !Note::beside(node).exists() {
+        return Ok(());
+    }
+    let (disk, Some(note)) = Note::lock(node)? else { return Ok(()) };
+    let (path, mut _lock) = (Note::path(node), None);
     if let Note::Voted(vote, rest) = note {
         let ended = epoch_of(vote.closing.round());
         let sealed = node.roster.transition(ended).with_context(|| {
@@ -103,7 +113,7 @@ pub(crate) fn take_up(node: &Node) -> anyhow::Result<()> {
                 store.begin_checkpoint()?;
             }
             let changes = Vec::from_iter(node.roster.transitions().take(ended as usize).cloned());
-            reset_journal(&mut store, Some(roster_after(&node.roster, &changes)?.params().base()))?;
+            reset_journal(&mut store, Some(copy::after(&node.roster, &changes)?.params().base()))?;
             _lock = Some(store);
         }
     }

@@ -56,7 +56,7 @@ impl Args {
         match self.step {
             Step::Offer { config } => {
                 let node = Node::load(&config)?;
-                Ok(say(Offer::of(&node, node.disk()?)?.to_text())?)
+                Ok(say(Offer::of(&node, Offer::disk_of(&node)?)?.to_text())?)
             }
             Step::Propose(args) => block_on(args.run(&self.ignore_node)),
             Step::Node(args) => block_on(args.run(&self.ignore_node)),

@@ -12,10 +12,11 @@ use tidewatch_protocol::{Log, RosterKeys, replay_journal};
 use tidewatch_store::{FolderDisk, Store};
 
 use super::folder::{self, Note};
+use crate::commands::roster::copy;
 
 const PREFIX: &str = "tidewatch-offer-1 ";
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Offer {
     pub(super) network: Hash,
     /// The node's public key.
@@ -31,20 +32,28 @@ pub(super) struct Offer {
 }
 
 impl Offer {
-    /// First brings the node's log as far as its own journal's seals reach.
-    pub(super) fn of(node: &Node, disk: FolderDisk) -> anyhow::Result<Self> {
-        let (mut store, mut records) = folder::open(node, disk)?;
-        let (changes, data) = (store.transitions()?, || node.config.data.display().to_string());
-        let roster = Arc::new(folder::roster_after(&node.roster, &changes).with_context(data)?);
-        let (params, keys) = (roster.params(), RosterKeys::new(roster.clone(), node.secret.clone()));
-        if store.frontier().size() >= roster.first_index() {
-            records = replay_journal(&params, &keys, &mut store, records).with_context(data)?;
-            store.begin_checkpoint().with_context(data)?;
-        }
+    /// The offer of a node that has no data folder, or has this one.
+    pub(super) fn of(node: &Node, disk: Option<FolderDisk>) -> anyhow::Result<Self> {
         let nonce = if let Some(Note::Offered(nonce)) = Note::read(node)? { nonce } else { rand::random() };
         Note::Offered(nonce).write(node)?;
-        let (network, key, size) = (params.network, node.secret.public().key, store.frontier().size());
-        Ok(Self { network, key, nonce, changes, size, end: sealed_end(&store), records })
+        let (network, key) = (node.roster.params().network, node.secret.public().key);
+        let empty = Self { network, key, nonce, ..Self::default() };
+        let Some(disk) = disk else { return Ok(empty) };
+
+        let (mut store, mut records) = folder::open(node, disk)?;
+        let (changes, data) = (store.transitions()?, || node.config.data.display().to_string());
+        let roster = Arc::new(copy::after(&node.roster, &changes).with_context(data)?);
+        if store.frontier().size() >= roster.first_index() {
+            let keys = RosterKeys::new(roster.clone(), node.secret.clone());
+            records = replay_journal(&roster.params(), &keys, &mut store, records).with_context(data)?;
+            store.begin_checkpoint().with_context(data)?;
+        }
+        Ok(Self { changes, size: store.frontier().size(), end: sealed_end(&store), records, ..empty })
+    }
+
+    /// Locks a node's data folder, if it has one.
+    pub(super) fn disk_of(node: &Node) -> tidewatch_node::Result<Option<FolderDisk>> {
+        node.config.data.exists().then(|| node.disk()).transpose()
     }
 
     pub(super) fn to_text(&self) -> String {

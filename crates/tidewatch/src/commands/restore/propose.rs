@@ -15,7 +15,7 @@ use tidewatch_protocol::{Pooled, RosterKeys, pool_journals};
 
 use super::end::{End, grown, tree_of};
 use super::offer::Offer;
-use super::{fill, folder, survivors};
+use super::{fill, survivors};
 use crate::commands::roster::change_file::ChangeFile;
 use crate::commands::roster::copy;
 use crate::output::{say, warn};
@@ -150,7 +150,7 @@ impl Args {
 fn offers_beside(roster: &Path) -> anyhow::Result<Vec<Named>> {
     let (layout, mut offers) = (Layout::new(roster.parent().unwrap_or(Path::new(""))), Vec::new());
     for config in (0..=u16::MAX).map(|id| layout.config(NodeId(id))).take_while(|config| config.exists()) {
-        match Node::load(&config).and_then(|node| Ok((node.disk()?, node))) {
+        match Node::load(&config).and_then(|node| Ok((Offer::disk_of(&node)?, node))) {
             Ok((disk, node)) => {
                 offers.push((node.config.data.display().to_string(), Offer::of(&node, disk)?))
             }
@@ -167,7 +167,7 @@ async fn newest_roster(
 ) -> anyhow::Result<Arc<Roster>> {
     for (name, offer) in offers {
         ensure!(offer.network == roster.params().network, "{name} is from another valley");
-        let own = folder::roster_after(&roster, &offer.changes).with_context(|| name.clone())?;
+        let own = copy::after(&roster, &offer.changes).with_context(|| name.clone())?;
         if own.outranks(&roster) {
             roster = own;
         }

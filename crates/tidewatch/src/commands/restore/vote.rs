@@ -68,7 +68,7 @@ impl NodeArgs {
             .ok()
             .zip(file.text.heads().last())
             .context("the change is not one that this release's `tidewatch restore propose` wrote")?;
-        let roster = Arc::new(folder::roster_after(&node.roster, &end.changes).context("the change")?);
+        let roster = Arc::new(copy::after(&node.roster, &end.changes).context("the change")?);
         ensure!(
             roster.follows_from(&node.roster),
             "the change is for another roster than {}. If it has been applied, just start the node. Otherwise give this \
@@ -88,8 +88,8 @@ impl NodeArgs {
         let closing = end.closing(&roster, (head.round, &order), id, &node.secret)?;
         let transition = Transition { text: file.text, closing };
 
-        let (mut store, _) = folder::open(&node, node.disk()?)?;
-        match Note::read(&node)? {
+        let (disk, note) = Note::lock(&node)?;
+        match note {
             Some(Note::Offered(nonce)) if transition.text.nonces().any(|it| it == nonce) => {}
             Some(Note::Voted(earlier, _)) if *earlier == transition => {}
             _ => bail!(
@@ -100,6 +100,7 @@ impl NodeArgs {
             ),
         }
         survivors::check(&roster, head.size, ignored).await?;
+        let (mut store, _) = folder::open(&node, disk)?;
         if let Some(place) = archive {
             fill::from_archive(&mut store, (place, self.also.as_ref()), &roster, &end).await?;
         }

@@ -4,12 +4,19 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tidewatch_proof::{Roster, RosterFile};
+use tidewatch_proof::{Roster, RosterFile, Transition};
 
-/// Adds the changes that the file lacks to its end. All that is in it stays as it is, comments included.
+/// Adds the changes that the file lacks to its end. All that is in it stays as it is, comments included, unless a restore has
+/// undone one of its changes.
 pub(crate) fn extend(path: &Path, roster: &Roster) -> anyhow::Result<()> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lacking = Vec::from_iter(roster.transitions().skip(RosterFile::from_toml(&text)?.changes.len()));
+    let file = RosterFile::from_toml(&text)?;
+    if file.changes.iter().zip(roster.transitions()).any(|(own, other)| own.text != other.text) {
+        let changes = roster.transitions().cloned().collect();
+        let is_undone = roster.outranks(&Roster::new(file.clone())?);
+        return if is_undone { write(path, &RosterFile { changes, ..file }.to_toml()) } else { Ok(()) };
+    }
+    let lacking = Vec::from_iter(roster.transitions().skip(file.changes.len()));
     if lacking.is_empty() {
         return Ok(());
     }
@@ -33,14 +40,20 @@ pub(crate) fn remember(path: &Path, roster: &Roster) -> anyhow::Result<()> {
 }
 
 /// Follows what a service has remembered. The copy is not trusted: its changes are checked like any others.
-pub(crate) fn recall(mut roster: Roster) -> Roster {
+pub(crate) fn recall(roster: Roster) -> Roster {
     let text = in_state_folder(&roster).and_then(|copy| fs::read_to_string(copy).ok());
     let changes =
         text.and_then(|text| RosterFile::from_toml(&text).ok()).map_or(Vec::new(), |file| file.changes);
-    while let Some(Ok(next)) = changes.get(roster.transitions().count()).map(|change| roster.follow(change)) {
-        roster = next;
-    }
-    roster
+    after(&roster, &changes).ok().filter(|later| later.outranks(&roster)).unwrap_or(roster)
+}
+
+/// The roster to which these changes lead from the valley's first.
+pub(crate) fn after(roster: &Roster, changes: &[Transition]) -> anyhow::Result<Roster> {
+    let is_start = roster.transitions().count() <= changes.len()
+        && roster.transitions().zip(changes).all(|(own, other)| own.text == other.text);
+    let start = if is_start { roster.clone() } else { roster.first() };
+    let later = &changes[start.transitions().count()..];
+    later.iter().try_fold(start, |roster, change| roster.follow(change)).context("it has a false change")
 }
 
 fn in_state_folder(roster: &Roster) -> Option<PathBuf> {
