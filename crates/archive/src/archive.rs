@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, LogTime, Order, Point, Prefix, Roster, Snapshot, Transition};
 
+use crate::copier::pages;
+use crate::first_roster::{self, FIRST_ROSTER};
 use crate::objects::Objects;
 use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
-use crate::{Error, Header, Place, Result, Segment};
+use crate::{Error, Header, Place, Result, Segment, Source};
 
 /// The entries in a whole segment, unless the archive was made with fewer: two minutes of the full valley.
 pub const SEGMENT_ENTRIES: u64 = ENTRIES_MAX;
@@ -24,8 +26,10 @@ pub(crate) const FOLDER_SEGMENTS: u64 = 1000;
 /// The whole segments that a reader has on their way.
 const READ_AHEAD: usize = 2;
 
+/// The version of an archive that begins after the log does, which earlier releases would take for a damaged one.
+const LATE_VERSION: u16 = 2;
+
 const MANIFEST: &str = "archive.json";
-pub(crate) const FIRST_ROSTER: &str = "first-roster.toml";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -33,6 +37,9 @@ pub(crate) struct Manifest {
     #[serde(with = "hex")]
     pub(crate) network: Hash,
     pub(crate) segment_entries: u64,
+    /// The index at which its first segment begins.
+    #[serde(default)]
+    pub(crate) start: u64,
 }
 
 /// An archive, and the roster that its objects are checked against.
@@ -40,17 +47,18 @@ pub(crate) struct Manifest {
 pub struct Archive {
     pub(crate) objects: Objects,
     segment_entries: u64,
+    start: u64,
     roster: Arc<Roster>,
 }
 
 impl Archive {
     /// Opens an archive, and follows the changes that it holds beyond `roster`.
     pub async fn open(place: &Place, roster: Arc<Roster>) -> Result<Self> {
-        let (objects, Manifest { network, segment_entries, .. }) = find(place).await?;
+        let (objects, Manifest { network, segment_entries, start, .. }) = find(place).await?;
         if network != roster.params().network {
             return Err(Error::OtherNetwork);
         }
-        let mut archive = Self { objects, segment_entries, roster };
+        let mut archive = Self { objects, segment_entries, start, roster };
         archive.follow_changes().await?;
         Ok(archive)
     }
@@ -61,6 +69,29 @@ impl Archive {
             Err(Error::NoArchive) => {}
             opened => return opened,
         }
+        Self::draft(place, roster, segment_entries, 0)?.finish(place).await
+    }
+
+    /// Makes an archive whose first segment leads from `before` to a snapshot that has been proved. All have that length.
+    pub async fn create_after(
+        place: &Place,
+        before: &Frontier,
+        snapshot: &Snapshot,
+        source: &impl Source,
+    ) -> Result<Self> {
+        let indices = before.size()..snapshot.before.size() + snapshot.entries.len() as u64;
+        let (entries, mut tree) = (pages(source, indices.clone()).try_concat().await?, before.clone());
+        entries.iter().for_each(|entry| tree.push(entry.leaf()));
+        let bytes = Segment::encode(before, &entries, source.prefix(&tree).await?, Some(snapshot));
+        let mut archive = Self::draft(place, source.roster(), entries.len() as u64, indices.start)?;
+        archive.store_roster(source.roster(), &mut 0, &mut Vec::new()).await?;
+        archive.objects.create(&archive.name(&indices), bytes).await?;
+        archive.read(indices).await?;
+        archive.finish(place).await
+    }
+
+    /// One that nobody else can open yet.
+    fn draft(place: &Place, roster: Arc<Roster>, segment_entries: u64, start: u64) -> Result<Self> {
         if !is_segment_size(segment_entries) {
             let why = format!("a segment's entries are a power of two from {PIECE_ENTRIES} to {ENTRIES_MAX}");
             return Err(Error::Place(why));
@@ -68,15 +99,26 @@ impl Archive {
         if let Place::Folder(path) = place {
             make_folder(path).map_err(|error| Error::Place(format!("cannot make the folder: {error}")))?;
         }
-        let manifest = Manifest { version: VERSION, network: roster.params().network, segment_entries };
-        Objects::open(place)?.create(MANIFEST, json(&manifest)).await?;
+        Ok(Self { objects: Objects::open(place)?, segment_entries, start, roster })
+    }
+
+    async fn finish(self, place: &Place) -> Result<Self> {
+        let Self { objects, segment_entries, start, roster } = self;
+        let version = if start > 0 { LATE_VERSION } else { VERSION };
+        let manifest = Manifest { version, network: roster.params().network, segment_entries, start };
+        // One that begins later may take the place of one that holds nothing.
+        if start > 0 {
+            objects.replace(MANIFEST, json(&manifest)).await?;
+        } else {
+            objects.create(MANIFEST, json(&manifest)).await?;
+        }
         Self::open(place, roster).await
     }
 
     /// The roster that an archive holds, on its own word alone.
     pub async fn own_roster(place: &Place) -> Result<Arc<Roster>> {
         let (objects, _) = find(place).await?;
-        Ok(Self::open(place, first_roster(&objects).await?).await?.roster)
+        Ok(Self::open(place, first_roster::read(&objects).await?.0).await?.roster)
     }
 
     /// The newest roster that is known.
@@ -87,6 +129,11 @@ impl Archive {
     /// The same archive under a later roster.
     pub(crate) fn under(&self, roster: Arc<Roster>) -> Self {
         Self { roster, ..self.clone() }
+    }
+
+    /// The index of its first entry.
+    pub fn start(&self) -> u64 {
+        self.start
     }
 
     /// The entries in each whole segment.
@@ -225,6 +272,7 @@ impl Archive {
     }
 
     /// The last snapshot within the first `size` entries before which the retention lets nodes drop all, at the second `now`.
+    /// An archive that begins after the log does gives its first one at least.
     pub async fn old_snapshot(&self, now: u64, size: u64) -> Result<Option<(Prefix, Snapshot)>> {
         let Some(retention) = &self.roster.file().retention else { return Ok(None) };
         let ending_at = async |end: Option<u64>| {
@@ -237,7 +285,7 @@ impl Archive {
             let next = ending_at(after).await?.and_then(|(_, snapshot)| snapshot.entries.first()?.mark());
             stretch = next.and_then(|mark| retention.stretch(mark.time, now));
         }
-        ending_at(old_end).await
+        ending_at(old_end.or((self.start > 0).then_some(self.start + self.segment_entries))).await
     }
 
     /// Stores the changes that `roster` has, and goes on under it if it is later. It adds to `mended` those that
@@ -252,7 +300,7 @@ impl Archive {
             self.roster = roster;
         }
         if *stored == 0 {
-            self.objects.create(FIRST_ROSTER, self.roster.first().to_toml().into()).await?;
+            self.objects.create(FIRST_ROSTER, first_roster::encode(&self.roster)).await?;
             *stored = 1;
         }
         for (epoch, transition) in (1..).zip(self.roster.transitions()).skip(*stored - 1) {
@@ -276,7 +324,7 @@ impl Archive {
     /// changes are sound, lead to this roster, and are enough to verify its newest segment.
     pub async fn check_rosters(&mut self) -> Result<()> {
         self.follow_changes().await?;
-        let mut alone = Self { roster: first_roster(&self.objects).await?, ..self.clone() };
+        let mut alone = Self { roster: first_roster::read(&self.objects).await?.0, ..self.clone() };
         if alone.roster.params().network != self.roster.params().network {
             return Err(Error::damaged(FIRST_ROSTER)("it is of another network"));
         }
@@ -286,11 +334,6 @@ impl Archive {
         let is_enough =
             end.map(|end| end.seal.head.round).is_none_or(|round| self.roster.epoch_of_seal(round) <= epoch);
         is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
-    }
-
-    /// Whether its copy of the first roster is also the same in what the network's id does not cover, such as addresses.
-    pub async fn has_same_first_roster(&self) -> Result<bool> {
-        Ok(first_roster(&self.objects).await?.first().file() == self.roster.first().file())
     }
 
     /// Follows the changes that a copier has stored since this was opened.
@@ -413,17 +456,16 @@ pub(crate) async fn manifest(objects: &Objects) -> Result<Manifest> {
         bytes => bytes?,
     };
     let Versioned { version } = serde_json::from_slice(&bytes).map_err(Error::damaged(MANIFEST))?;
-    if version != VERSION {
+    if ![VERSION, LATE_VERSION].contains(&version) {
         return Err(Error::OtherFormat(version));
     }
     let manifest: Manifest = serde_json::from_slice(&bytes).map_err(Error::damaged(MANIFEST))?;
-    let manifest = Some(manifest).filter(|it| is_segment_size(it.segment_entries));
-    manifest.ok_or("no segment can have that size").map_err(Error::damaged(MANIFEST))
-}
-
-async fn first_roster(objects: &Objects) -> Result<Arc<Roster>> {
-    let text = objects.read(FIRST_ROSTER).await?;
-    Roster::from_toml(&String::from_utf8_lossy(&text)).map(Arc::new).map_err(Error::damaged(FIRST_ROSTER))
+    let manifest = Some(manifest).filter(|it| {
+        is_segment_size(it.segment_entries)
+            && it.start.is_multiple_of(it.segment_entries)
+            && (it.start > 0) == (version == LATE_VERSION)
+    });
+    manifest.ok_or("no segment can have that size and start").map_err(Error::damaged(MANIFEST))
 }
 
 fn is_segment_size(entries: u64) -> bool {

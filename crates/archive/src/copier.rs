@@ -67,8 +67,12 @@ impl Source for Reader {
     }
 
     async fn entries(&self, indices: Range<u64>) -> Result<Vec<Entry>> {
-        let unread =
-            |error| Error::Source(format!("cannot read the entries from {} on: {error}", indices.start));
+        let unread = |error| {
+            Error::Source(format!(
+                "cannot read the entries from {} on: {error}. If they are lost for good, begin a new archive after them, with --from",
+                indices.start
+            ))
+        };
         Reader::entries(self, indices.clone()).await.map_err(unread)
     }
 

@@ -45,11 +45,12 @@ impl Archive {
         let (archive, step, end) = (self.clone(), self.segment_entries(), end.clone());
         let (first, whole) = (from.min(end.size()) / step, end.size() / step);
         // The segment before the first gives only the state to begin from.
-        let parts = stream::iter(first.saturating_sub(1)..whole).map(move |number| {
-            let archive = archive.clone();
-            let task = tokio::spawn(async move { archive.part(sensor, number * step).await });
-            async { task.await.expect("reading does not panic") }
-        });
+        let parts =
+            stream::iter(first.saturating_sub(1).max(self.start() / step)..whole).map(move |number| {
+                let archive = archive.clone();
+                let task = tokio::spawn(async move { archive.part(sensor, number * step).await });
+                async { task.await.expect("reading does not panic") }
+            });
         let parts = parts.buffered(READ_AHEAD).boxed();
         stream::try_unfold((self.clone(), parts, Some(Walk::default())), move |(archive, mut parts, walk)| {
             let end = end.clone();
@@ -108,7 +109,7 @@ impl Archive {
     /// The sizes of the last snapshot whose mark is not beyond a point and of the next, among the first `size` entries.
     pub async fn around(&self, point: Point, size: u64) -> Result<[Option<u64>; 2]> {
         let step = self.segment_entries();
-        let (mut unsearched, mut before, mut after) = (0..size / step, None, None);
+        let (mut unsearched, mut before, mut after) = (self.start() / step..size / step, None, None);
         while !unsearched.is_empty() {
             let middle = unsearched.start.midpoint(unsearched.end);
             let ((_, snapshot), end) = (self.snapshot(middle * step).await?, (middle + 1) * step);

@@ -9,6 +9,7 @@ mod columns;
 mod copier;
 mod error;
 mod first_mark;
+mod first_roster;
 mod history;
 mod lost;
 mod made_up;

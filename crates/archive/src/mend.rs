@@ -9,8 +9,9 @@ use std::ops::Range;
 use futures_util::TryStreamExt;
 use tidewatch_proof::merkle::Frontier;
 
-use crate::archive::{FIRST_ROSTER, change_name, json};
+use crate::archive::{change_name, json};
 use crate::copier::pages;
+use crate::first_roster::{self, FIRST_ROSTER};
 use crate::{Archive, Error, Result, Segment, Source};
 
 impl Archive {
@@ -60,10 +61,16 @@ impl Archive {
     pub(crate) async fn mend_roster(&self, changes: u32, is_due: bool) -> Result<Option<String>> {
         let (name, own) = match self.roster().transition(changes) {
             Some(transition) => (change_name(changes), json(transition)),
-            None => (FIRST_ROSTER.into(), self.roster().first().to_toml().into()),
+            None => (FIRST_ROSTER.into(), first_roster::encode(self.roster())),
         };
         let is_bad = match self.objects.read(&name).await {
             Ok(stored) if stored == own => false,
+            Ok(stored) if changes == 0 && stored == self.roster().first().to_toml() => {
+                // It gains its checksum, unless the bucket forbids that.
+                self.check_place().await?;
+                _ = self.objects.replace(&name, own).await;
+                return Ok(None);
+            }
             // Another copier may have stored it under another seal, or in another layout.
             Ok(_) => {
                 matches!(self.clone().check_rosters().await, Err(Error::Damaged { name: bad, .. }) if bad == name)

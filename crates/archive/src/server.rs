@@ -1,6 +1,6 @@
 //! Answering nodes: what the archive holds, and the history that they have dropped.
 //!
-//! All answers prove themselves but the holding, which is signed. That never reaches past a segment which is missing or has
+//! All answers prove themselves but the holding, which is signed. That leaves out each segment which is missing or has
 //! failed a read, and says nothing at all of a place that another archive has taken.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,6 +30,8 @@ use crate::{Archive, Copier, Error, Result, Segment};
 const OPEN_MAX: usize = 4;
 /// After this a segment is read again, so that a node's check is of the storage and not of this memory.
 const OPEN_FOR: Duration = Duration::from_secs(20);
+/// A holding's older holes are given as one, so that it stays short.
+const HOLES_MAX: usize = 16;
 const NODES_MAX: usize = 4096;
 /// The requests at once that read snapshots.
 const SEARCHES_MAX: usize = 4;
@@ -87,7 +89,9 @@ impl Server {
         let mut known = Known {
             damaged: noted
                 .into_iter()
-                .filter(|&start| start < size && archive.whole_at(start).start == start)
+                .filter(|&start| {
+                    (archive.start()..size).contains(&start) && archive.whole_at(start).start == start
+                })
                 .collect(),
             archive,
             size,
@@ -95,7 +99,8 @@ impl Server {
             works_until: Some(now + REPORT_LATE_AFTER),
             is_in_place: true,
             list_next: 0,
-            scrub_next: random % size.max(1),
+            scrub_next: copier.archive().start()
+                + random % size.saturating_sub(copier.archive().start()).max(1),
             scrubbed_at: now,
         };
         known.note_holes(holes);
@@ -136,9 +141,11 @@ impl Server {
         }
         let due = {
             let mut known = lock(&self.known);
-            let is_due = known.size > 0 && known.scrubbed_at.elapsed() >= SCRUB_EVERY;
+            let is_due = known.size > known.archive.start() && known.scrubbed_at.elapsed() >= SCRUB_EVERY;
             is_due.then(|| {
-                let indices = known.archive.whole_at(known.scrub_next % known.size);
+                let index =
+                    if known.scrub_next < known.size { known.scrub_next } else { known.archive.start() };
+                let indices = known.archive.whole_at(index);
                 known.scrub_next = indices.end;
                 known.scrubbed_at = Instant::now();
                 indices.start
@@ -174,10 +181,16 @@ impl Server {
 
     fn holding(&self, secret: &ArchiveSecret, nonce: &Hash) -> SignedHolding {
         let known = lock(&self.known);
-        let size = if known.is_in_place { known.damaged.first().copied().unwrap_or(known.size) } else { 0 };
+        let (start, end) = if known.is_in_place { (known.archive.start(), known.size) } else { (0, 0) };
         let is_copying = known.works_until.is_some_and(|until| Instant::now() <= until);
         let is_stuck = !is_copying || !known.is_in_place || !known.damaged.is_empty();
-        let holding = Holding { size, segment_entries: known.archive.segment_entries(), is_stuck };
+        let holding = Holding {
+            start,
+            end,
+            holes: known.holes(),
+            segment_entries: known.archive.segment_entries(),
+            is_stuck,
+        };
         secret.sign(&known.archive.roster().params().network, nonce, holding)
     }
 
@@ -185,12 +198,17 @@ impl Server {
         lock(&self.known).archive.clone()
     }
 
-    /// The archive, if its whole segments reach this far.
-    fn reaching(&self, size: u64) -> Answer<Archive> {
+    /// The archive, if its whole segments span these entries.
+    fn spanning(&self, indices: Range<u64>) -> Answer<Archive> {
         let known = lock(&self.known);
-        let short =
-            || Refusal(StatusCode::NOT_FOUND, format!("its whole segments have only {} entries", known.size));
-        (size <= known.size).then(|| known.archive.clone()).ok_or_else(short)
+        let (start, end) = (known.archive.start(), known.size);
+        let short = || {
+            Refusal(
+                StatusCode::NOT_FOUND,
+                format!("its whole segments have only the entries from {start} to {end}"),
+            )
+        };
+        (start <= indices.start && indices.end <= end).then(|| known.archive.clone()).ok_or_else(short)
     }
 
     async fn check_place(&self, archive: &Archive) -> Result<()> {
@@ -201,7 +219,11 @@ impl Server {
     async fn list(&self) -> Result<()> {
         let (archive, indices) = {
             let mut known = lock(&self.known);
-            let start = if known.list_next < known.size { known.list_next } else { 0 };
+            let start = if known.list_next < known.size {
+                known.list_next.max(known.archive.start())
+            } else {
+                known.archive.start()
+            };
             known.list_next = start + FOLDER_SEGMENTS * known.archive.segment_entries();
             (known.archive.clone(), start..known.list_next.min(known.size))
         };
@@ -310,6 +332,18 @@ impl Server {
 }
 
 impl Known {
+    fn holes(&self) -> Vec<Range<u64>> {
+        let (step, starts) = (self.archive.segment_entries(), Vec::from_iter(self.damaged.iter().copied()));
+        let mut holes = Vec::from_iter(
+            starts.chunk_by(|a, b| a + step == *b).map(|run| run[0]..run[run.len() - 1] + step),
+        );
+        if let Some(surplus) = holes.len().checked_sub(HOLES_MAX) {
+            holes[surplus].start = holes[0].start;
+            holes.drain(..surplus);
+        }
+        holes
+    }
+
     fn note_holes(&mut self, holes: Vec<Range<u64>>) {
         let step = self.archive.segment_entries() as usize;
         self.damaged.extend(holes.into_iter().flat_map(|hole| hole.step_by(step)));
@@ -338,7 +372,7 @@ async fn piece(State(server): State<Arc<Server>>, Path((piece, height)): Path<(u
         return Err(Refusal(StatusCode::BAD_REQUEST, "no subtree of pieces has that height".into()));
     }
     let start = u64::from(piece) * PIECE_ENTRIES;
-    let archive = server.reaching(((start >> height) + 1) << height)?;
+    let archive = server.spanning(start..((start >> height) + 1) << height)?;
     let whole = archive.whole_at(start);
     let (open, mut path) = (server.open(whole.start).await?, Vec::new());
     for height in heights {
@@ -358,9 +392,10 @@ async fn piece(State(server): State<Arc<Server>>, Path((piece, height)): Path<(u
 }
 
 async fn snapshot(State(server): State<Arc<Server>>, Path(size): Path<u64>) -> Answer<Vec<u8>> {
-    let (archive, _turn) = (server.reaching(size)?, server.searches.acquire().await);
+    let (archive, _turn) = (server.archive(), server.searches.acquire().await);
     let none = || Refusal(StatusCode::NOT_FOUND, "it has no snapshot that early".into());
     let last = archive.whole_at(archive.whole_at(size).start.checked_sub(1).ok_or_else(none)?);
+    server.spanning(last.start..size)?;
     let (prefix, mut snapshot) = server.noting(last.start, archive.snapshot(last.start).await).await?;
     snapshot.first_mark = lock(&server.known).first_mark.filter(|&index| index < last.end);
     Ok(segment::encoded(&(prefix, snapshot)))
@@ -373,7 +408,7 @@ async fn index(
 ) -> Answer<Json<u64>> {
     let (archive, _turn) = (server.archive(), server.searches.acquire().await);
     let (step, size) = (archive.segment_entries(), lock(&server.known).size);
-    let mut unsearched = 0..size / step;
+    let mut unsearched = archive.start() / step..size / step;
     while !unsearched.is_empty() {
         let middle = unsearched.start.midpoint(unsearched.end);
         let (_, snapshot) = server.noting(middle * step, archive.snapshot(middle * step).await).await?;
@@ -384,11 +419,12 @@ async fn index(
         }
     }
     let start = unsearched.start * step;
-    server.reaching(start + step)?;
+    server.spanning(start..start + step)?;
     let open = server.open(start).await?;
     let found =
         (start..).zip(&open.segment.entries).find(|(_, it)| it.sensor() == sensor && it.number() >= number);
     found
+        .filter(|(_, it)| it.first_number() <= number)
         .map(|(index, _)| Json(index))
         .ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "it has no such entry".into()))
 }
@@ -400,7 +436,10 @@ async fn around(
     let unknown = || Refusal(StatusCode::BAD_REQUEST, "a point goes by index, time or round".into());
     let point = Point::from_parts(&by, value).ok_or_else(unknown)?;
     let (_turn, size) = (server.searches.acquire().await, lock(&server.known).size);
-    Ok(Json(server.archive().around(point, size).await?))
+    let archive = server.archive();
+    let sizes = archive.around(point, size).await?;
+    // Another archive may have an earlier snapshot.
+    server.spanning(sizes[0].unwrap_or(0)..size).map(|_| Json(sizes))
 }
 
 async fn run(
@@ -408,7 +447,7 @@ async fn run(
     Path((sensor, from, to, limit, first_mark)): Path<(SensorId, u64, u64, usize, u64)>,
 ) -> Answer<Vec<u8>> {
     let builder = RunBuilder::new(from..to, limit.min(SENSOR_ENTRIES_MAX), first_mark);
-    let (archive, _turn) = (server.reaching(to)?, server.searches.acquire().await);
+    let (archive, _turn) = (server.spanning(from..to)?, server.searches.acquire().await);
     let size = lock(&server.known).size;
     Ok(segment::encoded(&archive.run(sensor, builder, size).await?))
 }

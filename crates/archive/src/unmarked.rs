@@ -14,7 +14,8 @@ impl Archive {
     /// What those segments' entries come to, and the name of the first whose snapshot says otherwise.
     pub(crate) async fn unmarked_tip(&self, size: u64) -> Result<(Tip, Option<String>)> {
         let (mut tip, mut damaged) = (Tip::default(), None);
-        while tip.tree.size() + self.segment_entries() <= size {
+        // One that begins later does so with a mark.
+        while self.start() == 0 && tip.tree.size() + self.segment_entries() <= size {
             let indices = self.whole_at(tip.tree.size());
             let Segment { snapshot, entries, .. } = self.read(indices.clone()).await?;
             let Some(snapshot) = snapshot.filter(|it| it.entries.is_empty()) else { break };

@@ -14,10 +14,10 @@ const DAMAGED: &str = "damaged";
 const LISTINGS_AT_ONCE: usize = 16;
 
 impl Archive {
-    /// The indices of the whole segments that are missing among these entries, in runs. It reads no segment.
+    /// The indices of the whole segments that are missing among these entries, from its start on, in runs. It reads no segment.
     pub async fn holes(&self, indices: Range<u64>) -> Result<Vec<Range<u64>>> {
         let step = self.segment_entries();
-        let numbers = indices.start / step..indices.end / step;
+        let numbers = indices.start.max(self.start()) / step..indices.end / step;
         let missing = |folder: u64| {
             let own =
                 numbers.start.max(folder * FOLDER_SEGMENTS)..numbers.end.min((folder + 1) * FOLDER_SEGMENTS);
@@ -48,7 +48,8 @@ impl Archive {
     pub(crate) async fn check_place(&self) -> Result<()> {
         let found = manifest(&self.objects).await?;
         let is_same = found.network == self.roster().params().network
-            && found.segment_entries == self.segment_entries();
+            && found.segment_entries == self.segment_entries()
+            && found.start == self.start();
         is_same.then_some(()).ok_or_else(|| Error::Place("another archive has taken its place".into()))
     }
 

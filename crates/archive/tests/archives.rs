@@ -172,9 +172,9 @@ async fn an_archive_of_another_valley_or_a_later_format_is_refused() {
     copier(folder.path(), &log, SEGMENT).await.unwrap();
     let other = MadeUpLog::new(Valley::new([9; 32], 4, 1).unwrap(), 0);
     assert!(matches!(copier(folder.path(), &other, SEGMENT).await, Err(Error::OtherNetwork)));
-    fs::write(folder.path().join("archive.json"), r#"{"version": 2}"#).unwrap();
+    fs::write(folder.path().join("archive.json"), r#"{"version": 3}"#).unwrap();
     let opened = Archive::open(&Place::Folder(folder.path().into()), log.roster()).await;
-    assert!(matches!(opened, Err(Error::OtherFormat(2))));
+    assert!(matches!(opened, Err(Error::OtherFormat(3))));
 }
 
 #[tokio::test]

@@ -7,7 +7,10 @@ use std::path::Path;
 use std::{fs, io};
 
 use tidewatch_proof::{Prefix, Snapshot};
+use tidewatch_protocol::Log;
 use tidewatch_store::Store;
+
+use crate::aside;
 
 const FILE: &str = "adoption";
 
@@ -29,6 +32,15 @@ pub(crate) fn apply(folder: &Path, store: &mut Store) -> io::Result<()> {
         && prefix.verify_path().is_ok()
         && snapshot.state_after(&prefix.tree).is_ok()
     {
+        let own = store.reader().floor()..store.frontier().size();
+        if own.end < prefix.tree.size() {
+            let unkept = |error: io::Error| {
+                let why =
+                    format!("its old log cannot be set aside ({error}): make room, or start the node empty");
+                io::Error::new(error.kind(), why)
+            };
+            aside::keep(folder, &own).map_err(unkept)?;
+        }
         store.adopt(&prefix.tree, &snapshot)?;
     }
     fs::remove_file(folder.join(FILE))

@@ -6,6 +6,7 @@
 //! Three more threads wait for the disk (`syncer`): for the journal, for its next segment, and for the log.
 
 mod adoption;
+mod aside;
 mod books;
 mod bridge;
 mod checkers;
@@ -43,7 +44,8 @@ pub use error::{Error, Result};
 pub use heap::CountedHeap;
 pub use http::guarded::Guard;
 pub use http::{
-    ArchiveStatus, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers, page, refusal_reason,
+    ArchiveStatus, Beginning, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers, page,
+    refusal_reason,
 };
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::num::{NonZeroU8, NonZeroU32};
+use std::ops::Range;
 
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
@@ -41,13 +42,17 @@ pub struct ArchiveRecord {
 pub struct ArchiveSecret(SigningKey);
 
 /// An archive's word on what it holds.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
-    /// It has read back and verified so many of the log's first entries, and knows of no damage among them.
-    pub size: u64,
+    /// The index of the first entry that it has read back and verified.
+    pub start: u64,
+    /// The index after the last.
+    pub end: u64,
+    /// Stretches that take in all the damage and all the missing entries that it knows of among those.
+    pub holes: Vec<Range<u64>>,
     /// The entries in each of its segments.
     pub segment_entries: u64,
-    /// Whether it fails to copy what is new.
+    /// Whether it has holes, or fails to copy what is new.
     pub is_stuck: bool,
 }
 
@@ -119,14 +124,32 @@ impl ArchiveSecret {
 
     /// Answers a nonce.
     pub fn sign(&self, network: &Hash, nonce: &Hash, holding: Holding) -> SignedHolding {
-        SignedHolding { holding, signature: self.0.sign(&holding.message(network, nonce)).to_bytes() }
+        SignedHolding { signature: self.0.sign(&holding.message(network, nonce)).to_bytes(), holding }
     }
 }
 
 impl Holding {
+    /// The index up to which it holds every entry from `from` on. That is `from` or less if it lacks the first of them.
+    pub fn reach(&self, from: u64) -> u64 {
+        let holes = self.holes.iter().filter(|hole| hole.end > from);
+        if from < self.start { 0 } else { holes.map(|hole| hole.start).fold(self.end, u64::min) }
+    }
+
+    /// Whether it holds all these entries.
+    pub fn covers(&self, indices: &Range<u64>) -> bool {
+        self.reach(indices.start) >= indices.end
+    }
+
+    /// The indices at which it begins, and begins again after a hole.
+    pub fn resumptions(&self) -> impl Iterator<Item = u64> {
+        self.holes.iter().map(|hole| hole.end).chain([self.start])
+    }
+
     fn message(&self, network: &Hash, nonce: &Hash) -> Vec<u8> {
-        let sizes = [self.size, self.segment_entries].map(u64::to_le_bytes);
-        tagged("tidewatch/2/holding", &[network, nonce, sizes.as_flattened(), &[self.is_stuck.into()]])
+        let holes = self.holes.iter().flat_map(|hole| [hole.start, hole.end]);
+        let sizes = [self.start, self.end, self.segment_entries].into_iter().chain(holes);
+        let sizes = Vec::from_iter(sizes.flat_map(u64::to_le_bytes));
+        tagged("tidewatch/3/holding", &[network, nonce, &[self.is_stuck.into()], &sizes])
     }
 }
 
@@ -134,6 +157,6 @@ impl SignedHolding {
     /// What it says, if this archive said so after the nonce was drawn.
     pub fn verify(&self, archive: &ArchiveRecord, network: &Hash, nonce: &Hash) -> Option<Holding> {
         let (key, message) = (Key::new(archive.key), self.holding.message(network, nonce));
-        Claim::new(&key, &message, &self.signature)?.holds().then_some(self.holding)
+        Claim::new(&key, &message, &self.signature)?.holds().then(|| self.holding.clone())
     }
 }

@@ -39,6 +39,15 @@ pub struct RosterStatus {
     /// The index of the first entry on its own disk.
     #[serde(default)]
     pub floor: u64,
+    /// The entries before that which it knows enough archives to have served.
+    #[serde(default)]
+    pub checked: u64,
+    /// The index of the log's first mark, if it knows that.
+    #[serde(default)]
+    pub first_mark: Option<u64>,
+    /// The proof that the query asks for; null if it has none.
+    #[serde(default)]
+    pub prefix: Option<super::Consistency>,
     /// The pieces of its log which are damaged, or which it has skipped and has yet to check in the archives.
     pub damaged_pieces: u64,
     /// How it would fare under the roster that the query names; null unless it has staged that.
@@ -66,6 +75,8 @@ pub struct RosterQuery {
     pub next: Option<RosterHash>,
     /// Whether it is to count the voters that it hears.
     pub quorum: Option<bool>,
+    /// The size of a snapshot at or above its floor, from which it is to prove its newest seal. That is a multiple of 512.
+    pub prefix: Option<u64>,
 }
 
 /// A roster's hash, in hex.

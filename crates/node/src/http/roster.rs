@@ -12,12 +12,12 @@ use axum::http::StatusCode;
 use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use tidewatch_client::api::{
-    BODY_BYTES_MAX, OrderSubmission, Problem, RosterHash, RosterQuery, RosterStatus, path,
+    BODY_BYTES_MAX, Consistency, OrderSubmission, Problem, RosterHash, RosterQuery, RosterStatus, path,
 };
 use tidewatch_client::roster::bring_up_to_date;
 use tidewatch_client::{Http, HttpError, TlsFault};
 use tidewatch_proof::{ChangeText, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
-use tidewatch_protocol::{Input, Refusal, Standing};
+use tidewatch_protocol::{Input, PIECE_ENTRIES, Refusal, Standing};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -59,7 +59,16 @@ pub(super) async fn roster_status(
         let greeted = timeout(STUCK_AFTER, api.bridge.ask(|reply| Request::Greet(next, reply))).await;
         prospect = greeted.ok().flatten().ok_or_else(Failure::busy)?;
     }
-    Ok(Json(RosterStatus { prospect, quorum, ..api.roster_status() }))
+    let mut prefix = None;
+    if let Some(from) =
+        query.prefix.filter(|&size| size.is_multiple_of(PIECE_ENTRIES) && size >= api.log.floor())
+        && let Some(seal) = api.log.seal()
+    {
+        let to = seal.head.size;
+        let proof = api.on_disk(move |api| Ok(api.log.consistency(from, to).ok())).await?;
+        prefix = proof.map(|proof| Consistency { from, to, proof, seal });
+    }
+    Ok(Json(RosterStatus { prospect, quorum, prefix, ..api.roster_status() }))
 }
 
 /// What ended an epoch
@@ -198,6 +207,9 @@ impl Api {
             log_size: self.log.size(),
             ordered_size: self.bridge.ordered_size.load(SeqCst),
             floor: self.log.floor(),
+            checked: self.archives.checked(),
+            first_mark: Some(self.log.first_mark()).filter(|&index| index < u64::MAX),
+            prefix: None,
             damaged_pieces: self.log.health().damaged_pieces + self.archives.unchecked_pieces(),
             prospect: None,
             quorum: None,

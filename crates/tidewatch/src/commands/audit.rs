@@ -9,11 +9,12 @@ use anyhow::{Context, anyhow, ensure};
 use futures_util::TryStreamExt;
 use indicatif::ProgressBar;
 use serde_json::json;
-use tidewatch_archive::{Archive, Error, Place};
+use tidewatch_archive::{Archive, Error, Place, Segment};
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, redact};
-use tidewatch_store::{Floor, FolderDisk, Inspection};
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, SensorId, redact};
+use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
 use crate::output::{progress, say, warn};
@@ -49,8 +50,26 @@ enum Source {
 }
 
 impl Source {
-    fn floor(&self) -> Floor {
-        if let Self::Folder(folder, _) = self { folder.floor().clone() } else { Floor::default() }
+    /// The tree before its first entry, and each sensor's last number there.
+    async fn floor(&self, roster: &Roster) -> anyhow::Result<(Frontier, Vec<u64>)> {
+        let sensors = (0..roster.params().sensors as u32).map(SensorId);
+        Ok(match self {
+            Self::Folder(folder, _) => {
+                (folder.floor().tree(), sensors.map(|it| folder.floor().number(it)).collect())
+            }
+            Self::Archive(archive, _) if archive.start() > 0 => {
+                let Segment { header, snapshot, entries } = archive.segment_at(archive.start()).await?;
+                let snapshot = snapshot.context("its first segment is not whole")?;
+                let mut numbers = Vec::from_iter(sensors.map(|it| snapshot.last_number(it)));
+                for entry in entries.iter().rev() {
+                    if let Some(number) = numbers.get_mut(entry.sensor().index()) {
+                        *number = entry.first_number().saturating_sub(1);
+                    }
+                }
+                (header.before, numbers)
+            }
+            _ => Default::default(),
+        })
     }
 
     /// Whether what seemed damaged has been dropped meanwhile. It then begins again at its new floor.
@@ -99,15 +118,18 @@ impl Args {
         for (name, head, mut source) in copies {
             let bar = progress(&name, head.size);
             let (start, outcome) = loop {
-                let floor = source.floor();
-                let start = floor.tree().size();
+                let (tree, numbers) = match source.floor(&roster).await {
+                    Ok(floor) => floor,
+                    Err(flaw) => break (0, Err(flaw)),
+                };
+                let start = tree.size();
                 bar.set_position(start);
-                let pass = audit.begin_after(head, floor.tree(), |sensor| floor.number(sensor));
+                let pass = audit.begin_after(head, tree, |it| numbers.get(it.index()).copied().unwrap_or(0));
                 let outcome = check(pass, &mut source, &http, &seals, &bar).await;
                 if outcome.is_ok() || !source.skip_dropped() {
                     break (start, outcome);
                 }
-                if source.floor().tree().size() > head.size {
+                if source.floor(&roster).await?.0.size() > head.size {
                     bar.finish_and_clear();
                     warn(format!(
                         "{name}: its node has dropped all that was to be checked, so the audit begins again"
@@ -181,9 +203,9 @@ async fn open(place: &Place, roster: &mut Arc<Roster>) -> anyhow::Result<Source>
             let mut archive = archive?;
             let end = archive.end().await?.context(EMPTY)?;
             archive.check_rosters().await?;
-            if !archive.has_same_first_roster().await? {
+            if archive.has_doubtful_first_roster().await? {
                 warn(format!(
-                    "{place}: its first-roster.toml differs from your roster in what nothing signs, such as a name or an \
+                    "{place}: its first-roster.toml has no checksum, and differs from your roster in what nothing signs, such as a name or an \
                      address. Unless one of them was edited, one is damaged, so compare them."
                 ));
             }
@@ -212,7 +234,7 @@ async fn check(
     match source {
         Source::Node(node, _) => pass.fetch(http, seals, *node, |entries| bar.inc(entries)).await?,
         Source::Archive(archive, end) => {
-            let mut runs = pin!(archive.entries(0, &end.tree));
+            let mut runs = pin!(archive.entries(archive.start(), &end.tree));
             while let Some((_, entries)) = runs.try_next().await? {
                 pass.feed(&entries)?;
                 bar.inc(entries.len() as u64);

@@ -94,26 +94,46 @@ fn a_copier_that_has_only_an_older_roster_mends_a_rotten_change_from_the_nodes()
     site.run("audit north", "");
 }
 
-/// Audits an archive in whose first roster one bit of a gauge's name has rotted.
-fn audit_a_rotten_name() -> std::process::Output {
+const ROT_A_NAME: &str = "sed -i s/gauge-0/fauge-0/ north/first-roster.toml";
+
+fn site_with_an_archive() -> Site {
     let site = Site::start();
     site.submit(1, "level=1");
     site.run("archive copy --once north", "");
-    let sound = site.output("audit north", "");
+    site
+}
+
+#[test]
+fn rot_in_a_name_in_an_archives_first_roster_fails_the_audit_and_is_mended() {
+    let site = site_with_an_archive();
+    // An operator may edit the names in the roster that `audit` is given.
+    site.write("edited.toml", &site.read("roster.toml").replace("gauge-1", "weir"));
+    let sound = site.output("audit --roster edited.toml north", "");
     assert!(sound.status.success() && sound.stderr.is_empty(), "{sound:?}");
-    site.shell("sed -i s/gauge-0/fauge-0/ north/first-roster.toml");
-    site.output("audit north", "")
+    site.shell(ROT_A_NAME);
+    let audit = site.output("audit north", "");
+    assert!(
+        !audit.status.success() && format!("{audit:?}").contains("first-roster.toml is damaged"),
+        "{audit:?}"
+    );
+    assert!(site.fail("archive roster north", "").contains("checksum"));
+    site.spawn("archive copy --every 100ms north").wait_for("first-roster.toml was DAMAGED");
+    site.run("audit north", "");
 }
 
 #[test]
-fn audit_tells_of_a_first_roster_that_differs_in_a_name() {
-    let audit = audit_a_rotten_name();
-    assert!(String::from_utf8_lossy(&audit.stderr).contains("first-roster.toml differs"), "{audit:?}");
-}
+fn a_first_roster_with_no_checksum_opens_is_doubted_if_it_differs_and_gains_one_if_not() {
+    let site = site_with_an_archive();
+    let summed = site.read("north/first-roster.toml");
+    let old = summed.split_once('\n').unwrap().1;
+    site.write("north/first-roster.toml", old);
+    assert_eq!(site.run("archive roster north", "").trim(), old.trim());
+    site.shell(ROT_A_NAME);
+    let audit = site.output("audit north", "");
+    assert!(String::from_utf8_lossy(&audit.stderr).contains("has no checksum, and differs"), "{audit:?}");
 
-/// Nothing signs the name, and an operator may edit it in the roster that `audit` is given.
-#[test]
-#[should_panic(expected = "the rot passes")]
-fn known_issue_rot_in_a_name_in_an_archives_first_roster_fails_the_audit() {
-    assert!(!audit_a_rotten_name().status.success(), "the rot passes");
+    site.write("north/first-roster.toml", old);
+    let copier = site.spawn("archive copy --every 100ms north");
+    eventually(|| "the checksum".into(), || (site.read("north/first-roster.toml") == summed).then_some(()));
+    assert!(!copier.has_said("DAMAGED"));
 }

@@ -70,14 +70,7 @@ impl Guided {
         let told = write(&mut log);
         site.write("roster.toml", &site.valley.roster.to_toml());
         site.write("first.toml", &site.read("roster.toml"));
-        tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
-            for name in ["north", "south"] {
-                let archive =
-                    Archive::open_or_create(&Place::Folder(site.path(name)), log.roster(), 512).await;
-                let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
-                while !copier.copy_towards(&log, log.size()).await.expect("room on the disk") {}
-            }
-        });
+        ["north", "south"].iter().for_each(|name| write_archive(&site, name, &log));
         (site, log, told)
     }
 
@@ -115,8 +108,12 @@ impl Guided {
         command
     }
 
+    pub(crate) fn stop_archive(&mut self, archive: usize) {
+        self.started[archive].1 = None;
+    }
+
     /// Starts an archive again, with other words, and has it look around often.
-    fn restart(&mut self, archive: usize, edit: impl Fn(&str) -> String) {
+    pub(crate) fn restart(&mut self, archive: usize, edit: impl Fn(&str) -> String) {
         self.started[archive].1 = None;
         let line = edit(&self.started[archive].0) + " --every 200ms";
         self.started[archive].1 = Some(Program::spawn(&mut self.shell(&line)));
@@ -145,7 +142,7 @@ impl Guided {
     }
 
     /// Has every node take a checkpoint, at which it would drop what it has approved, and gives their floors.
-    fn floors_after_a_checkpoint(&mut self) -> Vec<Value> {
+    pub(crate) fn floors_after_a_checkpoint(&mut self) -> Vec<Value> {
         load(&self.site, 1);
         (0..4).for_each(|node| self.site.node(node).stop());
         let audit = self.site.run("audit --json node-0/data node-1/data node-2/data node-3/data", "");
@@ -162,7 +159,15 @@ impl Guided {
     }
 }
 
-fn status_of(site: &Site, node: usize, path: &str) -> u16 {
+pub(crate) fn write_archive(site: &Site, name: &str, log: &MadeUpLog) {
+    tokio::runtime::Runtime::new().expect("a runtime").block_on(async {
+        let archive = Archive::open_or_create(&Place::Folder(site.path(name)), log.roster(), 512).await;
+        let mut copier = Copier::resume(archive.expect("an archive")).await.expect("it is empty");
+        while !copier.copy_towards(log, log.size()).await.expect("room on the disk") {}
+    });
+}
+
+pub(crate) fn status_of(site: &Site, node: usize, path: &str) -> u16 {
     let request =
         ureq::get(format!("http://{}{path}", site.address(node))).config().http_status_as_error(false);
     request.build().call().expect("an answer").status().as_u16()
@@ -429,7 +434,7 @@ fn an_archive_that_vouches_for_what_it_cannot_serve_does_not_count() {
     let secret = ArchiveSecret::from_seed(secret_file::read(&guided.site.path("south.key")).expect("a key"));
     let (network, holding) = (
         log.valley.roster.params().network,
-        Holding { size: 1 << 40, segment_entries: 512, is_stuck: false },
+        Holding { start: 0, end: 1 << 40, holes: Vec::new(), segment_entries: 512, is_stuck: false },
     );
     // True entries, with no true path.
     let piece = move |Path((piece, _)): Path<(usize, u8)>| {
@@ -439,7 +444,7 @@ fn an_archive_that_vouches_for_what_it_cannot_serve_does_not_count() {
     let liar = Router::new()
         .route(
             path::HOLDING,
-            get(async move |Path(Nonce(nonce))| Json(secret.sign(&network, &nonce, holding))),
+            get(async move |Path(Nonce(nonce))| Json(secret.sign(&network, &nonce, holding.clone()))),
         )
         .route(path::PIECE, get(piece));
     let runtime = tokio::runtime::Runtime::new().expect("a runtime");

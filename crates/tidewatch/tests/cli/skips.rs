@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use tidewatch_archive::MadeUpLog;
 use tidewatch_node::Condition;
+use tidewatch_proof::{NodeRecord, Roster};
 
 use crate::drops::{Archives, floor};
 use crate::harness::{Site, eventually};
@@ -15,28 +17,46 @@ use crate::retention::Guided;
 const ARREARS: &str = "have yet to serve it";
 
 fn wipe(site: &mut Site, node: u16) {
-    site.nodes[usize::from(node)] = None;
-    fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
+    empty(site, node);
     site.start_node(node);
     site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
 }
 
-/// Node 3 starts empty, and skips to a snapshot. At a `delay` of 4 s for each piece, its whole check takes over two minutes.
-fn skip_beside_a_slow_archive(delay: fn(&mut Vec<u8>)) -> (Guided, Archives) {
-    let (mut guided, _, ()) = Guided::with_history(|log| {
+/// A valley with young history, whose south archive takes its time. At a `delay` of 4 s a piece, a whole check takes over two minutes.
+fn beside_a_slow_archive(delay: fn(&mut Vec<u8>)) -> (Guided, Archives) {
+    let (guided, _, ()) = Guided::with_history(|log| {
         log.seconds += 9 * 86_400;
         log.grow_to(100_000, 1..7);
     });
-    let site = &mut guided.site;
-    let archives = Archives::start(site, "/pieces/", delay);
-    site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
-    // With no peer to fetch from, it cannot do without the snapshot.
-    site.nodes.fill_with(|| None);
-    fs::remove_dir_all(site.path("node-3/data")).expect("it is there");
-    site.start_node(3);
-    site.node(3).wait_for("from a snapshot");
-    (0..3).for_each(|node| site.start_node(node));
+    let archives = Archives::start(&guided.site, "/pieces/", delay);
+    guided.site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
     (guided, archives)
+}
+
+/// Starts a node that can ask its peers over HTTP, and cannot fetch from them until it has taken a snapshot.
+fn skip(site: &mut Site, node: u16) {
+    let (config, addresses) =
+        (format!("node-{node}/node.toml"), tidewatch_node::free_addresses(2).expect("ports"));
+    let (own, roster) = (site.read(&config), Roster::load(&site.path("roster.toml")).expect("a roster"));
+    let astray = |text: String, (peer, host): (&NodeRecord, u8)| {
+        text.replace(
+            &format!("udp = \"{}\"", peer.udp),
+            &format!("udp = \"127.0.1.{host}:{}\"", addresses[0].port()),
+        )
+    };
+    site.write("astray.toml", &roster.nodes().iter().zip(1..).fold(site.read("roster.toml"), astray));
+    site.write(&config, &own.replace("roster.toml", "astray.toml").replace("nodes.toml", "astray.toml"));
+    site.configure(node.into(), &format!("udp = '{}'", addresses[1]));
+    site.start_node(node);
+    site.node(node.into()).wait_for("from a snapshot");
+    site.nodes[usize::from(node)] = None;
+    site.write(&config, &own);
+    site.start_node(node);
+}
+
+fn empty(site: &mut Site, node: u16) {
+    site.nodes[usize::from(node)] = None;
+    fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
 }
 
 fn served_pieces(archives: &Archives) -> BTreeSet<u64> {
@@ -45,20 +65,48 @@ fn served_pieces(archives: &Archives) -> BTreeSet<u64> {
 }
 
 #[test]
-#[should_panic(expected = "entries were skipped unchecked")]
-fn known_issue_an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips() {
-    let (guided, archives) = skip_beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
-    guided.site.wait_for_status(3, |it| it.status.serving);
+fn an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips() {
+    let (mut guided, archives) = beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
+    let site = &mut guided.site;
+    // No peer says that it keeps a copy.
+    site.nodes.fill_with(|| None);
+    empty(site, 3);
+    site.start_node(3);
+    site.node(3).wait_for("from a snapshot");
+    (0..3).for_each(|node| site.start_node(node));
+    site.wait_for_status(3, |it| it.status.serving);
     let (served, mut skipped) = (served_pieces(&archives), 0..floor(&guided.site, 3) / 512);
     assert!(skipped.all(|it| served.contains(&it)), "entries were skipped unchecked");
+}
+
+#[test]
+fn emptying_all_nodes_in_turn_loses_no_segment_that_has_rotted_unseen_in_every_archive() {
+    let (mut guided, _archives) = beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
+    let site = &mut guided.site;
+    let receipt = site.get(0, "/v1/receipts/90000");
+    for name in ["north/segments/000000/000000175.seg", "south/segments/000000/000000021.seg"] {
+        let sound = fs::read(site.path(name)).unwrap();
+        fs::write(site.path(name), [&sound[..sound.len() - 4000], &[0; 4000]].concat()).unwrap();
+    }
+    for node in [3, 2, 1, 0] {
+        empty(site, node);
+        skip(site, node);
+        site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
+    }
+    for node in [0, 1] {
+        assert!(floor(site, node) <= 90_000, "node {node} has skipped the last copy");
+        assert_eq!(site.get(node, "/v1/receipts/90000")["entry"], receipt["entry"]);
+    }
 }
 
 #[test]
 fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed() {
     static DELAY_S: AtomicU64 = AtomicU64::new(4);
     let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
-    let (mut guided, archives) = skip_beside_a_slow_archive(delay);
+    let (mut guided, archives) = beside_a_slow_archive(delay);
     let site = &mut guided.site;
+    empty(site, 3);
+    skip(site, 3);
     site.wait_for_status(3, |it| it.condition == Condition::Healthy);
     site.nodes[0] = None;
     site.submit(1, "level=1");
@@ -92,9 +140,8 @@ fn an_empty_node_joins_though_an_archive_has_noted_damage_at_or_below_its_peers_
     };
     eventually(|| "the south to notice".into(), notice);
     wipe(site, 3);
-    assert!(site.wait_for_status(3, |_| true).summary.contains(ARREARS));
+    assert!(floor(site, 3) <= floor(site, 0), "it has skipped what only one archive holds");
     fs::write(path, sound).unwrap();
-    site.wait_for_status(3, |it| !it.summary.contains(ARREARS));
 
     fs::remove_file(site.path("north/segments/000000/000000000.seg")).unwrap();
     eventually(|| "the north to notice".into(), || vouches_for(site, 0, 0).then_some(()));
@@ -114,16 +161,14 @@ fn no_node_is_released_while_a_newcomer_has_yet_to_check_what_it_has_skipped() {
     let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
     let _archives = Archives::start(site, "/pieces/", delay);
     site.write("nodes.toml", &site.read("roster.toml"));
-    // With no peer to fetch from, it cannot do without the snapshot.
     (0..4).for_each(|node| drop(site.wait_for_status(node, |it| it.condition == Condition::Healthy)));
-    site.nodes.fill_with(|| None);
+    // A node that no roster has yet fetches nothing.
     let newcomer = crate::changes::prepare_newcomer(site);
     site.start_node(newcomer);
     site.node(4).wait_for("from a snapshot");
     // From here on the check cannot end, however long the rest takes.
     site.shell("mv south/segments/000000/000000023.seg aside");
     DELAY_S.store(0, SeqCst);
-    (0..4).for_each(|node| site.start_node(node));
     for words in ["add node-4.toml", "remove 3", "sign --key holder-0.key --yes"] {
         site.run(&format!("roster {words}"), "");
     }
@@ -249,69 +294,71 @@ fn an_empty_node_joins_beside_old_damage_though_it_cannot_ask_its_peers_what_the
     wipe(site, 3);
 }
 
-/// An archive is a prefix of the log, and no command gives a part of it up.
 #[test]
-#[should_panic(expected = "no archive can be begun")]
-fn known_issue_a_new_archive_can_be_begun_though_a_dropped_segment_is_lost_everywhere() {
+fn a_node_that_slept_through_a_drop_catches_up_from_the_last_archive_and_keeps_its_old_log() {
     let (mut guided, _) = Guided::old();
-    let _archives = Archives::honest(&guided.site);
-    guided.wait_for_floors(0..4, 8000);
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..3, 8000);
+    guided.stop_archive(0);
     let site = &mut guided.site;
-    site.shell("rm north/segments/000000/000000000.seg south/segments/000000/000000000.seg");
-    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size == 0));
-    wipe(site, 3);
-    assert!(site.output("archive copy --once east", "").status.success(), "no archive can be begun");
-}
-
-#[test]
-fn restored_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
-    let (mut guided, _) = Guided::old();
-    let mut archives = Archives::honest(&guided.site);
-    guided.wait_for_floors(3..4, 8000);
-    let site = &mut guided.site;
-    let index = site.submit(1, "level=9.9")["index"].as_u64();
-    site.wait_for_status(3, |it| Some(it.status.log_size) > index);
-    archives.stop_north();
-    (0..4).for_each(|node| site.node(node).stop());
-    site.shell("rm -r node-[012]/data");
-    (0..2).for_each(|node| site.configure(node, "lost_archives = ['north']"));
-    site.restore_stopped(&[]);
-    (0..4).for_each(|node| site.start_node(node));
-    (0..2).for_each(|node| drop(site.node(node).wait_for("from a snapshot")));
-}
-
-/// The north is gone and given up, and node 3 must catch up from the south alone.
-fn start_with_the_last_archive(site: &mut Site, mut archives: Archives) {
-    archives.stop_north();
-    site.configure(3, "lost_archives = ['north']");
+    empty(site, 3);
+    crate::retention::put_an_old_log(site, 3);
     site.start_node(3);
-    let status = site.wait_for_status(3, |it| it.status.serving || it.uptime_ms > 30_000);
-    assert!(status.status.serving, "it stays out");
+    site.node(3).wait_for("from a snapshot");
+    // These kills fall before, in and after the setting aside.
+    for wait_ms in (0..300).step_by(15) {
+        std::thread::sleep(Duration::from_millis(wait_ms));
+        site.nodes[3] = None;
+        site.start_node(3);
+    }
+    eprintln!("DBG {:?}", site.wait_for_status(3, |it| it.status.serving));
+    site.wait_for_status(3, |it| {
+        it.condition == Condition::Healthy && it.summary.contains("It keeps its old log")
+    });
+    let aside =
+        site.path("node-3/data").read_dir().unwrap().flatten().map(|it| it.path()).find(|it| it.is_dir());
+    let aside = aside.expect("a folder");
+    assert!(site.run(&format!("audit {} south", aside.display()), "").contains("prefixes of one log"));
+    site.nodes[0] = None;
+    site.submit(1, "level=1");
+
+    guided.restart(0, str::to_owned);
+    eventually(|| "the old log to go".into(), || (!aside.exists()).then_some(()));
 }
 
-/// It would give up one of two copies of what it holds.
 #[test]
-#[should_panic(expected = "it stays out")]
-fn known_issue_a_node_that_slept_through_a_drop_catches_up_from_the_last_archive() {
+fn an_empty_node_catches_up_from_a_last_archive_that_lacks_its_oldest_segment_and_misplaces_the_first_mark() {
     let (mut guided, _) = Guided::old();
-    let archives = Archives::honest(&guided.site);
-    guided.wait_for_floors(0..3, 8000);
-    guided.site.nodes[3] = None;
-    guided.site.shell("rm -r node-3/data");
-    crate::retention::put_an_old_log(&guided.site, 3);
-    start_with_the_last_archive(&mut guided.site, archives);
-}
-
-/// Nothing else proves where the log's first mark is.
-#[test]
-#[should_panic(expected = "it stays out")]
-fn known_issue_an_empty_node_catches_up_from_a_last_archive_that_lacks_its_oldest_segment() {
-    let (mut guided, _) = Guided::old();
-    let archives = Archives::honest(&guided.site);
+    let move_first_mark = |answer: &mut Vec<u8>| *answer.last_chunk_mut().unwrap() = 3000u64.to_le_bytes();
+    let mut archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
     guided.wait_for_floors(0..3, 8000);
     let site = &mut guided.site;
-    site.nodes[3] = None;
-    site.shell("rm -r node-3/data south/segments/000000/000000000.seg");
+    site.shell("rm south/segments/000000/000000000.seg");
     site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).any(|it| it.size == 0));
-    start_with_the_last_archive(site, archives);
+    archives.stop_north();
+    wipe(site, 3);
+    assert!(!archives.lies.lock().unwrap().is_empty());
+    assert_eq!([0, 3].map(|node| site.get(node, "/v1/roster")["first_mark"].as_u64()), [Some(0); 2]);
+}
+
+#[test]
+fn an_empty_node_takes_no_snapshot_that_retired_keys_have_sealed_for_the_last_archive() {
+    let (mut guided, log) = Guided::old();
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..3, 8000);
+    let mut forged = MadeUpLog::new(log.valley.clone(), log.seconds);
+    forged.grow_to(13_000, 1..8);
+    crate::retention::write_archive(&guided.site, "forged", &forged);
+    guided.stop_archive(0);
+    guided.restart(1, |line| format!("{} forged", line.trim_end().strip_suffix(" south").unwrap()));
+    let site = &mut guided.site;
+    empty(site, 3);
+    site.start_node(3);
+    site.wait_for_status(3, |it| {
+        let is_offered = it.retention.iter().flat_map(|it| &it.archives).any(|it| it.size == 12_800);
+        is_offered && it.summary.contains("no archive a snapshot that its peers bear out")
+    });
+    assert!(!site.node(3).has_said("from a snapshot"));
+    guided.restart(0, str::to_owned);
+    guided.site.wait_for_status(3, |it| it.condition == Condition::Healthy);
 }

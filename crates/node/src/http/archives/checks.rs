@@ -1,14 +1,14 @@
 //! Making sure that an archive serves what a node is about to do without.
 //!
-//! A node fetches every piece that it drops or skips. In a large valley that would swamp the archives, so the nodes share the work
-//! by lot. Those that meet a flaw keep their copies. It passes over only what it has never held, and
-//! a correct peer has checked and dropped. What it has never held gets one turn before the skip, and the rest is in [arrears](super::arrears).
+//! A node fetches every such piece. In a large valley that would swamp the archives, so the nodes share the work by lot.
+//! Those that meet a flaw keep their copies.
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tidewatch_proof::Holding;
 use tidewatch_proof::merkle::Frontier;
@@ -16,6 +16,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 use tokio::time::Instant;
 
 use super::lock;
+use super::looks::{Look, nth_largest};
 use super::remote::{Answer, Remote};
 
 /// Each stretch is fetched by about so many nodes, or by all. It is the largest segment, which an archive reads as one.
@@ -32,73 +33,69 @@ const REST_MAX: Duration = Duration::from_secs(600);
 /// How an archive has fared.
 #[derive(Default)]
 pub(super) struct Checked {
-    /// The piece up to which it has served all that was asked, and when it got there.
-    served: Option<(u64, Instant)>,
-    /// Whether that was for a skip, which passes over pieces that a drop may not.
-    is_skip: bool,
+    /// The pieces of which it has served all that was asked, and when it got to their end.
+    served: Option<(Range<u64>, Instant)>,
     /// A piece that has failed. It is not sound until it serves that.
     debt: Option<(Frontier, u64)>,
 }
 
-/// What every archive is asked for.
+/// What the archives are asked for.
 pub(super) struct Check<'a> {
-    /// The log up to the node's next floor.
+    /// A tree that has these entries.
     pub(super) tree: &'a Frontier,
-    /// The entries of that which must all be served first, such as those that the node holds now.
-    pub(super) held: Range<u64>,
-    /// Later entries, which are asked for until a turn ends.
-    pub(super) skipped: Range<u64>,
+    pub(super) indices: Range<u64>,
+    /// Whether the node serves. If it does not, stuck archives count too, since they may be stuck for want of this node.
+    pub(super) is_serving: bool,
     pub(super) nodes: u64,
-    /// No archive can know them, and they stay the same when a drop is tried again.
+    /// No archive can know them, and they stay the same when a check is tried again.
     pub(super) lots: &'a RandomState,
 }
 
-impl Remote {
-    /// Whether it has served all of a check by now.
-    pub(super) async fn passes(&self, check: &Check<'_>) -> Answer<bool> {
-        let Check { tree, held, skipped, nodes, lots } = check;
-        let [held, skipped] =
-            [held, skipped].map(|it| it.start / PIECE_ENTRIES..it.end.div_ceil(PIECE_ENTRIES));
-        let is_skip = !skipped.is_empty();
-        let served = {
-            let mut checked = lock(&self.checked);
-            let has_holes = std::mem::replace(&mut checked.is_skip, is_skip) && !is_skip;
-            checked.served.take_if(|(_, at)| has_holes || at.elapsed() >= REST_MAX);
-            checked.served
+impl Check<'_> {
+    /// Gives a turn to each archive that vouches for the entries. Returns the index up to which so many have served them by
+    /// now, unless too few are left that may.
+    pub(super) async fn run(&self, looks: &mut [Look], copies: usize) -> Option<u64> {
+        let counts = |it: &Holding| it.covers(&self.indices) && !(it.is_stuck && self.is_serving);
+        let holders = Vec::from_iter(looks.iter_mut().filter(|it| it.holding.as_ref().is_ok_and(counts)));
+        if holders.len() < copies {
+            return None;
+        }
+        let turn = async |look: &mut Look| {
+            look.remote.take_turn(self).await.map_err(|why| look.holding = Err(why)).ok()
         };
-        let start = served.map_or(0, |(piece, _)| piece).max(held.start);
-        let pieces = (start..held.end).chain(start.max(held.end).max(skipped.start)..skipped.end);
-        let ahead = if is_skip { SKIPPED_PIECES_AHEAD } else { PIECES_AHEAD };
-        let drawn = pieces.filter(|piece| lots.hash_one(piece / STRETCH_PIECES) % nodes < CHECKERS);
+        nth_largest(join_all(holders.into_iter().map(turn)).await.into_iter().flatten(), copies)
+    }
+}
+
+impl Remote {
+    async fn take_turn(&self, check: &Check<'_>) -> Answer<u64> {
+        let Check { tree, indices, is_serving, nodes, lots } = check;
+        let pieces = indices.start / PIECE_ENTRIES..indices.end.div_ceil(PIECE_ENTRIES);
+        let leads_on =
+            |(served, at): &(Range<u64>, Instant)| served.contains(&pieces.start) && at.elapsed() < REST_MAX;
+        let served = lock(&self.checked).served.take().filter(leads_on);
+        let start = served.as_ref().map_or(pieces.start, |(served, _)| served.end);
+        lock(&self.checked).served = served;
+        let ahead = if *is_serving { PIECES_AHEAD } else { SKIPPED_PIECES_AHEAD };
+        let drawn = (start..pieces.end).filter(|it| lots.hash_one(it / STRETCH_PIECES) % nodes < CHECKERS);
         let mut answers = pin!(stream::iter(drawn).map(|piece| self.serve(tree, piece)).buffered(ahead));
         let began = Instant::now();
         while let Some(piece) = answers.next().await.transpose()? {
-            lock(&self.checked).served = Some((piece + 1, Instant::now()));
-            match began.elapsed() >= TURN {
-                true if piece < held.end => return Ok(false),
-                true => break,
-                false => {}
+            lock(&self.checked).served = Some((pieces.start..piece + 1, Instant::now()));
+            if began.elapsed() >= TURN && piece + 1 < pieces.end {
+                return Ok((piece + 1) * PIECE_ENTRIES);
             }
         }
-        if let Some(last) = held.chain(skipped).next_back() {
-            self.serve(tree, last).await?;
-        }
-        Ok(true)
+        self.serve(tree, pieces.end - 1).await.map(|_| indices.end)
     }
 
-    /// The index that its check has come to.
-    pub(super) fn served_up_to(&self) -> Option<u64> {
-        lock(&self.checked).served.map(|(piece, _)| piece * PIECE_ENTRIES)
-    }
-
-    /// Has it serve what it owes, if it says that it is well. If it is not, what it has served counts no more.
+    /// Forgets what it has served or failed, if it no longer vouches for that. Has it serve what it owes, if it says that it is well.
     pub(super) async fn settle(&self, holding: &Holding) -> Answer<()> {
-        if holding.is_stuck {
-            lock(&self.checked).served.take_if(|(piece, _)| holding.size < *piece * PIECE_ENTRIES);
-            return Ok(());
-        }
-        let debt = lock(&self.checked).debt.take();
-        if let Some((tree, piece)) = debt {
+        let covers =
+            |pieces: &Range<u64>| holding.covers(&(pieces.start * PIECE_ENTRIES..pieces.end * PIECE_ENTRIES));
+        lock(&self.checked).served.take_if(|(pieces, _)| !covers(pieces));
+        let debt = lock(&self.checked).debt.take_if(|_| !holding.is_stuck);
+        if let Some((tree, piece)) = debt.filter(|&(_, piece)| covers(&(piece..piece + 1))) {
             self.serve(&tree, piece).await?;
         }
         Ok(())

@@ -1,17 +1,20 @@
 //! A node's dealings with the archives that the roster's retention names. `docs/archives.md` has the rules.
 //!
 //! It [borrows](borrow) from them what clients ask of dropped history. Its [keeper] checks what they hold, and by that
-//! drops old entries, or skips to a snapshot. None of this is on the protocol's thread.
+//! drops old entries, or [skips](skipper) to a snapshot. None of this is on the protocol's thread.
 
 mod arrears;
+mod beginning;
 mod borrow;
 mod checks;
-mod floors;
 mod history;
 mod keeper;
 mod looks;
 mod mend;
+mod peers;
 mod remote;
+mod skipper;
+mod snapshots;
 mod unmarked;
 
 use std::sync::atomic::AtomicU64;
@@ -25,6 +28,7 @@ use tidewatch_store::Reader;
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
+pub use self::beginning::Beginning;
 pub(super) use self::keeper::keep;
 use self::remote::Remote;
 use crate::Node;
@@ -47,8 +51,8 @@ pub(super) struct Archives {
     borrowers: Semaphore,
     searchers: Semaphore,
     statuses: Mutex<Vec<ArchiveStatus>>,
-    /// How far the check of a snapshot has come.
-    progress: Mutex<Option<String>>,
+    /// Sentences on its skip, and on what that has left to do.
+    progress: Mutex<Vec<String>>,
     /// Where its [arrears] begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
     unchecked_from: AtomicU64,
 }
@@ -69,7 +73,10 @@ pub struct RetentionStatus {
 pub struct ArchiveStatus {
     /// Its name in the roster.
     pub name: String,
-    /// The entries that it vouches for.
+    /// The index at which it begins.
+    #[serde(default)]
+    pub start: u64,
+    /// The index up to which it vouches for all entries from there on.
     pub size: u64,
     /// What is wrong with it; null if it is sound.
     pub trouble: Option<String>,
@@ -90,9 +97,14 @@ impl Archives {
         Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
     }
 
+    /// The entries that it has left to the archives after they had served those, to it or to a correct peer.
+    pub(super) fn checked(&self) -> u64 {
+        self.log.floor().min(self.unchecked_from.load(SeqCst))
+    }
+
     /// The pieces that the node has skipped, and that the archives have yet to serve it.
     pub(super) fn unchecked_pieces(&self) -> u64 {
-        self.log.floor().saturating_sub(self.unchecked_from.load(SeqCst)).div_ceil(PIECE_ENTRIES)
+        self.log.floor().saturating_sub(self.checked()).div_ceil(PIECE_ENTRIES)
     }
 
     /// Sentences on what the node is waiting for from the archives.

@@ -13,9 +13,9 @@ use tidewatch_proof::{
 };
 use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::checks::Checked;
+use super::checks::{Checked, STRETCH_PIECES};
 
-const SHORT_BYTES_MAX: usize = 1 << 10;
+const SHORT_BYTES_MAX: usize = 2 << 10;
 const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 << 10);
 /// Enough for the states of 150,000 sensors.
 const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
@@ -39,7 +39,12 @@ impl Remote {
         let bytes = self.get(&path::HOLDING.replace("{nonce}", &hex::encode(nonce)), SHORT_BYTES_MAX).await?;
         let signed = serde_json::from_slice::<SignedHolding>(&bytes).ok();
         let holding = signed.and_then(|signed| signed.verify(&self.record, network, &nonce));
-        holding.ok_or_else(|| "does not answer with the key that the roster has for it".into())
+        let holding = holding
+            .ok_or("does not answer with the key that the roster has for it, or is of an earlier release")?;
+        let step = holding.segment_entries;
+        let is_sound =
+            step.is_power_of_two() && (PIECE_ENTRIES..=STRETCH_PIECES * PIECE_ENTRIES).contains(&step);
+        is_sound.then_some(holding).ok_or_else(|| "gives a malformed answer".into())
     }
 
     /// Where it says that all its entries end, those of its recent segments included.

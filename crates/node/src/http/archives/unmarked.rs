@@ -22,6 +22,11 @@ pub(super) struct Replay {
 }
 
 impl Replay {
+    /// The index that it has come to.
+    pub(super) fn reached(&self) -> u64 {
+        self.pieces * PIECE_ENTRIES
+    }
+
     /// Reads on for one turn. It gives the snapshot once it has come to the tree's end.
     pub(super) async fn go_on(&mut self, remote: &Remote, tree: &Frontier) -> Answer<Option<Snapshot>> {
         if self.tree != *tree {
@@ -30,7 +35,7 @@ impl Replay {
         let (left, began) = (stream::iter(self.pieces..tree.size() / PIECE_ENTRIES), Instant::now());
         let mut pieces = pin!(left.map(|piece| remote.piece(tree, piece)).buffered(SKIPPED_PIECES_AHEAD));
         while let Some((entries, _)) = pieces.try_next().await? {
-            self.state.extend(self.pieces * PIECE_ENTRIES, &entries);
+            self.state.extend(self.reached(), &entries);
             self.pieces += 1;
             if began.elapsed() >= TURN {
                 return Ok(None);

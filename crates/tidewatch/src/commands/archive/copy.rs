@@ -1,3 +1,4 @@
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -5,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server, Source};
 use tidewatch_client::Reader;
+use tidewatch_node::Beginning;
 use tidewatch_proof::Roster;
 use tokio::time::sleep;
 
@@ -40,6 +42,9 @@ pub(super) struct Args {
     /// The entries in each segment of a new archive: a power of two, from 512
     #[arg(long, value_name = "COUNT", default_value_t = SEGMENT_ENTRIES)]
     segment_entries: u64,
+    /// Let a new archive begin at about this index, and give it none of the earlier history
+    #[arg(long, value_name = "INDEX", conflicts_with = "from_node")]
+    from: Option<NonZeroU64>,
 }
 
 impl Args {
@@ -69,14 +74,22 @@ impl Args {
     }
 
     async fn resume(&self, roster: Arc<Roster>) -> anyhow::Result<Copier> {
-        let archive = match Archive::open_or_create(&self.archive, roster.clone(), self.segment_entries).await
-        {
+        let archive = match Archive::open(&self.archive, roster.clone()).await {
+            Err(Error::NoArchive) => self.create(roster).await?,
+            Ok(archive) if self.from.is_some() && archive.end().await?.is_none() => {
+                self.create(roster).await?
+            }
             // It may be a change that only the nodes can supply.
             Err(Error::Damaged { .. }) => {
                 Archive::open(&self.archive, self.connect.newest_roster(roster).await).await?
             }
             archive => archive?,
         };
+        ensure!(
+            self.from.is_none_or(|from| from.get() < archive.start() + archive.segment_entries()),
+            "it begins at index {} already, so give --from another place",
+            archive.start()
+        );
         match Copier::resume(archive.clone()).await {
             Err(Error::Damaged { .. } | Error::Missing(_) | Error::Storage { .. }) => {
                 let reader = self.connect.reader(archive.roster().clone(), None)?;
@@ -85,6 +98,32 @@ impl Args {
             }
             copier => Ok(copier?),
         }
+    }
+
+    async fn create(&self, mut roster: Arc<Roster>) -> anyhow::Result<Archive> {
+        if self.from.is_some() || roster.file().retention.is_some() {
+            roster = self.connect.newest_roster(roster).await;
+        }
+        let (own, from) = (self.listen.secret()?.map(|it| it.public()), self.from.map(NonZeroU64::get));
+        let found =
+            Beginning::find(&roster, own, from, self.segment_entries).await.map_err(anyhow::Error::msg)?;
+        let Some(Beginning { before, snapshot }) = found else {
+            return Ok(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?);
+        };
+        let archive =
+            Archive::create_after(&self.archive, &before, &snapshot, &self.connect.reader(roster, None)?)
+                .await?;
+        let why = if from.is_some() {
+            ""
+        } else {
+            ", since the entries before that are on no node, and not all in any archive"
+        };
+        warn(format!(
+            "{}: it begins at index {}{why}. Keep the older archives.",
+            self.archive,
+            archive.start()
+        ));
+        Ok(archive)
     }
 
     fn tell_of_mends(&self, names: impl IntoIterator<Item = String>) {

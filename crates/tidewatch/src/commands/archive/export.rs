@@ -11,6 +11,7 @@ use tidewatch_proof::{Dated, Entry, LogTime, Point};
 
 use super::Stored;
 use crate::commands::tail::find_sensor;
+use crate::output::warn;
 
 /// Print an archive's readings and gaps, verified, as `tidewatch tail` would. It needs no node
 #[derive(clap::Args)]
@@ -35,8 +36,16 @@ pub(super) struct Args {
 }
 
 impl Args {
-    pub(super) async fn run(self) -> anyhow::Result<()> {
-        let (mut archive, place) = (self.stored.open().await?, || self.stored.archive.to_string());
+    pub(super) async fn run(mut self) -> anyhow::Result<()> {
+        let mut archive = self.stored.open().await?;
+        if self.from < archive.start() {
+            self.from = archive.start();
+            warn(format!(
+                "{}: it begins at index {}, so no earlier entry is printed",
+                self.stored.archive, self.from
+            ));
+        }
+        let place = || self.stored.archive.to_string();
         let end = archive.end().await.with_context(place)?.map(|end| end.tree).unwrap_or_default();
         // The roster is stored with the first segment.
         ensure!(

@@ -36,9 +36,14 @@ pub(super) struct Listen {
 }
 
 impl Listen {
+    /// The key that it will vouch with, if any.
+    pub(super) fn secret(&self) -> anyhow::Result<Option<ArchiveSecret>> {
+        Ok(self.key.as_deref().map(secret_file::read).transpose()?.map(ArchiveSecret::from_seed))
+    }
+
     /// Begins to answer, if that is wanted.
     pub(super) async fn start(&self, server: &Arc<Server>) -> anyhow::Result<()> {
-        let Some((address, key)) = self.http.zip(self.key.as_ref()) else { return Ok(()) };
+        let Some((address, secret)) = self.http.zip(self.secret()?) else { return Ok(()) };
         let is_open = self.tokens.is_none() && self.tls_client_ca.is_none() && !address.ip().is_loopback();
         ensure!(
             !(is_open && Dialer::installed().has_login()),
@@ -49,7 +54,6 @@ impl Listen {
             Tls { cert, key, client_ca, client_crl, allow_plain: false }
         });
         let guard = Guard::load(tls.as_ref(), self.tokens.as_ref())?;
-        let secret = ArchiveSecret::from_seed(secret_file::read(key)?);
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"))?;
         tokio::spawn(guard.serve(listener, server.routes(secret).await?));

@@ -27,11 +27,13 @@ impl Args {
         if let Some(holes) = super::holes(copier.archive(), entries).await? {
             warn(format!("{}: {holes}", self.stored.archive));
         }
+        let start = copier.archive().start();
         if !self.json {
+            let late = if start > 0 { format!(" It lacks the first {start}.") } else { String::new() };
             let time = log_time(&snapshot)
                 .map_or("that have no log time".into(), |time| format!("logged up to {time}"));
             return Ok(say(format!(
-                "{entries} entries {time}, under roster {epoch}. {whole} are in whole segments."
+                "{entries} entries {time}, under roster {epoch}. {whole} are in whole segments.{late}"
             ))?);
         }
         let last = (0..).zip(roster.sensors()).map(|(id, sensor)| {
@@ -39,7 +41,7 @@ impl Args {
         });
         let sensors = Vec::from_iter(last);
         Ok(say(
-            json!({ "entries": entries, "whole": whole, "epoch": epoch, "log_time": log_time(&snapshot), "sensors": sensors }),
+            json!({ "start": start, "entries": entries, "whole": whole, "epoch": epoch, "log_time": log_time(&snapshot), "sensors": sensors }),
         )?)
     }
 }

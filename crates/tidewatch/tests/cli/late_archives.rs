@@ -1,0 +1,111 @@
+//! Archives that begin after the log does.
+
+use serde_json::Value;
+use tidewatch_node::{Condition, free_addresses};
+
+use crate::changes::enact;
+use crate::drops::floor;
+use crate::harness::{Program, Site};
+use crate::retention::{Guided, status_of};
+
+fn start_of(site: &Site, name: &str) -> u64 {
+    let shown: Value = site.run(&format!("archive show --json {name}"), "").parse().expect("JSON");
+    shown["start"].as_u64().expect("an index")
+}
+
+/// Serves two archives, and has the roster name only those.
+fn go_by(site: &Site, names: [&str; 2], keep_days: u32) -> Vec<Program> {
+    let serve = |(name, address)| {
+        let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
+        site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
+        site.spawn(&format!("archive copy {name} --key {name}.key --http {address} --every 200ms"))
+    };
+    let copiers = names.iter().zip(free_addresses(2).expect("ports")).map(serve).collect();
+    enact(site, &format!("set-retention --keep-days {keep_days} {}.toml {}.toml", names[0], names[1]));
+    copiers
+}
+
+/// The nodes have dropped the entries of ten days ago, and keep those of three days ago.
+fn half_dropped() -> Guided {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        log.grow_to(6000, 1..8);
+        log.seconds += 7 * 86_400;
+        log.grow_to(14_000, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    guided.wait_for_floors(0..4, 5500);
+    guided
+}
+
+#[test]
+fn a_new_archive_can_be_begun_though_a_dropped_segment_is_lost_everywhere_and_drops_go_on() {
+    let mut guided = half_dropped();
+    let site = &mut guided.site;
+    let kept = site.run("archive export north --from 1536", "");
+    site.shell("rm north/segments/000000/00000000[02].seg south/segments/000000/00000000[12].seg");
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size < 1024));
+    for name in ["east", "west"] {
+        site.run(&format!("archive copy --once {name}"), "");
+        assert_eq!(start_of(site, name), 1536);
+    }
+    assert!(site.run("audit east west node-0/data", "").contains("east: sound from index 1536"));
+    let exported = site.output("archive export east", "");
+    assert!(String::from_utf8_lossy(&exported.stdout).starts_with(&kept));
+    assert!(String::from_utf8_lossy(&exported.stderr).contains("it begins at index 1536"));
+    let own = Vec::from_iter(kept.lines().filter(|line| line.contains("gauge-7")));
+    assert!(!own.is_empty() && site.run("archive export east --sensor 7", "").lines().eq(own));
+
+    let _copiers = go_by(site, ["east", "west"], 1);
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    guided.wait_for_floors(0..4, 13_000);
+    let site = &mut guided.site;
+    site.nodes[3] = None;
+    site.shell("rm -r node-3/data");
+    site.start_node(3);
+    let is_sound = |it: &tidewatch_node::RetentionStatus| it.sound() == 2;
+    site.wait_for_status(3, |it| {
+        it.condition == Condition::Healthy && it.retention.as_ref().is_some_and(is_sound)
+    });
+    assert_eq!([1100, 1536].map(|index| status_of(site, 3, &format!("/v1/receipts/{index}"))), [503, 200]);
+    assert!(!site.path("east/damaged").exists());
+}
+
+#[test]
+fn a_new_archive_gives_up_nothing_that_a_silent_archive_may_have_unless_it_is_told_to() {
+    let mut guided = half_dropped();
+    guided.site.shell("rm south/segments/000000/000000000.seg");
+    guided
+        .site
+        .wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).any(|it| it.size == 0));
+    guided.stop_archive(0);
+    let site = &guided.site;
+    assert!(
+        site.fail("archive copy --once east", "").contains("begin a new archive after them, with --from")
+    );
+    assert!(site.fail("archive copy --once --from 3000 north", "").contains("it begins at index 0 already"));
+    site.run("archive copy --once --from 3000 east", "");
+    site.run("archive copy --once --from 3000 east", "");
+    assert_eq!(start_of(site, "east"), 2560);
+
+    guided.restart(0, str::to_owned);
+    guided.site.wait_for_status(0, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 1));
+    guided.site.run("archive copy --once whole", "");
+    assert_eq!(start_of(&guided.site, "whole"), 0);
+}
+
+#[test]
+fn nothing_is_dropped_by_archives_that_begin_after_a_nodes_first_entry() {
+    let mut guided = half_dropped();
+    let site = &mut guided.site;
+    let floors = [0, 1, 2, 3].map(|node| floor(site, node));
+    site.run("archive copy --once --from 8192 east", "");
+    site.run("archive copy --once west", "");
+    let _copiers = go_by(site, ["east", "west"], 1);
+    for node in 0..4 {
+        site.wait_for_status(node, |it| {
+            it.summary.contains("begins at index 8192, and lacks this node's entries")
+        });
+    }
+    assert_eq!(guided.floors_after_a_checkpoint(), floors);
+}
