@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use crate::lookup::Resolver;
+use crate::possession::Possession;
 use crate::{FileError, HTTP_PROTOCOLS, Reloading, Stream, TlsFault, Token, files, provider, tcp};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -63,6 +64,7 @@ struct Parts {
     roots: Option<Reloading<RootCertStore>>,
     identity: Option<Reloading<SingleCertAndKey>>,
     token: Option<Reloading<Token>>,
+    trusts_any: bool,
 }
 
 impl Dialer {
@@ -84,7 +86,13 @@ impl Dialer {
             roots: roots.transpose()?,
             identity: identity.transpose()?,
             token: token.transpose()?,
+            trusts_any: false,
         })))
+    }
+
+    /// One that takes **any server's certificate**, and has no login to give away. It is only for what is public and signed.
+    pub fn anonymous() -> Self {
+        Self(Arc::new(Parts { trusts_any: true, ..Parts::default() }))
     }
 
     /// Makes it the one that this process uses. It is handed back if [`Self::installed`] has been settled already.
@@ -149,6 +157,9 @@ impl Dialer {
             Some(identity) => builder.with_client_cert_resolver(identity.get()),
             None => builder.with_no_client_auth(),
         };
+        if self.0.trusts_any {
+            config.dangerous().set_certificate_verifier(Arc::new(Possession::new()));
+        }
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.resumption = Resumption::disabled();
         config

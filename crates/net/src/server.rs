@@ -8,17 +8,15 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::client::danger::HandshakeSignatureValid;
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
 use rustls::server::NoServerSessionStorage;
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::SingleCertAndKey;
-use rustls::{DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
 use tokio_rustls::TlsAcceptor;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
+use crate::possession::Possession;
 use crate::{Duplex, FileError, HTTP_PROTOCOLS, Stream, files, provider};
 
 /// The most that a connection holds of encrypted answers: one record.
@@ -38,10 +36,6 @@ pub struct Chain {
     pub(crate) intermediates: Vec<CertificateDer<'static>>,
 }
 
-/// Asks for a certificate, and checks only the client's signature under it.
-#[derive(Debug)]
-struct Possession(WebPkiSupportedAlgorithms);
-
 impl ServerTls {
     /// Reads two PEM files. If it `asks_clients` for certificates, they may still come without.
     pub fn load(cert: &Path, key: &Path, asks_clients: bool) -> Result<Self, FileError> {
@@ -49,8 +43,7 @@ impl ServerTls {
             .with_safe_default_protocol_versions()
             .expect("the provider has ciphers for both versions");
         let builder = if asks_clients {
-            builder
-                .with_client_cert_verifier(Arc::new(Possession(provider().signature_verification_algorithms)))
+            builder.with_client_cert_verifier(Arc::new(Possession::new()))
         } else {
             builder.with_no_client_auth()
         };
@@ -85,46 +78,5 @@ impl ServerTls {
             intermediates: rest.iter().take(INTERMEDIATES_MAX).cloned().collect(),
         });
         Ok((Box::new(stream), chain))
-    }
-}
-
-impl ClientCertVerifier for Possession {
-    fn client_auth_mandatory(&self) -> bool {
-        false
-    }
-
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
-
-    fn verify_client_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        Ok(ClientCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signature, &self.0)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signature, &self.0)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
     }
 }

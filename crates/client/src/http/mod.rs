@@ -21,7 +21,7 @@ use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use hyper::{HeaderMap, Method, Response, StatusCode, Uri};
 use serde::de::DeserializeOwned;
-use tidewatch_net::TlsFault;
+use tidewatch_net::{Dialer, TlsFault};
 use tidewatch_proof::{
     ChangeText, Entry, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof,
     TimeProof, Transition, epoch_of,
@@ -64,6 +64,7 @@ pub struct Http {
     /// The nodes whose last request failed for a reason that a person must mend.
     troubles: Arc<Mutex<BTreeMap<NodeId, Trouble>>>,
     takes_old: bool,
+    is_anonymous: bool,
     /// What keeps the roster up to date, if the nodes are to be those of the newest.
     tracker: Option<Arc<Tracker>>,
 }
@@ -136,7 +137,16 @@ impl Http {
 
     fn with_places(places: Arc<[Place]>) -> Self {
         let (pools, batches, troubles) = Default::default();
-        Self { places, pools, batches, network: None, troubles, takes_old: false, tracker: None }
+        Self {
+            places,
+            pools,
+            batches,
+            network: None,
+            troubles,
+            takes_old: false,
+            is_anonymous: false,
+            tracker: None,
+        }
     }
 
     /// Follows the roster's changes. From then on it talks to the nodes of the newest roster, which `seals` has too.
@@ -159,6 +169,11 @@ impl Http {
     /// Undoes that, so that a node which is a moment behind waits for the size that it is asked about.
     pub(crate) fn waiting_for_laggards(self) -> Self {
         Self { takes_old: false, ..self }
+    }
+
+    /// Makes its connections by [`Dialer::anonymous`].
+    pub(crate) fn anonymous(self) -> Self {
+        Self { is_anonymous: true, pools: Arc::default(), ..self }
     }
 
     /// The node's status.
@@ -468,7 +483,8 @@ impl Http {
     }
 
     fn pool(&self, place: &Place, uri: &Uri) -> Arc<Pool> {
-        let new = || Arc::new(Pool::new(uri, place.likely_ip));
+        let dialer = || if self.is_anonymous { Dialer::anonymous() } else { Dialer::installed().clone() };
+        let new = || Arc::new(Pool::new(uri, place.likely_ip, dialer()));
         let mut pools = lock(&self.pools);
         let pool = pools.entry(place.clone()).or_insert_with(new);
         if pool.seems_dead() {

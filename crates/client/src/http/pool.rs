@@ -47,6 +47,7 @@ pub(super) struct Pool {
 /// What a pool shares with its connections.
 struct Server {
     target: Target,
+    dialer: Dialer,
     /// What the server has shown that it speaks, if that is not HTTP/2.
     dialect: OnceLock<Dialect>,
     silence: Mutex<Silence>,
@@ -72,12 +73,12 @@ struct Watched {
 }
 
 impl Pool {
-    pub(super) fn new(uri: &Uri, likely_ip: Option<IpAddr>) -> Self {
+    pub(super) fn new(uri: &Uri, likely_ip: Option<IpAddr>, dialer: Dialer) -> Self {
         let is_tls = uri.scheme_str() == Some("https");
         let (host, port) = (uri.host().unwrap_or_default().into(), uri.port_u16());
         let port = port.unwrap_or(if is_tls { 443 } else { 80 });
         let target = Target { host, port, likely_ip, is_tls, patience: CONNECT_TIME_MAX };
-        let server = Arc::new(Server { target, dialect: OnceLock::new(), silence: Mutex::default() });
+        let server = Arc::new(Server { target, dialer, dialect: OnceLock::new(), silence: Mutex::default() });
         let http2 = Client::builder(TokioExecutor::new())
             .http2_only(true)
             .timer(TokioTimer::new())
@@ -93,7 +94,7 @@ impl Pool {
         mut request: Request<Full<Bytes>>,
         node: Option<&[u8; 32]>,
     ) -> Result<Response<Incoming>, HttpError> {
-        if let Some(token) = Dialer::installed().token_for(&self.server.target) {
+        if let Some(token) = self.server.dialer.token_for(&self.server.target) {
             let header = node.map_or_else(|| token.to_header(), |key| token.for_node(key).to_header());
             let mut value = HeaderValue::try_from(header).map_err(|error| broken(&error))?;
             value.set_sensitive(true);
@@ -160,7 +161,7 @@ impl tower_service::Service<Uri> for Connector {
     fn call(&mut self, _: Uri) -> Self::Future {
         let Self { server, is_http2 } = self.clone();
         Box::pin(async move {
-            let (dialer, target) = (Dialer::installed(), &server.target);
+            let (dialer, target) = (&server.dialer, &server.target);
             let (stream, lacks_http2) = if is_http2 {
                 dialer.connect_http(target).await?
             } else {

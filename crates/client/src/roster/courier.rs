@@ -179,8 +179,15 @@ pub async fn bring_up_to_date(roster: Arc<Roster>, node: NodeId) -> Result<(), H
     let record = &roster.nodes()[node.index()];
     let (http, key) = (Http::of([record]).in_network(roster.params().network), record.keys.key);
     // No node reaches that epoch, so there is nothing to stage.
-    let parcel = Parcel::new(http, roster, u32::MAX, Hash::default(), Bytes::new(), false);
-    parcel.visit(NodeId(0), key).await.map(drop)
+    let visit = async |http| {
+        let parcel = Parcel::new(http, roster.clone(), u32::MAX, Hash::default(), Bytes::new(), false);
+        parcel.visit(NodeId(0), key).await.map(drop)
+    };
+    match visit(http.clone()).await {
+        // Anyone may read the changes, and they prove themselves. So no lack of a CA need keep a node out.
+        Err(HttpError::Tls(crate::TlsFault::UnknownCa)) => visit(http.anonymous()).await,
+        outcome => outcome,
+    }
 }
 
 pub(super) fn json(value: &impl serde::Serialize) -> Bytes {

@@ -12,7 +12,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidewatch_client::api::path;
 use tidewatch_net::{Chain, ClientCa, FileError, Reloading, ServerTls, TokenDigest, Tokens};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::client::CLIENT;
@@ -21,6 +21,7 @@ use crate::Tls;
 
 /// How often a connected client's certificate is checked again, in case it has expired.
 const RECHECK_EVERY: Duration = Duration::from_secs(60);
+const TROUBLES_EVERY: Duration = Duration::from_secs(2);
 
 /// One listener's certificate, and the credentials that it takes.
 pub(crate) struct Access {
@@ -70,6 +71,21 @@ impl Access {
     /// Whether a reader needs a token or a certificate.
     pub(crate) fn is_restricted(&self) -> bool {
         self.client_ca.is_some() || self.tokens.is_some()
+    }
+
+    /// Sentences on the revocation lists that keep clients out, or soon will.
+    pub(super) fn troubles(&self) -> impl Iterator<Item = String> {
+        self.client_ca.iter().flat_map(|ca| ca.get().troubles())
+    }
+
+    /// Logs each of those as it comes up.
+    pub(super) async fn warn_of_troubles(self: Arc<Self>) {
+        let mut told = Vec::new();
+        while self.client_ca.is_some() {
+            let before = std::mem::replace(&mut told, self.troubles().collect());
+            told.iter().filter(|it| !before.contains(it)).for_each(|trouble| warn!("{trouble}"));
+            sleep(TROUBLES_EVERY).await;
+        }
     }
 
     /// The scheme of the listener's URL.

@@ -35,6 +35,7 @@ impl Guard {
         fit_to_descriptors(&mut limits);
         // Connections inherit it.
         _ = socket2::SockRef::from(&listener).set_tcp_nodelay(true);
+        tokio::spawn(self.0.clone().warn_of_troubles());
         let doors = vec![(listener, Door { router, access: self.0 })];
         server::serve(doors, limits, Scope::Clients, Arc::default()).await;
     }

@@ -250,7 +250,7 @@ impl Api {
     }
 }
 
-/// Warns if the node could not do what [`fetch_strays`] is for. Otherwise that would come to light only in a blackout.
+/// Warns if the node could not ask its peers what they hold. Otherwise that would come to light only once it has lost its disk.
 pub(super) async fn check_peers_certificates(api: Arc<Api>) {
     loop {
         let (roster, own) = (api.roster(), api.bridge.place().key);
@@ -261,8 +261,8 @@ pub(super) async fn check_peers_certificates(api: Arc<Api>) {
                 Ok(_) => return,
                 Err(HttpError::Tls(TlsFault::UnknownCa)) => {
                     return warn!(
-                        "This node does not trust the CA of its peer at {}, so it could not show that one a change of the \
-                         roster that it has missed. Set TIDEWATCH_CA for it, as for a client.",
+                        "This node does not trust the CA of its peer at {}, so under a retention it would be slow to catch \
+                         up. Set TIDEWATCH_CA for it, as for a client.",
                         peer.http
                     );
                 }

@@ -56,6 +56,11 @@ impl Site {
 
     /// Writes `CA.crl`, with these certificates on it.
     pub(crate) fn revoke(&self, ca: &str, names: &[&str]) {
+        self.revoke_for(ca, names, "-crldays 1");
+    }
+
+    /// The same, with these options for the list's dates.
+    pub(crate) fn revoke_for(&self, ca: &str, names: &[&str], dates: &str) {
         self.write(
             "ca.cnf",
             "[ca]\ndefault_ca=it\n[it]\ndatabase=index\ncrlnumber=number\ndefault_md=sha256\n",
@@ -63,7 +68,7 @@ impl Site {
         let tool = format!("openssl ca -config ca.cnf -cert {ca}.pem -keyfile {ca}.key");
         self.shell(": > index; echo 01 > number");
         names.iter().for_each(|name| self.shell(&format!("{tool} -revoke {name}.pem")));
-        self.shell(&format!("{tool} -gencrl -crldays 1 -out {ca}.crl"));
+        self.shell(&format!("{tool} -gencrl {dates} -out {ca}.crl"));
     }
 
     /// The body that `curl` gets, and then the status.

@@ -143,8 +143,7 @@ fn nodes_that_are_given_a_private_ca_show_a_sleeper_the_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the sleeper stays out")]
-fn known_issue_nodes_that_lack_a_private_ca_show_a_sleeper_the_changes() {
+fn nodes_that_lack_a_private_ca_show_a_sleeper_the_changes() {
     wake_a_sleeper_under_tls(None);
 }
 
