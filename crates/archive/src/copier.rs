@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewatch_client::Reader;
@@ -11,7 +12,7 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
 
 use crate::tip::Tip;
-use crate::{Archive, Error, Result, Segment};
+use crate::{Archive, Error, Result, Segment, pace};
 
 /// A recent segment begins at a multiple of this, so that it replaces the small ones before it.
 const RECENT_STEP: u64 = 4096;
@@ -48,6 +49,8 @@ pub struct Copier {
     /// The index at which the check of the recent segments goes on, and in how many calls.
     check_next: u64,
     check_in: u64,
+    /// When it last made such a check of a bucket.
+    checked_at: Option<Instant>,
     /// How often it has checked one of the rosters.
     roster_checks: u32,
     /// The objects that it has written anew while it copied, and has not told of yet.
@@ -122,6 +125,7 @@ impl Copier {
             is_clear: false,
             check_next: 0,
             check_in: 0,
+            checked_at: None,
             roster_checks: 0,
             mended: Vec::new(),
         })
@@ -186,8 +190,21 @@ impl Copier {
         std::mem::take(&mut self.mended)
     }
 
-    /// Reads the rosters and the recent segments in turn, at one small one of each a call. Returns the name of one that it had to write anew.
+    /// Reads the rosters and the recent segments in turn, at one small one of each a call, and [less often](pace) in a bucket.
+    /// Returns the name of one that it had to write anew.
     pub async fn check_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
+        if self.archive.objects.is_metered()
+            && self.checked_at.is_some_and(|at| at.elapsed() < pace::BUCKET_PAUSE)
+        {
+            return Ok(None);
+        }
+        self.checked_at = None;
+        let mended = self.check_next_recent(source).await?;
+        self.checked_at = mended.is_none().then(Instant::now);
+        Ok(mended)
+    }
+
+    async fn check_next_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
         self.roster_checks = self.roster_checks.wrapping_add(1);
         let changes = self.roster_checks % self.archive.roster().params().epoch;
         let is_due = changes < self.tip.epoch().max(self.rosters as u32);

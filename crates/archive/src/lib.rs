@@ -15,6 +15,7 @@ mod lost;
 mod made_up;
 mod mend;
 mod objects;
+mod pace;
 mod s3;
 mod segment;
 mod server;

@@ -8,7 +8,7 @@ use std::{fmt, fs, io};
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use tidewatch_disk::DiskFile;
 use tokio::task::spawn_blocking;
 
@@ -32,6 +32,7 @@ pub enum Place {
 pub(crate) struct Objects {
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
+    bucket: Option<s3::Transport>,
 }
 
 impl FromStr for Place {
@@ -76,7 +77,11 @@ impl Objects {
             Place::Folder(path) => {
                 let folder = LocalFileSystem::new_with_prefix(path).map_err(failed("open", "the folder"))?;
                 // By default it never syncs.
-                Ok(Self { store: Arc::new(folder.with_fsync(true)), folder: Some(path.clone()) })
+                Ok(Self {
+                    store: Arc::new(folder.with_fsync(true)),
+                    folder: Some(path.clone()),
+                    bucket: None,
+                })
             }
             Place::S3 { bucket, prefix } => {
                 Self::in_bucket(bucket, Path::parse(prefix).unwrap_or_else(|_| prefix.as_str().into()))
@@ -92,7 +97,14 @@ impl Objects {
     }
 
     fn in_bucket(bucket: &str, prefix: Path) -> Result<Self> {
-        Ok(Self { store: s3::open(bucket, prefix, |name| std::env::var(name).ok())?, folder: None })
+        let transport = s3::Transport::default();
+        let store = s3::open(bucket, prefix, transport.clone(), |name| std::env::var(name).ok())?;
+        Ok(Self { store, folder: None, bucket: Some(transport) })
+    }
+
+    /// Whether somebody may pay for each byte that is read.
+    pub(crate) fn is_metered(&self) -> bool {
+        self.bucket.is_some()
     }
 
     /// All of an object, from the storage itself. The page cache would hide a disk's rot for as long as it has the file.
@@ -126,10 +138,21 @@ impl Objects {
 
     /// Writes an object durably, and all at once. One that is there already stays as it is.
     pub(crate) async fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            Err(error) => Err(failed("write", name)(error)),
+        let (path, bytes) = (Path::from(name), PutPayload::from(bytes));
+        let must_look_first = || self.bucket.as_ref().is_some_and(s3::Transport::refuses_conditions);
+        if !must_look_first() {
+            match self.store.put_opts(&path, bytes.clone(), PutMode::Create.into()).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => return Ok(()),
+                Err(_) if must_look_first() => {}
+                Err(error) => return Err(failed("write", name)(error)),
+            }
         }
+        // Two copiers may then both write it. Either's segment has the same entries, and each reads back what is there.
+        let written = match self.store.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => self.store.put(&path, bytes).await.map(drop),
+            found => found.map(drop),
+        };
+        written.map_err(failed("write", name))
     }
 
     /// The same, in place of one that is damaged.
@@ -164,9 +187,17 @@ fn names_in(folder: &std::path::Path) -> io::Result<Vec<String>> {
         }
         found => found?.map(|it| Ok(it?.file_name())).collect::<io::Result<_>>()?,
     };
-    // A file that is being written has a `#` in its name.
-    let is_object = |name: &String| name.chars().all(|it| it.is_ascii_alphanumeric() || "-.".contains(it));
-    Ok(names.into_iter().filter_map(|name| name.into_string().ok()).filter(is_object).collect())
+    Ok(names
+        .into_iter()
+        .filter_map(|name| name.into_string().ok())
+        .filter(|name| is_own_name(name))
+        .collect())
+}
+
+/// Whether an archive may have an object or a folder of that name. A file that is being written has a `#` in its name.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    let is_plain = |it: char| it.is_ascii_alphanumeric();
+    name.starts_with(is_plain) && name.chars().all(|it| is_plain(it) || "-.".contains(it))
 }
 
 fn failed<Why: ToString>(action: &'static str, name: &str) -> impl FnOnce(Why) -> Error {

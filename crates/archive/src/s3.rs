@@ -1,12 +1,16 @@
 //! Reaching a bucket, over the same connections and TLS as all else.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue};
-use hyper::{Response, Uri};
+use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue, IF_NONE_MATCH};
+use hyper::{Method, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
+use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
@@ -17,6 +21,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 use tidewatch_net::{Dialer, Target};
 
+use crate::objects::is_own_name;
 use crate::segment::BYTES_MAX;
 use crate::{Error, Result};
 
@@ -28,8 +33,17 @@ const RETRIES_MAX: usize = 2;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
-#[derive(Debug)]
-struct Transport;
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Transport {
+    refuses_conditions: Arc<AtomicBool>,
+}
+
+impl Transport {
+    /// Whether the server has said that it does not implement `If-None-Match`.
+    pub(crate) fn refuses_conditions(&self) -> bool {
+        self.refuses_conditions.load(Relaxed)
+    }
+}
 
 /// Connects to nothing yet. `setting` gives the environment's variables.
 ///
@@ -37,6 +51,7 @@ struct Transport;
 pub(crate) fn open(
     bucket: &str,
     prefix: Path,
+    transport: Transport,
     setting: impl Fn(&str) -> Option<String>,
 ) -> Result<Arc<dyn ObjectStore>> {
     let setting = |name| setting(name).filter(|value| !value.is_empty());
@@ -50,7 +65,7 @@ pub(crate) fn open(
     };
     let mut builder = AmazonS3Builder::new()
         .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
-        .with_http_connector(Transport)
+        .with_http_connector(transport)
         .with_bucket_name(bucket)
         // Several services have no `DeleteObjects`.
         .with_disable_bulk_delete(true)
@@ -76,17 +91,21 @@ pub(crate) fn open(
 
 impl HttpConnector for Transport {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Self))
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        match tokio::time::timeout(REQUEST_TIME_MAX, exchange(request)).await {
-            Ok(answer) => answer.map_err(|error| HttpError::new_boxed(HttpErrorKind::Request, error)),
-            Err(elapsed) => Err(HttpError::new(HttpErrorKind::Timeout, elapsed)),
-        }
+        let is_conditional = request.headers().contains_key(IF_NONE_MATCH);
+        let answer = match tokio::time::timeout(REQUEST_TIME_MAX, exchange(request)).await {
+            Ok(answer) => answer.map_err(|error| HttpError::new_boxed(HttpErrorKind::Request, error))?,
+            Err(elapsed) => return Err(HttpError::new(HttpErrorKind::Timeout, elapsed)),
+        };
+        self.refuses_conditions
+            .fetch_or(is_conditional && answer.status() == StatusCode::NOT_IMPLEMENTED, Relaxed);
+        Ok(answer)
     }
 }
 
@@ -100,25 +119,69 @@ async fn exchange(mut request: HttpRequest) -> Result<HttpResponse, Failure> {
         Target { host: authority.host().into(), port, likely_ip: None, is_tls, patience: CONNECT_TIME_MAX };
     let length = request.body().content_length();
     request.headers_mut().entry(HOST).or_insert(HeaderValue::try_from(authority.as_str())?);
-    if length > 0 {
+    if request.method() == Method::PUT {
+        // Object Lock takes no write without a checksum. Some services refuse the newer kinds, which the library would send.
+        let digest = Md5::digest(request.body().clone().collect().await?.to_bytes());
+        request.headers_mut().insert("content-md5", BASE64_STANDARD.encode(digest).try_into()?);
         request.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
+    let is_listing = uri.query().is_some_and(|query| query.contains("list-type="));
     *request.uri_mut() = uri.path_and_query().map_or("/", |path| path.as_str()).parse()?;
 
     let stream = Dialer::installed().connect(&target).await?;
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     let answer = async move {
         let (head, body) = sender.send_request(request).await?.into_parts();
-        let body = Full::new(Limited::new(body, BYTES_MAX).collect().await?.to_bytes());
+        let body = Limited::new(body, BYTES_MAX).collect().await?.to_bytes();
+        let body =
+            Full::new(if is_listing { without_strays(&String::from_utf8_lossy(&body)).into() } else { body });
         Ok(Response::from_parts(head, HttpResponseBody::new(body.map_err(|never| match never {}))))
     };
     // A failure of the connection shows in the answer too.
     futures_util::future::join(answer, connection).await.0
 }
 
+/// A listing without the names that no archive has. The library fails a whole listing for one that it would not have written.
+fn without_strays(listing: &str) -> String {
+    let only_own = |listing: &str, item: &str, field: &str, suffix: &str| {
+        let [open, close, open_field, close_field] =
+            [format!("<{item}>"), format!("</{item}>"), format!("<{field}>"), format!("{suffix}</{field}>")];
+        let name = |item: &str| {
+            Some(item.split_once(&open_field)?.1.split_once(&close_field)?.0.rsplit('/').next()?.to_owned())
+        };
+        // Text in XML has no `<`, so each of these is a tag.
+        let kept = listing.split_inclusive(&close).map(|part| match part.split_once(&open) {
+            Some((before, item)) if !name(item).is_some_and(|it| is_own_name(&it)) => before,
+            _ => part,
+        });
+        String::from_iter(kept)
+    };
+    only_own(&only_own(listing, "Contents", "Key", ""), "CommonPrefixes", "Prefix", "/")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_loses_its_stray_names_and_nothing_else() {
+        let object =
+            |name: &&str| format!("<Contents><Key>mühl&amp;tal/{name}</Key><Size>1</Size></Contents>");
+        let folder =
+            |name: &&str| format!("<CommonPrefixes><Prefix>mühl&amp;tal/{name}/</Prefix></CommonPrefixes>");
+        let listing = |names: &[&str]| {
+            let items = String::from_iter(names.iter().map(object).chain(names.iter().map(folder)));
+            format!(
+                "<ListBucketResult><Prefix>a/</Prefix>{items}<IsTruncated>true</IsTruncated></ListBucketResult>"
+            )
+        };
+        let own = ["000001", "0-9.seg"];
+        for stray in ["Icon\r", "Icon&#xD;", "a&#x1;", "", ".", "..", "&lt;/Contents&gt;", "é"] {
+            for names in [[stray, own[0], own[1]], [own[0], stray, own[1]], [own[0], own[1], stray]] {
+                assert_eq!(without_strays(&listing(&names)), listing(&own), "{names:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_bucket_is_not_opened_without_keys_and_a_server() {
@@ -131,7 +194,9 @@ mod tests {
             let setting = |name: &str| {
                 all.iter().find(|(it, _)| *it == name && name != lacking).map(|(_, value)| value.to_string())
             };
-            open("bucket", Path::default(), setting).map(drop).map_err(|error| error.to_string())
+            open("bucket", Path::default(), Transport::default(), setting)
+                .map(drop)
+                .map_err(|error| error.to_string())
         };
         assert_eq!(without(""), Ok(()));
         for (name, _) in all {

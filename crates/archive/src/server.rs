@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 
 use crate::archive::FOLDER_SEGMENTS;
 use crate::segment::{self, PIECE_ENTRIES};
-use crate::{Archive, Copier, Error, Result, Segment};
+use crate::{Archive, Copier, Error, Result, Segment, pace};
 
 /// The segments in memory or on their way there, at about 30 MB each.
 const OPEN_MAX: usize = 4;
@@ -37,8 +37,6 @@ const NODES_MAX: usize = 4096;
 const SEARCHES_MAX: usize = 4;
 /// A copier that is this late with its report is stuck.
 const REPORT_LATE_AFTER: Duration = Duration::from_secs(300);
-/// The scrub reads a segment this often, which is twice as fast as the full valley writes them.
-const SCRUB_EVERY: Duration = Duration::from_secs(60);
 
 type Answer<T> = std::result::Result<T, Refusal>;
 type Opening = Shared<BoxFuture<'static, Answer<Arc<Open>>>>;
@@ -70,7 +68,9 @@ struct Known {
     is_in_place: bool,
     list_next: u64,
     scrub_next: u64,
-    scrubbed_at: Instant,
+    scrub_at: Instant,
+    /// While damage lasts: since when, what it is, and when it is read again.
+    complaint: Option<(Instant, String, Instant)>,
 }
 
 struct Open {
@@ -101,7 +101,8 @@ impl Server {
             list_next: 0,
             scrub_next: copier.archive().start()
                 + random % size.saturating_sub(copier.archive().start()).max(1),
-            scrubbed_at: now,
+            scrub_at: now + pace::SEGMENT_PAUSE_MIN,
+            complaint: None,
         };
         known.note_holes(holes);
         let (key, open, waiting_to_open, nodes) = Default::default();
@@ -141,23 +142,35 @@ impl Server {
         }
         let due = {
             let mut known = lock(&self.known);
-            let is_due = known.size > known.archive.start() && known.scrubbed_at.elapsed() >= SCRUB_EVERY;
+            let is_due = known.size > known.archive.start() && Instant::now() >= known.scrub_at;
             is_due.then(|| {
                 let index =
                     if known.scrub_next < known.size { known.scrub_next } else { known.archive.start() };
                 let indices = known.archive.whole_at(index);
                 known.scrub_next = indices.end;
-                known.scrubbed_at = Instant::now();
+                let segments = (known.size - known.archive.start()) / known.archive.segment_entries();
+                known.scrub_at =
+                    Instant::now() + pace::segment_pause(known.archive.objects.is_metered(), segments);
                 indices.start
             })
         };
         if let Some(start) = due {
             _ = self.read(start).await;
         }
+        let last = lock(&self.known).complaint.clone();
+        if let Some((_, words, _)) = last.as_ref().filter(|(.., again_at)| Instant::now() < *again_at) {
+            return Some(words.clone());
+        }
+        lock(&self.known).complaint = None;
         loop {
             let start = *lock(&self.known).damaged.first()?;
             if let Err(error) = self.read(start).await {
-                return Some(complaint(&error));
+                let (mut known, since) =
+                    (lock(&self.known), last.map_or_else(Instant::now, |(since, ..)| since));
+                // Only a damaged segment costs a whole download.
+                let is_metered = known.archive.objects.is_metered() && matches!(error, Error::Damaged { .. });
+                let again_at = Instant::now() + pace::damage_pause(is_metered, since.elapsed());
+                return Some(known.complaint.insert((since, complaint(&error), again_at)).1.clone());
             }
         }
     }

@@ -41,7 +41,7 @@ pub use diary::init_logging;
 pub use door::within_share;
 pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
-pub use heap::CountedHeap;
+pub use heap::{CountedHeap, return_large_blocks};
 pub use http::guarded::Guard;
 pub use http::{
     ArchiveStatus, Beginning, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers, page,

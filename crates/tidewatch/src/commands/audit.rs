@@ -83,13 +83,16 @@ impl Args {
         block_on(self.audit())
     }
 
-    async fn audit(&self) -> anyhow::Result<()> {
-        let mut roster = Arc::new(Roster::load(&self.roster)?);
+    fn has_repeat(&self) -> bool {
         let is_repeat =
             |(at, place): (usize, &Place)| self.places[..at].iter().any(|it| it.is_same_as(place));
-        let has_repeat = self.places.iter().enumerate().any(is_repeat)
-            || BTreeSet::from_iter(&self.node).len() < self.node.len();
-        ensure!(!has_repeat, "one copy is named twice");
+        self.places.iter().enumerate().any(is_repeat)
+            || BTreeSet::from_iter(&self.node).len() < self.node.len()
+    }
+
+    async fn audit(&self) -> anyhow::Result<()> {
+        let mut roster = Arc::new(Roster::load(&self.roster)?);
+        ensure!(!self.has_repeat(), "one copy is named twice");
         let mut opened = Vec::new();
         for place in &self.places {
             opened.push((place.to_string(), open(place, &mut roster).await));

@@ -1,6 +1,7 @@
 //! Archives on a service that has only the plainest calls of S3, and among files that are not theirs.
 
 use std::collections::{BTreeMap, HashMap};
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use axum::Router;
@@ -11,12 +12,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tokio::runtime::Runtime;
 
-use crate::harness::Site;
+use crate::harness::{Program, Site, eventually};
 
 type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;
 
 struct Bucket {
     objects: Objects,
+    /// The keys that have been read, in turn.
+    reads: Arc<Mutex<Vec<String>>>,
     url: String,
     _runtime: Runtime,
 }
@@ -24,9 +27,22 @@ struct Bucket {
 impl Bucket {
     fn start() -> Self {
         let (objects, runtime) = (Objects::default(), Runtime::new().expect("a runtime"));
-        let put = async |State(all): State<Objects>, Path(key): Path<String>, bytes: Bytes| {
-            all.lock().expect("no panic").insert(key, bytes);
-            [("etag", "1")]
+        let put =
+            async |State(all): State<Objects>, Path(key): Path<String>, headers: HeaderMap, bytes: Bytes| {
+                // As under Object Lock, and as at a service with no conditional writes.
+                if !headers.contains_key("content-md5") {
+                    return Err(StatusCode::BAD_REQUEST);
+                } else if headers.contains_key("if-none-match") {
+                    return Err(StatusCode::NOT_IMPLEMENTED);
+                }
+                all.lock().expect("no panic").insert(key, bytes);
+                Ok([("etag", "1")])
+            };
+        let reads = Arc::<Mutex<Vec<_>>>::default();
+        let noted = reads.clone();
+        let read = move |all, Path(key): Path<String>, headers| {
+            noted.lock().expect("no panic").push(key.clone());
+            read(all, key, headers)
         };
         let delete = async |State(all): State<Objects>, Path(key): Path<String>| {
             drop(all.lock().expect("no panic").remove(&key))
@@ -37,20 +53,28 @@ impl Bucket {
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).expect("a free port");
         let url = format!("http://{}", listener.local_addr().expect("an address"));
         runtime.spawn(axum::serve(listener, routes.with_state(objects.clone())).into_future());
-        Self { objects, url, _runtime: runtime }
+        Self { objects, reads, url, _runtime: runtime }
     }
 
     /// Saves a reading, and copies the log.
     fn copy(&self, site: &Site, prefix: &str) {
         site.submit(1, "level=1");
-        let mut command = site.command(&format!("archive copy --once s3://valley/{prefix}"));
+        let output = self
+            .command(site, &format!("archive copy --once s3://valley/{prefix}"))
+            .output()
+            .expect("it starts");
+        assert!(output.status.success(), "{output:?}");
+    }
+
+    fn command(&self, site: &Site, words: &str) -> Command {
+        let mut command = site.command(words);
         command.envs([
             ("AWS_ACCESS_KEY_ID", "id"),
             ("AWS_SECRET_ACCESS_KEY", "none"),
             ("AWS_SESSION_TOKEN", ""),
         ]);
-        let output = command.env("AWS_ENDPOINT_URL", &self.url).output().expect("it starts");
-        assert!(output.status.success(), "{output:?}");
+        command.env("AWS_ENDPOINT_URL", &self.url);
+        command
     }
 
     fn keys_with(&self, part: &str) -> Vec<String> {
@@ -71,7 +95,7 @@ async fn list(State(all): State<Objects>, Query(query): Query<HashMap<String, St
 }
 
 /// The objects are so small that every range covers them.
-async fn read(State(all): State<Objects>, Path(key): Path<String>, headers: HeaderMap) -> Response {
+async fn read(State(all): State<Objects>, key: String, headers: HeaderMap) -> Response {
     let Some(bytes) = all.lock().expect("no panic").get(&key).cloned() else {
         return StatusCode::NOT_FOUND.into_response();
     };
@@ -101,6 +125,44 @@ fn covered_segments_are_removed_one_by_one() {
     let (site, bucket) = (Site::start(), Bucket::start());
     (0..3).for_each(|_| bucket.copy(&site, "north"));
     assert_eq!(bucket.keys_with("recent").len(), 1);
+}
+
+#[test]
+fn a_strangers_object_in_a_bucket_fails_no_audit_and_is_left_alone() {
+    let (site, bucket) = (Site::start(), Bucket::start());
+    bucket.copy(&site, "north");
+    let strays = ["recent/Icon\r", "recent/..", "segments/Icon\r", "segments/notes.txt"];
+    bucket.objects.lock().unwrap().extend(strays.map(|it| (format!("north/{it}"), Bytes::from("x"))));
+    bucket.copy(&site, "north");
+    for words in ["archive show", "audit"] {
+        let output = bucket.command(&site, &format!("{words} s3://valley/north")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert!(strays.iter().all(|it| bucket.keys_with(it).len() == 1));
+}
+
+#[test]
+fn a_service_with_no_conditional_writes_has_no_object_written_over() {
+    let (site, bucket) = (Site::start(), Bucket::start());
+    bucket.copy(&site, "north");
+    let roster = || bucket.objects.lock().unwrap()["north/first-roster.toml"].clone();
+    let first = roster();
+    site.write("roster.toml", &site.read("roster.toml").replace("gauge-1", "weir"));
+    bucket.copy(&site, "north");
+    assert_eq!(roster(), first);
+}
+
+#[test]
+fn a_copier_does_not_download_a_resting_valleys_bucket_again_and_again() {
+    let (site, bucket) = (Site::start(), Bucket::start());
+    bucket.copy(&site, "north");
+    let mut copier =
+        Program::spawn(&mut bucket.command(&site, "archive copy --every 20ms s3://valley/north"));
+    copier.wait_for("level");
+    bucket.reads.lock().unwrap().clear();
+    eventually(|| "fifty looks".into(), || (bucket.reads.lock().unwrap().len() >= 50).then_some(()));
+    let reads = bucket.reads.lock().unwrap();
+    assert!(reads.iter().all(|key| key == "north/archive.json"), "{reads:?}");
 }
 
 #[test]

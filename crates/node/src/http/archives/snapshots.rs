@@ -24,7 +24,7 @@ pub(super) async fn proved(
         if !look
             .holding
             .as_ref()
-            .is_ok_and(|it| it.covers(&(size - 1..size)) && size % it.segment_entries == 0)
+            .is_ok_and(|it| it.covers(&(size - 1..size)) && size.is_multiple_of(it.segment_entries))
         {
             continue;
         }
