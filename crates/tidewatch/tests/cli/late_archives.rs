@@ -109,3 +109,19 @@ fn nothing_is_dropped_by_archives_that_begin_after_a_nodes_first_entry() {
     }
     assert_eq!(guided.floors_after_a_checkpoint(), floors);
 }
+
+/// Only the lost entries lead to the states that a segment's snapshot needs.
+#[test]
+#[should_panic(expected = "no archive takes what the nodes hold")]
+fn known_issue_a_new_archive_takes_the_end_of_a_lost_segment_that_the_nodes_still_hold() {
+    let (guided, _) = Guided::old();
+    let _archives = crate::drops::Archives::honest(&guided.site);
+    guided.wait_for_floors(0..4, 11_000);
+    let site = &guided.site;
+    crate::archives::load(site, 3000);
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size >= 16_384));
+    site.shell("rm north/segments/000000/00000002[23].seg south/segments/000000/000000002.seg");
+    site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size <= 11_264));
+    site.run("archive copy --once --from 11776 east", "");
+    assert!(start_of(site, "east") <= floor(site, 0), "no archive takes what the nodes hold");
+}

@@ -41,7 +41,7 @@ fn may_read(mut site: Site, cas: &str, lists: &str) -> [bool; 2] {
 
 /// Sees that the node's log and its status say this, and that a metric counts it.
 fn assert_told(site: &mut Site, words: &str) {
-    site.node(0).wait_for(words);
+    eventually(|| words.into(), || site.node(0).has_said(words).then_some(()));
     let ask = |path| {
         site.curl(&format!(
             "--cacert ca.pem --oauth2-bearer $(cat gate.token) https://{}{path}",

@@ -311,7 +311,6 @@ fn a_node_that_slept_through_a_drop_catches_up_from_the_last_archive_and_keeps_i
         site.nodes[3] = None;
         site.start_node(3);
     }
-    eprintln!("DBG {:?}", site.wait_for_status(3, |it| it.status.serving));
     site.wait_for_status(3, |it| {
         it.condition == Condition::Healthy && it.summary.contains("It keeps its old log")
     });

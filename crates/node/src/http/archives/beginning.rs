@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use tidewatch_client::Reader;
 use tidewatch_proof::merkle::{self, Frontier};
-use tidewatch_proof::{Entry, Holding, Roster, Snapshot};
+use tidewatch_proof::{Entry, Holding, Snapshot};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::looks::{Look, first_segments, holdings};
@@ -25,11 +26,12 @@ impl Beginning {
     /// With no such index, it is the first after the last entry that no node and no archive has. That is `None` unless all
     /// of them but the archive with the key `own` have said so, since one that is silent may have the only copy.
     pub async fn find(
-        roster: &Roster,
+        nodes: &Reader,
         own: Option<[u8; 32]>,
         from: Option<u64>,
         entries: u64,
     ) -> Result<Option<Self>, &'static str> {
+        let roster = &*nodes.roster();
         let others =
             roster.file().retention.iter().flat_map(|it| &it.archives).filter(|it| Some(it.key) != own);
         let mut looks =
@@ -50,9 +52,10 @@ impl Beginning {
         let Some(from) = from.or(last_lacking.filter(is_lost).max().map(|it| it + 1)) else {
             return Ok(None);
         };
+        let proves = async |tree: &Frontier| nodes.prefix(tree).await.is_ok();
         for segment in first_segments(&looks, from.saturating_add(1)) {
             let Some((prefix, snapshot)) =
-                snapshots::proved(&mut looks, roster, segment.end, peers.first_mark()).await
+                snapshots::proved(&mut looks, roster, segment.end, peers.first_mark(), proves).await
             else {
                 continue;
             };

@@ -17,7 +17,7 @@ use tracing::{info, warn};
 
 use super::keeper::Keeper;
 use super::looks::{Look, first_segments, holdings, nth_largest, shared_end};
-use super::peers::Peers;
+use super::peers::{self, Peers};
 use super::unmarked::Replay;
 use super::{lock, snapshots};
 use crate::adoption;
@@ -184,7 +184,10 @@ impl Keeper {
     ) -> Option<(Prefix, Snapshot)> {
         let first_mark =
             Some(self.api.log.first_mark()).filter(|&it| it < u64::MAX).or(outlook.peers.first_mark());
-        let (prefix, snapshot) = snapshots::proved(looks, outlook.roster, size, first_mark).await?;
+        let (prefix, snapshot) = snapshots::proved(looks, outlook.roster, size, first_mark, async |tree| {
+            peers::prove(outlook.roster, tree).await
+        })
+        .await?;
         let snapshot = match snapshot.entries.is_empty() {
             true if outlook.is_cut_off => self.work_out(looks, &prefix.tree).await?,
             true => return None,

@@ -6,7 +6,7 @@ use tidewatch_proof::{Prefix, Roster, Snapshot};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::looks::Look;
-use super::peers::{self, is_present};
+use super::peers::is_present;
 
 /// The snapshot at this size. If it has no mark, its states are [unproved](super::unmarked).
 ///
@@ -17,6 +17,7 @@ pub(super) async fn proved(
     roster: &Roster,
     size: u64,
     known_first_mark: Option<u64>,
+    nodes_prove: impl AsyncFn(&Frontier) -> bool,
 ) -> Option<(Prefix, Snapshot)> {
     let (copies, mut trees) = (roster.file().retention.as_ref()?.copies_needed(), Vec::new());
     for place in 0..looks.len() {
@@ -41,7 +42,7 @@ pub(super) async fn proved(
         }
         let is_agreed = trees.iter().filter(|tree| **tree == prefix.tree).count() >= copies;
         if snapshot.state_after(&prefix.tree).is_ok()
-            && (is_agreed || is_present(roster, &prefix.seal) || peers::prove(roster, &prefix.tree).await)
+            && (is_agreed || is_present(roster, &prefix.seal) || nodes_prove(&prefix.tree).await)
         {
             return Some((prefix, snapshot));
         }

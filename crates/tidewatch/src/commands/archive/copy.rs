@@ -106,14 +106,13 @@ impl Args {
             roster = self.connect.newest_roster(roster).await;
         }
         let (own, from) = (self.listen.secret()?.map(|it| it.public()), self.from.map(NonZeroU64::get));
+        let nodes = self.connect.reader(roster.clone(), None)?;
         let found =
-            Beginning::find(&roster, own, from, self.segment_entries).await.map_err(anyhow::Error::msg)?;
+            Beginning::find(&nodes, own, from, self.segment_entries).await.map_err(anyhow::Error::msg)?;
         let Some(Beginning { before, snapshot }) = found else {
             return Ok(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?);
         };
-        let archive =
-            Archive::create_after(&self.archive, &before, &snapshot, &self.connect.reader(roster, None)?)
-                .await?;
+        let archive = Archive::create_after(&self.archive, &before, &snapshot, &nodes).await?;
         let why = if from.is_some() {
             ""
         } else {
