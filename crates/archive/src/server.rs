@@ -183,7 +183,6 @@ impl Server {
         };
         let routes = Router::new()
             .route(path::HOLDING, get(holding))
-            .route(path::END, get(end))
             .route(path::PIECE, get(piece))
             .route(path::SNAPSHOT, get(snapshot))
             .route(path::INDEX, get(index))
@@ -369,14 +368,6 @@ fn complaint(error: &Error) -> String {
         Error::Damaged { .. } | Error::Missing(_) => format!("DAMAGED: {error}"),
         _ => format!("it cannot be checked: {error}"),
     }
-}
-
-async fn end(State(server): State<Arc<Server>>) -> Answer<Vec<u8>> {
-    let (archive, _turn) = (server.archive(), server.searches.acquire().await);
-    let end = archive.end().await?;
-    // A disk that is not mounted has no segments either.
-    server.check_place(&archive).await?;
-    Ok(segment::encoded(&end))
 }
 
 async fn piece(State(server): State<Arc<Server>>, Path((piece, height)): Path<(u32, u8)>) -> Answer<Vec<u8>> {

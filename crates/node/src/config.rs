@@ -33,9 +33,6 @@ pub struct Config {
     /// Where to listen for peers, if not at the roster's address for this node, as behind a NAT.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub udp: Option<SocketAddr>,
-    /// The roster's archives that are gone for good, so that no empty node waits for them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub lost_archives: Vec<String>,
     /// A file of the tokens that let a client read the API. With neither this nor [`Tls::client_ca`], anyone may.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<PathBuf>,
@@ -53,8 +50,10 @@ pub struct Config {
 }
 
 /// The keys that earlier releases had, and what takes the place of each.
-const RETIRED: &[(&str, &str)] =
-    &[("trust_lost_journal", "If too many journals are lost, restore the valley as docs/restoring.md says")];
+const RETIRED: &[(&str, &str)] = &[
+    ("trust_lost_journal", "If too many journals are lost, restore the valley as docs/restoring.md says"),
+    ("lost_archives", "A node now catches up from one archive by itself"),
+];
 
 /// A listener's TLS. The files are PEM, and are read again when they change.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +167,6 @@ impl Default for Config {
             http: HTTP_DEFAULT,
             coap: None,
             udp: None,
-            lost_archives: Vec::new(),
             tokens: None,
             tls: None,
             operators: None,

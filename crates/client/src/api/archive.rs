@@ -2,8 +2,6 @@
 
 /// `GET` a [`SignedHolding`](tidewatch_proof::SignedHolding), as JSON.
 pub const HOLDING: &str = "/v1/archive/holding/{nonce}";
-/// `GET` the [`Prefix`](tidewatch_proof::Prefix) of all that it holds, as an option.
-pub const END: &str = "/v1/archive/end";
 /// `GET` the list of a piece's entries, and the list of the hashes that tie it to the subtree of 2^`height` entries around it.
 pub const PIECE: &str = "/v1/archive/pieces/{piece}/{height}";
 /// `GET` the [`Prefix`](tidewatch_proof::Prefix) and the [`Snapshot`](tidewatch_proof::Snapshot) at the last end of a whole

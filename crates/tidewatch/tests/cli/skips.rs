@@ -234,19 +234,42 @@ fn a_restore_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
     archives.stop_north();
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[01]/data");
-    site.configure(0, "lost_archives = ['north']");
     site.restore_stopped(&[]);
     archives.lies.lock().unwrap().clear();
     (0..4).for_each(|node| site.start_node(node));
-    let has_asked_often = || {
-        assert!(!site.node(0).has_said("from a snapshot"));
-        (archives.lies.lock().unwrap().len() >= 3).then_some(())
-    };
-    eventually(|| "the node to ask again".into(), has_asked_often);
-    archives.is_honest.store(true, SeqCst);
-    site.wait_for_status(0, |it| it.condition == Condition::Healthy);
+    for node in 0..2 {
+        site.wait_for_status(node, |it| it.condition == Condition::Healthy);
+        assert_eq!(site.get(node, "/v1/roster")["first_mark"], 0);
+    }
+    assert!(!archives.lies.lock().unwrap().is_empty());
     site.submit(1, "level=1");
-    site.wait_for_status(1, |it| it.summary.contains("`lost_archives`") && it.status.log_size == 0);
+}
+
+#[test]
+fn restored_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
+    let (mut guided, _) = Guided::old();
+    let mut archives = Archives::honest(&guided.site);
+    guided.wait_for_floors(3..4, 8000);
+    let site = &mut guided.site;
+    let index = site.submit(1, "level=9.9")["index"].as_u64();
+    site.wait_for_status(3, |it| Some(it.status.log_size) > index);
+    archives.stop_north();
+    (0..4).for_each(|node| site.node(node).stop());
+    site.shell("rm -r node-[012]/data");
+    site.restore_stopped(&[]);
+    (0..4).for_each(|node| site.start_node(node));
+    (0..3).for_each(|node| drop(site.node(node).wait_for("from a snapshot")));
+    site.submit(1, "level=1");
+}
+
+#[test]
+fn a_config_that_gives_up_an_archive_is_refused_with_its_cure() {
+    let site = Site::laid_out();
+    site.configure(0, "lost_archives = ['north']");
+    assert!(
+        site.fail("node --config node-0/node.toml", "")
+            .contains("`lost_archives` is no longer a setting: remove")
+    );
 }
 
 #[test]

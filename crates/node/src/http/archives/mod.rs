@@ -44,8 +44,6 @@ pub(super) struct Archives {
     bridge: Arc<Bridge>,
     /// The roster in the node's config, which may be later than the one that it has come to.
     given: Arc<Roster>,
-    /// The names of those that its operator has given up.
-    lost: Vec<String>,
     /// The archive that last served comes first.
     remotes: Mutex<Vec<Arc<Remote>>>,
     borrowers: Semaphore,
@@ -84,11 +82,10 @@ pub struct ArchiveStatus {
 
 impl Archives {
     pub(super) fn new(log: Reader, node: &Node) -> Self {
-        let (bridge, given, lost) =
-            (node.bridge.clone(), node.roster.clone(), node.config.lost_archives.clone());
+        let (bridge, given) = (node.bridge.clone(), node.roster.clone());
         let (remotes, statuses, progress, unchecked_from) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, lost, remotes, borrowers, searchers, statuses, progress, unchecked_from }
+        Self { log, bridge, given, remotes, borrowers, searchers, statuses, progress, unchecked_from }
     }
 
     /// `None` while the roster has no retention.

@@ -47,11 +47,6 @@ impl Remote {
         is_sound.then_some(holding).ok_or_else(|| "gives a malformed answer".into())
     }
 
-    /// Where it says that all its entries end, those of its recent segments included.
-    pub(super) async fn end(&self) -> Answer<Option<Prefix>> {
-        decode(&self.get(path::END, PIECE_BYTES_MAX).await?).ok_or_else(|| "gives a malformed answer".into())
-    }
-
     /// A piece of `tree`, and its path to the peak above it, both verified.
     pub(super) async fn piece(&self, tree: &Frontier, piece: u64) -> Answer<(Vec<Entry>, Vec<Hash>)> {
         let start = piece.saturating_mul(PIECE_ENTRIES);

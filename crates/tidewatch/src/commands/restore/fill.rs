@@ -120,7 +120,7 @@ async fn old_snapshot(
     size: u64,
 ) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
     let old = archive.old_snapshot(now, size).await?;
-    if old.is_some() && !archive.is_listed().await? {
+    if old.is_some() && archive.start() == 0 && !archive.is_listed().await? {
         warn(format!(
             "{place} is not one of the roster's archives, so the node takes the whole log from it. To have it take the place \
              of one that is lost, first start `tidewatch archive copy` on it once, with that one's `--key` and `--http`."
