@@ -11,11 +11,10 @@ use tidewatch_proof::{
     ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
     secret_file,
 };
-use tidewatch_protocol::is_journal_lost;
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::node::memo_path;
-use crate::stamps::Stamps;
+use crate::stamps::{self, Stamps};
 use crate::{Error, Node, Result};
 
 /// What some devices tell the keeper of the roster.
@@ -72,6 +71,14 @@ pub fn seed_at(secret: &Path) -> Result<[u8; 32]> {
     secret_file::read(secret).map_err(Error::Named)
 }
 
+/// The same for a node. A new key gets a blank stamp, which [`first_boot`] asks for.
+pub fn node_seed_at(secret: &Path) -> Result<[u8; 32]> {
+    if !secret.exists() {
+        stamps::mark_new_key(secret).map_err(Error::file(secret))?;
+    }
+    seed_at(secret)
+}
+
 /// A first roster from public parts, not yet checked. Their holders, if any, become its authority.
 pub fn assemble(name: &str, parts: &[PathBuf], threshold: Option<u8>) -> Result<RosterFile> {
     let PublicPart { nodes, sensors, holders, archives } = PublicPart::read(parts)?;
@@ -97,11 +104,19 @@ pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
 
 /// Declares that this node has never voted. Without this, an empty folder counts as a lost journal.
 pub fn first_boot(node: &Node) -> Result<()> {
-    let store = Store::begin(node.disk()?, node.owner()).map_err(Error::file(&node.config.data))?;
-    if let Some(witness) = Stamps::read(node).map_err(Error::file(&node.config.data))?.witness_of_vote() {
-        return Err(Error::file(witness)(
+    let (data, stamp) = (&node.config.data, stamps::beside_key(&node.config.secret));
+    let store = Store::begin(node.disk()?, node.owner()).map_err(Error::file(data))?;
+    if let Some(trace) = Stamps::read(node, &store).map_err(Error::file(data))?.trace_of_vote() {
+        return Err(Error::file(&trace)(
             "it shows that this node has voted under this roster before. If its disk was lost, just start the node. To \
              begin a new log, run `tidewatch roster assemble` again, or the old log's receipts would pass for the new one's",
+        ));
+    }
+    if !stamp.exists() {
+        return Err(Error::file(&stamp)(
+            "it is missing, so this key may have voted under this roster before. If its disk was lost, just start the node. \
+             To begin a new log, run `tidewatch roster assemble` again. For a roster that this key has never run under, \
+             make that file, empty, and repeat this command",
         ));
     }
     declare_first_boot(node, store)
@@ -109,7 +124,7 @@ pub fn first_boot(node: &Node) -> Result<()> {
 
 /// Declares that the node has cast no vote after the log in this new store, which is in its data folder.
 pub fn declare_first_boot(node: &Node, mut store: Store) -> Result<()> {
-    let stamped = Stamps::read(node).and_then(|stamps| stamps.declare_first_boot(&mut store));
+    let stamped = Stamps::read(node, &store).and_then(|stamps| stamps.declare_first_boot(&mut store));
     stamped.and_then(|()| store.declare_first_boot()).map_err(Error::file(&node.config.data))
 }
 
@@ -119,13 +134,10 @@ pub fn accept_move(node: &Node) -> Result<()> {
     if !fs::read_dir(data).map_err(Error::file(data))?.flatten().any(|it| it.path().is_file()) {
         return Err(Error::file(data)("the folder is empty. Move the node's files there first"));
     }
-    let (store, recovered) = Store::open(node.disk()?, node.owner()).map_err(Error::file(data))?;
-    if is_journal_lost(&recovered) {
-        return Err(Error::file(data)(
-            "its journal is lost, as it is once the node has been started on a copy. Copy the whole of the old folder again",
-        ));
-    }
-    Stamps::read(node).and_then(|stamps| stamps.accept_move(&store)).map_err(Error::file(data))
+    let (mut store, recovered) = Store::open(node.disk()?, node.owner()).map_err(Error::file(data))?;
+    Stamps::read(node, &store)
+        .and_then(|it| it.accept_move(&mut store, &recovered))
+        .map_err(Error::file(data))
 }
 
 pub(crate) fn first_journal(roster: &Roster, keys: &NodePublic, data: &Path) -> Result<()> {

@@ -80,6 +80,7 @@ impl Layout {
         let config = Config { roster: "../roster.toml".into(), coap, udp, ..Config::new(http) };
         fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
         secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Named)?;
+        crate::stamps::mark_new_key(&folder.join(&config.secret)).map_err(Error::file(&folder))?;
         config.save(&self.config(id))?;
         install::first_journal(roster, &secret.public(), &self.data(id))
     }

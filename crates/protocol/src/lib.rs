@@ -43,7 +43,7 @@ pub use peers::schedule;
 pub use safety::order;
 pub use safety::pool::{Pooled, pool_journals, replay_journal};
 pub use safety::salvage::{
-    disown_journal, is_journal_lost, is_vote, journal_seals, logged_size, reset_journal, salvage_journal,
+    disown_journal, is_vote, journal_memory, journal_seals, logged_size, reset_journal, salvage_journal,
 };
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;

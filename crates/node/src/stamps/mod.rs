@@ -1,107 +1,118 @@
-//! Telling the folder that a node last ran on from any other, which may lack votes that it has cast.
+//! Telling the folder that a node last voted on from any other, which may lack some of its votes.
 //!
-//! A copy has all of a folder's bytes, so a *stamp* rests on two things that a copy does not carry:
+//! A copy has all of a folder's bytes, so the *stamps* rest on what a copy does not carry:
 //!
-//! - **Its own file's birth time,** and the machine's id. The file is made anew as the journal goes on, so an old stamp that
-//!   is written over a new one is in the wrong file too.
-//! - **Witnesses** outside the folder, which say how far it had come at the last vote. They show a snapshot of the volume, and an
-//!   original that was set aside while the node ran on a copy.
+//! - **Those in the folder** name their own file's birth time, and the machine. The file is made anew as the journal goes
+//!   on, so an old stamp that is written over a new one is in the wrong file too.
+//! - **Outer stamps** name the life and the batch of the last vote. They show a snapshot of the volume, and an original
+//!   that was set aside while the node ran on a copy. The folder names one of them as its *anchor*, and misses it if the
+//!   snapshot is put back in a new container.
 //!
-//! A folder that fails either test has a lost journal. Nothing in it is deleted.
+//! [`findings`] has the rules. A folder that fails one has a lost journal, and nothing in it is deleted.
 
+mod findings;
+mod host;
+mod migrate;
 mod pair;
 mod stamp;
 mod stamper;
-mod witnesses;
+#[cfg(test)]
+mod tests;
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
 
-use tidewatch_proof::Hash;
-use tidewatch_protocol::{Recovered, disown_journal};
+use tidewatch_protocol::{Recovered, disown_journal, journal_memory, reset_journal};
 use tidewatch_store::Store;
 use tracing::warn;
 
+use self::findings::{Doubt, Findings, Outer};
+use self::host::{Host, Place};
+pub(crate) use self::host::{beside_key, mark_new_key};
 use self::pair::Pair;
-use self::stamp::{Progress, Stamp, machine};
-use self::stamper::Stamper;
+use self::stamp::{Kind, OuterStamp, Progress, Stamp};
 use crate::Node;
-use crate::syncer::Stopping;
-
-/// That of a folder which has been stamped only once.
-const FIRST_SERIAL: u64 = 2;
 
 /// A node's stamps as they were found. Its folder must be locked.
 pub(crate) struct Stamps {
-    owner: Hash,
+    host: Host,
     pair: Pair,
-    witness: Option<(Stamp, PathBuf)>,
+    found: Findings,
 }
 
-/// Why a folder may not be the one that the node last ran on.
-#[derive(Debug, thiserror::Error)]
-enum Doubt {
-    #[error("is older than the one that this node last ran on, as {} shows", .0.display())]
-    Older(PathBuf),
-    #[error("was made by `init`, though this node has voted before, as {} shows", .0.display())]
-    BegunAgain(PathBuf),
-    #[error("has a journal that is older than its stamps")]
-    Mixed,
-    #[error("is a copy, or has been written over with one")]
-    Copy,
-    #[error("was last used on another machine")]
-    Foreign,
-}
-
-/// Stands for the network and the node's key.
-fn owner(node: &Node) -> Hash {
-    *blake3::keyed_hash(&node.roster.params().network, &node.secret.public().key).as_bytes()
+/// The stamps of a life that has just begun.
+pub(crate) struct Life {
+    /// Whether the machine has been rebooted since the node last got past its fence.
+    pub(crate) is_rebooted: bool,
+    host: Host,
+    pair: Pair,
+    stamp: Stamp,
+    outer: OuterStamp,
 }
 
 impl Stamps {
-    pub(crate) fn read(node: &Node) -> io::Result<Self> {
-        let owner = owner(node);
-        let pair = Pair::read(&node.config.data, &owner);
-        let places = witnesses::places(&node.config, &owner, pair.newer().lineage)?;
-        Ok(Self { owner, pair, witness: witnesses::newest(places, &owner) })
+    pub(crate) fn read(node: &Node, store: &Store) -> io::Result<Self> {
+        Self::read_on(Host::of(node)?, store)
     }
 
-    /// A witness that has seen this node vote in this network, if there is one.
-    pub(crate) fn witness_of_vote(&self) -> Option<&PathBuf> {
-        self.witness.as_ref().filter(|(stamp, _)| stamp.progress > Progress::default()).map(|(_, path)| path)
+    fn read_on(host: Host, store: &Store) -> io::Result<Self> {
+        let pair = Pair::read(&host)?;
+        let former = pair.newer().and_then(|stamp| stamp.anchor.as_ref()).map(|it| host.place_of(it));
+        let outer = host.places(pair.newer()).into_iter().chain(former).filter_map(|place| {
+            let stamp = Place::read(&*place.open()?, &host.owner);
+            Some(Outer { path: place.path, kind: place.kind, stamp })
+        });
+        let found = Findings {
+            stamp: pair.newer().cloned(),
+            birth: pair.birth(),
+            journal: Progress { life: store.life()?, batch: store.last_batch() },
+            outer: outer.collect(),
+            machine: host.machine,
+            boot: host.boot,
+        };
+        Ok(Self { host, pair, found })
+    }
+
+    /// A stamp that has seen this node vote in this network, if there is one.
+    pub(crate) fn trace_of_vote(&self) -> Option<PathBuf> {
+        self.found.trace_of_vote()
     }
 
     /// Has a new folder outrank all that came before it. It may be copied within this machine until its first start.
     pub(crate) fn declare_first_boot(mut self, store: &mut Store) -> io::Result<()> {
-        let progress = self.next_life(store)?;
-        let lineage = self.newest().lineage.or_else(|| Some(rand::random()));
-        self.renew(Stamp { progress, lineage, ..Stamp::default() }, false)
+        let stamp = Stamp { is_unused: true, boot: self.host.boot, ..self.next_life(store)? };
+        (0..2).try_for_each(|_| self.renew(&stamp))
     }
 
     /// Takes the operator's word that this is the folder which the node last ran on, unless a stamp shows otherwise.
-    pub(crate) fn accept_move(mut self, store: &Store) -> io::Result<()> {
-        if let Some(doubt) = self.outdated(store)? {
+    pub(crate) fn accept_move(mut self, store: &mut Store, recovered: &Recovered) -> io::Result<()> {
+        if let Some(doubt) = self.found.outdated().filter(|it| !matches!(it, Doubt::BegunAgain(_))) {
             return Err(io::Error::other(format!(
                 "the folder {doubt}. Move the newest one here, or start the node on this one, and it will catch up"
             )));
         }
-        // The life stays, so that a witness which only the service can reach still has its say.
-        let (stamp, is_unused) = (self.pair.newer(), self.is_unused());
-        if is_unused {
-            self.pair.count_anew();
+        if journal_memory(recovered).is_none() {
+            let refusal = "its journal is lost, as it is once the node has been started on a copy. Copy the whole of the old folder again";
+            reset_journal(store, Some(self.found.adrift().ok_or_else(|| io::Error::other(refusal))?))?;
         }
-        self.renew(stamp, !is_unused)
+        // The life stays, so that a stamp which only the service can reach still has its say.
+        let (owner, progress, boot) = (self.host.owner, self.found.journal, self.host.boot);
+        let blank = || Stamp { owner, lineage: rand::random(), progress, boot, ..Stamp::default() };
+        let stamp = self.found.stamp.take().unwrap_or_else(blank);
+        let stamp = Stamp { machine: self.host.machine, anchor: None, adrift: None, ..stamp };
+        (0..2).try_for_each(|_| self.renew(&stamp))
     }
 
-    /// Gives up the journal if the folder is in doubt, and stamps it from now on.
-    pub(crate) fn begin_life(
-        mut self,
-        node: &Node,
-        (store, recovered): (&mut Store, &mut Recovered),
-        stopping: &Stopping,
-    ) -> io::Result<()> {
-        let doubt = self.outdated(store)?.or_else(|| self.displaced()).or_else(|| self.begun_again(store));
+    /// Gives up the journal if the folder is in doubt, and stamps the start.
+    pub(crate) fn begin_life(mut self, store: &mut Store, recovered: &mut Recovered) -> io::Result<Life> {
+        let (doubt, is_rebooted) = (self.found.doubt(), self.found.is_rebooted());
+        let last = self.found.stamp.clone();
+        let misses_anchor = matches!(doubt, Some(Doubt::Adrift(_)));
+        let adrift = match journal_memory(recovered) {
+            Some(above) => misses_anchor.then_some(above),
+            None => self.found.adrift().filter(|_| misses_anchor || doubt.is_none()),
+        };
         if let Some(doubt) = doubt.filter(|_| *recovered != Recovered::Lost) {
             warn!(
                 "The data folder {doubt}. It may lack votes, so its journal counts as lost, and the node catches up before \
@@ -110,73 +121,51 @@ impl Stamps {
             // This is durable before the new stamps end the doubt.
             disown_journal(store, recovered)?;
         }
-        let lineage = self.pair.newer().lineage.or(self.newest().lineage).or_else(|| Some(rand::random()));
-        let progress = self.next_life(store)?;
-        self.renew(Stamp { progress, lineage, ..Stamp::default() }, true)?;
-        let voted = self.witness.map(|(stamp, _)| stamp.progress).unwrap_or_default();
-        let places = witnesses::places(&node.config, &self.owner, lineage)?;
-        let stamper = Stamper::spawn(self.pair, (places, voted), stopping)?;
-        store.watch_batches(move |batch, has_vote| stamper.note(batch, has_vote));
-        Ok(())
+        let boot = if is_rebooted { last.as_ref().and_then(|it| it.boot) } else { self.host.boot };
+        let mut stamp = Stamp { boot, adrift, ..self.next_life(store)? };
+        // A new lineage keeps the same snapshot from finding an anchor if it is put back again.
+        if let Some(last) = last.filter(|_| !misses_anchor) {
+            (stamp.lineage, stamp.anchor) = (last.lineage, last.anchor);
+        }
+        // The folder answers for a vote before it passes that on, and names an anchor only once that is durable.
+        self.renew(&stamp)?;
+        let outer = OuterStamp { owner: stamp.owner, lineage: stamp.lineage, voted: self.found.voted() };
+        let written = self.host.places(Some(&stamp)).into_iter().filter(|it| it.write(&outer, false).is_ok());
+        stamp.anchor = written.filter_map(|place| place.as_anchor()).max_by_key(|it| it.kind);
+        self.renew(&stamp)?;
+        if stamp.anchor.as_ref().is_none_or(|it| it.kind < Kind::ByLineage) {
+            warn!(
+                "The node cannot write in its user's cache, so it may not notice if its volume is put back from a \
+                 snapshot. Set `CACHE_DIRECTORY` to a lasting folder on another volume."
+            );
+        }
+        if self.pair.birth().is_none() {
+            warn!(
+                "The data folder's file system has no birth times, so only the stamps outside it can show a copy."
+            );
+        }
+        Ok(Life { is_rebooted, host: self.host, pair: self.pair, stamp, outer })
     }
 
-    fn outdated(&self, store: &Store) -> io::Result<Option<Doubt>> {
-        let stamped = self.pair.newer().progress;
-        let found = Progress { life: store.life()?, batch: store.last_batch() };
-        Ok(match &self.witness {
-            Some((witness, path)) if witness.progress > found && !self.is_misdated(witness) => {
-                Some(Doubt::Older(path.clone()))
-            }
-            _ => (stamped > found).then_some(Doubt::Mixed),
+    /// Notes a new life in the journal, before any stamp names it. Its stamp is that of a folder with no past.
+    fn next_life(&self, store: &mut Store) -> io::Result<Stamp> {
+        let ancestors = self.found.ancestors();
+        let life = ancestors.last().map_or(0, |it| it.life) + u64::from(rand::random::<NonZeroU32>().get());
+        store.set_life(life)?;
+        Ok(Stamp {
+            owner: self.host.owner,
+            lineage: rand::random(),
+            progress: Progress { life, batch: store.last_batch() },
+            ancestors,
+            machine: self.host.machine,
+            ..Stamp::default()
         })
     }
 
-    /// Whether a witness is from before this new folder, and outranks it only because its clock was ahead. It is then of another
-    /// lineage, since whoever made the folder could not see it, and is dated after the present, which the folder is not.
-    fn is_misdated(&self, witness: &Stamp) -> bool {
-        let own = self.pair.newer();
-        self.is_unused()
-            && own.lineage.is_some_and(|lineage| witness.lineage != Some(lineage))
-            && (own.progress.life..witness.progress.life).contains(&now_ms())
-    }
-
-    /// `init` refuses a node that has voted, but may not see the witness. A restore's journal is not empty.
-    fn begun_again(&self, store: &Store) -> Option<Doubt> {
-        let is_first_journal = self.is_unused() && store.last_batch() == 0;
-        self.witness_of_vote().filter(|_| is_first_journal).cloned().map(Doubt::BegunAgain)
-    }
-
-    /// Whether a command has made the folder, and no node has started on it.
-    fn is_unused(&self) -> bool {
-        self.pair.newer().birth.is_none() && self.pair.newer().serial == FIRST_SERIAL
-    }
-
-    fn displaced(&self) -> Option<Doubt> {
-        let is_foreign = self.pair.newer().machine.zip(machine()).is_some_and(|(then, now)| then != now);
-        is_foreign.then_some(Doubt::Foreign).or(self.pair.is_copy().then_some(Doubt::Copy))
-    }
-
-    fn newest(&self) -> Stamp {
-        let witness = self.witness.as_ref().map(|(stamp, _)| *stamp).unwrap_or_default();
-        std::cmp::max_by_key(self.pair.newer(), witness, |stamp| (stamp.progress, stamp.is_trust_spent))
-    }
-
-    /// Notes a new life in the journal, before any stamp names it. The clock only serves to pass witnesses that are out
-    /// of this process's reach.
-    fn next_life(&self, store: &mut Store) -> io::Result<Progress> {
-        let life = now_ms().max(self.newest().progress.life.max(store.life()?) + 1);
-        store.set_life(life).map(|()| Progress { life, batch: store.last_batch() })
-    }
-
-    fn renew(&mut self, stamp: Stamp, is_bound: bool) -> io::Result<()> {
-        let stamp = Stamp { owner: self.owner, machine: machine(), ..stamp };
-        (0..2).try_for_each(|_| self.pair.renew(stamp, is_bound)).map_err(|error| {
+    fn renew(&mut self, stamp: &Stamp) -> io::Result<()> {
+        self.pair.renew(stamp).map_err(|error| {
             let advice = "Check the disk, its free room and the folder's owner, then start the node again";
             io::Error::new(error.kind(), format!("cannot write the folder's stamps: {error}. {advice}"))
         })
     }
-}
-
-fn now_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

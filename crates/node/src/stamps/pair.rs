@@ -1,21 +1,21 @@
 //! The two stamps in a data folder. The older is replaced by a new file, so a power cut always leaves the newer.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::io;
 
-use tidewatch_proof::Hash;
+use tidewatch_disk::Disk;
 
-use super::stamp::{Stamp, birth};
+use super::host::Host;
+use super::migrate;
+use super::stamp::{Checked, Stamp, contents};
 
 pub(super) struct Pair {
-    folder: PathBuf,
+    disk: Box<dyn Disk>,
     /// The older is first.
     slots: [Slot; 2],
 }
 
 struct Slot {
-    path: PathBuf,
+    name: &'static str,
     stamp: Option<Stamp>,
     /// The file's true birth time.
     birth: Option<u128>,
@@ -23,48 +23,46 @@ struct Slot {
 
 impl Pair {
     /// A stamp that cannot be read counts as none, and is the first to be replaced.
-    pub(super) fn read(folder: &Path, owner: &Hash) -> Self {
+    pub(super) fn read(host: &Host) -> io::Result<Self> {
+        let disk = host.files.open(&host.data, true)?;
         let mut slots = ["stamp.a", "stamp.b"].map(|name| {
-            let path = folder.join(name);
-            let read = File::open(&path).and_then(|file| Ok((Stamp::read(&file, owner)?, birth(&file)?)));
-            let (stamp, birth) = read.unwrap_or_default();
-            Slot { path, stamp, birth }
+            let file = disk.open(name).ok().flatten();
+            let bytes = file.as_deref().and_then(|file| contents(file).ok()).unwrap_or_default();
+            let stamp = Stamp::decode(&bytes).or_else(|| migrate::stamp(&bytes, host.boot));
+            let stamp = stamp.filter(|it| it.owner == host.owner);
+            Slot { name, stamp, birth: file.and_then(|file| file.birth()) }
         });
-        slots.sort_by_key(|slot| slot.stamp.map(|stamp| (stamp.progress, stamp.serial)));
-        Self { folder: folder.to_owned(), slots }
+        slots.sort_by_key(|slot| slot.stamp.as_ref().map(|stamp| (stamp.progress, stamp.serial)));
+        // A kill may have come before its sync, and the other is about to go.
+        if let Some(newer) = slots[1].stamp.as_ref().and_then(|_| disk.open(slots[1].name).ok()?) {
+            newer.sync().and_then(|()| disk.sync())?;
+        }
+        Ok(Self { disk, slots })
     }
 
-    pub(super) fn older(&self) -> Stamp {
-        self.slots[0].stamp.unwrap_or_default()
+    pub(super) fn older(&self) -> Option<&Stamp> {
+        self.slots[0].stamp.as_ref()
     }
 
-    /// A blank one if there is none, as in the folder of an earlier release.
-    pub(super) fn newer(&self) -> Stamp {
-        self.slots[1].stamp.unwrap_or_default()
+    pub(super) fn newer(&self) -> Option<&Stamp> {
+        self.slots[1].stamp.as_ref()
     }
 
-    /// Whether the newer is in another file than the one that it was written to.
-    pub(super) fn is_copy(&self) -> bool {
-        self.newer().birth.is_some_and(|birth| Some(birth) != self.slots[1].birth)
+    /// The true birth time of the newer's file.
+    pub(super) fn birth(&self) -> Option<u128> {
+        self.slots[1].birth
     }
 
-    /// Has the next stamps count as the folder's first.
-    pub(super) fn count_anew(&mut self) {
-        self.slots.iter_mut().for_each(|slot| slot.stamp = None);
-    }
-
-    /// Replaces the older durably. A stamp that is not bound to its file holds in any copy too.
-    pub(super) fn renew(&mut self, stamp: Stamp, is_bound: bool) -> io::Result<()> {
-        let (serial, slot) = (self.newer().serial + 1, &mut self.slots[0]);
+    /// Replaces the older durably. That of an unused folder is not bound to its file, and so holds in a copy too.
+    pub(super) fn renew(&mut self, stamp: &Stamp) -> io::Result<()> {
+        let (serial, slot) = (self.newer().map_or(0, |it| it.serial) + 1, &mut self.slots[0]);
         slot.stamp = None;
-        fs::remove_file(&slot.path)
-            .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
-        let mut file = File::create_new(&slot.path)?;
-        slot.birth = birth(&file)?;
-        let stamp = Stamp { serial, birth: slot.birth.filter(|_| is_bound), ..stamp };
-        file.write_all(&stamp.encode())?;
-        file.sync_all()?;
-        File::open(&self.folder)?.sync_all()?;
+        self.disk.remove(slot.name)?;
+        let file = self.disk.create(slot.name)?;
+        slot.birth = file.birth();
+        let stamp = Stamp { serial, birth: slot.birth.filter(|_| !stamp.is_unused), ..stamp.clone() };
+        file.write_at(0, &stamp.encode())?;
+        file.sync().and_then(|()| self.disk.sync())?;
         slot.stamp = Some(stamp);
         self.slots.swap(0, 1);
         Ok(())

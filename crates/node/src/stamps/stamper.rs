@@ -1,34 +1,25 @@
 //! Keeps a running node's stamps up with its journal. Each place has a thread, so that one which hangs holds up nothing else.
 
 use std::io;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use tidewatch_store::Store;
 use tracing::warn;
 
-use super::pair::Pair;
-use super::stamp::{Progress, Stamp};
-use super::witnesses;
+use super::Life;
+use super::host::Place;
+use super::stamp::{OuterStamp, Stamp};
+use crate::bridge::Bridge;
 use crate::syncer::{Joined, Stopping};
 
 /// One of the folder's stamps is replaced this often, while it lags the journal. That takes two syncs, which nothing waits for.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 
-pub(super) struct Stamper {
-    shared: Arc<Shared>,
-    _folder: Scribe,
-    witnesses: Vec<Scribe>,
-}
-
-struct Shared {
-    /// The folder's next stamp, and how far the node had come at its last vote.
-    newest: Mutex<(Stamp, Progress)>,
-    /// The witnesses that no write has failed at.
-    writable: AtomicUsize,
-}
+/// What the stamps in the folder should say, and what the outer ones should.
+#[derive(Clone)]
+struct Newest(Arc<Mutex<(Stamp, OuterStamp)>>);
 
 /// A thread that works when it is rung, now and then, and once more at its end.
 struct Scribe {
@@ -37,20 +28,26 @@ struct Scribe {
     _thread: Joined,
 }
 
-impl Stamper {
-    pub(super) fn spawn(
-        mut pair: Pair,
-        (places, voted): (Vec<PathBuf>, Progress),
+impl Life {
+    /// Stamps all further batches of this store, until that is dropped.
+    pub(crate) fn follow(
+        self,
+        store: &mut Store,
+        bridge: Arc<Bridge>,
         stopping: &Stopping,
-    ) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { newest: Mutex::new((pair.newer(), voted)), writable: places.len().into() });
-        let (own, mut has_warned) = (shared.clone(), false);
+    ) -> io::Result<()> {
+        let Self { host, mut pair, stamp, outer, .. } = self;
+        let places = host.places(Some(&stamp));
+        let newest = Newest(Arc::new(Mutex::new((stamp, outer))));
+        let (own, mut has_warned) = (newest.clone(), false);
         let folder = Scribe::spawn(stopping, move |is_last| {
+            let mut stamp = own.lock().0.clone();
+            if bridge.has_passed_fence.get().is_some() {
+                stamp.boot = host.boot;
+            }
             for _ in 0..=u8::from(is_last) {
-                let (stamp, older) = (own.stamps().0, pair.older());
-                if (stamp.progress, stamp.is_trust_spent) != (older.progress, older.is_trust_spent)
-                    && let Err(error) = pair.renew(stamp, true)
+                if pair.older().is_none_or(|it| (it.progress, it.boot) != (stamp.progress, stamp.boot))
+                    && let Err(error) = pair.renew(&stamp)
                     && !std::mem::replace(&mut has_warned, true)
                 {
                     warn!(
@@ -59,46 +56,37 @@ impl Stamper {
                 }
             }
         })?;
-        let witness = |path| Scribe::spawn(stopping, keep_witness(shared.clone(), path));
-        let witnesses = places.into_iter().map(witness).collect::<io::Result<_>>()?;
-        Ok(Self { shared, _folder: folder, witnesses })
-    }
-
-    /// Notes a synced batch. Only a vote outdates other folders, so a start on the wrong one need cost nothing.
-    pub(super) fn note(&self, batch: u64, has_vote: bool) {
-        let (stamp, voted) = &mut *self.shared.newest.lock().unwrap_or_else(PoisonError::into_inner);
-        stamp.progress.batch = batch;
-        if has_vote {
-            *voted = stamp.progress;
-            self.witnesses.iter().for_each(|scribe| _ = scribe.bell.try_send(()));
-        }
+        let scribe = |place| Scribe::spawn(stopping, keep_outer(newest.clone(), place));
+        let outer = places.into_iter().map(scribe).collect::<io::Result<Vec<_>>>()?;
+        // Only a vote outdates other folders, so a start on the wrong one need cost nothing.
+        store.watch_batches(move |batch, has_vote| {
+            let (_runs_as_long, (stamp, last)) = (&folder, &mut *newest.lock());
+            stamp.progress.batch = batch;
+            if has_vote {
+                last.voted = stamp.progress;
+                outer.iter().for_each(|scribe| _ = scribe.bell.try_send(()));
+            }
+        });
+        Ok(())
     }
 }
 
-fn keep_witness(shared: Arc<Shared>, path: PathBuf) -> impl FnMut(bool) {
-    let (mut written, mut has_failed) = (None, false);
+/// Writes each vote, and syncs the first and the last. A file that has been cleaned away is made again.
+fn keep_outer(newest: Newest, place: Place) -> impl FnMut(bool) {
+    let mut written = newest.lock().1;
     move |is_last| {
-        let stamp = shared.stamps().1;
-        let before = written.replace(stamp);
-        let syncs = is_last || before.is_none_or(|before| before.progress.life != stamp.progress.life);
-        if (is_last || before != Some(stamp))
-            && witnesses::write(&path, &stamp, syncs).is_err()
-            && !std::mem::replace(&mut has_failed, true)
-            && shared.writable.fetch_sub(1, SeqCst) == 1
-        {
-            warn!(
-                "The node can write neither beside its key nor in its user's cache, so it would not notice if its volume \
-                 were put back from a snapshot. Set `XDG_CACHE_HOME` to a folder on another volume."
-            );
+        let stamp = newest.lock().1;
+        let before = std::mem::replace(&mut written, stamp);
+        if is_last || before != stamp || place.open().is_none() {
+            // The start has said so if it could not be written.
+            _ = place.write(&stamp, is_last || before.voted.life != stamp.voted.life);
         }
     }
 }
 
-impl Shared {
-    /// What the folder's stamps should say, and what the witnesses should.
-    fn stamps(&self) -> (Stamp, Stamp) {
-        let (stamp, voted) = *self.newest.lock().unwrap_or_else(PoisonError::into_inner);
-        (stamp, Stamp { progress: voted, ..stamp })
+impl Newest {
+    fn lock(&self) -> MutexGuard<'_, (Stamp, OuterStamp)> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -55,12 +55,15 @@ pub fn journal_seals<'a>(records: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<
     records.into_iter().filter_map(seal).collect()
 }
 
-/// Whether a journal speaks for none of the node's votes.
-pub fn is_journal_lost(recovered: &Recovered) -> bool {
-    let Recovered::Sound(records) = recovered else { return true };
+/// The round above which a journal holds all of the node's votes, unless it speaks for none.
+pub fn journal_memory(recovered: &Recovered) -> Option<Round> {
+    let Recovered::Sound(records) = recovered else { return None };
     let memory =
         |record: &Vec<u8>| if let Ok(Record::Memory(it)) = Record::decode(record) { Some(it) } else { None };
-    records.iter().rev().find_map(memory) == Some(Memory::Lost)
+    match records.iter().rev().find_map(memory).unwrap_or(Memory::Above(0)) {
+        Memory::Above(round) => Some(round),
+        Memory::Lost => None,
+    }
 }
 
 /// How long the log had grown, as far as the journal shows. After a kill that is more than its checkpoint holds.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use tidewatch_node::HTTP_DEFAULT;
-use tidewatch_node::install::{PublicPart, seed_at};
+use tidewatch_node::install::{PublicPart, node_seed_at, seed_at};
 use tidewatch_proof::{
     ArchiveRecord, ArchiveSecret, HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret,
     StatedKind, address,
@@ -123,7 +123,7 @@ impl Args {
             Device::Node { key, udp, http, name } => {
                 let default = || parse_url(&format!("http://{}:{}", udp.host, HTTP_DEFAULT.port()));
                 let http = http.map_or_else(default, Ok).map_err(|why| anyhow!("give --http: {why}"))?;
-                let keys = NodeSecret::from_seed(seed_at(&key)?).public();
+                let keys = NodeSecret::from_seed(node_seed_at(&key)?).public();
                 part.nodes.push(NodeRecord { name, keys, udp: udp.address, http, km: self.km });
             }
         }

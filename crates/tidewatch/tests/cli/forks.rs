@@ -1,6 +1,7 @@
 //! More whole machines are put back than the valley can bear.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -16,15 +17,19 @@ pub(crate) fn back_up(site: &Site, node: u16) {
     assert!(Command::new("cp").arg("-a").args([data, copy]).status().is_ok_and(|it| it.success()));
 }
 
-/// No stamp shows a whole machine that was put back.
+/// No stamp shows a whole machine that was put back. This one is not even rebooted, which is the hardest case.
 pub(crate) fn restore(site: &Site, node: u16) {
     let data = site.path(&format!("node-{node}/data"));
     fs::remove_dir_all(&data).expect("it has a folder");
     fs::rename(site.path(&format!("old-{node}")), data).expect("it has a backup");
-    for stamp in ["data/stamp.a", "data/stamp.b", "node.key.stamp"] {
-        fs::remove_file(site.path(&format!("node-{node}/{stamp}"))).ok();
-    }
-    fs::remove_dir_all(site.path("machine")).ok();
+    // A stamp begins with its node's mark.
+    let owner = |path: &PathBuf| Some(fs::read(path).ok()?.get(..32)?.to_vec());
+    let own =
+        ["data/stamp.a", "data/stamp.b", "node.key.stamp"].map(|it| site.path(&format!("node-{node}/{it}")));
+    let (mark, folders) = (own.iter().find_map(owner), site.machine().map(|(_, it)| it.join("stamps")));
+    let outer = folders.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+    outer.filter(|it| owner(it) == mark).chain(own).for_each(|stamp| _ = fs::remove_file(stamp));
+    site.run(&format!("accept-move --config node-{node}/node.toml"), "");
 }
 
 /// Puts all machines back while these readers are paused, since they would show the nodes a seal and prevent the fork.

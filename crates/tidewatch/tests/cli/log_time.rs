@@ -260,7 +260,6 @@ fn a_folder_that_was_started_with_no_vote_and_set_aside_is_old() {
 }
 
 #[test]
-#[should_panic(expected = "an old folder passes")]
-fn known_issue_a_folder_that_was_started_with_a_fast_clock_and_set_aside_is_old() {
+fn a_folder_that_was_started_with_a_fast_clock_and_set_aside_is_old() {
     check_that_a_folder_which_was_set_aside_is_old(86_400);
 }

@@ -8,9 +8,10 @@ use serde_json::Value;
 use tidewatch_node::Condition;
 
 use crate::harness::{Site, eventually};
+use crate::starts::start_in_boot;
 
-/// As when all of a machine's files are put back, and it is started again.
-const NO_WITNESS: &str = "rm -rf node.key.stamp ../machine";
+/// Leaves the folder's own stamps to tell.
+const NO_OUTER_STAMP: &str = "rm -rf node.key.stamp ../machine";
 
 fn shell(site: &Site, node: u16, script: &str) {
     let status =
@@ -60,18 +61,18 @@ fn two_old_copies_of_four_fork_nothing_and_a_restore_loses_nothing() {
 }
 
 #[test]
-fn an_old_copy_that_is_renamed_is_known_with_no_witness() {
-    put_back(&mut Site::start(), "cp -a data old", &format!("rm -r data; mv old data; {NO_WITNESS}"));
+fn an_old_copy_that_is_renamed_is_known_with_no_outer_stamp() {
+    put_back(&mut Site::start(), "cp -a data old", &format!("rm -r data; mv old data; {NO_OUTER_STAMP}"));
 }
 
 #[test]
-fn a_folder_that_is_written_over_in_place_is_known_with_no_witness() {
-    put_back(&mut Site::start(), "cp -a data old", &format!("cp -a old/. data; {NO_WITNESS}"));
+fn a_folder_that_is_written_over_in_place_is_known_with_no_outer_stamp() {
+    put_back(&mut Site::start(), "cp -a data old", &format!("cp -a old/. data; {NO_OUTER_STAMP}"));
 }
 
 /// Its files are the very ones that the node left, as they are in a snapshot of the volume.
 #[test]
-fn an_original_that_was_set_aside_is_known_by_any_one_witness() {
+fn an_original_that_was_set_aside_is_known_by_any_one_outer_stamp() {
     let moved = format!("mv data old; cp -a old data; '{}' accept-move", env!("CARGO_BIN_EXE_tidewatch"));
     for gone in ["../machine", "node.key.stamp ../machine/run", "node.key.stamp ../machine/cache"] {
         put_back(&mut Site::start(), &moved, &format!("rm -rf data {gone}; mv old data"));
@@ -79,20 +80,55 @@ fn an_original_that_was_set_aside_is_known_by_any_one_witness() {
 }
 
 #[test]
-fn a_copy_from_before_there_were_stamps_is_known_by_a_witness() {
+fn a_copy_from_before_there_were_stamps_is_known_by_an_outer_stamp() {
     put_back(&mut Site::start(), "cp -a data old; rm old/stamp.*", "rm -r data; mv old data");
 }
 
-/// All that could tell is put back too, or out of reach. A blackout that node 2 does not return from looks the same.
+/// The volumes hold the keys and their stamps, and the containers' own files are gone.
 #[test]
-#[should_panic(expected = "serves a log that lacks a saved reading")]
-fn known_issue_two_whole_machines_of_four_that_are_put_back_fork_nothing() {
-    let moved = format!("mv data old; cp -a old data; '{}' accept-move", env!("CARGO_BIN_EXE_tidewatch"));
-    put_back(&mut Site::start(), &moved, &format!("rm -r data; mv old data; {NO_WITNESS}"));
+fn snapshots_of_volumes_that_are_put_back_in_new_containers_are_known() {
+    put_back(
+        &mut Site::start(),
+        &image(),
+        "rm -rf data ../machine; mv old data; mv old.stamp node.key.stamp",
+    );
+}
+
+/// Leaves in `old` the very files that the node has left, and has it go on with a copy.
+fn image() -> String {
+    format!(
+        "cp node.key.stamp old.stamp; cp -aT ../machine ../old-machine; mv data old; cp -a old data; '{}' accept-move",
+        env!("CARGO_BIN_EXE_tidewatch")
+    )
+}
+
+/// Until node 2 is back, this looks just like a blackout that it does not return from.
+#[test]
+fn two_whole_machines_of_four_that_are_put_back_fork_nothing_if_a_node_that_knows_is_back_within_a_minute() {
+    let mut site = Site::start();
+    site.submit(0, "level=1");
+    site.nodes.fill_with(|| None);
+    (0..2).for_each(|node| shell(&site, node, &image()));
+    start(&mut site, &[0, 1, 2]);
+    site.submit(0, "level=4");
+    site.nodes.fill_with(|| None);
+    for node in 0..2 {
+        shell(
+            &site,
+            node,
+            "rm -r data; mv old data; mv old.stamp node.key.stamp; cp -aT ../old-machine ../machine",
+        );
+    }
+    (0..2).for_each(|node| start_in_boot(&mut site, node, "second-boot"));
+    site.start_node(3);
+    let waited = site.wait_for_status(0, |it| it.uptime_ms > 20_000).protocol;
+    assert!(!waited.journal_lost && waited.reboot_wait_ms > 0, "{waited:?}");
+    site.start_node(2);
+    (0..2).for_each(|node| assert_waits_for_an_operator(&site, node));
 }
 
 #[test]
-fn a_copy_of_a_running_node_that_is_written_back_in_place_is_known_with_no_witness() {
+fn a_copy_of_a_running_node_that_is_written_back_in_place_is_known_with_no_outer_stamp() {
     let mut site = Site::start();
     site.node(0).signal(Signal::STOP);
     // The signal may take a moment, in which a stamp is replaced.
@@ -105,7 +141,7 @@ fn a_copy_of_a_running_node_that_is_written_back_in_place_is_known_with_no_witne
     };
     eventually(|| "new stamps".into(), are_renewed);
     site.nodes.fill_with(|| None);
-    shell(&site, 0, &format!("cp -a old/. data; {NO_WITNESS}"));
+    shell(&site, 0, &format!("cp -a old/. data; {NO_OUTER_STAMP}"));
     site.start_node(0);
     assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
 }
@@ -202,10 +238,10 @@ fn a_cache_that_is_cleaned_is_written_again_and_one_that_hangs_stops_no_vote() {
     start(&mut site, &[0, 1, 2]);
     site.submit(0, "level=1");
     let cache = site.path("machine/cache/stamps");
-    eventually(|| "witnesses".into(), || fs::rename(&cache, site.path("cleaned")).ok());
+    eventually(|| "stamps".into(), || fs::rename(&cache, site.path("cleaned")).ok());
     shell(&site, 0, "mkfifo pipe; mv pipe node.key.stamp");
     (0..2).for_each(|_| _ = site.submit(0, "level=2"));
-    eventually(|| "new witnesses".into(), || cache.exists().then_some(()));
+    eventually(|| "new stamps".into(), || cache.exists().then_some(()));
 }
 
 /// The package keeps the key's stamp on the data's disk, and a shell does not see the service's cache.
@@ -221,7 +257,7 @@ fn begin_again_by(commands: &[&str]) {
     site.submit(0, "level=1");
     site.node(0).stop();
     site.nodes.fill_with(|| None);
-    shell(&site, 0, "rm -r data node.key.stamp");
+    shell(&site, 0, "rm -r data node.key.stamp; touch node.key.stamp");
     let elsewhere = site.machine().map(|(name, _)| (name, site.path("shell")));
     for command in commands {
         let mut command = site.command(&format!("{command} --config node-0/node.toml"));

@@ -219,17 +219,21 @@ fn a_node_that_has_voted_begins_no_second_log_under_the_same_roster() {
     site.wait_for_logs(&[receipt]);
 }
 
-/// Here the machines are wiped too. A verifier has only the roster, and that is the same.
+/// Here the machines are wiped too, and get their keys back from a safe. The trial's receipts would verify in a new log.
 #[test]
-#[should_panic(expected = "the trial's receipt verifies")]
-fn known_issue_a_valley_that_begins_anew_on_the_same_roster_refuses_its_old_receipts() {
+fn a_valley_whose_machines_are_wiped_cannot_begin_anew_on_the_same_roster() {
     let mut site = Site::start();
-    let receipt = site.submit(0, "level=9.9").to_string();
+    site.submit(0, "level=9.9");
     site.nodes.fill_with(|| None);
     site.shell("rm -r machine node-?/node.key.stamp");
     for node in 0..4 {
         fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
-        site.run(&format!("init --config node-{node}/node.toml"), "");
+        site.run(&format!("keygen node --key node-{node}/node.key --udp 127.0.0.1:1"), "");
+        assert!(site.fail(&format!("init --config node-{node}/node.toml"), "").contains("roster assemble"));
+        site.start_node(node);
     }
-    assert!(!site.output("verify", &receipt).status.success(), "the trial's receipt verifies");
+    site.wait_for_status(0, |it| it.condition == Condition::JournalsLost);
+    site.node(0).stop();
+    fs::remove_dir_all(site.path("node-0/data")).unwrap();
+    assert!(site.fail("init --config node-0/node.toml", "").contains("is missing"));
 }
