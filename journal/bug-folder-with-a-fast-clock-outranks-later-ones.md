@@ -1,6 +1,6 @@
 # A folder that was started with a fast clock outranks later ones
 
-Status: open.
+Status: fixed, by [stamps without a clock](stamps-without-a-clock.md).
 
 **Found by** an independent test of the nodes, as a lead. We reproduced it on real nodes.
 
