@@ -117,7 +117,7 @@ impl Machine {
         node.vote().unwrap();
         node.life.stamp.boot = node.life.host.boot;
         node.life.pair.renew(&node.life.stamp).unwrap();
-        (0..5).for_each(|place| node.stamp_outside(place, true));
+        (0..5).for_each(|place| node.stamp_outside(place, true).unwrap());
     }
 
     fn accept_move(&self) -> io::Result<()> {
@@ -135,8 +135,8 @@ impl Running {
         Ok(())
     }
 
-    fn stamp_outside(&self, place: usize, syncs: bool) {
-        _ = self.life.host.places(Some(&self.life.stamp))[place].write(&self.life.outer, syncs);
+    fn stamp_outside(&self, place: usize, syncs: bool) -> io::Result<()> {
+        self.life.host.places(Some(&self.life.stamp))[place].write(&self.life.outer, syncs)
     }
 }
 
@@ -154,7 +154,9 @@ fn no_kill_or_power_cut_at_any_write_costs_a_true_folder_its_journal() {
                     let outcome = match random.random_range(0..4) {
                         0 => node.vote(),
                         1 => node.life.pair.renew(&node.life.stamp),
-                        _ => Ok(node.stamp_outside(random.random_range(0..5), random.random_ratio(1, 4))),
+                        _ => node
+                            .stamp_outside(random.random_range(0..5), random.random_ratio(1, 4))
+                            .or(Ok(())),
                     };
                     if outcome.is_err() {
                         break;
@@ -205,7 +207,7 @@ fn a_snapshot_from_the_middle_of_a_life_is_old() {
     node.vote().unwrap();
     let snapshot = machine.disk(DATA).snapshot();
     node.vote().unwrap();
-    node.stamp_outside(4, false);
+    node.stamp_outside(4, false).unwrap();
     machine.put(DATA, &snapshot);
     assert!(matches!(machine.doubt(), Some(Doubt::Older(_))));
 }
