@@ -39,10 +39,11 @@ function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
   }
   if (old || river.fault) return [...unknown, old, river.fault];
   if (!river.rules.length) return ["", "No warning levels", "Set `rules` in this node's config, or it cannot tell a flood.", silence];
-  if (river.is_reading_back) return ["", "No alerts so far", "The rules are still reading older entries.", silence];
+  const reading = river.is_reading_back && "The node is still reading older entries.";
   if (silence || standing(river.rules).length) {
-    return ["warn", "Not all clear", "No gauge is known to be high.", doubted.length > 0 && `${plural(doubted.length, "rule")} cannot tell.`, silence];
+    return ["warn", "Not all clear", "No gauge is known to be high.", doubted.length > 0 && `${plural(doubted.length, "rule")} cannot tell.`, silence, reading];
   }
+  if (reading) return ["", "No alerts so far", reading];
   return ["good", "All clear", "Every rule is clear, and no gauge is over its warning level or silent."];
 }
 

@@ -130,13 +130,13 @@ impl Node {
     fn shown_by(&self, newest: &mut Newest) -> Shown {
         newest.follow();
         self.seek(newest, Sought::Values);
-        self.seek(newest, Sought::Unstated(&[], &[Kind::LEVEL]));
+        self.seek(newest, Sought::Kinds(&[], &[Kind::LEVEL]));
         let values = Vec::from_iter(newest.gauges().iter().map(|gauge| {
             let mut values = Vec::from_iter(gauge.values().map(|it| it.to_string()));
             values.sort();
             values
         }));
-        self.seek(newest, Sought::Unstated(&[], &KINDS));
+        self.seek(newest, Sought::Kinds(&[], &KINDS));
         let found = newest.gauges().iter().flat_map(|gauge| {
             KINDS
                 .map(|kind| (Some(kind), gauge.reading_of(kind)))
@@ -377,7 +377,7 @@ fn a_stated_level_is_found_behind_any_number_of_other_readings_in_the_archives()
     let kinds = vec!["level".parse().unwrap()];
     let record = SensorRecord { kinds, ..SensorRecord::new(SensorPublic([0; 32]), "weir".into(), 0.0) };
     let mut newest = Newest::new(&copy.store.reader());
-    copy.seek(&mut newest, Sought::Stated(&[record]));
+    copy.seek(&mut newest, Sought::Kinds(&[record], &[]));
     assert_eq!(copy.shown_by(&mut newest), node.first_look(), "the level is not found");
 }
 

@@ -214,6 +214,8 @@ def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
         ({"gauges": [["unheard", None, 2, None, 3], *others]}, "Not all clear", "warn"),
         ({"rules": []}, "No warning levels", ""),
         ({"rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
+        ({"is_reading_back": True}, "No alerts so far", ""),
+        ({"is_reading_back": True, "rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
         ({"fault": "The rules cannot be run"}, "The river is unknown", "warn"),
         ({}, "All clear", "good"),
     ]:

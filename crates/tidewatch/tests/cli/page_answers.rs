@@ -71,6 +71,26 @@ fn the_page_gives_a_gates_answers_about_old_floods_after_a_first_look_a_restart_
     assert_eq!(on_the_page(site), json!([["alert", [0]], ["alert", [7]]]));
 }
 
+#[test]
+fn a_flood_that_only_the_archives_hold_is_an_alert_and_its_chart_says_where_it_is() {
+    let (mut guided, ..) = Guided::with_history(|log| {
+        log.log(&[(SensorId(7), 1_000 * log.seconds, 3_500)]);
+        log.grow_to(6_000, 1..7);
+        log.seconds += 9 * DAY_S;
+        log.grow_to(7_000, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..1, 1_000);
+    let site = &mut guided.site;
+    site.write("rules.toml", &RULES.replace("gauge-0 = 0", "gauge-7 = 7"));
+    restart_with_rules(site);
+    assert_eq!(on_the_page(site), json!([["alert", [7]], ["unknown", []]]));
+    let is_cut = |days| {
+        site.get(0, &format!("/page/hydrograph.json?sensor=7&span_s={}", days * DAY_S))["is_cut"].take()
+    };
+    assert_eq!([is_cut(0), is_cut(11)], [false, true]);
+}
+
 fn chart(site: &Site, span_s: u64) -> Vec<Point> {
     let (mut points, mut from) = (BTreeSet::new(), String::new());
     loop {

@@ -61,15 +61,12 @@ pub(in crate::http) async fn hydrograph(
 fn read(api: &Api, &Asked { sensor, span_s, from }: &Asked) -> Result<Part, ReadError> {
     let (log, began, span_ms) = (&api.log, Instant::now(), 1_000 * u64::from(span_s));
     let (size, now_ms) = (log.size(), api.clock.wall_ms());
-    let start = match from.map_or_else(|| index_before(log, span_s.into()), Ok) {
-        Err(ReadError::Archived(_)) => 0,
-        start => start?,
-    };
+    let (floor, start) = (log.floor(), from.map_or_else(|| index_before(log, span_s.into()), Ok)?);
     let moment_of = |date_ms: u64| {
         let width_ms = if date_ms < now_ms.saturating_sub(FINE_MS) { span_ms } else { FINE_MS } / MOMENTS;
         (width_ms, date_ms / width_ms.max(1))
     };
-    let (mut next, mut moments) = (start.max(log.floor()), BTreeMap::<_, [(u64, f64); 4]>::new());
+    let (mut next, mut moments) = (start.max(floor), BTreeMap::<_, [(u64, f64); 4]>::new());
     while next < size && began.elapsed() < WORK_TIME {
         let run = log.dated(sensor, next..size, STEP_ENTRIES)?;
         for reading in run.entries.iter().flat_map(|dated| dated.entry.readings()) {
@@ -97,7 +94,7 @@ fn read(api: &Api, &Asked { sensor, span_s, from }: &Asked) -> Result<Part, Read
         periods_s.insert(kind, period.unwrap_or(SensorRecord::DEFAULT_PERIOD).as_secs());
     }
     points.dedup();
-    Ok(Part { points, periods_s, is_cut: start < log.floor(), next, is_whole: next >= size })
+    Ok(Part { points, periods_s, is_cut: floor > 0 && start <= floor, next, is_whole: next >= size })
 }
 
 /// Where the log stood so many seconds before its newest mark, or its start if it has no time.

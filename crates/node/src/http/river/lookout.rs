@@ -124,8 +124,8 @@ impl Lookout {
         has_caught_up == Ok(false)
     }
 
-    /// Reads older entries for a moment, and tells whether more could be read at once. The last run begins with the readings
-    /// that `newest` has found in the archives.
+    /// Reads older entries for a moment, and tells whether more could be read at once. `newest` is given once it has searched
+    /// the archives.
     pub(super) fn read_back(&mut self, newest: Option<&Newest>, now_ms: u64) -> bool {
         let end = self.head.dater.end();
         if let Some(back) = &mut self.back {
@@ -163,8 +163,7 @@ impl Lookout {
 
     /// What each rule says at this time.
     pub(super) fn states(&self, now_ms: u64, is_current: bool) -> Vec<(&Watch, RuleState)> {
-        let time = self.head.time;
-        let now = time.seconds().and(LogTime::new(time.era(), now_ms.div_ceil(1_000))).unwrap_or_default();
+        let now = self.time_at(now_ms);
         let state = |watch: &Watch| {
             let mut state = watch.state(now);
             if self.fault.is_some() || !is_current {
@@ -236,36 +235,40 @@ impl Lookout {
         self.kept_at = Some(Instant::now());
     }
 
+    /// Begins the next run of the rules that have a gauge in doubt, and lets the others be.
     fn go_deeper(&mut self, newest: Option<&Newest>, now_ms: u64) {
-        let (floor, end) = (self.log.floor(), self.head.dater.end());
+        let (floor, end, now) = (self.log.floor(), self.head.dater.end(), self.time_at(now_ms));
         if end < self.log.size().saturating_sub(NEAR_ENTRIES) {
             return;
         }
-        let open = self.states(now_ms, true).into_iter().filter(|(it, _)| self.may_go_deeper(it.rule()));
-        let open = Vec::from_iter(open.map(|(watch, state)| (watch.rule().clone(), state.why.is_some())));
-        let mut rules = Vec::new();
-        for (rule, is_in_doubt) in open {
-            if is_in_doubt && self.shallow[&rule.name] > 0 {
-                rules.push(rule);
-            } else {
-                self.shallow.remove(&rule.name);
-                self.kept_at = None;
+        let (mut rules, mut reached) = (Vec::new(), end);
+        for place in 0..self.head.watches.len() {
+            if !self.may_go_deeper(self.head.watches[place].1.rule()) {
+                continue;
             }
+            let watch = &mut self.head.watches[place].1;
+            let from = self.shallow[&watch.rule().name];
+            if from > 0 && watch.state(now).why.is_some() {
+                if from > floor {
+                    rules.push(watch.rule().clone());
+                    reached = reached.min(from);
+                    continue;
+                }
+                let Some(newest) = newest else { continue };
+                watch.take_over(of_archived(watch.rule(), newest, floor).standing());
+            }
+            self.shallow.remove(&watch.rule().name);
+            self.kept_at = None;
         }
-        let Some(last_from) = rules.iter().map(|rule| self.shallow[&rule.name]).min() else { return };
-        let from = end.saturating_sub(DEEPER_BY * end.saturating_sub(last_from).max(NEAR_ENTRIES)).max(floor);
-        let archived = newest.filter(|_| from == floor);
-        if from == floor && floor > 0 && archived.is_none() {
-            return;
-        }
-        let mut watches = Vec::new();
-        for rule in rules {
-            self.shallow.insert(rule.name.clone(), if from == floor { 0 } else { from });
-            let mut watch = Watch::new(rule, from);
-            archived.inspect(|newest| take_archived(&mut watch, newest, floor));
-            watches.push((from, watch));
-        }
-        self.back = Some(Run::new(from, watches));
+        let from = end.saturating_sub(DEEPER_BY * (end - reached).max(NEAR_ENTRIES)).max(floor);
+        self.shallow.extend(rules.iter().map(|rule| (rule.name.clone(), from)));
+        let watches = Vec::from_iter(rules.into_iter().map(|rule| (from, Watch::new(rule, from))));
+        self.back = (!watches.is_empty()).then(|| Run::new(from, watches));
+    }
+
+    fn time_at(&self, now_ms: u64) -> LogTime {
+        let time = self.head.time;
+        time.seconds().and(LogTime::new(time.era(), now_ms.div_ceil(1_000))).unwrap_or_default()
     }
 
     fn take_back(&mut self) {
@@ -350,12 +353,14 @@ fn heir(watch: &Watch, from: u64) -> Watch {
     heir
 }
 
-/// Gives a watch the last value of each gauge that has given none since the floor.
-fn take_archived(watch: &mut Watch, newest: &Newest, floor: u64) {
-    let last = newest.gauges().iter().filter_map(|gauge| gauge.reading_of(watch.rule().kind));
+/// A watch that has taken only the last value of each gauge that has given none since the floor.
+fn of_archived(rule: &Rule, newest: &Newest, floor: u64) -> Watch {
+    let last = newest.gauges().iter().filter_map(|gauge| gauge.reading_of(rule.kind));
     let mut rows = Vec::from_iter(last.filter(|(index, _)| *index < floor).cloned());
     rows.sort_unstable_by_key(|(index, _)| *index);
+    let mut watch = Watch::new(rule.clone(), 0);
     for (index, reading) in rows {
         watch.take(Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) });
     }
+    watch
 }

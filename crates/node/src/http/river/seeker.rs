@@ -34,7 +34,7 @@ impl Seeker {
 
     /// Searches for a moment, and tells whether all that is sought has been found. With an error it can get no further now.
     pub(super) fn seek(&mut self, sought: Sought) -> Result<bool, ReadError> {
-        let time = if matches!(sought, Sought::Unstated(..)) { DEEP_SEARCH_TIME } else { SEARCH_TIME };
+        let time = if matches!(sought, Sought::Kinds(..)) { DEEP_SEARCH_TIME } else { SEARCH_TIME };
         let (ends, mut is_first) = (Instant::now() + time, true);
         loop {
             let found = self.newest.search(sought, || std::mem::take(&mut is_first) || Instant::now() < ends);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tidewatch_client::api::Gauges;
 use tidewatch_proof::Roster;
-use tidewatch_store::newest::{Gauge, Newest, Sought};
+use tidewatch_store::newest::{Gauge, Sought};
 use tidewatch_store::{ReadError, Reader};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -27,10 +27,8 @@ use crate::{Clock, Node, heap};
 const WAITING_MAX: usize = 1024;
 /// The least time from one survey to the next.
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
-/// Between requests the rules follow the log this often, while its new entries are still in memory.
+/// Between requests it follows the log this often, while its new entries are still in memory.
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
-/// With no request for this long, it forgets the newest readings. A browser wakes a hidden tab once a minute.
-const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// For so long, answers wait for the search to make sure of every gauge's values. The page says that it is reading back, so
 /// it need not wait.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(8);
@@ -76,11 +74,8 @@ type Document = Result<Arc<str>, ReadError>;
 /// What the thread keeps.
 struct Shift {
     sources: Sources,
-    runtime: Handle,
     lookout: Lookout,
-    /// It is kept for as long as requests keep coming, or the rules read back.
-    seeker: Option<Seeker>,
-    asked_at: Instant,
+    seeker: Seeker,
     /// The requests that wait for the search.
     waiting: Vec<Request>,
     /// Since when the search for the gauges' values has been under way.
@@ -120,8 +115,8 @@ impl Surveyor {
 impl Shift {
     fn new(sources: Sources, runtime: Handle) -> Self {
         let lookout = Lookout::new(sources.setting.clone(), sources.log.clone());
-        let (seeker, waiting, seeking_since) = Default::default();
-        Self { sources, runtime, lookout, seeker, asked_at: Instant::now(), waiting, seeking_since }
+        let seeker = Seeker::new(&sources.log, sources.archives.clone(), runtime);
+        Self { sources, lookout, seeker, waiting: Vec::new(), seeking_since: None }
     }
 
     fn work(mut self, queue: &Receiver<Request>) {
@@ -129,7 +124,6 @@ impl Shift {
         loop {
             match queue.recv_timeout(if has_more { Duration::ZERO } else { FOLLOW_EVERY }) {
                 Ok(request) => {
-                    self.asked_at = Instant::now();
                     self.waiting.extend([request].into_iter().chain(queue.try_iter().take(WAITING_MAX)));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -149,72 +143,49 @@ impl Shift {
 
     /// Follows the log, and answers all who need wait no longer. Tells whether there is more to read.
     fn turn(&mut self) -> bool {
-        let Sources { log, archives, clock, bridge, .. } = self.sources.clone();
-        let is_reading_back = self.lookout.is_reading_back();
-        let mut seeker = self.seeker.take();
-        if !self.waiting.is_empty() || is_reading_back {
-            seeker.get_or_insert_with(|| Seeker::new(&log, archives, self.runtime.clone()));
-        } else if seeker.take_if(|_| self.asked_at.elapsed() > FORGET_AFTER).is_some() {
-            heap::Trimmer::new().trim();
-        }
+        let Sources { log, clock, bridge, .. } = self.sources.clone();
         // The levels and the rules' answers are of one size of the log.
-        seeker.iter_mut().for_each(|seeker| seeker.newest.follow());
-        let size = seeker.as_ref().map_or_else(|| log.size(), |seeker| seeker.newest.size());
-        let roster = bridge.place().standing.roster.clone();
-        let is_surveyed = self.waiting.iter().any(|request| request.form != Form::Readings);
+        self.seeker.newest.follow();
+        let (size, roster) = (self.seeker.newest.size(), bridge.place().standing.roster.clone());
         let is_watched = self.waiting.iter().any(|request| request.form.shows_rules());
         let is_behind = (is_watched || self.lookout.is_at_work()) && self.lookout.follow(&roster, size);
+        self.list_readings();
 
         // A clock that is behind must not make old readings look new.
         let logged_ms = log.newest_mark().and_then(|(_, mark)| mark.time.unix_ms());
         let now_ms = clock.wall_ms().max(logged_ms.unwrap_or(0));
-        let mut found = None;
-        if let Some(seeker) = &mut seeker {
-            self.list_readings(seeker);
-            if is_surveyed || is_reading_back {
-                let has_found_all = self.seek_values(seeker, &roster);
-                self.survey(&seeker.newest, &roster, now_ms, logged_ms);
-                found = has_found_all.then_some(&seeker.newest);
-            }
-        }
-        let has_more = is_behind || self.lookout.read_back(found, now_ms);
-        self.seeker = seeker;
-        has_more
+        let is_surveyed = self.waiting.iter().any(|request| request.form != Form::Readings);
+        let has_found_all =
+            (is_surveyed || self.lookout.is_reading_back()) && self.seek_values(&roster, now_ms);
+        self.survey(&roster, now_ms, logged_ms);
+        is_behind || self.lookout.read_back(has_found_all.then_some(&self.seeker.newest), now_ms)
     }
 
     /// That list claims to be whole, so it waits for as long as its client does. It goes without what only failed archives have.
-    fn list_readings(&mut self, seeker: &mut Seeker) {
+    fn list_readings(&mut self) {
         if self.waiting.iter().all(|request| request.form != Form::Readings) {
             return;
         }
-        let found = seeker.seek(Sought::ReadingOrGap);
+        let found = self.seeker.seek(Sought::ReadingOrGap);
         if found != Ok(false) {
             let found = if let Err(ReadError::Archived(_)) = found { Ok(true) } else { found };
-            let document = found.map(|_| json(&gauges::readings(&seeker.newest)).into());
+            let document = found.map(|_| json(&gauges::readings(&self.seeker.newest)).into());
             let due = self.waiting.extract_if(.., |request| request.form == Form::Readings);
             due.for_each(|request| request.answer(document.clone()));
         }
     }
 
-    /// Searches for a moment, and tells whether all has been found. Answers do not wait for the kinds of a gauge that states
-    /// none: it may be a rain gauge, and it takes its whole history to tell that it has no level.
-    fn seek_values(&mut self, seeker: &mut Seeker, roster: &Roster) -> bool {
-        let mut has_found_all = true;
-        let mut is_unfinished = |sought| {
-            let found = seeker.seek(sought);
-            has_found_all &= found == Ok(true);
-            found == Ok(false)
-        };
-        let kinds = self.lookout.kinds();
-        let is_seeking = is_unfinished(Sought::Values) || is_unfinished(Sought::Stated(roster.sensors()));
+    /// Searches for a moment, and tells whether all has been found. Answers do not wait for a value that is long overdue, since
+    /// it takes a gauge's whole history to tell that it has never given one.
+    fn seek_values(&mut self, roster: &Roster, now_ms: u64) -> bool {
+        let awaited = [Sought::Values, Sought::Due(roster.sensors(), now_ms)];
+        let is_seeking = awaited.into_iter().any(|sought| self.seeker.seek(sought) == Ok(false));
         self.seeking_since = is_seeking.then(|| self.seeking_since.unwrap_or_else(Instant::now));
-        if !is_seeking {
-            is_unfinished(Sought::Unstated(roster.sensors(), &kinds));
-        }
-        has_found_all
+        !is_seeking && self.seeker.seek(Sought::Kinds(roster.sensors(), &self.lookout.kinds())) == Ok(true)
     }
 
-    fn survey(&mut self, newest: &Newest, roster: &Roster, now_ms: u64, logged_ms: Option<u64>) {
+    fn survey(&mut self, roster: &Roster, now_ms: u64, logged_ms: Option<u64>) {
+        let newest = &self.seeker.newest;
         let sought_for = self.seeking_since.map_or(Duration::MAX, |since| since.elapsed());
         let due = self.waiting.extract_if(.., |request| match request.form {
             Form::Readings => false,

@@ -103,6 +103,10 @@ impl Gauge {
         }
     }
 
+    pub(super) fn may_have_unread_since(&self, date_ms: u64) -> bool {
+        self.unread_until.ms >= date_ms
+    }
+
     pub(super) fn is_all_read(&self) -> bool {
         self.unread_until == Moment::NONE
     }

@@ -52,11 +52,11 @@ pub enum Sought<'a> {
     ReadingOrGap,
     /// All that [`Gauge::is_settled`] asks for.
     Values,
-    /// Its newest value of each kind that its record states, however far back in the archives that lies.
-    Stated(&'a [SensorRecord]),
-    /// The same of these kinds, if its record states none. If it has never measured one, all that the node holds of it is
-    /// read, but little of the archives.
-    Unstated(&'a [SensorRecord], &'a [Kind]),
+    /// Its newest value of each kind that its record states, unless that is over three periods older than this time.
+    Due(&'a [SensorRecord], u64),
+    /// The same however far back in the archives it lies. If the record states no kinds, these are sought, in all that the node
+    /// holds of the gauge and a little of the archives.
+    Kinds(&'a [SensorRecord], &'a [Kind]),
 }
 
 impl Newest {
@@ -138,12 +138,16 @@ impl Newest {
             && match sought {
                 Sought::ReadingOrGap => gauge.last_gap().is_none() && !gauge.is_sure_of_reading(),
                 Sought::Values => !gauge.is_settled(),
-                Sought::Stated(records) => stated(records).iter().any(|it| !gauge.is_sure_of(it.kind)),
-                Sought::Unstated(records, kinds) => {
-                    stated(records).is_empty()
-                        && kinds.iter().any(|&it| !gauge.is_sure_of(it))
-                        && is_in_reach()
-                }
+                Sought::Due(records, now_ms) => stated(records).iter().any(|it| {
+                    let period =
+                        records[sensor.index()].period(it.kind).unwrap_or(SensorRecord::DEFAULT_PERIOD);
+                    !gauge.is_sure_of(it.kind)
+                        && gauge.may_have_unread_since(now_ms.saturating_sub(3_000 * period.as_secs()))
+                }),
+                Sought::Kinds(records, kinds) => match stated(records) {
+                    [] => kinds.iter().any(|&it| !gauge.is_sure_of(it)) && is_in_reach(),
+                    stated => stated.iter().any(|it| !gauge.is_sure_of(it.kind)),
+                },
             }
     }
 
