@@ -82,6 +82,8 @@ pub mod path {
     pub const ROSTER: &str = "/v1/roster";
     /// `GET` the [`Transition`](tidewatch_proof::Transition) that ended an epoch; 404 if the node knows of none.
     pub const CHANGE: &str = "/v1/roster/changes/{epoch}";
+    /// `GET` the proof alone that an epoch has ended.
+    pub const CLOSING: &str = "/v1/roster/closings/{epoch}";
     /// `POST` the transition that ends the node's epoch, for a `RosterStatus`.
     pub const CHANGES: &str = "/v1/roster/changes";
     /// `POST` a [`Staging`](tidewatch_proof::Staging), for a `RosterStatus`.

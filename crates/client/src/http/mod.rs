@@ -23,7 +23,7 @@ use hyper::{HeaderMap, Method, Response, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use tidewatch_net::{Dialer, TlsFault};
 use tidewatch_proof::{
-    ChangeText, Entry, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof,
+    ChangeText, Closing, Entry, FreshProof, Hash, NodeId, NodeRecord, Receipt, Roster, SensorId, StateProof,
     TimeProof, Transition, epoch_of,
 };
 use tokio::time::timeout;
@@ -197,6 +197,11 @@ impl Http {
             let (_, body) = self.call(Method::GET, node, &path, "application/json", Bytes::new()).await?;
             decode(&collect(body, 2 * ChangeText::BYTES_MAX + PROOF_BYTES_MAX).await?)
         })
+    }
+
+    /// The same without the change itself.
+    pub async fn closing(&self, node: NodeId, epoch: u32) -> Result<Closing, HttpError> {
+        self.get_proof(node, &path::CLOSING.replace("{epoch}", &epoch.to_string())).await
     }
 
     /// At most `limit` entries, starting at index `from`.

@@ -38,11 +38,30 @@ pub enum Next {
     },
 }
 
+/// What the nodes have shown of the newest roster that could be had.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Currency {
+    /// A quorum of its nodes know of no later one.
+    Current,
+    /// Too few of them have answered to tell.
+    Unshown,
+    /// It has been replaced by one that could not be had. A node has shown its closing, or more nodes than may lie say so.
+    Replaced,
+}
+
 /// The newest roster that a node says it has.
 #[derive(Clone, Copy)]
 struct Claim {
     epoch: u32,
     hash: Hash,
+}
+
+/// What has been heard from the nodes of one roster.
+#[derive(Default)]
+struct Heard {
+    claims: Vec<Claim>,
+    /// Whether one has proved that its epoch has ended.
+    is_closed: bool,
 }
 
 impl Claim {
@@ -53,11 +72,11 @@ impl Claim {
 
 /// Asks a roster's nodes for the roster that follows it. No liar can lead this astray.
 pub async fn next(roster: &Roster) -> Next {
-    next_noting(roster, &|_| {}).await
+    next_noting(roster, None).await
 }
 
-/// The same, which tells `note` of each node's claim as it comes.
-async fn next_noting(roster: &Roster, note: &(impl Fn(Claim) + Sync)) -> Next {
+/// The same, which notes what it hears as that comes.
+async fn next_noting(roster: &Roster, heard: Option<&watch::Sender<Heard>>) -> Next {
     let params = roster.params();
     let http = &Http::of(roster.nodes()).in_network(params.network);
     let mut nodes = Vec::from_iter((0..params.nodes as u16).map(NodeId));
@@ -65,10 +84,16 @@ async fn next_noting(roster: &Roster, note: &(impl Fn(Claim) + Sync)) -> Next {
     let ask = |node| async move {
         let status = timeout(STATUS_TIME_MAX, http.roster_status(node)).await.ok()?.ok()?;
         let claim = Claim { epoch: status.epoch, hash: status.roster };
-        note(claim);
+        heard.inspect(|it| it.send_modify(|heard| heard.claims.push(claim)));
         if claim.is_known_to(roster) {
             // A node that has yet to catch up may have forgotten a change.
             return status.serving.then_some(None);
+        }
+        // The closing is short, so it gets through where a long change does not.
+        if let Some(heard) = heard.filter(|_| claim.epoch > params.epoch)
+            && let Ok(Ok(closing)) = timeout(STATUS_TIME_MAX, http.closing(node, params.epoch)).await
+        {
+            heard.send_modify(|heard| heard.is_closed |= closing.verify(roster).is_ok());
         }
         timeout(TRANSITION_TIME_MAX, shown_by(http, node, roster, claim.epoch)).await.ok()?.map(Some)
     };
@@ -115,28 +140,32 @@ pub async fn newest(mut roster: Roster) -> (Roster, usize) {
 
 /// The same walk, for a caller that must work with no node in reach. Each step gets only `patience`, unless a node has told of
 /// a roster that is still lacking.
-///
-/// Also returns whether the result is in doubt: such a roster could not be had, and no quorum denies that there is one.
-pub async fn newest_within(mut roster: Roster, patience: Duration) -> (Roster, bool) {
-    let claims = watch::Sender::new(Vec::<Claim>::new());
-    let note = |claim| claims.send_modify(|all| all.push(claim));
+pub async fn newest_within(mut roster: Roster, patience: Duration) -> (Roster, Currency) {
+    // The claims of each roster's nodes, with how many of those may lie.
+    let mut claimed = Vec::<(Vec<Claim>, usize)>::new();
     loop {
-        let lacks_one = || claims.borrow().iter().any(|claim| !claim.is_known_to(&roster));
+        let (heard, params) = (watch::Sender::<Heard>::default(), roster.params());
+        let lacking = |claims: &[Claim]| claims.iter().filter(|claim| !claim.is_known_to(&roster)).count();
         let given_up = async {
             sleep(patience).await;
-            if lacks_one() {
+            if lacking(&heard.borrow().claims) > 0 {
                 sleep(TRANSITION_TIME_MAX).await;
             }
         };
         let next = tokio::select! {
-            next = next_noting(&roster, &note) => next,
+            next = next_noting(&roster, Some(&heard)) => next,
             () = given_up => Next::Unknown { witnesses: 0 },
         };
+        let Heard { claims, is_closed } = heard.send_replace(Heard::default());
+        claimed.push((claims, params.faults()));
+        let is_replaced = is_closed || claimed.iter().any(|(claims, liars)| lacking(claims) > *liars);
         match next {
             Next::Roster(next) => roster = *next,
-            Next::Unknown { witnesses } => {
-                let is_in_doubt = lacks_one() && witnesses < roster.params().quorum();
-                return (roster, is_in_doubt);
+            Next::Unknown { witnesses } if witnesses >= params.quorum() => {
+                return (roster, Currency::Current);
+            }
+            Next::Unknown { .. } => {
+                return (roster, if is_replaced { Currency::Replaced } else { Currency::Unshown });
             }
         }
     }

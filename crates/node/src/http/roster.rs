@@ -16,7 +16,7 @@ use tidewatch_client::api::{
 };
 use tidewatch_client::roster::bring_up_to_date;
 use tidewatch_client::{Http, HttpError, TlsFault};
-use tidewatch_proof::{ChangeText, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
+use tidewatch_proof::{ChangeText, Closing, Error, NodeId, Order, Purpose, Roster, Staging, Transition};
 use tidewatch_protocol::{Input, PIECE_ENTRIES, Refusal, Standing};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -89,6 +89,24 @@ pub(super) async fn change(
     let Path(epoch) = epoch?;
     let open = || Failure::passing(StatusCode::NOT_FOUND, "this node knows of no end to that epoch");
     api.find_in_roster(recency, |roster| roster.transition(epoch).cloned()).await?.map(Json).ok_or_else(open)
+}
+
+/// The proof that an epoch has ended
+///
+/// It is short, since it lacks the change. It can be checked against that epoch's roster.
+#[utoipa::path(get, path = path::CLOSING, tag = "roster", params(("epoch" = u32, Path)), responses(
+    (status = 200, description = "The epoch's closing", body = Closing),
+    (status = 400, description = "The request is malformed", body = Problem),
+    (status = 404, description = "The epoch has not ended. With `Cache-Control: max-stale`, that is as far as this node knows", body = Problem),
+    (status = 503, description = "The node knows of no end to the epoch, but may have missed it", body = Problem),
+))]
+pub(super) async fn closing(
+    api: State<Arc<Api>>,
+    epoch: Result<Path<u32>, PathRejection>,
+    recency: Recency,
+    query: NoQuery,
+) -> Answer<Closing> {
+    Ok(Json(change(api, epoch, recency, query).await?.0.closing))
 }
 
 /// Show the node the end of its epoch

@@ -1,11 +1,14 @@
 //! What `verify` does with seals that the keys of retired nodes could have forged.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
+use serde_json::{Value, json};
 use tidewatch_client::Reader;
-use tidewatch_proof::{Hash, Roster, Seal};
+use tidewatch_client::roster::Currency;
+use tidewatch_proof::{Hash, Roster, Seal, epoch_of};
 
 const HEADS_AT_ONCE: usize = 8;
 
@@ -48,7 +51,7 @@ impl Doubts {
     pub(super) fn warning(&self, name: &str) -> Option<String> {
         if self.of_the_roster {
             return Some(format!(
-                "UNVERIFIED {name}: a node tells of another roster, which could not be fetched, so the keys that sealed it \
+                "UNVERIFIED {name}: the nodes show that there is another roster, which could not be fetched, so the keys that sealed it \
                  may have retired. Verify it with the valley's present roster, or where a quorum of nodes can be reached."
             ));
         }
@@ -58,5 +61,44 @@ impl Doubts {
                  forged it. Verify it where a present node can be reached, or fetch it anew with `receipt` or `evidence`."
             )
         })
+    }
+}
+
+/// Whose quorum made a seal, and what is known of the rosters since.
+pub(super) struct Sealer<'a> {
+    seal: &'a Seal,
+    epoch: u32,
+    nodes: usize,
+    /// The newest roster that the verifier has, and whether a quorum of its nodes know of no later one.
+    newest: u32,
+    is_current: bool,
+}
+
+impl<'a> Sealer<'a> {
+    pub(super) fn of(seal: &'a Seal, roster: &Roster, currency: Currency) -> Self {
+        let newest = roster.params().epoch;
+        // A roster also verifies the seals of later ones that have the same nodes.
+        let epoch = epoch_of(seal.head.round).min(newest);
+        let nodes = roster.edition(epoch).map_or(roster.nodes().len(), |it| it.vote_keys.len());
+        Self { seal, epoch, nodes, newest, is_current: currency == Currency::Current }
+    }
+
+    pub(super) fn add_to(&self, object: &mut Value) {
+        object["roster"] =
+            json!({ "sealed_by": self.epoch, "newest": self.newest, "is_current": self.is_current });
+    }
+}
+
+impl fmt::Display for Sealer<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seal, epoch, nodes, newest, is_current } = self;
+        let (signers, round) = (seal.signers.count(), seal.head.round);
+        let currency = if *is_current { "is current" } else { "is not shown to be current" };
+        write!(out, "by {signers} of {nodes} nodes, by round {round}, as a quorum of roster {epoch}")?;
+        if epoch == newest {
+            write!(out, ", which {currency}")
+        } else {
+            write!(out, "; roster {newest} {currency}")
+        }
     }
 }

@@ -114,6 +114,8 @@ fn a_new_gauges_receipt_is_not_called_false_while_its_roster_cannot_be_fetched()
     site.write("moved.json", &receipt.to_string());
     assert_eq!(verify_until(&site, "new.json", 3), "");
     verify_until(&site, "new.json moved.json", 1);
+    site.write("both.json", &(site.read("new.json") + &site.read("moved.json")));
+    verify_until(&site, "both.json", 1);
 }
 
 #[test]
@@ -131,10 +133,8 @@ fn one_liar_that_tells_of_a_later_roster_keeps_nothing_from_being_verified() {
     verify_until(&site, "true.json", 0);
 }
 
-/// The same answers come from a valley that has changed, if two nodes are behind and a download breaks off.
 #[test]
-#[should_panic(expected = "a true receipt is left in doubt")]
-fn known_issue_a_liar_beside_a_dead_node_keeps_nothing_from_being_verified() {
+fn a_liar_beside_a_dead_node_keeps_nothing_from_being_verified() {
     let site = pilot();
     site.write("true.json", &site.submit(1, "level=9").to_string());
     let _liar = stand_in(&site, 4, async |node, _, truth| {
@@ -144,8 +144,38 @@ fn known_issue_a_liar_beside_a_dead_node_keeps_nothing_from_being_verified() {
         }
         Some(status)
     });
-    let said = verify_until(&site, "true.json", 3);
-    assert!(!said.contains("UNVERIFIED"), "a true receipt is left in doubt");
+    let said = site.run("verify --roster stand-ins.toml true.json", "");
+    assert!(
+        said.starts_with("verified") && said.contains("roster 1, which is not shown to be current"),
+        "{said}"
+    );
+}
+
+#[test]
+fn one_node_that_shows_a_closing_is_believed_though_its_change_cannot_be_fetched() {
+    let site = pilot();
+    let _cut = stand_in(&site, 4, async |node, path: String, truth| {
+        truth.await.filter(|_| node.index() == 0 && !path.starts_with("/v1/roster/changes"))
+    });
+    site.write("true.json", &site.submit(1, "level=9").to_string());
+    enact(&site, "set-gauge 2 --name culvert");
+    assert!(verify_until(&site, "true.json", 3).starts_with("UNVERIFIED"));
+}
+
+#[test]
+fn verify_names_the_roster_that_sealed_a_receipt_and_says_whether_the_newest_is_current() {
+    let site = pilot();
+    site.write("old.toml", &site.read("roster.toml"));
+    site.write("true.json", &site.submit(1, "level=9").to_string());
+    let comes_to_say = |words: &str, text: &str| {
+        let verify = || site.run(&format!("verify --roster old.toml {words}true.json"), "");
+        eventually(|| format!("`{text}` in {}", verify()), || verify().contains(text).then_some(()));
+    };
+    comes_to_say("", "as a quorum of roster 1, which is current");
+    enact(&site, "set-gauge 2 --name culvert");
+    comes_to_say("", "as a quorum of roster 1; roster 2 is current");
+    comes_to_say("--offline ", "as a quorum of roster 1, which is not shown to be current");
+    comes_to_say("--json ", r#""is_current":true"#);
 }
 
 #[test]
@@ -160,9 +190,9 @@ fn an_alert_of_a_gauge_that_the_verifiers_roster_lacks_is_verified() {
 
 /// With the first roster alone and no node, a forgery by its nodes' keys has just the form of a true receipt.
 #[test]
-#[should_panic(expected = "the forgery is verified")]
-fn known_issue_a_verifier_with_no_later_roster_refuses_what_retired_keys_forge() {
+fn a_verifier_that_reaches_no_node_says_that_its_roster_is_not_shown_to_be_current() {
     let site = Site::laid_out();
     forge(&site);
-    assert!(!site.output("verify forged.json", "").status.success(), "the forgery is verified");
+    assert!(site.run("verify forged.json", "").contains("roster 1, which is not shown to be current"));
+    assert!(site.run("verify --json forged.json", "").contains(r#""is_current":false"#));
 }

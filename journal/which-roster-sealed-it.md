@@ -1,0 +1,30 @@
+# What `verify` says about the roster
+
+## The problem
+
+Whoever has a quorum of retired keys can forge a receipt under an old roster. `verify` asked the nodes for a later one, and had two faults.
+With no node in reach it printed `verified` with no reservation. And one liar's bare word of a later roster left every true receipt `UNVERIFIED` while another node was down.
+
+## With no node in reach
+
+A true receipt of a valley that never changed, and a forgery by the keys of one that has, are the same bytes to a verifier that has the first roster and hears nobody.
+
+| Option | Why not |
+|---|---|
+| Exit with 3 unless a quorum answers | A receipt that verifies offline is what the log is for, and scripts rely on it |
+| Let a roster expire | Every quiet valley would have to sign a new one on a schedule, with keys that are kept offline |
+| Keys that evolve and erase their past | A new signature scheme, and it does not help against keys that were copied while in force |
+
+So `verify` says what it has proved: which roster's quorum sealed the receipt, and whether a quorum has shown the newest roster to be current. It now also asks when its roster has no authority, since the nodes can have adopted one.
+
+## A liar's word
+
+| A later roster is believed on | One liar | One correct node, on a link too poor for the change |
+|---|---|---|
+| any node's word, as before | leaves all in doubt | is heard |
+| the word of f + 1 | is ignored | is ignored, so a forgery passes |
+| the closing, or else the word of f + 1 | is ignored | is heard, since a closing is about a kilobyte where a change can be 2 MiB |
+
+The last was taken. The word of f + 1 stays for valleys that were restored, whose closing need not fit the verifier's roster, and for a verifier that has no token.
+
+A receipt that only a later roster could bear out also ended the check of its file, so a false one behind it gave the exit code 3 and not 1. Each proof is now judged by itself.
