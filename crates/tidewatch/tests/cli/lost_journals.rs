@@ -145,11 +145,12 @@ fn lose_under_load(lost: usize) -> usize {
         void += usize::from(!holds);
         moved += usize::from(index != Some(receipt.index));
     }
+    let account = said.lines().next().and_then(|line| line.split(": ").nth(1)).expect("an account");
+    let held: u64 = account.split(' ').next().and_then(|it| it.parse().ok()).expect("the longest log");
+    let (count, pooled) = (before.len(), before.iter().filter(|it| it.index >= held).count());
     println!(
-        "died {deaths:?}, lost {:?}: {} receipts, {void} void, {moved} moved. {}",
-        &order[..lost],
-        before.len(),
-        said.lines().next().expect("an account")
+        "died {deaths:?}, lost {:?}: {count} receipts, {pooled} in no log, {void} void, {moved} moved. {account}",
+        &order[..lost]
     );
 
     let has_gone_on = || (tail.has_said("level=7.25") || lost == 3 && tail.has_said("forked")).then_some(());

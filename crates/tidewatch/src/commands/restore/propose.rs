@@ -290,7 +290,8 @@ fn check_offers(roster: &Roster, offers: &[Named], size: u64) -> anyhow::Result<
         bail!(
             "{name} has {} entries, and only {size} can be proved. Its node was stopped while it caught up, or took them \
              from an archive. Add the disk or the archive that they came from. If that is gone, keep what the folder can \
-             prove with `tidewatch archive copy --once --from-node`, move it away, and make the node's offer again",
+             prove with `tidewatch archive copy --once --from-node`, move it away, and make the node's offer again. Leave \
+             out the offer of a node that lies",
             offer.size
         );
     }
