@@ -95,6 +95,24 @@ fn two_journals_give_back_a_sealed_round_that_neither_has_whole() {
     assert!(heads.iter().any(|head| head.root == sealed.root), "{heads:?}");
 }
 
+#[test]
+fn a_journal_that_has_a_rounds_vertices_and_none_of_its_certificates_gives_back_its_seal() {
+    let mut v = Valley::new(params(4, 4), Vec::new(), 1);
+    v.run(Time::from_secs(12));
+    let authors = Vec::from_iter(v.status(NodeId(0)).unwrap().authors.into_iter().flatten());
+    v.correct.sort_by_key(|it| authors.contains(it));
+    let kept = v.correct[0];
+    v.withholds = Box::new(move |to, message| {
+        use Message::{Aggregate, Certificate, UnverifiedAggregate, Vote};
+        to == kept && matches!(message, Certificate(_) | Vote(..) | Aggregate(_) | UnverifiedAggregate(_))
+    });
+    v.submit(authors[0], Vec::from_iter(reading(0, 1, 2, 0)));
+    v.run(Time::from_millis(200));
+    let sealed = v.nodes[authors[0].index()].reader.as_ref().and_then(|it| it.head()).unwrap();
+    let heads = pool(&mut v, 1);
+    assert!(heads[0].size < sealed.size && heads.iter().any(|head| head.root == sealed.root), "{heads:?}");
+}
+
 /// Kills all nodes, and pools the disks of the first so many. Returns the head of their longest log, and those that follow.
 fn pool(v: &mut Valley, kept: usize) -> Vec<Head> {
     v.correct.clone().into_iter().for_each(|node| v.kill(node));
@@ -113,6 +131,16 @@ fn pool(v: &mut Valley, kept: usize) -> Vec<Head> {
     };
     stores.retain(|store| store.seal().map_or(0, |seal| seal.head.size) == store.frontier().size());
     let best = stores.iter().max_by_key(|store| head(store)).expect("a log stands at its seal");
-    let pooled = pool_journals(&params, &keys, (head(best).round, best.frontier(), best.state()), &records);
+    let end = (head(best).round, best.frontier(), best.state());
+    let pooled = pool_journals(&params, &keys, end, &records);
+
+    // A liar's offer comes first, with a false copy of each record.
+    let mut falsify = |mut record: Vec<u8>| {
+        let at = v.rng.random_range(0..record.len());
+        record[at] ^= 1 << v.rng.random_range(0..8);
+        record
+    };
+    let false_ones = Vec::from_iter(records.iter().cloned().map(&mut falsify));
+    assert_eq!(pool_journals(&params, &keys, end, false_ones.iter().chain(&records)).heads, pooled.heads);
     [vec![head(best)], pooled.heads].concat()
 }
