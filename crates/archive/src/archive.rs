@@ -63,9 +63,21 @@ impl Archive {
         Ok(archive)
     }
 
+    /// The same for a copier, which first moves aside what the archive has of an earlier try at the roster's restore.
+    pub async fn open_to_copy(place: &Place, roster: Arc<Roster>) -> Result<Self> {
+        match Self::open(place, roster.clone()).await {
+            Err(Error::OtherChange(_)) => {
+                let (objects, Manifest { segment_entries, start, .. }) = find(place).await?;
+                Self { objects, segment_entries, start, roster: roster.clone() }.move_earlier_try().await?;
+                Self::open(place, roster).await
+            }
+            opened => opened,
+        }
+    }
+
     /// The same, after making it with segments of this many entries if there is none.
     pub async fn open_or_create(place: &Place, roster: Arc<Roster>, segment_entries: u64) -> Result<Self> {
-        match Self::open(place, roster.clone()).await {
+        match Self::open_to_copy(place, roster.clone()).await {
             Err(Error::NoArchive) => {}
             opened => return opened,
         }

@@ -230,8 +230,14 @@ impl Copier {
     async fn clear_the_way(&mut self, source: &impl Source) -> Result<()> {
         let roster = source.roster();
         let next = roster.transition(self.archive.roster().params().epoch);
-        if next.is_some_and(|next| next.closing.mark.index <= self.tip.tree.size()) {
-            *self = Self { kept_epoch: self.kept_epoch, ..Self::resume(self.archive.under(roster)).await? };
+        let is_undone = !roster.follows_from(self.archive.roster()) && roster.outranks(self.archive.roster());
+        if is_undone || next.is_some_and(|next| next.closing.mark.index <= self.tip.tree.size()) {
+            let (archive, kept_epoch) = (self.archive.under(roster), self.kept_epoch);
+            archive.move_earlier_try().await?;
+            *self = Self {
+                kept_epoch: kept_epoch.min(archive.roster().params().epoch),
+                ..Self::resume(archive).await?
+            };
         }
         if !self.is_clear {
             self.archive.move_lost_changes().await?;

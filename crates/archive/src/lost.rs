@@ -13,10 +13,10 @@ use crate::segment::{self, HEADER_BYTES_MAX};
 use crate::{Archive, Error, Header, Result, Segment};
 
 impl Header {
-    /// The closing that it reaches past, if its seal is otherwise true.
-    pub(crate) fn cut_by<'a>(&self, roster: &'a Roster) -> Option<&'a Closing> {
+    /// The end of the epoch that rules its seal out, if its seal is otherwise true.
+    pub(crate) fn cut_by<'a>(&self, roster: &'a Roster) -> Option<&'a Transition> {
         match self.after.verify(roster) {
-            Err(tidewatch_proof::Error::PastClosing(epoch)) => Some(&roster.transition(epoch)?.closing),
+            Err(tidewatch_proof::Error::PastClosing(epoch)) => roster.transition(epoch),
             _ => None,
         }
     }
@@ -28,22 +28,26 @@ impl Archive {
         let (name, roster) = (self.name(indices), self.newest_roster().await?);
         let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
         let front = Header::parse(&front).map_err(Error::damaged(&name))?;
-        let Some(closing) = front.0.cut_by(&roster).filter(|it| front.0.before.size() + 1 < it.mark.index)
-        else {
+        let begins_before = |it: &&Transition| front.0.before.size() + 1 < it.closing.mark.index;
+        let Some(Transition { text, closing }) = front.0.cut_by(&roster).filter(begins_before) else {
             return Ok(None);
         };
         let bytes = self.objects.read(&name).await?;
         let decode = tokio::task::spawn_blocking(move || Segment::decode_after(front, &bytes));
         let mut segment = decode.await.expect("decoding does not panic").map_err(Error::damaged(&name))?;
-        let after = before_order(&segment, closing).ok_or(Error::Fork(name))?;
+        let Some(after) = before_order(&segment, closing) else {
+            // Rounds that were ordered from a few journals may differ from those that this segment has.
+            let is_guessed = text.heads().next().is_some_and(|sure| sure.size + 1 < closing.mark.index);
+            return if is_guessed { Ok(None) } else { Err(Error::Fork(name)) };
+        };
         segment.entries.truncate((after.tree.size() - segment.header.before.size()) as usize);
         (segment.header.after, segment.header.root) = (after, segment::root(&segment.entries));
         Ok(Some(Segment { snapshot: None, ..segment }))
     }
 
-    /// The first epoch that its own changes end otherwise than the roster does, if a restore has undone that change.
-    /// Any other difference is a fork. Each change names the roster before it, so the search ends at one that is the same.
-    pub(crate) async fn first_lost_change(&self) -> Result<Option<u32>> {
+    /// The first epoch that its own changes end otherwise than the roster does, with its own change and the roster's.
+    /// Each change names the roster before it, so the search ends at one that is the same.
+    async fn first_other_change(&self) -> Result<Option<(u32, Transition, &Transition)>> {
         let mut differing = None;
         for (epoch, known) in (1..self.roster().params().epoch).rev().zip(self.roster().transitions().rev()) {
             match self.change(epoch).await {
@@ -52,17 +56,51 @@ impl Archive {
                 own => differing = Some((epoch, own?, known)),
             }
         }
-        let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
+        Ok(differing)
+    }
+
+    /// That epoch, if a restore has undone its change. Any other difference is a fork.
+    pub(crate) async fn first_lost_change(&self) -> Result<Option<u32>> {
         let judge = |(epoch, own, known): (u32, Transition, &Transition)| {
             let is_undone = date(known) > date(&own) && known.closing.size() <= own.closing.size();
             is_undone.then_some(epoch).ok_or(Error::OtherChange(epoch))
         };
-        differing.map(judge).transpose()
+        self.first_other_change().await?.map(judge).transpose()
     }
 
-    /// Moves the lost changes aside. The first goes last, since it is what shows the others to be lost.
+    /// Moves aside all that it has of an earlier try at a restore, if a later try has kept more of the old log. By their seals
+    /// alone those segments pass for a part of the later try's log, so the change that tells of them goes last.
+    pub(crate) async fn move_earlier_try(&self) -> Result<()> {
+        let is_earlier = |(_, own, known): &(u32, Transition, &Transition)| {
+            date(own).is_some() && date(known) > date(own) && known.closing.size() > own.closing.size()
+        };
+        let Some((epoch, own, _)) = self.first_other_change().await?.filter(is_earlier) else {
+            return Ok(());
+        };
+        let kept = own.closing.mark.index - 1;
+        let starts =
+            (self.whole_at(kept).start..self.whole_size().await?).step_by(self.segment_entries() as usize);
+        let mut lost = self.recent().await?;
+        lost.extend(starts.map(|start| self.whole_at(start)));
+        lost.retain(|indices| indices.end > kept);
+        lost.sort_by_key(|indices| indices.end);
+        for name in lost.iter().rev().map(|indices| self.name(indices)) {
+            match self.objects.read(&name).await {
+                Err(Error::Missing(_)) => {}
+                bytes => self.move_aside(&name, bytes?.into()).await?,
+            }
+        }
+        self.move_changes_from(epoch).await
+    }
+
+    /// Moves the lost changes aside.
     pub(crate) async fn move_lost_changes(&self) -> Result<()> {
         let Some(first) = self.first_lost_change().await? else { return Ok(()) };
+        self.move_changes_from(first).await
+    }
+
+    /// The first goes last, since it is what shows the others to be lost.
+    async fn move_changes_from(&self, first: u32) -> Result<()> {
         let mut names =
             Vec::from_iter(self.objects.list("changes").await?.iter().map(|it| format!("changes/{it}")));
         names.retain(|name| *name >= change_name(first));
@@ -93,6 +131,11 @@ impl Archive {
             .await
             .or_else(|error| if name.starts_with("recent/") { Ok(()) } else { Err(error) })
     }
+}
+
+/// That of a restore.
+fn date(transition: &Transition) -> Option<u32> {
+    Change::from_text(&transition.text).ok()?.restored_at
 }
 
 /// The proof that a restore went on from within this segment. Its order and its mark are all that it has appended.

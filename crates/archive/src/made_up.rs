@@ -94,7 +94,11 @@ impl MadeUpLog {
     /// # Panics
     /// If the valley has no authority, or the change is not sound.
     pub fn enact(&mut self, change: &Change) {
-        let text = change.to_text().expect("the change is short");
+        self.enact_text(change.to_text().expect("the change is short"));
+    }
+
+    /// The same for a change that has its text already.
+    pub fn enact_text(&mut self, text: tidewatch_proof::ChangeText) {
         let terms = Successor::new(&self.valley.roster, &text).expect("the change is sound").terms;
         let order = self.valley.order(Purpose::Enact, terms).to_entry();
         self.end_round(

@@ -134,7 +134,9 @@ impl<'a> Pool<'a> {
             Record::Vertex(vertex) if self.is_new(&vertex) && self.is_true(&vertex) => {
                 self.dag.add_vertex(vertex);
             }
-            Record::Certificate(aggregate) if self.dag.is_news(&aggregate.statement) => {
+            Record::Certificate(aggregate)
+                if aggregate.fits(self.params) && self.dag.is_news(&aggregate.statement) =>
+            {
                 if let Ok(certificate) = Certificate::verify(aggregate, self.params, self.keys) {
                     self.add(certificate);
                 }

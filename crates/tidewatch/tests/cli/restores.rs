@@ -166,13 +166,18 @@ fn archives_that_reach_past_a_restore_keep_all_that_was_restored_and_go_on() {
     for name in ["south", "east"] {
         assert_eq!(site.run(&format!("archive export {name}"), ""), restored);
     }
-    // This copier learns of the restore only from the nodes.
+    // These copiers learn of the restore only from the nodes, and the second begins with the change that was lost.
     let mut copier = site.spawn("archive copy --roster old.toml --every 200ms south");
+    site.write("lost.toml", &site.run("archive roster east", ""));
+    let mut second = site.spawn("archive copy --roster lost.toml --every 200ms east");
     load(site, 600);
     let last = site.submit(1, "level=0.11")["index"].as_u64();
-    let size = || serde_json::from_slice::<Value>(&site.output("archive show --json south", "").stdout).ok();
-    eventually(|| format!("{:#?}", copier.lines()), || size().filter(|it| it["entries"].as_u64() > last));
-    copier.stop();
+    for (name, copier) in [("south", &mut copier), ("east", &mut second)] {
+        let shown = || site.output(&format!("archive show --json {name}"), "").stdout;
+        let size = || serde_json::from_slice::<Value>(&shown()).ok();
+        eventually(|| format!("{:#?}", copier.lines()), || size().filter(|it| it["entries"].as_u64() > last));
+        copier.stop();
+    }
     let logged = site.run("tail --from 0 --once --format csv", "");
     for name in ["north", "south", "east"] {
         copy(site, name);
@@ -182,10 +187,9 @@ fn archives_that_reach_past_a_restore_keep_all_that_was_restored_and_go_on() {
     site.run("audit north south east --node 0", "");
 }
 
-/// By their seals alone, the first try's segments pass for a part of the second's log, so the archive is refused.
+/// By their seals alone, the first try's segments pass for a part of the second's log.
 #[test]
-#[should_panic(expected = "differ on the change that ended epoch 1")]
-fn known_issue_an_archive_of_a_first_try_at_a_restore_goes_on_after_a_second_from_a_longer_one() {
+fn an_archive_of_a_first_try_at_a_restore_goes_on_after_a_second_from_a_longer_one() {
     let mut guided = Guided::new(pilot());
     let site = &mut guided.site;
     site.write("old.toml", &site.read("roster.toml"));

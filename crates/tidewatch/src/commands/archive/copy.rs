@@ -75,7 +75,7 @@ impl Args {
     }
 
     async fn resume(&self, roster: Arc<Roster>) -> anyhow::Result<Copier> {
-        let archive = match Archive::open(&self.archive, roster.clone()).await {
+        let archive = match Archive::open_to_copy(&self.archive, roster.clone()).await {
             Err(Error::NoArchive) => self.create(roster).await?,
             Ok(archive) if self.from.is_some() && archive.end().await?.is_none() => {
                 self.create(roster).await?

@@ -49,7 +49,7 @@ pub(super) async fn from_archive(
             prefix.tree.size()
         ));
     }
-    if store.frontier().size() < target.size() {
+    if (archive.start()..target.size()).contains(&store.frontier().size()) {
         copy(store, &archive, &target).await.with_context(name)?;
     }
     Ok(())
