@@ -9,7 +9,7 @@ mod world;
 use rand::prelude::*;
 use tidewatch_proof::{LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::Answer::{Alert, Clear};
-use tidewatch_rules::{Record, Rules, Watch};
+use tidewatch_rules::{Answer, Record, Rules, Watch};
 
 use self::world::{Clock, Event, Logger, Truth, world};
 
@@ -48,9 +48,38 @@ fn is_ended_by_calm_hours(mut watch: Watch, log: &[Event], mut index: u64) -> bo
     watch.standing().raised.is_empty()
 }
 
+/// How often the rules were right, which is not always.
+#[derive(Debug, Default)]
+struct Tally {
+    /// The answers `clear`, `unknown` and `alert`, when the river was calm and when it was in flood.
+    calm: [u64; 3],
+    flood: [u64; 3],
+    floods: u64,
+    /// Floods in which no answer was `alert`.
+    missed: u64,
+    /// Times that the answer became `alert`, and those at which the rule had not held since the last other answer.
+    alerts: u64,
+    false_alerts: u64,
+    /// Whether the rule held and the answer was `alert` last time, and whether this flood has had that answer.
+    last: (bool, bool, bool),
+}
+
+impl Tally {
+    /// `has_held` is whether the rule held at any time in the last upload, and `holds` at its end.
+    fn take(&mut self, has_held: bool, holds: bool, answer: Answer) {
+        let ((held, was_alert, was_told), is_alert) = (self.last, answer == Alert);
+        (if holds { &mut self.flood } else { &mut self.calm })[answer as usize] += 1;
+        self.floods += u64::from(holds && !held);
+        self.missed += u64::from(held && !holds && !was_told);
+        self.alerts += u64::from(is_alert && !was_alert);
+        self.false_alerts += u64::from(is_alert && !was_alert && !has_held);
+        self.last = (holds, is_alert, holds && (was_told || is_alert));
+    }
+}
+
 fn search(clock: Clock) {
     let roster = Valley::new([1; 32], 4, 4).expect("a sound valley").roster;
-    let (mut faults, mut answers) = (Vec::new(), [[[0u64; 3]; 2]; 2]);
+    let (mut faults, mut tallies) = (Vec::new(), [Tally::default(), Tally::default()]);
     let kinds = LOGGERS.map(|logger| [(logger, false), (logger, true)]).concat();
     for (seed, (logger, has_outages)) in seeds().flat_map(|seed| kinds.iter().map(move |it| (seed, *it))) {
         let ((terms, log), rng) = (world(seed, clock, logger), &mut StdRng::seed_from_u64(seed));
@@ -64,7 +93,8 @@ fn search(clock: Clock) {
         let mut is_told = false;
         let mut uploads = uploads(&log, has_outages, rng).into_iter().peekable();
         while let Some(upload) = uploads.next() {
-            let holds = upload.iter().fold(false, |_, event| truth.take(&terms, event));
+            let held = Vec::from_iter(upload.iter().map(|event| truth.take(&terms, event)));
+            let holds = held[held.len() - 1];
             let (last, mut upload, mut alerts) = (upload[upload.len() - 1], upload.to_vec(), Vec::new());
             match seed / 5 % 3 {
                 1 => upload.reverse(),
@@ -94,18 +124,17 @@ fn search(clock: Clock) {
                 index,
                 "a flood with no alert",
             );
-            answers[usize::from(has_outages)][usize::from(holds)][answer as usize] += 1;
+            tallies[usize::from(has_outages)].take(held.contains(&true), holds, answer);
         }
+        tallies[usize::from(has_outages)].last = Default::default();
         // A clock that stays behind makes every reading look old.
         check(answer == Clear || clock == Clock::SetBack || has_outages, index, "never clear");
         check(!stands || has_outages, index, "no all-clear");
         check(is_ended_by_calm_hours(watch, &log, index), index, "no all-clear after the last outage");
     }
-    println!(
-        "{clock:?}: [clear, unknown, alert] when calm and in a flood, without and with outages: {answers:?}"
-    );
+    println!("{clock:?}: {:?}\n{clock:?} with outages: {:?}", tallies[0], tallies[1]);
     assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(12)]);
-    assert!(answers[0][1][Alert as usize] > 20 * seeds().count() as u64);
+    assert!(tallies[0].flood[Alert as usize] > 20 * seeds().count() as u64);
 }
 
 #[test]
