@@ -209,7 +209,7 @@ func TestPromisesAreDerivedFromTheFaults(t *testing.T) {
 }
 
 // The new follower took over when the log had 500 entries.
-func TestOnlyAMisledFollowersDocumentsMayBeLeftOpen(t *testing.T) {
+func TestOnlyAnEarlierFollowersDocumentsMayBeLeftOpen(t *testing.T) {
 	alert := func(index int64, rule string) event { return event{Kind: record.Alert, Text: rule, Value: index} }
 	j := trial(event{Kind: record.Launched, Text: "follower", At: 4000},
 		alert(10, "storm"), alert(20, "r0"), alert(600, "storm"), alert(30, "drizzle"), alert(40, "ford"))
@@ -217,12 +217,12 @@ func TestOnlyAMisledFollowersDocumentsMayBeLeftOpen(t *testing.T) {
 	codes := func(name string) []int {
 		return j.exitCodes(&event{Kind: record.Checked, Text: "verify tidewatch-0-" + name + ".xml"})
 	}
-	for name, wanted := range map[string][]int{"10-storm": {0, 3}, "20-r0": {0}, "600-storm": {0}, "30-drizzle": {1, 3}, "40-ford": {0}} {
+	for name, wanted := range map[string][]int{"10-storm": {0, 3}, "20-r0": {0, 3}, "600-storm": {0}, "30-drizzle": {3}, "40-ford": {0, 3}} {
 		if !slices.Equal(codes(name), wanted) {
 			t.Errorf("%s may end with %v", name, codes(name))
 		}
 	}
-	if j.events = j.events[:5]; !slices.Equal(codes("10-storm"), []int{0}) {
-		t.Error("a follower that raised no false alert has no excuse")
+	if j.Upgrade = false; !slices.Equal(codes("10-storm"), []int{0}) {
+		t.Error("without an upgrade there is no excuse")
 	}
 }

@@ -21,32 +21,20 @@ func (j *judge) upgradedAt(tool string) float64 {
 // ownStatesFrom is when the last state of an earlier follower had expired.
 func (j *judge) ownStatesFrom() float64 { return j.upgradedAt(string(record.Follower)) + stateLifeMs }
 
-// exitCodes are those that a tool may end with. An earlier follower that raised an alert on a dry rule was misled by history
-// that was sent again. `verify` must not pass such an alert, and may leave that follower's other documents on the loggers open.
-// But an alert on a latest value is checked whole by its receipt, whatever the follower remembered.
+// exitCodes are those that a tool may end with. `verify` checks only the receipts of an earlier follower's documents, so it
+// must leave those open. One for a reading from before the upgrade may be by either follower.
 func (j *judge) exitCodes(e *event) []int {
 	const isTrue, isFalse, isOpen = 0, 1, 3
-	var wasMisled bool
-	var document *event
-	var logger record.Logger
-	ownFrom := j.savedBy(j.ownStatesFrom())
-	for _, d := range j.all(record.Alert, record.AllClear) {
-		at := slices.IndexFunc(record.Loggers, func(l record.Logger) bool { return l.Name == d.Text })
-		if at < 0 || d.Value >= ownFrom {
-			continue
-		}
-		wasMisled = wasMisled || record.Loggers[at].IsDry
-		if strings.HasSuffix(e.Text, fmt.Sprintf("-%d-%s.xml", d.Value, d.Text)) {
-			document, logger = d, record.Loggers[at]
-		}
-	}
-	switch {
-	case e.Kind == record.Doubted:
+	if e.Kind == record.Doubted {
 		return []int{isFalse}
-	case document == nil || !wasMisled || logger.Take == "latest" && document.Kind == record.Alert:
-		return []int{isTrue}
-	case logger.IsDry && document.Kind == record.Alert:
-		return []int{isFalse, isOpen}
 	}
-	return []int{isTrue, isOpen}
+	for _, d := range j.all(record.Alert, record.AllClear) {
+		if !j.Upgrade || d.Value >= j.savedBy(j.ownStatesFrom()) || !strings.HasSuffix(e.Text, fmt.Sprintf("-%d-%s.xml", d.Value, d.Text)) {
+			continue
+		} else if slices.ContainsFunc(record.Loggers, func(l record.Logger) bool { return l.Name == d.Text && l.IsDry }) {
+			return []int{isOpen}
+		}
+		return []int{isTrue, isOpen}
+	}
+	return []int{isTrue}
 }

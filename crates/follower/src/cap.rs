@@ -6,6 +6,7 @@
 pub mod not_saved;
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -24,12 +25,8 @@ pub(crate) const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
 const NAMED_MAX: usize = 16;
 /// The most circles in an area. More gauges get one box around them all.
 const CIRCLES_MAX: usize = 64;
-/// Documents of rules from this version on have an expiry, a shape and a receipt among their parameters.
-const FULL_SINCE: u32 = 3;
-/// From this version on, the document of a late reading always has the mark that dates it.
-const LATE_MARKED_SINCE: u32 = 4;
-/// From this one on every document has, so that its expiry can be checked offline.
-pub(crate) const MARKED_SINCE: u32 = 5;
+/// From this version of the rules on, a stored draft ends with its `updates`.
+const UPDATES_SINCE: u32 = 7;
 /// A reading is late if it was logged after one part in so many of its document's life.
 const LATE_PARTS: u64 = 10;
 /// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
@@ -47,7 +44,7 @@ pub struct Message {
 }
 
 /// What differs between the documents of one rule, but for their receipts. Bookmarks store it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Draft {
     /// The rule's name.
     pub rule: String,
@@ -57,6 +54,8 @@ pub struct Draft {
     pub at: Moment,
     /// For an all-clear: those that raised the alerts which it ends.
     pub clears: Vec<Moment>,
+    /// For a further flood: those that raised the alerts which still stand.
+    pub updates: Vec<Moment>,
     /// The indices of the readings behind it.
     pub evidence: Vec<u64>,
     /// What was found, by the thresholds of that time.
@@ -75,7 +74,7 @@ pub struct Received {
     pub receipts: Vec<Receipt>,
     /// Whether a forwarder has.
     pub is_stripped: bool,
-    /// When the tipping reading was logged. Older documents say so only if that was late.
+    /// When the tipping reading was logged. Documents of earlier releases may not say.
     pub logged: Option<TimeProof>,
     pub(crate) elements: Vec<Element>,
 }
@@ -171,6 +170,7 @@ impl Draft {
             gauge: alert.gauge,
             at: alert.at,
             clears: alert.clears,
+            updates: alert.updates,
             evidence: alert.evidence,
             origin: Some((VERSION, alert.from.unwrap_or(INHERITED))),
         }
@@ -181,7 +181,12 @@ impl Draft {
         self.origin.map(|(_, from)| from).filter(|from| *from != INHERITED)
     }
 
-    pub(crate) fn is_since(&self, version: u32) -> bool {
+    /// Whether an earlier version of the rules is said to give it, which this program does not have.
+    pub fn is_of_earlier_rules(&self) -> bool {
+        !self.is_since(VERSION)
+    }
+
+    fn is_since(&self, version: u32) -> bool {
         self.origin.is_some_and(|(own, _)| own >= version)
     }
 
@@ -203,39 +208,30 @@ impl Draft {
     }
 }
 
+impl BorshSerialize for Draft {
+    fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { rule, gauge, at, clears, updates, evidence, description, origin } = self;
+        BorshSerialize::serialize(&(rule, gauge, at, clears, evidence, description, origin), out)?;
+        if self.is_since(UPDATES_SINCE) { updates.serialize(out) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Draft {
+    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
+        let (rule, gauge, at, clears, evidence, description, origin) =
+            BorshDeserialize::deserialize_reader(from)?;
+        let mut draft = Self { rule, gauge, at, clears, updates: Vec::new(), evidence, description, origin };
+        if draft.is_since(UPDATES_SINCE) {
+            draft.updates = Vec::deserialize_reader(from)?;
+        }
+        Ok(draft)
+    }
+}
+
 impl Received {
     /// Reads a follower's document, in any layout.
     pub fn parse(xml: &str) -> Result<Self, NotAnAlert> {
         Self::read(xml).map_err(|error| NotAnAlert(error.to_string()))
-    }
-
-    /// Whether it passes for the document of a timely reading, which by now can have been logged late.
-    pub fn may_lack_its_mark(&self, rules: &Rules, now_ms: u64) -> bool {
-        let Draft { rule, at, .. } = &self.claim;
-        self.logged.is_none()
-            && self.claim.is_since(FULL_SINCE)
-            && rules.rules.iter().any(|it| it.name == *rule && is_late(it, *at, now_ms))
-    }
-
-    /// Whether it has the form of the last release that counted every expiry from the reading's date, and a seal from a valley
-    /// which that release could still run. Such an expiry is then its true one, however late the reading was.
-    pub fn expires_by_date(&self, roster: &Roster) -> bool {
-        let epoch = self.receipts.first().map(|it| roster.epoch_of_seal(it.seal.head.round));
-        !self.claim.is_since(LATE_MARKED_SINCE) && epoch.is_some_and(|it| roster.protocol_in(it) == 1)
-    }
-
-    /// Takes the proof that such a document lacks, and returns whether its expiry can then be judged. An earlier release
-    /// wrote the very document that a forger would make of a late reading's, to have it expire before its time.
-    pub fn date_by(&mut self, proof: TimeProof, rules: &Rules, now_ms: u64) -> bool {
-        if self.claim.is_since(LATE_MARKED_SINCE) {
-            self.logged = Some(proof);
-            return true;
-        }
-        let logged_ms = proof.mark.entry.mark().and_then(|it| it.time.unix_ms()).unwrap_or(0);
-        let is_cut_short = |it: &Rule| {
-            is_late(it, self.claim.at, logged_ms) && now_ms < logged_ms + it.expires_after_ms as u64
-        };
-        !rules.rules.iter().any(|it| it.name == self.claim.rule && is_cut_short(it))
     }
 
     fn read(xml: &str) -> Result<Self, Box<dyn std::error::Error>> {
@@ -255,7 +251,10 @@ impl Received {
         };
         let logged =
             tipping.and_then(|it| Some(TimeProof { receipt: it.receipt, mark: it.mark?, later: None }));
-        let clears = text("references").unwrap_or_default().split_whitespace().map(referred_to);
+        let named = text("references").unwrap_or_default().split_whitespace().map(referred_to);
+        let named: Vec<_> = named.collect::<Option<_>>().ok_or("its `references` are malformed")?;
+        let (clears, updates) =
+            if text("responseType").is_some() { (named, Vec::new()) } else { (Vec::new(), named) };
         let claim = Draft {
             rule: parameter("rule")?.into(),
             gauge: None,
@@ -264,7 +263,8 @@ impl Received {
                 row: text("identifier").and_then(place_in).map_or(0, |(_, row)| row),
                 time_ms: text("sent").and_then(millis).ok_or("its `sent` is no time")?,
             },
-            clears: clears.collect::<Option<_>>().ok_or("its `references` are malformed")?,
+            clears,
+            updates,
             evidence: receipts.iter().map(|receipt| receipt.index).collect(),
             description: text("description").unwrap_or_default().into(),
             origin: match parameter("rulesVersion") {
@@ -306,23 +306,22 @@ fn write(
     let reference = |at: &Moment| {
         format!("{},{},{}", rules.sender, identifier(roster, rule, *at, true), cap_time(at.time_ms))
     };
-    let references = cleared.then(|| Vec::from_iter(draft.clears.iter().map(reference)).join(" "));
-    let is_full = draft.origin.is_some_and(|(version, _)| version >= FULL_SINCE);
+    let named = Vec::from_iter(draft.clears.iter().chain(&draft.updates).map(reference));
+    let references = (!named.is_empty()).then(|| named.join(" "));
     let mut parameters =
         vec![("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
     let logged_ms = mark.and_then(|it| it.entry.mark()?.time.unix_ms()).filter(|ms| is_late(rule, at, *ms));
-    let mark = mark.filter(|_| logged_ms.is_some() || draft.is_since(MARKED_SINCE));
     let tipping = |receipt: &Receipt| Tipping { receipt: receipt.clone(), mark: mark.cloned() };
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
-    parameters.extend(receipts.first().filter(|_| is_full).map(|it| ("receipt", json(tipping(it)))));
+    parameters.extend(receipts.first().map(|it| ("receipt", json(tipping(it)))));
     let expires = cap_time(logged_ms.unwrap_or(at.time_ms).saturating_add(life_ms(rule, at.index, receipts)));
     let receipts = json(receipts);
     let info = Info {
         response_type: cleared.then_some("AllClear"),
         urgency: if cleared { Urgency::Past } else { rule.urgency },
-        expires: is_full.then_some(expires),
+        expires: Some(expires),
         headline: headline(rule, cleared),
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
         parameter: parameters
@@ -335,10 +334,10 @@ fn write(
             size: receipts.len(),
             deref_uri: STANDARD.encode(&receipts),
         }),
-        ..Info::new(rule, &draft.description, Area::of(roster, rule, Some(draft).filter(|_| is_full)))
+        ..Info::new(rule, &draft.description, Area::of(roster, rule, draft))
     };
     let (identifier, msg_type) =
-        (identifier(roster, rule, at, !cleared), if cleared { "Update" } else { "Alert" });
+        (identifier(roster, rule, at, !cleared), if references.is_some() { "Update" } else { "Alert" });
     Document { msg_type, references, ..Document::new(rules, &identifier, at.time_ms, info) }.to_xml()
 }
 
@@ -402,10 +401,9 @@ fn life_ms(rule: &Rule, index: u64, receipts: &[Receipt]) -> u64 {
 }
 
 impl Area {
-    /// With a document, it has the rule's polygon, or else the places of the gauges that the document speaks for.
-    fn of(roster: &Roster, rule: &Rule, draft: Option<&Draft>) -> Self {
+    /// The rule's polygon, or else the places of the gauges that the document speaks for.
+    fn of(roster: &Roster, rule: &Rule, draft: &Draft) -> Self {
         let area_desc = rule.area.clone().unwrap_or_else(|| roster.name().into());
-        let Some(draft) = draft else { return Self { area_desc, polygon: None, circle: Vec::new() } };
         let gauges = draft.gauge.map_or(rule.gauges.range(..), |own| rule.gauges.range(own..=own));
         let records = gauges.filter_map(|(id, _)| roster.sensor_at(*id, draft.at.index));
         let mut places = Vec::from_iter(records.filter_map(|it| it.latitude.zip(it.longitude)));

@@ -5,18 +5,15 @@
 //! in general it takes the rules and the log to vouch for an alert.
 //!
 //! A document names the index from which these rules give it, and is then either theirs or false. One that names none
-//! rests on what its follower had told before an edit or an upgrade, or is an earlier release's. Those releases gave
-//! the same documents for a gauge whose readings are whole and in order, so there too it is either theirs or false.
+//! rests on what its follower had told before an edit or an upgrade, so the log can belie it, but need not give it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Entry, LogTime, Payload, Receipt, Roster, SensorId};
-use tidewatch_rules::{
-    Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, VERSION_MIN, Watch,
-};
+use tidewatch_rules::{Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
-use crate::cap::{Draft, MARKED_SINCE, NAMESPACE, Received};
+use crate::cap::{Draft, NAMESPACE, Received};
 use crate::dating::Dater;
 use crate::pages::Pages;
 use crate::xml::{self, Element};
@@ -27,9 +24,9 @@ pub enum Mismatch {
     /// It names a rule that does not exist.
     #[error("there is no rule called {0:?}")]
     NoRule(String),
-    /// It says that later rules made it.
-    #[error("it names a later version of the rules than this program has")]
-    LaterVersion,
+    /// It says that other rules made it.
+    #[error("it names another version of the rules than this program has")]
+    OtherVersion,
     /// The reading that it cites first tips nothing.
     #[error("its rule neither raises nor clears such an alert at index {0}")]
     NotRaised(u64),
@@ -74,26 +71,17 @@ pub struct Replay {
     dater: Dater,
     /// Where those began whose documents do not say.
     from: u64,
-    /// By the rule's name, its version and its first index.
-    runs: BTreeMap<(String, u32, u64), Run>,
+    /// By the rule's name and its first index.
+    runs: BTreeMap<(String, u64), Run>,
 }
 
 struct Run {
     watch: Watch,
-    /// The date of each gauge's latest credible reading, and the worst of its readings so far.
-    gauges: BTreeMap<SensorId, (u64, Order)>,
-    worst: Order,
+    /// The date of each gauge's latest credible reading, and the gauges with any that is not credible or not in order.
+    latest: BTreeMap<SensorId, u64>,
+    disordered: BTreeSet<SensorId>,
     /// By the places that documents name.
     found: BTreeMap<(u64, u8), Option<Found>>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Order {
-    /// All are credible and in order, and none is missing.
-    #[default]
-    Whole,
-    Broken,
-    Disordered,
 }
 
 /// How a rule stood after one reading.
@@ -101,7 +89,7 @@ struct Found {
     sensor: SensorId,
     documents: Vec<Alert>,
     answer: Answer,
-    order: Order,
+    is_orderly: bool,
     is_latest: bool,
 }
 
@@ -113,10 +101,10 @@ impl<'a> Case<'a> {
         received: &'a Received,
         tipping: &'a Receipt,
     ) -> Result<Self, Mismatch> {
-        if received.claim.origin.is_some_and(|(version, _)| version > VERSION) {
-            return Err(Mismatch::LaterVersion);
+        if received.claim.origin.is_none_or(|(version, _)| version != VERSION) {
+            return Err(Mismatch::OtherVersion);
         }
-        if received.claim.is_since(MARKED_SINCE) && received.logged.is_none() {
+        if received.logged.is_none() {
             return Err(Mismatch::NoMark);
         }
         let name = &received.claim.rule;
@@ -141,8 +129,10 @@ impl<'a> Case<'a> {
             .nth(claim.at.row.into())
             .filter(|it| rule.gauges.contains_key(&it.sensor))
             .ok_or_else(not_raised)?;
-        let measured = reading.measurements.iter().find(|it| it.kind == rule.kind).ok_or_else(not_raised)?;
-        if claim.clears.iter().any(|at| at.place() >= (index, claim.at.row)) || claim.from() > Some(index) {
+        let measured = rule.measured(&reading).ok_or_else(not_raised)?;
+        if claim.clears.iter().chain(&claim.updates).any(|at| at.place() >= (index, claim.at.row))
+            || claim.from() > Some(index)
+        {
             return Err(not_raised());
         }
         let (at, figure) =
@@ -151,35 +141,31 @@ impl<'a> Case<'a> {
         let mut draft = Draft { gauge, at, ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
             let (clears, gauges, evidence) = (vec![at], vec![(reading.sensor, figure)], vec![index]);
-            let all_clear =
-                (figure <= rule.clear()).then_some(Alert { gauge, at, clears, gauges, evidence, from: None });
+            let all_clear = (figure <= rule.clear()).then_some(Alert {
+                gauge,
+                at,
+                clears,
+                updates: Vec::new(),
+                gauges,
+                evidence,
+                from: None,
+            });
             draft = Draft { clears: draft.clears, ..self.draft(all_clear.ok_or_else(not_raised)?) };
         } else if rule.take == Take::Latest && rule.agree.is_none() {
             // This is what a follower raises if it starts at that very reading.
             let record = Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) };
             let alert = Watch::new(rule.clone(), 0).take(record).pop().ok_or_else(not_raised)?;
-            return self.compare(&self.draft(Alert { at, ..alert })).map(|()| Support::Whole);
+            draft = self.draft(Alert { at, updates: draft.updates, ..alert });
+            if draft.updates.is_empty() {
+                return self.compare(&draft).map(|()| Support::Whole);
+            }
         }
         self.compare(&draft).map(|()| Support::Wording)
     }
 
-    /// The index from which these very rules are said to give it.
-    fn origin(&self) -> Option<u64> {
-        self.received.claim.from().filter(|_| !self.is_earlier())
-    }
-
-    fn is_earlier(&self) -> bool {
-        self.received.claim.origin.is_none_or(|(version, _)| version < VERSION_MIN)
-    }
-
-    /// The run that it is compared with. The oldest rules stand in for those that are no longer kept.
-    fn run(&self, from: u64) -> (String, u32, u64) {
-        let own = self.received.claim.origin.filter(|_| !self.is_earlier());
-        (
-            self.rule.name.clone(),
-            own.map_or(VERSION_MIN, |(version, _)| version),
-            self.origin().unwrap_or(from),
-        )
+    /// The run that it is compared with.
+    fn run(&self, from: u64) -> (String, u64) {
+        (self.rule.name.clone(), self.received.claim.from().unwrap_or(from))
     }
 
     fn draft(&self, alert: Alert) -> Draft {
@@ -213,36 +199,21 @@ impl<'a> Case<'a> {
     }
 }
 
-impl Order {
-    /// That of one record. It moves `latest` on to a credible reading's date.
-    fn of(rule: &Rule, Record { logged, payload, .. }: Record<'_>, latest: &mut u64) -> Self {
-        let Payload::Reading(reading) = payload else { return Self::Broken };
-        if reading.time_ms <= *latest || !rule.is_credible(reading, logged) {
-            return Self::Disordered;
-        }
-        let before = std::mem::replace(latest, reading.time_ms);
-        let follows_on = before == 0 || reading.time_ms - before <= rule.silent_after_ms as u64;
-        if follows_on && reading.measurements.iter().any(|it| it.kind == rule.kind) {
-            Self::Whole
-        } else {
-            Self::Broken
-        }
-    }
-}
-
 impl Replay {
     /// `from` is where the followers began whose documents do not say.
     pub fn new(cases: &[Case<'_>], from: u64) -> Self {
         let mut runs = BTreeMap::new();
         for case in cases {
-            let ((name, version, start), claim) = (case.run(from), &case.received.claim);
-            let run = runs.entry((name, version, start)).or_insert_with(|| Run {
-                watch: Watch::new(case.rule.as_of(version), start),
-                gauges: BTreeMap::new(),
-                worst: Order::Whole,
+            let ((name, start), claim) = (case.run(from), &case.received.claim);
+            let run = runs.entry((name, start)).or_insert_with(|| Run {
+                watch: Watch::new(case.rule.clone(), start),
+                latest: BTreeMap::new(),
+                disordered: BTreeSet::new(),
                 found: BTreeMap::new(),
             });
-            run.found.extend(claim.clears.iter().chain([&claim.at]).map(|at| (at.place(), None)));
+            run.found.extend(
+                claim.clears.iter().chain(&claim.updates).chain([&claim.at]).map(|at| (at.place(), None)),
+            );
         }
         Self { dater: Dater::new(runs.keys().map(|(.., start)| *start).min().unwrap_or(from)), from, runs }
     }
@@ -262,20 +233,27 @@ impl Replay {
     /// Takes the log's next entries, and whether they are known to end a round.
     pub fn take(&mut self, entries: Vec<Entry>, ends_round: bool) {
         for stretch in self.dater.push(entries, ends_round) {
-            for ((.., start), Run { watch, gauges, worst, found }) in &mut self.runs {
+            for ((.., start), Run { watch, latest, disordered, found }) in &mut self.runs {
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
                     let (rule, sensor) = (watch.rule(), record.sensor());
-                    let (latest, order) = gauges.entry(sensor).or_default();
-                    let before = *latest;
-                    *order = Order::of(rule, record, latest).max(*order);
-                    *worst = (*worst).max(*order);
-                    if let (Payload::Reading(reading), Some(found)) =
-                        (record.payload, watch.last().and_then(|at| found.get_mut(&at.place())))
-                    {
-                        // The gauges of an agreement can each be whole, and yet fall silent.
-                        let order = if rule.agree.is_some() { (*worst).max(Order::Broken) } else { *order };
-                        let (answer, is_latest) = (watch.answer_for(sensor), reading.time_ms > before);
-                        *found = Some(Found { sensor, documents: Vec::new(), answer, order, is_latest });
+                    let Payload::Reading(reading) = record.payload else { return };
+                    let latest = latest.entry(sensor).or_default();
+                    let is_latest = reading.time_ms > *latest;
+                    match rule.measured(reading) {
+                        Some(_) if is_latest && rule.is_credible(reading, record.logged) => {
+                            *latest = reading.time_ms
+                        }
+                        Some(_) => _ = disordered.insert(sensor),
+                        None => {}
+                    }
+                    if let Some(found) = watch.last().and_then(|at| found.get_mut(&at.place())) {
+                        let is_orderly = if rule.agree.is_some() {
+                            disordered.is_empty()
+                        } else {
+                            !disordered.contains(&sensor)
+                        };
+                        let answer = watch.answer_for(sensor);
+                        *found = Some(Found { sensor, documents: Vec::new(), answer, is_orderly, is_latest });
                     }
                 });
                 for document in documents {
@@ -296,7 +274,7 @@ impl Replay {
 
     /// The index from which it runs a document's rule.
     pub fn start(&self, case: &Case<'_>) -> u64 {
-        case.origin().unwrap_or(self.from)
+        case.run(self.from).1
     }
 
     /// Compares one of its documents with what the log gives.
@@ -313,14 +291,16 @@ impl Replay {
         };
         // Rules that remember other things can differ in where they give a document. Only disorder makes them differ in
         // its figures, or in whether they hold.
-        let is_possible = match (is_all_clear, found.order < Order::Disordered) {
-            _ if case.is_earlier() && found.order == Order::Whole && self.start(case) == 0 => false,
+        let is_possible = match (is_all_clear, found.is_orderly) {
             // A silence is raised after its reading, so the answer at that reading says nothing.
             (false, _) if case.rule.take == Take::Silence => draft.is_none(),
             // A gauge that stayed high through an edit brings the figure that the earlier rule had for it.
             (false, true) => {
                 found.answer == Answer::Alert
-                    && (draft.is_none() || case.rule.agree.is_some() && !case.is_earlier())
+                    && (case.rule.agree.is_some()
+                        || draft.is_none_or(|it| {
+                            it.updates != claim.updates && it.description == claim.description
+                        }))
             }
             (false, false) => found.answer != Answer::Clear,
             (true, true) => {
@@ -337,11 +317,11 @@ impl Replay {
         };
         let is_own = |named: &Found| case.rule.agree.is_some() || named.sensor == found.sensor;
         // An edit may have taken the gauge that tipped an agreement out of it.
-        let may_be_gone = case.rule.agree.is_some() && !case.is_earlier();
-        let names_own = claim
-            .clears
-            .iter()
-            .all(|at| at.index < self.from || run.found[&at.place()].as_ref().map_or(may_be_gone, is_own));
-        (case.origin().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
+        let may_be_gone = case.rule.agree.is_some();
+        let names_own =
+            claim.clears.iter().chain(&claim.updates).all(|at| {
+                at.index < self.from || run.found[&at.place()].as_ref().map_or(may_be_gone, is_own)
+            });
+        (claim.from().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
     }
 }

@@ -37,7 +37,8 @@ struct Log {
 
 impl Log {
     fn new(keys: &str) -> Self {
-        Self::under(&format!("sender = 'a@b'\n[[rule]]\nname = 'r'\n{}", keys.replace("; ", "\n")))
+        let limit = if keys.contains("silent_after") { "" } else { "silent_after = '20m'" };
+        Self::under(&format!("sender = 'a@b'\n[[rule]]\nname = 'r'\n{limit}\n{}", keys.replace("; ", "\n")))
     }
 
     fn under(file: &str) -> Self {
@@ -103,15 +104,22 @@ impl Log {
         replay.judge(&case).ok()
     }
 
-    /// The verdicts on a document for one of its readings: if it is an earlier release's, if it says that it rests on an
-    /// edit, and if it names the first index 0.
-    fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 3] {
+    /// The verdicts on a document for one of its readings: if it says that it rests on an edit, and if it names the first index 0.
+    fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 2] {
         let reading = |number: u64| self.entries[3 * number as usize].readings().next().expect("a reading");
         let moment = |number| Moment { index: 3 * number, row: 0, time_ms: reading(number).time_ms };
-        [None, Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
+        [Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
             let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
-            let alert = Alert { gauge: None, at, clears, gauges, evidence: vec![at.index], from: None };
+            let alert = Alert {
+                gauge: None,
+                at,
+                clears,
+                updates: Vec::new(),
+                gauges,
+                evidence: vec![at.index],
+                from: None,
+            };
             let draft = Draft { origin, ..Draft::new(&VALLEY.roster, self.watch.rule(), alert) };
             self.verdict(
                 &draft
@@ -134,18 +142,18 @@ fn ford() -> Log {
 
 /// Both files are of 0.1.0, and were checked against the schema that OASIS publishes.
 #[test]
-fn a_document_that_names_no_first_index_is_as_it_was_released() {
+fn a_document_of_the_first_release_gives_up_its_receipts_and_is_not_derived_again() {
     let log = ford();
-    for (index, xml) in
-        [include_str!("cap/raised.xml"), include_str!("cap/cleared.xml")].into_iter().enumerate()
-    {
-        let mut draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[index].clone());
-        draft.at.index = index as u64;
-        draft.origin = None;
-        assert_eq!(
-            draft.message(&VALLEY.roster, &log.rules, &Received::parse(xml).unwrap().receipts, None).xml,
-            xml
-        );
+    for (index, xml) in (0..).zip([include_str!("cap/raised.xml"), include_str!("cap/cleared.xml")]) {
+        let Received { claim, receipts, .. } = Received::parse(xml).unwrap();
+        assert!(claim.is_of_earlier_rules() && log.verdict(xml).is_none());
+        assert_eq!((receipts.len(), claim.at.index, claim.clears.len() as u64), (1, index, index));
+        // Today's has all its elements, in the same order.
+        let names = |xml: &str| {
+            Vec::from_iter(xml.split('<').filter_map(|it| Some(it.split_once('>')?.0.to_owned())))
+        };
+        let mut now = names(&log.xml(&log.documents[index as usize])).into_iter();
+        assert!(names(xml).iter().all(|name| now.any(|it| it == *name)));
     }
 }
 
@@ -224,40 +232,40 @@ fn every_document_that_names_its_first_index_is_verified_and_no_true_one_is_refu
 #[test]
 fn a_false_document_in_an_orderly_log_is_refused_whatever_it_names() {
     let log = Log::new(LEVEL).read(0, &[(0, 4.0), (1, 5.0), (2, 1.0), (3, 1.0)]).read(1, &[(4, 1.0)]);
-    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Whole); 3]);
-    assert_eq!(log.verdicts(1, Some(0), 5), [None; 3], "the river is high");
-    assert_eq!(log.verdicts(2, Some(0), 2), [None; 3], "the figure is wrong");
-    assert_eq!(log.verdicts(4, Some(0), 1), [None; 3], "the alert is another gauge's");
-    assert_eq!(log.verdicts(2, Some(3), 1), [None; 3], "the alert is later");
-    assert_eq!(log.verdicts(3, Some(1), 1), [None, Some(Wording), None], "the rule may have been edited");
-    assert_eq!(log.verdicts(2, Some(1), 1), [None, Some(Wording), None], "its threshold may have been 4.5");
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Whole); 2]);
+    assert_eq!(log.verdicts(1, Some(0), 5), [None; 2], "the river is high");
+    assert_eq!(log.verdicts(2, Some(0), 2), [None; 2], "the figure is wrong");
+    assert_eq!(log.verdicts(4, Some(0), 1), [None; 2], "the alert is another gauge's");
+    assert_eq!(log.verdicts(2, Some(3), 1), [None; 2], "the alert is later");
+    assert_eq!(log.verdicts(3, Some(1), 1), [Some(Wording), None], "the rule may have been edited");
+    assert_eq!(log.verdicts(2, Some(1), 1), [Some(Wording), None], "its threshold may have been 4.5");
 
     let log = Log::new(&format!("{LEVEL}; hold = '10m'")).read(0, &[(0, 4.0), (1, 1.0)]);
-    assert_eq!(log.verdicts(1, Some(0), 1), [None; 3], "the hold has not passed");
+    assert_eq!(log.verdicts(1, Some(0), 1), [None; 2], "the hold has not passed");
     let log = Log::new(SUM).read(0, &[(0, 0.0), (1, 31.0)]);
-    assert_eq!([log.verdicts(0, None, 31), log.verdicts(1, None, 36)], [[None; 3]; 2]);
-    assert_eq!(log.verdicts(1, None, 31), [Some(Whole); 3]);
+    assert_eq!([log.verdicts(0, None, 31), log.verdicts(1, None, 36)], [[None; 2]; 2]);
+    assert_eq!(log.verdicts(1, None, 31), [Some(Whole); 2]);
 }
 
 #[test]
-fn an_earlier_releases_document_that_rests_on_copies_is_never_verified() {
+fn an_inherited_document_that_rests_on_copies_is_never_verified() {
     let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
-    assert_eq!(log.verdicts(4, None, 36), [Some(Wording), Some(Wording), None]);
-    // It went by dates alone, where these rules wait for readings in order.
+    assert_eq!(log.verdicts(4, None, 36), [Some(Wording), None]);
+    // A follower that had forgotten the flood's later date.
     let log = Log::new(LEVEL).read(0, &[(10, 4.0), (100, 4.0), (20, 1.0)]);
-    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Wording), Some(Wording), None]);
+    assert_eq!(log.verdicts(2, Some(0), 1), [Some(Wording), None]);
     // The low reading is a copy, or else it was held back.
     for minute in [40, 30] {
         let log = Log::new(LEVEL).read(0, &[(40, 1.0), (100, 4.0), (minute, 1.0)]);
-        assert_eq!(log.verdicts(2, Some(1), 1), [None; 3]);
+        assert_eq!(log.verdicts(2, Some(1), 1), [None; 2]);
     }
 }
 
 #[test]
-fn an_earlier_releases_all_clear_is_not_belied_by_another_gauges_clock() {
+fn an_inherited_all_clear_is_not_belied_by_another_gauges_clock() {
     let log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(10, 4.0), (100, 4.0)]);
     let log = log.read(1, &[(90, 4.0)]).read(0, &[(20, 1.0)]);
-    assert_eq!(log.verdicts(3, Some(2), 1), [Some(Wording), Some(Wording), None]);
+    assert_eq!(log.verdicts(3, Some(2), 1), [Some(Wording), None]);
 }
 
 #[test]
@@ -383,27 +391,11 @@ fn names_that_xml_cannot_hold_leave_a_document_well_formed() {
     assert_eq!(Case::new(&roster, &log.rules, &received, &tipping).unwrap().alone(), Ok(Whole));
 }
 
-/// Version 3 raised an alert of silence after a short outage.
 #[test]
-fn a_document_is_judged_by_the_version_of_the_rules_that_it_names() {
-    let mut log = Log::new("kind = 'level'; take = 'silence'; above = 1; silent_after = '5s'");
-    log.watch = Watch::new(log.rules.rules[0].as_of(3), 0);
-    log = log.read(0, &[(0, 1.0)]);
-    log.append(LogTime::from_bits(START_SECONDS + 40), None);
-    let xml = log.xml(&log.documents[0]);
-    let draft = Draft {
-        origin: Some((3, 0)),
-        ..Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[0].clone())
-    };
-    let third = draft.message(&VALLEY.roster, &log.rules, &[log.receipt(0)], None).xml;
-    assert_eq!([log.verdict(&third), log.verdict(&xml)], [Some(Whole), None]);
-}
-
-#[test]
-fn an_agreement_with_a_gauge_that_kept_its_crest_through_an_edit_is_not_called_false() {
+fn an_agreement_with_a_gauge_that_kept_another_figure_through_an_edit_is_not_called_false() {
     let mut log = Log::new(&format!("{LEVEL}; agree = 2")).read(0, &[(0, 4.0), (1, 5.0)]);
     let mut told = log.watch.standing();
-    told.retain_votes(|it| it.figure.0 == 5_000_000);
+    told.high.values_mut().for_each(|it| it.figure = Millionths(5_000_000));
     log.watch = Watch::new(log.rules.rules[0].clone(), log.entries.len() as u64);
     log.watch.take_over(told);
     log = log.read(1, &[(2, 4.0)]);
@@ -421,10 +413,26 @@ fn the_all_clear_of_an_agreement_that_has_lost_the_gauge_which_tipped_it_is_not_
     assert_eq!(log.verdict(&log.xml(&log.documents[1])), Some(Wording));
 }
 
-/// It counted the copy as rain.
+/// Its clock stays a day ahead, so it falls before it is known to be low.
 #[test]
-#[should_panic(expected = "unverified")]
-fn known_issue_each_document_that_the_first_release_wrote_is_verified() {
-    let log = Log::new(SUM).read(0, &[(0, 12.0), (10, 0.0), (0, 12.0), (10, 0.0), (20, 12.0)]);
-    assert_eq!(log.verdicts(4, None, 36)[0], Some(Whole), "unverified");
+fn a_further_flood_is_an_update_that_names_the_alert_and_is_stored_and_verified_with_that() {
+    let mut log = Log::new(LEVEL);
+    for (minute, level) in (0..).zip([4, 1, 1, 5]) {
+        let (measurements, seconds) =
+            (vec![format!("level={level}").parse().unwrap()], START_SECONDS + 60 * minute);
+        let reading =
+            Reading { sensor: SensorId(0), number: 1, time_ms: 1_000 * (seconds + 86_400), measurements };
+        log.append(LogTime::from_bits(seconds), Some(&Payload::Reading(reading)));
+    }
+    let [first, further] = [0, 1].map(|nth| log.xml(&log.documents[nth]));
+    let identifier = &first[first.find("tidewatch-").unwrap()..first.find("</identifier>").unwrap()];
+    assert!(first.contains("<msgType>Alert<") && further.contains("<msgType>Update<"), "{further}");
+    assert!(further.contains(&format!("<references>a@b,{identifier},")) && !further.contains("AllClear"));
+    assert_eq!([log.verdict(&first), log.verdict(&further)], [Some(Whole); 2]);
+    assert_eq!(
+        log.verdict(&further.replace(&format!("{identifier},"), &identifier.replace("-0-r", "-2-r,"))),
+        None
+    );
+    let draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[1].clone());
+    assert_eq!(borsh::from_slice::<Draft>(&borsh::to_vec(&draft).unwrap()).unwrap(), draft);
 }

@@ -6,13 +6,9 @@ use std::ops::Range;
 use tidewatch_proof::{Roster, SensorId, Steps};
 
 use crate::gauge::millis;
-use crate::pace::{Habit, Pace, Sampling};
+use crate::terms::{PATIENCE_MS, Terms};
 use crate::{LAG_MS, Rule, Rules, Take};
 
-/// What a gauge may take beyond two of its periods, for its reading to be logged and for the time to be proved.
-const GRACE_MS: i64 = 30_000;
-/// How long a gauge is believed that has shown no pace yet. It may be one that reports every few seconds.
-const UNPACED_MS: i64 = 60_000;
 /// An index at which the newest roster is in force.
 pub(crate) const NEWEST: u64 = u64::MAX - 1;
 
@@ -22,6 +18,8 @@ pub(crate) struct Enrolled {
     pub(crate) is_all: bool,
     /// The longest that a gauge can be silent before that raises an alert.
     pub(crate) silence_ms_max: i64,
+    /// The longest limit of any gauge.
+    pub(crate) limit_ms_max: i64,
     pub(crate) revoked: BTreeSet<SensorId>,
     /// Under a rule on silence, each gauge's revocations, in order.
     excuses: Vec<Excuse>,
@@ -32,28 +30,13 @@ pub(crate) struct Enrolled {
     periods: BTreeMap<(SensorId, u64), Option<i64>>,
 }
 
-/// The usual time between a gauge's readings.
-#[derive(Clone, Copy)]
-pub(crate) struct Period {
-    /// By the roster.
-    pub(crate) stated: Option<i64>,
-    /// The shortest of its recent steps, since a logger may leave out its zeros.
-    pub(crate) learned: Option<i64>,
-}
-
 /// A time in which a gauge's silence means nothing, since its key is revoked.
 #[derive(Debug, Clone)]
 pub(crate) struct Excuse {
     pub(crate) sensor: SensorId,
     span: Range<u64>,
     /// The log times of those indices, if the log had one at the first.
-    times: Option<Range<i64>>,
-}
-
-impl Excuse {
-    pub(crate) fn times(&self, rule: &Rule) -> Option<&Range<i64>> {
-        self.times.as_ref().filter(|_| rule.version >= 4)
-    }
+    pub(crate) times: Option<Range<i64>>,
 }
 
 impl Rules {
@@ -97,68 +80,14 @@ impl Rule {
         room / self.sensors_at(index).unwrap_or(self.gauges.len()).max(1)
     }
 
-    /// For how long after its date a low reading stands for its gauge, by the roster at this index.
-    pub(crate) fn life_ms(&self, sensor: SensorId, index: u64, pace: &Pace) -> i64 {
-        let lag_ms = if self.period_ms(sensor, index).is_some() { 0 } else { pace.lag_ms() };
-        self.paced_ms(sensor, index, pace, 2).map_or(i64::MAX, |ms| ms + lag_ms).min(self.silent_after_ms)
-    }
-
-    /// How long after a reading the next is missing. It is the most that the rule allows, until the gauge's period is known.
-    pub(crate) fn due_ms(&self, sensor: SensorId, index: u64, pace: &dyn Habit) -> i64 {
-        let paced =
-            self.period_ms(sensor, index).or(pace.pause_ms()).and(self.paced_ms(sensor, index, pace, 2));
-        // A station can give this kind less often than the one that its period is for.
-        paced.map_or(i64::MAX, |ms| ms.max(2 * pace.usual_ms() + GRACE_MS)).min(self.silent_after_ms)
-    }
-
-    /// Whether a gauge's period shows that readings are missing from such a step. It is `None` until that is known.
-    pub(crate) fn is_hole(&self, sensor: SensorId, index: u64, pace: &dyn Habit, step: i64) -> Option<bool> {
-        let is_known =
-            !self.is_paced_by_gauges || self.period_ms(sensor, index).or(pace.pause_ms()).is_some();
-        let most_ms = || self.due_ms(sensor, index, pace).max(self.on_time_ms(self.period_ms(sensor, index)));
-        is_known.then(|| self.is_paced_by_gauges && step > most_ms())
-    }
-
-    /// No window or hold outlasts a longer step between dates. By default, one of the roster's periods is not too long,
-    /// unless the gauge has lately reported more often.
-    pub(crate) fn step_ms_max(&self, period: Period) -> i64 {
-        let kept = period.stated.map(|ms| ms.min(period.learned.unwrap_or(ms)));
-        self.silent_after_ms.max(self.on_time_ms(kept.filter(|_| self.is_paced_by_gauges)))
-    }
-
-    /// The longest step that is just one such period. It has the leeway that the default gives to 15 minutes.
-    pub(crate) fn on_time_ms(&self, period_ms: Option<i64>) -> i64 {
-        period_ms.filter(|_| self.version >= 6).map_or(0, |ms| ms + ms / 3)
-    }
-
-    /// Whether such a step is the usual one between the long bursts of a gauge with no period.
-    pub(crate) fn is_rest(&self, sensor: SensorId, index: u64, pace: &Pace, step: i64, logged: i64) -> bool {
-        // Slow uploads fill its arrivals, so two will do for a step that lies between arrivals.
-        let arrivals = if logged > pace.heard_at() { 2 } else { 3 };
-        let rest_ms = Some(pace.rest_ms(arrivals)).filter(|ms| *ms > 0 && self.version >= 6);
-        self.period_ms(sensor, index).is_none() && rest_ms.is_some_and(|ms| step <= ms + GRACE_MS)
-    }
-
-    pub(crate) fn period(&self, sensor: SensorId, index: u64, sampling: &Sampling) -> Period {
-        Period { stated: self.period_ms(sensor, index), learned: sampling.shortest_ms() }
-    }
-
-    /// How long a gauge takes to miss so many readings. It is `None` if the rule sets its own limit.
-    pub(crate) fn paced_ms(
-        &self,
-        sensor: SensorId,
-        index: u64,
-        pace: &dyn Habit,
-        missed: i64,
-    ) -> Option<i64> {
-        let period = self.period_ms(sensor, index).or_else(|| pace.pause_ms());
-        let unpaced = (self.version >= 5).then_some(UNPACED_MS);
-        period.map(|ms| missed * ms + GRACE_MS).or(unpaced).filter(|_| self.is_paced_by_gauges)
+    /// With a gauge's period by the roster at this index.
+    pub(crate) fn terms(&self, sensor: SensorId, index: u64) -> Terms<'_> {
+        Terms { rule: self, period_ms: self.period_ms(sensor, index) }
     }
 
     /// For how long a gauge may be silent after its reading at this index.
     pub fn silence_ms(&self, sensor: SensorId, index: u64) -> i64 {
-        let period = self.period_ms(sensor, index).unwrap_or(self.silent_after_ms);
+        let period = self.period_ms(sensor, index).or(self.silent_after_ms).unwrap_or(PATIENCE_MS);
         period.saturating_mul(self.above.0 / 1_000) / 1_000 + LAG_MS
     }
 
@@ -174,7 +103,7 @@ impl Rule {
     /// The log times over which a gauge was revoked after this index.
     pub(crate) fn revoked_after(&self, sensor: SensorId, index: u64) -> impl Iterator<Item = &Range<i64>> {
         let own = self.enrolled.excuses.iter().filter(move |it| it.sensor == sensor && it.span.start > index);
-        own.filter_map(|it| it.times(self))
+        own.filter_map(|it| it.times.as_ref())
     }
 
     pub(crate) fn follow(&mut self, roster: &Roster) {
@@ -187,16 +116,15 @@ impl Rule {
             self.gauges = gauges.map(|(id, it)| (id, it.name.clone())).collect();
             self.enrolled.counts = roster.earlier_sensor_counts().collect();
         }
-        let ids = || self.gauges.keys().copied();
+        let (ids, kind) = (|| self.gauges.keys().copied(), self.kind);
         let periods = |id| {
             let records = roster.sensor_records(id);
-            records.map(move |(end, it)| {
-                ((id, end), it.period_s.map(|seconds| 1_000 * i64::from(seconds.get())))
-            })
+            records.map(move |(end, it)| ((id, end), it.period(kind).map(|period| period.as_millis() as i64)))
         };
         // A gauge's newest record with no period needs no entry.
         self.enrolled.periods =
             ids().flat_map(periods).filter(|((_, end), ms)| ms.is_some() || *end < u64::MAX).collect();
+        self.enrolled.limit_ms_max = ids().map(|id| self.terms(id, NEWEST).limit_ms()).max().unwrap_or(0);
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
         if self.take == Take::Silence {

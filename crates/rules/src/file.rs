@@ -7,11 +7,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tidewatch_proof::{Kind, LogTime, Measurement, Reading, Roster, SensorId};
 
 use crate::enrolled::Enrolled;
+use crate::terms::PATIENCE_MS;
 use crate::{Millionths, SLACK_MS};
 
 const NAME_BYTES_MAX: usize = 64;
-/// Enough for a gauge that reports every 15 minutes, and is sometimes late.
-const SILENT_AFTER_MS: i64 = 20 * 60_000;
 const SECONDS_MAX: u64 = 366 * 86_400;
 
 /// The contents of a rules file.
@@ -64,17 +63,8 @@ pub struct Rule {
     #[serde(rename = "hold", default, deserialize_with = "millis")]
     pub hold_ms: i64,
     /// The longest time that may pass after a reading before the next one counts as missing.
-    #[serde(rename = "silent_after", default, deserialize_with = "millis")]
-    pub silent_after_ms: i64,
-    /// Whether the file leaves that out, so that each gauge's period may shorten it.
-    #[serde(skip)]
-    pub(crate) is_paced_by_gauges: bool,
-    /// The version whose documents it gives.
-    #[serde(skip, default = "newest_version")]
-    pub(crate) version: u32,
-    /// The buckets of a window, if they are [fewer than usual](Self::roughly).
-    #[serde(skip)]
-    pub(crate) rough_buckets: Option<usize>,
+    #[serde(rename = "silent_after", default, deserialize_with = "some_millis")]
+    pub silent_after_ms: Option<i64>,
     /// The kind of event, if it is not a flood.
     pub event: Option<String>,
     /// One line for the public.
@@ -183,45 +173,28 @@ impl Rule {
         self.clear.unwrap_or(self.above)
     }
 
-    /// The rule as a version from [`VERSION_MIN`](crate::VERSION_MIN) on ran it, to check the documents of that time.
-    #[must_use]
-    pub fn as_of(&self, version: u32) -> Self {
-        Self { version, ..self.clone() }
-    }
-
     /// How far back in log time its answer depends on readings, given which gauges were high or low.
     pub fn reach_ms(&self) -> i64 {
-        self.window_ms + self.hold_ms + 2 * self.silent_after_ms + self.enrolled.silence_ms_max
-    }
-
-    /// How far back to read the log to learn its answer. A gauge's pace takes one reading more than the rest.
-    pub fn look_back_ms(&self) -> i64 {
-        self.reach_ms() + if self.is_paced_by_gauges { self.silent_after_ms } else { 0 }
+        let limit_ms = self.silent_after_ms.unwrap_or(PATIENCE_MS.max(self.enrolled.limit_ms_max));
+        self.window_ms + self.hold_ms + 2 * limit_ms + self.enrolled.silence_ms_max
     }
 
     /// All that decides when it holds, as text to compare. Its name and wording are left out.
     pub fn condition(&self) -> String {
         let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| !self.enrolled.is_all));
         let test = (self.above.0, self.clear().0);
-        let times =
-            (self.window_ms, self.hold_ms, if self.is_paced_by_gauges { 0 } else { self.silent_after_ms });
+        let times = (self.window_ms, self.hold_ms, self.silent_after_ms.unwrap_or(0));
         format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
     }
 
-    /// Whether values within its `valid` can give this figure.
-    pub fn can_give(&self, figure: Millionths) -> bool {
-        let figure = figure.0 as f64 / 1e6;
-        self.valid.is_none_or(|(least, most)| match self.take {
-            Take::Latest => (least..=most).contains(&figure),
-            Take::Rise => figure - 1e-6 < most - least,
-            Take::Sum | Take::Silence => true,
-        })
+    /// The value in a reading that it watches. An import of old records has none.
+    pub fn measured<'a>(&self, reading: &'a Reading) -> Option<&'a Measurement> {
+        reading.measurements.iter().find(|it| it.kind == self.kind).filter(|_| !reading.is_import())
     }
 
     /// Whether a reading is neither invalid nor dated after its log time.
     pub fn is_credible(&self, reading: &Reading, logged: LogTime) -> bool {
-        let measured = reading.measurements.iter().find(|it| it.kind == self.kind);
-        measured.is_none_or(|it| self.is_valid(it))
+        self.measured(reading).is_none_or(|it| self.is_valid(it))
             && logged.unix_ms().is_none_or(|ms| reading.time_ms <= ms + SLACK_MS as u64)
     }
 
@@ -234,10 +207,6 @@ impl Rule {
     }
 
     fn check(&mut self, roster: &Roster) -> Result<(), String> {
-        self.is_paced_by_gauges = self.silent_after_ms == 0;
-        if self.is_paced_by_gauges {
-            self.silent_after_ms = SILENT_AFTER_MS;
-        }
         self.enrolled.is_all = self.gauges.is_empty();
         self.follow(roster);
         // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
@@ -290,10 +259,6 @@ pub fn is_not_xml(c: char) -> bool {
     matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}')
 }
 
-fn newest_version() -> u32 {
-    crate::VERSION
-}
-
 fn default_radius() -> f64 {
     2.0
 }
@@ -311,6 +276,10 @@ fn millis<'a, D: Deserializer<'a>>(written: D) -> Result<i64, D::Error> {
         .contains(&time.as_secs())
         .then_some(time.as_millis() as i64)
         .ok_or_else(|| Error::custom(form))
+}
+
+fn some_millis<'a, D: Deserializer<'a>>(written: D) -> Result<Option<i64>, D::Error> {
+    millis(written).map(Some)
 }
 
 fn kind<'a, D: Deserializer<'a>>(written: D) -> Result<Kind, D::Error> {

@@ -1,58 +1,44 @@
 //! One gauge under one rule: what each of its records shows, and whether it is alive.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Kind, LogTime, Payload, Reading, SensorId};
+use tidewatch_proof::{Kind, LogTime, Payload, Reading};
 
-use crate::absence::Absence;
-use crate::calm::Calm;
-use crate::ebb::Ebb;
-use crate::enrolled::NEWEST;
-use crate::flood::Detector;
-use crate::history::{Class, History, Judged};
-use crate::pace::{Habit, Pace, Sampling};
-use crate::window::{BUCKETS, Sample};
+use crate::doubt::Doubt;
+use crate::high::High;
+use crate::low::Low;
+use crate::order::{Order, Row};
+use crate::terms::Terms;
+use crate::window::{Sample, Window};
 use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
 
 /// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
-const READINGS: usize = 1 << 20;
-const SHARE: (usize, usize) = (1 << 10, 1 << 14);
+const READINGS: usize = 1 << 18;
+const SHARE: (usize, usize) = (1 << 6, 1 << 13);
 /// Later dates are taken for this one, so that no sum of times overflows.
-const DATE_MAX: u64 = 1 << 60;
+const DATE_MAX: u64 = 1 << 58;
 
 pub(crate) enum Shown {
     High(Vote),
-    Ebbed,
+    Fallen,
     Low(Vote),
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gauge {
-    history: History,
-    detector: Detector,
-    pub(crate) ebb: Ebb,
-    pub(crate) calm: Calm,
+    order: Order,
+    high: High,
+    pub(crate) low: Low,
     /// Whether the log may hold records before its first.
-    is_late: bool,
+    is_joined_late: bool,
     /// The log time of its last record.
     logged: LogTime,
     life: Life,
-    pace: Pace,
-    sampling: Sampling,
-    absence: Absence,
+    /// By when its last reading in order was logged, and when it last came back from a silence, until it reports again.
+    heard: Option<i64>,
+    back: Option<i64>,
+    /// The limit at that reading.
+    limit_ms: i64,
     company: Company,
-    resent: Resent,
-    /// The log time of its last high reading.
-    high_at: i64,
-}
-
-/// Until when floods that were sent again would last, if they were new ones after all. It bears on no document.
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Resent {
-    /// For earlier runs of repeats, and for the last.
-    earlier: i64,
-    last: i64,
-    /// Whether the last began in a flood.
-    began_high: bool,
 }
 
 /// The other kinds in its last reading of the rule's kind, and whether each was in the one before that too.
@@ -80,78 +66,51 @@ enum Life {
 }
 
 impl Gauge {
-    pub(crate) fn new(is_late: bool) -> Self {
-        Self { is_late, ..Self::default() }
+    pub(crate) fn new(is_joined_late: bool) -> Self {
+        Self { is_joined_late, ..Self::default() }
     }
 
-    /// `alarm` is the log time since which this gauge, or those that it may agree with, have given no cause to be wary.
     pub(crate) fn take(
         &mut self,
-        rule: &Rule,
+        terms: Terms<'_>,
         Record { index, logged, payload }: Record<'_>,
-        alarm: &mut Option<i64>,
     ) -> Option<Shown> {
+        let rule = terms.rule;
         self.enter(logged);
         let Payload::Reading(reading) = payload else {
-            self.gap(rule);
+            self.gap();
             return None;
         };
         if self.company.misses(rule.kind, reading) {
-            self.gap(rule);
+            self.gap();
         }
-        let measured = reading.measurements.iter().find(|it| it.kind == rule.kind)?;
+        let measured = rule.measured(reading)?;
         let sample = Sample { value: Millionths::of(measured).0, index, at: date(reading.time_ms) };
-        if std::mem::take(&mut self.is_late) {
-            self.history.begin_at(millis(logged).unwrap_or(sample.at));
-            self.calm.lose_until(millis(logged).unwrap_or(0));
-            self.gap(rule);
+        if std::mem::take(&mut self.is_joined_late) {
+            self.gap();
         }
-        let room = rule.share(READINGS, index).clamp(SHARE.0, SHARE.1) * rule.buckets() / BUCKETS;
-        let judged = self.history.judge(sample, millis(logged), room);
+        let it = self.order.take(sample, millis(logged), rule.share(READINGS, index).clamp(SHARE.0, SHARE.1));
         if !rule.is_valid(measured) {
-            if judged.class != (Class::Repeat { continues: true }) {
-                self.gap(rule);
+            // A failure code that is sent again loses no further reading.
+            if !it.is_copy || !it.is_late {
+                self.gap();
             }
             return None;
         }
-        if matches!(judged.class, Class::Sound | Class::Misdated) {
-            self.life = Life::Unproved { index, date: sample.at };
-            self.keep_pace(rule, reading.sensor, &judged);
+        if !self.high.admits(&it, &self.order) {
+            self.low.take_copy(terms, &it, &self.high);
+            return None;
         }
-        if judged.class == Class::Sound {
-            self.logged_by(u64::MAX, logged);
+        if !it.is_copy && !it.is_late {
+            self.hear(terms, &it, logged);
         }
-        self.ebb.note_clock(rule, sample.at, judged.logged);
-        let is_wary = alarm.is_some_and(|then| (judged.logged - then).abs() < rule.reach_ms());
-        let period = rule.period(reading.sensor, index, &self.sampling);
-        let high = self.detector.take(rule, &judged, self.history.sound_until, period, is_wary);
-        if high.is_some() || is_wary && judged.class != Class::Sound {
-            *alarm = Some(judged.logged);
+        let high = self.high.take(terms, &it, self.order.present);
+        let is_low = self.low.take(terms, &it, high.is_some(), &self.high);
+        match high {
+            Some(vote) => Some(Shown::High(vote)),
+            None if is_low => self.window(terms).map(|it| Shown::Low(it.vote())),
+            None => self.low.has_fallen().then_some(Shown::Fallen),
         }
-        let step_max = rule.step_ms_max(period);
-        let low = self.calm.take(rule, &judged, high.is_some(), self.ebb.likely_crest, step_max);
-        match judged.class {
-            Class::Repeat { continues } => {
-                self.weigh_repeat(sample.at, continues, judged.logged + rule.window_ms + rule.hold_ms);
-                if self.detector.has_counted(sample) && self.detector.most(rule, sample) > rule.clear() {
-                    self.ebb.rise(sample.at);
-                }
-            }
-            class if class == Class::Stray || judged.may_repeat => self.ebb.break_off(),
-            _ => {
-                // A gauge that is always too slow to be surely low must still tell one flood from the next.
-                let usual_max = step_max.max(rule.on_time_ms(Some(self.sampling.usual_ms())));
-                self.ebb.take(rule, sample.at, self.detector.most(rule, sample), usual_max);
-            }
-        }
-        if high.is_some() {
-            self.ebb.rise(sample.at);
-            self.high_at = judged.logged;
-        } else if let Some(Shown::Low(_)) = low {
-            self.ebb.settle();
-        }
-        let has_ebbed = self.ebb.is_held(rule);
-        high.map(Shown::High).or(low).or(has_ebbed.then_some(Shown::Ebbed))
     }
 
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
@@ -160,7 +119,7 @@ impl Gauge {
         {
             let heard = Life::Heard { index, date, era: time.era(), at: date.min(latest) };
             self.life = if date <= latest + SLACK_MS { heard } else { Life::Misdated };
-            self.absence.logged_by(latest);
+            self.note_silence(latest);
         }
     }
 
@@ -172,133 +131,83 @@ impl Gauge {
         }
     }
 
-    /// Whether it has ebbed, and nothing lately suggests that its clock is wrong.
-    pub(crate) fn seems_down(&self, rule: &Rule) -> bool {
-        self.ebb.is_held(rule) && self.calm.is_orderly(rule, millis(self.logged).unwrap_or(self.present()))
+    /// That of its last new reading.
+    fn window<'a>(&'a self, terms: Terms<'a>) -> Option<Window<'a>> {
+        Some(self.high.as_they_came.window(terms, self.high.placed(self.low.newest()?.sample)))
     }
 
-    /// The date of its newest sound reading.
+    /// The date of its newest reading in order.
     pub(crate) fn present(&self) -> i64 {
-        self.history.sound_until
+        self.order.present
     }
 
     /// Whether it remembers taking this reading.
     pub(crate) fn has_taken(&self, rule: &Rule, reading: &Reading) -> bool {
-        let value =
-            reading.measurements.iter().find(|it| it.kind == rule.kind).map(|it| Millionths::of(it).0);
-        value.is_some_and(|value| self.history.has(Sample { value, index: 0, at: date(reading.time_ms) }))
+        let value = rule.measured(reading).map(|it| Millionths::of(it).0);
+        self.order.values_at(date(reading.time_ms)).any(|it| Some(it) == value)
     }
 
-    pub(crate) fn is_low_at(&self, rule: &Rule, time_ms: u64) -> bool {
-        self.calm.is_low_at(rule, date(time_ms)) && self.calm.newest_date() <= Some(self.history.sound_until)
+    /// Whether it is low, by a reading in order that is dated within the limit of this time or later.
+    pub(crate) fn is_low_at(&self, terms: Terms<'_>, time_ms: u64) -> bool {
+        let is_recent = |it: Row| it.is_in_order() && date(time_ms) - it.date() <= terms.limit_ms();
+        self.low.is_low() && self.low.newest().is_some_and(is_recent)
     }
 
     /// Whether the log has had nothing from it for too long, which no gauge's clock can hide.
-    pub(crate) fn is_lost_at(&self, rule: &Rule, sensor: SensorId, index: u64, now: LogTime) -> bool {
-        let Some((then, now)) = millis(self.logged).zip(millis(now)) else { return false };
-        let paced = rule.paced_ms(sensor, index, &self.pace, 2).filter(|_| rule.version >= 4);
-        now - then > rule.silent_after_ms + SLACK_MS
-            || paced.is_some_and(|ms| now - self.pace.heard_at() > ms)
+    pub(crate) fn is_lost_at(&self, terms: Terms<'_>, now: LogTime) -> bool {
+        let slack_ms = if terms.rule.silent_after_ms.is_some() { SLACK_MS } else { 0 };
+        millis(self.logged)
+            .zip(millis(now))
+            .is_some_and(|(then, now)| now - then > terms.limit_ms() + slack_ms)
     }
 
     /// Why it may be high, if it may.
-    pub(crate) fn doubt(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> Option<&'static str> {
-        match (self.life, millis(now)) {
-            (_, None) => {
-                Some("is not known to be alive until the log proves the time, which needs the nodes' clocks")
+    pub(crate) fn doubt(&self, terms: Terms<'_>, now: LogTime) -> Option<Doubt> {
+        let is_fresh = |era, at: i64| era == now.era() && millis(now) <= Some(at + terms.limit_ms());
+        match self.life {
+            _ if now == LogTime::NONE => Some(Doubt::NoTime),
+            Life::Unproved { .. } | Life::Misdated => Some(Doubt::Ahead),
+            Life::Heard { era, at, .. } if is_fresh(era, at) => {
+                let is_low = self.low.is_low() && self.low.newest().is_some_and(|it| !it.is_late);
+                if is_low { self.back.map(|_| Doubt::Back) } else { Some(Doubt::NotLow) }
             }
-            (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
-            (Life::Heard { era, at, .. }, Some(ms))
-                if era == now.era() && ms - at <= rule.life_ms(sensor, NEWEST, &self.pace) =>
-            {
-                let may_have_hole =
-                    rule.window_ms > 0 && rule.is_hole(sensor, NEWEST, &self.sampling, 0).is_none();
-                (!self.calm.is_low_at(rule, at) || may_have_hole || ms < self.resent.until())
-                    .then_some("has too few readings in order to show that it is low")
-                    .or(self
-                        .absence
-                        .casts_doubt()
-                        .then_some("is back from a silence, and must report again within `silent_after`"))
-            }
-            (Life::Heard { era, at, .. }, Some(ms))
-                if era == now.era() && ms - at <= rule.silent_after_ms =>
-            {
-                Some(
-                    "has no recent reading for the pace that it has shown, and the rule has no `silent_after`",
-                )
-            }
-            _ => Some("has no recent reading"),
+            Life::Heard { era, .. } if is_fresh(era, self.heard.unwrap_or(0)) => Some(Doubt::Behind),
+            Life::Heard { .. } | Life::Unheard => Some(Doubt::Overdue),
         }
     }
 
-    /// Takes a new reading. If its gauge's period shows that others are missing before it, windows and holds begin anew.
-    fn keep_pace(&mut self, rule: &Rule, sensor: SensorId, it: &Judged) {
-        let (heard, sampled) = (self.pace, self.sampling);
-        self.pace.take(rule, it.sample.at, it.logged);
-        if it.class == Class::Sound {
-            self.sampling.take(it.sample.at);
-        }
-        let (before, after): (&dyn Habit, &dyn Habit) = if it.class == Class::Sound && rule.version >= 6 {
-            (&sampled, &self.sampling)
-        } else {
-            (&heard, &self.pace)
-        };
-        // A logger can upload less often than its period, which is then no silence.
-        let habit_ms = self.pace.pause_ms().unwrap_or(0).min(rule.silent_after_ms);
-        self.absence.take(
-            it.sample.at,
-            it.logged,
-            rule.due_ms(sensor, it.sample.index, &self.pace).max(habit_ms),
-        );
-        let step = self.calm.newest_date().map_or(0, |last| it.sample.at - last);
-        // No pause may vouch for itself. The first two are judged at the third reading, by the shorter.
-        let is_hole = rule
-            .is_hole(sensor, it.sample.index, before, step)
-            .or_else(|| rule.is_hole(sensor, it.sample.index, after, step.max(heard.last_pause_ms())));
-        if is_hole == Some(true)
-            && !rule.is_rest(sensor, it.sample.index, &heard, step, it.logged)
-            && rule.version >= 5
-        {
-            self.calm.skip(rule, it.logged);
-            self.ebb.break_off();
+    /// What ends a silence can have been made as that began, by a clock that was ahead, and then held back until its date.
+    /// So the gate waits for a further upload, which is dated after the silence too. That bears on no document.
+    fn hear(&mut self, terms: Terms<'_>, it: &Row, logged: LogTime) {
+        (self.life, self.limit_ms) =
+            (Life::Unproved { index: it.sample.index, date: it.date() }, terms.limit_ms());
+        self.back.take_if(|then| it.logged.min(it.date()) > *then);
+        self.note_silence(it.logged);
+        if !it.is_ahead {
+            self.logged_by(u64::MAX, logged);
         }
     }
 
-    /// A flood among repeats is excused only if its logger always sends its whole history, and has done so again.
-    fn weigh_repeat(&mut self, date: i64, continues: bool, until: i64) {
-        // Old floods are remembered as one, which can span the present if some were dated ahead.
-        let is_of_flood = date <= self.high_at + SLACK_MS && self.detector.peak_at(date).is_some();
-        if !continues {
-            self.resent = Resent { earlier: self.resent.until(), last: 0, began_high: is_of_flood };
-        } else if self.calm.is_habit && date >= self.present() {
-            self.resent.last = 0;
-        } else if is_of_flood || self.calm.is_habit && self.resent.began_high {
-            self.resent.last = until;
+    fn note_silence(&mut self, logged: i64) {
+        if self.heard.replace(logged).is_some_and(|then| logged - then > self.limit_ms + SLACK_MS) {
+            self.back = Some(logged);
         }
     }
 
     /// When log time is set back, or begins before the dates that stood in for it, nothing earlier can be timed.
     fn enter(&mut self, logged: LogTime) {
-        let is_before = millis(logged).is_some_and(|now| now + SLACK_MS < self.history.sound_until);
+        let is_before = millis(logged).is_some_and(|now| now + SLACK_MS < self.order.present);
         if logged.era() != self.logged.era() || is_before {
-            self.calm = Calm::default();
-            self.calm.lose_until(millis(logged).unwrap_or(0));
-            self.history.sound_until = 0;
-            self.resent = Resent::default();
+            (self.low, self.order.present, self.back) = (Low::default(), 0, self.back.min(millis(logged)));
+            self.low.hole(millis(logged).unwrap_or(0));
         }
         self.logged = logged;
     }
 
-    fn gap(&mut self, rule: &Rule) {
-        self.calm.gap(rule, millis(self.logged).unwrap_or(self.history.sound_until));
-        self.detector.follows_gap = true;
-        self.ebb.break_off();
-    }
-}
-
-impl Resent {
-    fn until(&self) -> i64 {
-        self.earlier.max(self.last)
+    /// A reading is lost, and may have been made just now.
+    fn gap(&mut self) {
+        self.low.hole(millis(self.logged).unwrap_or(0));
+        self.high.follows_gap = true;
     }
 }
 

@@ -1,34 +1,25 @@
 //! Alert rules, as a pure function of their own gauges' entries, indices and log times. No clock is read.
 //!
 //! A reading has two times: its *date*, which only its gauge vouches for, and its *log time*, which the nodes agree on.
-//! Those and the gauge's earlier readings give it a class:
+//! How often a gauge reports is stated, by the roster or the rule, and `terms` has what follows from that.
 //!
-//! | Class | It is | Counts toward an alert | Counts toward `clear` |
-//! |---|---|---|---|
-//! | repeat | like an earlier reading in date and value | only if it may be of this moment | against, as if it were new |
-//! | misdated | dated after its log time | at its date | against |
-//! | stray | dated before an earlier sound reading | at its date | against, as a gap |
-//! | sound | none of those | at its date | at its date |
-//!
-//! `history` gives the class, `flood` says whether a gauge is surely high, and `calm` whether it is surely low.
-//! Between the two, `ebb` tells one flood from the next. A rule on `silence` needs none of these.
-//! A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
+//! `order` says whether a reading is in order, `high` whether it shows its gauge high, and `low` whether the gauge has
+//! come down. Any new reading can show the first, but only those in order the second. A rule on `silence` needs none of
+//! these. A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
-mod absence;
-mod calm;
-mod crests;
 pub mod dating;
+mod doubt;
 pub mod duration;
-mod ebb;
 mod enrolled;
 mod file;
-mod flood;
 mod gauge;
-mod history;
+mod high;
+mod low;
 mod moment;
-mod pace;
+mod order;
 mod quantity;
 mod silence;
+mod terms;
 mod unsealed;
 mod watch;
 mod window;
@@ -39,11 +30,11 @@ pub use self::quantity::Millionths;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
-pub const VERSION: u32 = 6;
-/// The earliest whose documents can be [derived again](Rule::as_of).
-pub const VERSION_MIN: u32 = 3;
+pub const VERSION: u32 = 7;
 
 /// How far a right clock may be from log time.
 const SLACK_MS: i64 = 60_000;
+/// How wrong a clock is taken to be at most, where a date is weighed against others.
+const WRONG_MS_MAX: i64 = 24 * 3_600_000;
 /// How far log time is behind the truth in a valley that is at work.
 const LAG_MS: i64 = 10_000;

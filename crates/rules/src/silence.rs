@@ -4,8 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{LogTime, SensorId, Steps};
 
 use crate::enrolled::NEWEST;
-use crate::gauge::{date, millis};
-use crate::pace::Pace;
+use crate::gauge::millis;
 use crate::{Moment, Rule};
 
 /// The longest that a gauge gets to find the valley again after a short outage.
@@ -21,21 +20,18 @@ pub(crate) struct Heard {
     since: LogTime,
     /// Until when it has to find the valley again, after short outages.
     back_by: i64,
-    pace: Pace,
 }
 
 impl Heard {
-    pub(crate) fn new(rule: &Rule, at: Moment, logged: LogTime, before: Option<&Self>) -> Self {
-        let mut pace = before.map(|it| it.pace).unwrap_or_default();
-        pace.take(rule, date(at.time_ms), millis(logged).unwrap_or(date(at.time_ms)));
-        Self { at, since: logged, back_by: 0, pace }
+    pub(crate) fn new(at: Moment, logged: LogTime) -> Self {
+        Self { at, since: logged, back_by: 0 }
     }
 
-    /// Whether it is on time, even by the pace that it has shown, and with no allowance for short outages.
+    /// Whether it is on time, by the default period if it has none, and with no allowance for short outages.
     pub(crate) fn is_alive(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> bool {
-        let missed = (rule.above.0 + 999_999) / 1_000_000;
-        let paced = rule.paced_ms(sensor, NEWEST, &self.pace, missed).unwrap_or(i64::MAX);
-        let most = paced.min(rule.silence_ms(sensor, self.at.index));
+        let (terms, missed) = (rule.terms(sensor, NEWEST), (rule.above.0 + 999_999) / 1_000_000);
+        let by_default = if terms.are_stated() { i64::MAX } else { terms.time_to_miss_ms(missed) };
+        let most = by_default.min(rule.silence_ms(sensor, self.at.index));
         millis(now).is_some_and(|now| millis(self.since).is_none_or(|since| now - since <= most))
     }
 
@@ -44,7 +40,6 @@ impl Heard {
         if !Steps::Coarse.spans(from, to) {
             self.since = to;
         } else if !Steps::Fine.spans(from, to)
-            && rule.version >= 4
             && let [Some(since), Some(from), Some(to)] = [self.since, from, to].map(millis)
         {
             let (limit, skipped) =

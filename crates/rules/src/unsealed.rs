@@ -6,7 +6,6 @@ use tidewatch_proof::{LogTime, Payload, Reading, SensorId};
 
 use crate::enrolled::NEWEST;
 use crate::gauge::{Shown, millis};
-use crate::pace::Pace;
 use crate::{Answer, Millionths, Record, RuleState, SLACK_MS, Take, Watch};
 
 impl Watch {
@@ -18,14 +17,15 @@ impl Watch {
             let sensor = readings.first()?.sensor;
             let lead_ms = Some(self.clock_lead_ms(sensor)).filter(|ms| *ms != 0)?;
             let its_now = LogTime::new(now.era(), now.seconds()?.checked_add_signed(lead_ms / 1_000)?)?;
-            self.high_at(readings, its_now, self.gauge(sensor)?.calm.newest_date()?)
+            self.high_at(readings, its_now, self.gauge(sensor)?.low.newest()?.date())
         };
         self.high_at(readings, now, 0).or_else(by_its_clock)
     }
 
     /// How far a gauge's last reading was dated ahead of its log time, or 0 if its clock seems right.
     pub fn clock_lead_ms(&self, sensor: SensorId) -> i64 {
-        self.gauge(sensor).and_then(|it| it.ebb.lead).filter(|ms| ms.abs() > SLACK_MS).unwrap_or(0)
+        let newest = self.gauge(sensor).and_then(|it| it.low.newest());
+        newest.map(|it| it.date() - it.logged).filter(|ms| ms.abs() > SLACK_MS).unwrap_or(0)
     }
 
     fn high_at(&self, readings: &[&Reading], now: LogTime, after: i64) -> Option<(usize, Millionths)> {
@@ -34,16 +34,21 @@ impl Watch {
             return None;
         }
         let mut gauge = self.gauge(sensor).cloned().unwrap_or_default();
+        let terms = rule.terms(sensor, NEWEST);
         let (logged_until, leeway_ms, mut high) =
-            (gauge.present().max(after), rule.due_ms(sensor, NEWEST, &Pace::default()) + SLACK_MS, None);
+            (gauge.present().max(after), terms.patience_ms() + SLACK_MS, None);
         for (place, &reading) in readings.iter().enumerate() {
             let date = i64::try_from(reading.time_ms).unwrap_or(i64::MAX);
-            if date <= logged_until || date > now_ms + leeway_ms || gauge.has_taken(rule, reading) {
+            if reading.is_import()
+                || date <= logged_until
+                || date > now_ms + leeway_ms
+                || gauge.has_taken(rule, reading)
+            {
                 continue;
             }
             let logged = LogTime::new(now.era(), reading.time_ms / 1_000).unwrap_or(now);
             let record = Record { index: u64::MAX - 1, logged, payload: &Payload::Reading(reading.clone()) };
-            if let Some(Shown::High(vote)) = gauge.take(rule, record, &mut None)
+            if let Some(Shown::High(vote)) = gauge.take(terms, record)
                 && date >= now_ms - leeway_ms
             {
                 high = Some((place, vote.figure));
@@ -52,7 +57,7 @@ impl Watch {
         high
     }
 
-    /// Whether the log has a sound reading of that gauge which is dated no earlier.
+    /// Whether the log has a reading in order of that gauge which is dated no earlier.
     pub fn has_reached(&self, reading: &Reading) -> bool {
         self.gauge(reading.sensor).is_some_and(|gauge| gauge.present().cast_unsigned() >= reading.time_ms)
     }

@@ -1,6 +1,5 @@
 //! One rule over its gauges: its answer, and its alerts and all-clears.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
@@ -8,16 +7,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
 
+use crate::doubt::Doubt;
+use crate::enrolled::NEWEST;
 use crate::gauge::{Gauge, Shown};
 use crate::silence::Heard;
-use crate::{Millionths, Moment, Rule, Take, crests};
+use crate::{Millionths, Moment, Rule, Take};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The most alerts that one all-clear names.
 const RAISED_MAX: usize = 64;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 14);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 15);
 
 /// A gauge's entry at its place in the log. The rules need nothing else.
 #[derive(Debug, Clone, Copy)]
@@ -37,8 +38,10 @@ pub struct Alert {
     pub gauge: Option<SensorId>,
     /// The reading that tipped it.
     pub at: Moment,
-    /// For an all-clear: the alerts that it ends. An agreement that lapses into doubt and holds again has several.
+    /// For an all-clear: the alerts that it ends.
     pub clears: Vec<Moment>,
+    /// For a further flood: the alerts that still stand, since doubt has kept back their all-clear.
+    pub updates: Vec<Moment>,
     /// The gauges concerned, each with the figure that was tested.
     pub gauges: Vec<(SensorId, Millionths)>,
     /// The indices of the readings behind it, that of `at` first.
@@ -61,8 +64,6 @@ pub struct Vote {
 pub struct Standing {
     /// The gauges that have gone above the threshold, and are not known to have come down.
     pub high: BTreeMap<SensorId, Vote>,
-    /// A few of their other figures above it, lowest first. An edit may leave only some of them standing.
-    pub crests: BTreeMap<SensorId, Vec<Vote>>,
     /// The alerts that have had no all-clear, by [`Alert::gauge`].
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     /// The number of alerts and all-clears.
@@ -115,10 +116,6 @@ struct Known {
     /// Under a rule on silence, the gauges that are not silent.
     heard: BTreeMap<SensorId, Heard>,
     high: BTreeMap<SensorId, Vote>,
-    /// See [`Standing::crests`]. They are kept until their gauge's next flood, since a fall can be taken back.
-    crests: BTreeMap<SensorId, Vec<Vote>>,
-    /// Those of the high gauges that have ebbed since, and count toward no new alert until they rise again.
-    ebbed: BTreeSet<SensorId>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     changes: u64,
     /// The log time so far, the all-clears that wait for its end, and the gauges that have come down in it.
@@ -127,21 +124,6 @@ struct Known {
     fallen: BTreeMap<SensorId, Vote>,
     /// The subjects whose documents rest on what was taken over.
     inherited: BTreeSet<Option<SensorId>>,
-    /// The log time of each subject's last flood, or of the disorder that has followed it.
-    alarms: BTreeMap<Option<SensorId>, Option<i64>>,
-}
-
-impl Known {
-    fn begin_flood(&mut self, sensor: SensorId, vote: Vote) {
-        self.crests.remove(&sensor);
-        self.high.insert(sensor, vote);
-    }
-
-    fn note_crest(&mut self, rule: &Rule, sensor: SensorId, vote: Vote) {
-        if self.high.get(&sensor).is_some_and(|first| first.figure != vote.figure) {
-            crests::add(self.crests.entry(sensor).or_default(), rule, vote);
-        }
-    }
 }
 
 impl Record<'_> {
@@ -162,28 +144,6 @@ impl Alert {
 }
 
 impl Standing {
-    /// The figures with which the gauges went high, and then their crests.
-    pub fn votes(&self) -> impl Iterator<Item = (SensorId, &Vote)> {
-        let crests = self.crests.iter().flat_map(|(gauge, all)| all.iter().map(|it| (*gauge, it)));
-        self.high.iter().map(|(gauge, it)| (*gauge, it)).chain(crests)
-    }
-
-    /// Takes one of those, in their order.
-    pub fn add_vote(&mut self, gauge: SensorId, vote: Vote) {
-        match self.high.entry(gauge) {
-            Entry::Vacant(first) => _ = first.insert(vote),
-            Entry::Occupied(_) => self.crests.entry(gauge).or_default().push(vote),
-        }
-    }
-
-    /// Keeps only those that pass a test. A gauge stays high while it has any.
-    pub fn retain_votes(&mut self, stands: impl Fn(&Vote) -> bool) {
-        let kept =
-            Vec::from_iter(self.votes().filter(|it| stands(it.1)).map(|(gauge, it)| (gauge, it.clone())));
-        (self.high, self.crests) = Default::default();
-        kept.into_iter().for_each(|(gauge, vote)| self.add_vote(gauge, vote));
-    }
-
     /// Takes a further document, unless it would raise an alert twice, or end other alerts than stand. Returns whether it has.
     pub fn add(&mut self, alert: &Alert) -> bool {
         let raised = self.raised.get(&alert.gauge).map_or(&[][..], |it| it);
@@ -254,17 +214,17 @@ impl Watch {
         let at =
             Moment { index: record.index, row: before.map_or(0, |it| it.row.saturating_add(1)), time_ms };
         self.last = Some(at);
-        match if self.rule.take == Take::Silence {
+        match if matches!(record.payload, Payload::Reading(it) if it.is_import()) {
+            None
+        } else if self.rule.take == Take::Silence {
             self.hear(sensor, at, record)
         } else {
             self.show(sensor, record)
         } {
             Some(Shown::High(vote)) => alerts.extend(self.go_up(sensor, at, vote)),
             Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
-            Some(Shown::Ebbed) if self.known.high.contains_key(&sensor) => {
-                _ = self.known.ebbed.insert(sensor)
-            }
-            Some(Shown::Ebbed) | None => {}
+            Some(Shown::Fallen) => self.known.fallen.extend(self.known.high.remove_entry(&sensor)),
+            None => {}
         }
         alerts.extend(self.pass(record.logged));
         alerts
@@ -316,30 +276,25 @@ impl Watch {
     /// What it says if the log holds no more, and the time is `now` at the latest. It is clear only if it would not
     /// hold even if every gauge in doubt were high.
     pub fn state(&self, now: LogTime) -> RuleState {
-        let rule = &self.rule;
-        let revoked = &rule.enrolled.revoked;
-        let is_excused = |id| rule.take == Take::Silence && revoked.contains(id);
-        let are_enough = rule.gauges.len() - revoked.len() >= rule.agree.unwrap_or(1);
-        let doubt = |id| match (self.gauges.get(id), self.known.heard.get(id)) {
-            _ if revoked.contains(id) => Some("is revoked"),
-            (Some(gauge), _) => gauge.doubt(rule, *id, now),
-            (_, Some(heard)) if heard.is_alive(rule, *id, now) => None,
-            _ => Some("has no recent reading"),
-        };
-        let expected = rule.gauges.iter().filter(|(id, _)| !(is_excused(*id) && are_enough));
-        let (high, others): (Vec<_>, Vec<_>) =
-            expected.partition(|(id, _)| self.is_high(**id) && !is_excused(*id));
-        let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
-        let answer = self.answer(high.len(), high.len() + doubts.len());
-        let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
-        let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
+        let (mut high, mut doubts, mut why) = (BTreeMap::new(), 0, None);
+        for (sensor, name) in self.expected() {
+            let is_excused = self.rule.take == Take::Silence && self.rule.enrolled.revoked.contains(&sensor);
+            if self.known.high.contains_key(&sensor) && !is_excused {
+                high.insert(name.clone(), sensor);
+            } else if let Some(doubt) = self.doubt(sensor, now) {
+                doubts += 1;
+                why.get_or_insert((sensor, name, doubt));
+            }
+        }
+        let answer = self.answer(high.len(), high.len() + doubts);
+        let why = why.map(|(id, name, why)| format!("{name} {} ({doubts} in doubt)", self.explain(id, why)));
         RuleState { answer, high, not_saved: BTreeMap::new(), why, changes: self.known.changes }
     }
 
     /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
     pub fn answer_for(&self, sensor: SensorId) -> Answer {
         let concerned = || self.rule.gauges.keys().filter(|id| self.subject(**id) == self.subject(sensor));
-        let high = concerned().filter(|id| self.is_high(**id)).count();
+        let high = concerned().filter(|id| self.known.high.contains_key(id)).count();
         self.answer(high, concerned().filter(|id| !self.is_low(**id)).count())
     }
 
@@ -374,10 +329,8 @@ impl Watch {
 
     /// What it has told.
     pub fn standing(&self) -> Standing {
-        let crests = self.known.crests.iter().filter(|(id, _)| self.known.high.contains_key(id));
         Standing {
             high: self.known.high.clone(),
-            crests: crests.map(|(id, votes)| (*id, votes.clone())).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
         }
@@ -388,12 +341,11 @@ impl Watch {
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
         for (&sensor, inherited) in &told.high {
             if !self.known.high.contains_key(&sensor) && !self.is_low(sensor) {
-                self.known.begin_flood(sensor, inherited.clone());
+                self.known.high.insert(sensor, inherited.clone());
                 self.known.ending.remove(&self.subject(sensor));
                 self.known.inherited.insert(self.subject(sensor));
             }
         }
-        told.votes().for_each(|(sensor, vote)| self.known.note_crest(&self.rule, sensor, vote.clone()));
         self.known.raised.retain(|subject, _| {
             told.raised.contains_key(subject) || self.known.ending.remove(subject).is_none()
         });
@@ -420,20 +372,14 @@ impl Watch {
 
     fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
         for revoked in self.rule.excused(at.index) {
-            if revoked.times(&self.rule).is_none() {
+            if revoked.times.is_none() {
                 self.known.heard.remove(&revoked.sensor);
             }
             self.known.high.remove(&revoked.sensor);
         }
         let Payload::Reading(reading) = record.payload else { return None };
-        reading
-            .measurements
-            .iter()
-            .find(|it| it.kind == self.rule.kind)
-            .filter(|it| self.rule.is_valid(it))?;
-        self.known
-            .heard
-            .insert(sensor, Heard::new(&self.rule, at, record.logged, self.known.heard.get(&sensor)));
+        self.rule.measured(reading).filter(|it| self.rule.is_valid(it))?;
+        self.known.heard.insert(sensor, Heard::new(at, record.logged));
         Some(Shown::Low(Vote { figure: Millionths(0), evidence: vec![at.index] }))
     }
 
@@ -441,15 +387,13 @@ impl Watch {
         let (subject, known) = (self.subject(sensor), &mut self.known);
         let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(known.start > 0));
         // A gauge that was lost has kept an agreement from its all-clear, so only what can give that may open the gate.
-        if self.rule.version >= 5
-            && known.raised.contains_key(&None)
-            && gauge.is_lost_at(&self.rule, sensor, record.index, record.logged)
-        {
-            gauge.calm.is_low = false;
+        let terms = self.rule.terms(sensor, record.index);
+        if known.raised.contains_key(&None) && gauge.is_lost_at(terms, record.logged) {
+            gauge.low.unsettle();
         }
         let present = gauge.present();
-        let shown = gauge.take(&self.rule, record, known.alarms.entry(subject).or_default());
-        let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);
+        let shown = gauge.take(terms, record);
+        let is_belied = gauge.present() == present && !gauge.low.is_low();
         // What befalls the other gauges of an agreement is weighed when log time moves on.
         if is_belied && (subject.is_some() || known.fallen.contains_key(&sensor)) {
             known.ending.remove(&subject);
@@ -468,17 +412,34 @@ impl Watch {
         }
     }
 
-    /// A gauge that has ebbed is high again whenever that is in doubt, for as long as its alert stands.
-    fn is_high(&self, sensor: SensorId) -> bool {
-        let seems_down = || self.gauges.get(&sensor).is_some_and(|it| it.seems_down(&self.rule));
-        self.known.high.contains_key(&sensor)
-            && (!self.known.ebbed.contains(&sensor)
-                || self.known.raised.contains_key(&self.subject(sensor)) && !seems_down())
+    /// Its gauges. A rule on silence leaves out those that are revoked, unless too few would remain for it ever to hold.
+    fn expected(&self) -> impl Iterator<Item = (SensorId, &String)> {
+        let (rule, revoked) = (&self.rule, &self.rule.enrolled.revoked);
+        let excuses =
+            rule.take == Take::Silence && rule.gauges.len() - revoked.len() >= rule.agree.unwrap_or(1);
+        rule.gauges
+            .iter()
+            .map(|(id, name)| (*id, name))
+            .filter(move |(id, _)| !(excuses && revoked.contains(id)))
+    }
+
+    /// Why a gauge that is not high is in doubt, if it is.
+    fn doubt(&self, sensor: SensorId, now: LogTime) -> Option<Doubt> {
+        match (self.gauges.get(&sensor), self.known.heard.get(&sensor)) {
+            _ if self.rule.enrolled.revoked.contains(&sensor) => Some(Doubt::Revoked),
+            (Some(gauge), _) => gauge.doubt(self.rule.terms(sensor, NEWEST), now),
+            (_, Some(heard)) if heard.is_alive(&self.rule, sensor, now) => None,
+            _ => Some(Doubt::Overdue),
+        }
+    }
+
+    fn explain(&self, sensor: SensorId, doubt: Doubt) -> String {
+        doubt.explain(self.rule.terms(sensor, NEWEST), self.gauge(sensor).is_some_and(|it| it.low.is_slow()))
     }
 
     /// Whether the last readings of this gauge showed it low, however old they are.
     pub fn is_low(&self, sensor: SensorId) -> bool {
-        self.gauges.get(&sensor).is_some_and(|it| it.calm.is_low) || self.known.heard.contains_key(&sensor)
+        self.gauges.get(&sensor).is_some_and(|it| it.low.is_low()) || self.known.heard.contains_key(&sensor)
     }
 
     fn origin(&self, subject: Option<SensorId>) -> Option<u64> {
@@ -490,20 +451,14 @@ impl Watch {
     }
 
     fn go_up(&mut self, sensor: SensorId, at: Moment, vote: Vote) -> Vec<Alert> {
-        if self.known.ebbed.remove(&sensor) {
-            self.known.high.remove(&sensor);
-        }
         let (gauge, is_new) = (self.subject(sensor), !self.known.high.contains_key(&sensor));
         // A gauge's own alert has the figure of the reading that tips it, even if the gauge was taken over as high.
-        if is_new || gauge.is_some() && !self.known.raised.contains_key(&gauge) {
-            self.known.begin_flood(sensor, vote);
-        } else {
-            self.known.note_crest(&self.rule, sensor, vote);
+        // So has one that was taken over with a figure under another threshold.
+        let is_stale = self.known.high.get(&sensor).is_none_or(|it| it.figure <= self.rule.above);
+        if is_stale || gauge.is_some() && !self.known.raised.contains_key(&gauge) {
+            self.known.high.insert(sensor, vote);
         }
-        let surplus = self
-            .rule
-            .agree
-            .map_or(Some(0), |agree| self.known.high.len().checked_sub(self.known.ebbed.len() + agree));
+        let surplus = self.rule.agree.map_or(Some(0), |agree| self.known.high.len().checked_sub(agree));
         // Gauges that were taken over can make a rule hold before it has had an alert.
         let is_untold = surplus.is_some() && !self.known.raised.contains_key(&gauge);
         if !(is_new && surplus == Some(0) || is_untold) {
@@ -512,11 +467,12 @@ impl Watch {
         let ended = self.known.ending.remove(&gauge).map(|it| self.end(it));
         let raised = self.known.raised.entry(gauge).or_default();
         raised.drain(..raised.len().saturating_sub(RAISED_MAX - 1));
+        let updates = raised.clone();
         raised.push(at);
         self.known.changes += 1;
         // Each gauge is cited once before any is cited twice.
         let votes = gauge.map_or(self.known.high.range(..), |own| self.known.high.range(own..=own));
-        let votes = Vec::from_iter(votes.filter(|(id, _)| !self.known.ebbed.contains(id)));
+        let votes = Vec::from_iter(votes);
         let firsts = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().take(1));
         let rest = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().skip(1));
         let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
@@ -524,12 +480,19 @@ impl Watch {
         let gauges = votes.iter().map(|(id, vote)| (**id, vote.figure)).collect();
         ended
             .into_iter()
-            .chain([Alert { gauge, at, clears: Vec::new(), gauges, evidence, from: self.origin(gauge) }])
+            .chain([Alert {
+                gauge,
+                at,
+                clears: Vec::new(),
+                updates,
+                gauges,
+                evidence,
+                from: self.origin(gauge),
+            }])
             .collect()
     }
 
     fn come_down(&mut self, sensor: SensorId, at: Moment, Vote { figure, evidence }: Vote) {
-        self.known.ebbed.remove(&sensor);
         self.known.fallen.extend(self.known.high.remove_entry(&sensor));
         let gauge = self.subject(sensor);
         if self.known.raised.contains_key(&gauge)
@@ -537,7 +500,10 @@ impl Watch {
             && self.are_too_few(at, self.known.time)
         {
             let (clears, gauges) = (self.known.raised[&gauge].clone(), vec![(sensor, figure)]);
-            self.known.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence, from: None });
+            self.known.ending.insert(
+                gauge,
+                Alert { gauge, at, clears, updates: Vec::new(), gauges, evidence, from: None },
+            );
         }
     }
 
@@ -546,7 +512,8 @@ impl Watch {
         let Some(agree) = self.rule.agree else { return true };
         let may_be_high = |id: &SensorId| {
             let is_low = |it: &Gauge| {
-                it.is_low_at(&self.rule, at.time_ms) && !it.is_lost_at(&self.rule, *id, at.index, logged)
+                let terms = self.rule.terms(*id, at.index);
+                it.is_low_at(terms, at.time_ms) && !it.is_lost_at(terms, logged)
             };
             !(self.known.heard.contains_key(id)
                 || self.gauges.get(id).is_some_and(is_low)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::enrolled::Period;
-use crate::{Millionths, Rule, SLACK_MS, Take};
+use crate::terms::{PATIENCE_MS, Terms};
+use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.
 pub(crate) const BUCKETS: usize = 60;
@@ -30,15 +30,18 @@ pub(crate) struct Bucket {
     least: Sample,
     most: Sample,
     sum: i64,
-    /// The largest rain of which it is not known whether it counts.
-    pub(crate) unsure: i64,
+    /// How many of its rows are further tips, and the rain of the last if that may be a copy.
+    tips: u8,
+    copied: i64,
     /// Whether readings were lost just before it, so that there is no telling when its rain fell.
-    pub(crate) follows_gap: bool,
+    follows_gap: bool,
+    /// Whether a window that ends in it has been high.
+    was_high: bool,
 }
 
 /// The part of a series that bears on one reading's figure.
 pub(crate) struct Window<'a> {
-    rule: &'a Rule,
+    terms: Terms<'a>,
     tested: Sample,
     /// The last reading before the start.
     before: Option<Sample>,
@@ -46,33 +49,32 @@ pub(crate) struct Window<'a> {
 }
 
 impl Rule {
-    /// The rule with so many buckets to a window, and as much less memory of earlier readings. The bucket at a window's start
-    /// then counts against `clear`, but not toward an alert. So it can say `unknown` for that long where the rule itself is sure.
-    #[must_use]
-    pub fn roughly(&self, buckets: usize) -> Self {
-        let mut rule = self.clone();
-        rule.rough_buckets = Some(buckets.clamp(1, BUCKETS));
-        rule
-    }
-
-    pub(crate) fn buckets(&self) -> usize {
-        self.rough_buckets.unwrap_or(BUCKETS)
-    }
-
     pub(crate) fn bucket_ms(&self) -> i64 {
-        (self.window_ms / self.buckets() as i64).max(1)
+        (self.window_ms / BUCKETS as i64).max(1)
+    }
+}
+
+impl Bucket {
+    /// Takes back rain that its last row has replaced, or notes that the row is a tip, and how much of it may be a copy.
+    pub(crate) fn amend(&mut self, replaced: Option<i64>, tip: Option<i64>) {
+        self.sum = self.sum.saturating_sub(replaced.unwrap_or(0));
+        if let Some(copied) = tip {
+            (self.tips, self.copied) = (self.tips.saturating_add(1), copied);
+        }
     }
 }
 
 impl Series {
-    pub(crate) fn add(&mut self, rule: &Rule, new: Sample) -> &mut Bucket {
+    pub(crate) fn add(&mut self, rule: &Rule, new: Sample, follows_gap: bool) -> &mut Bucket {
         let begins = new.at - new.at.rem_euclid(rule.bucket_ms());
         let buckets = Arc::make_mut(&mut self.0);
         let place = buckets.partition_point(|it| it.last.at < begins);
         if buckets.get(place).is_none_or(|it| it.first.at >= begins + rule.bucket_ms()) {
             let (first, last, least, most) = (new, new, new, new);
-            grow(buckets)
-                .insert(place, Bucket { first, last, least, most, sum: 0, unsure: 0, follows_gap: false });
+            grow(buckets).insert(
+                place,
+                Bucket { first, last, least, most, sum: 0, tips: 0, copied: 0, follows_gap, was_high: false },
+            );
         }
         let bucket = &mut buckets[place];
         if new.at < bucket.first.at {
@@ -81,19 +83,21 @@ impl Series {
         if new.at >= bucket.last.at {
             bucket.last = new;
         }
+        bucket.follows_gap |= follows_gap;
         bucket.least = bucket.least.min(new);
         bucket.most = bucket.most.max(new);
         bucket.sum = bucket.sum.saturating_add(new.value);
         bucket
     }
 
-    pub(crate) fn clear(&mut self) {
-        *self = Self::default();
-    }
-
     /// Keeps one bucket from before `start`.
     pub(crate) fn forget_before(&mut self, start: i64) {
         let count = self.0.partition_point(|it| it.last.at < start).saturating_sub(1);
+        Arc::make_mut(&mut self.0).drain(..count);
+    }
+
+    pub(crate) fn keep_last(&mut self, room: usize) {
+        let count = self.0.len().saturating_sub(room);
         Arc::make_mut(&mut self.0).drain(..count);
     }
 
@@ -107,36 +111,37 @@ impl Series {
         }
     }
 
-    /// Whether it may have been given this rain already.
-    pub(crate) fn may_hold(&self, rain: Sample) -> bool {
-        self.since(rain.at).next().is_some_and(|it| it.first.at <= rain.at && rain.value <= it.most.value)
+    /// Whether one of its buckets has readings of this date, or on both sides of it.
+    pub(crate) fn spans(&self, date: i64) -> bool {
+        self.since(date).next().is_some_and(|it| it.first.at <= date)
     }
 
-    /// The most rain that it can have been given under this date.
-    pub(crate) fn rain_at(&self, at: i64) -> i64 {
-        let Some(it) = self.since(at).next().filter(|it| it.first.at <= at) else { return 0 };
-        let known = [it.most, it.first, it.last, it.least].into_iter().find(|it| it.at == at);
-        if it.first.at == it.last.at { it.sum } else { known.unwrap_or(it.most).value.min(it.sum) }
-    }
-
-    /// Of each bucket `from` a time on whose figure a reading bears on, the reading with the highest figure.
-    pub(crate) fn affected(&self, rule: &Rule, at: i64, from: i64) -> impl Iterator<Item = Sample> {
-        let end = self.since(at + 1).next().map(|next| next.first.at + rule.window_ms);
+    /// The ends of the windows from this date on that a reading there bears on, and that have not been high. Each is the
+    /// reading of its bucket with the highest figure.
+    pub(crate) fn ends_from(&self, rule: &Rule, from: i64) -> impl Iterator<Item = Sample> {
+        let end = self.since(from + 1).next().map_or(from, |next| next.first.at + rule.window_ms);
         let is_rise = rule.take == Take::Rise;
-        let later = self.since(from).take_while(move |it| Some(it.first.at) <= end);
+        let later = self.since(from).take_while(move |it| it.first.at <= end).filter(|it| !it.was_high);
         later.map(move |it| if is_rise && it.most.at >= from { it.most } else { it.last })
     }
 
-    pub(crate) fn window<'a>(&'a self, rule: &'a Rule, tested: Sample) -> Window<'a> {
-        let from = self.0.partition_point(|it| it.last.at < tested.at - rule.window_ms);
+    pub(crate) fn mark_high(&mut self, date: i64) {
+        let place = self.0.partition_point(|it| it.last.at < date);
+        if let Some(bucket) = Arc::make_mut(&mut self.0).get_mut(place) {
+            bucket.was_high = true;
+        }
+    }
+
+    pub(crate) fn window<'a>(&'a self, terms: Terms<'a>, tested: Sample) -> Window<'a> {
+        let from = self.0.partition_point(|it| it.last.at < tested.at - terms.rule.window_ms);
         let to = self.0.partition_point(|it| it.first.at <= tested.at);
         let before = from.checked_sub(1).map(|place| self.0[place].last);
-        Window { rule, tested, before, inside: self.0.range(from..to) }
+        Window { terms, tested, before, inside: self.0.range(from..to) }
     }
 
     /// All from `start` on, with nothing interpolated.
-    pub(crate) fn tail<'a>(&'a self, rule: &'a Rule, start: i64, tested: Sample) -> Window<'a> {
-        Window { rule, tested, before: None, inside: self.since(start) }
+    pub(crate) fn tail<'a>(&'a self, terms: Terms<'a>, start: i64, tested: Sample) -> Window<'a> {
+        Window { terms, tested, before: None, inside: self.since(start) }
     }
 
     fn since(&self, start: i64) -> std::collections::vec_deque::Iter<'_, Bucket> {
@@ -145,8 +150,21 @@ impl Series {
 }
 
 impl Window<'_> {
+    /// The figure that `clear` may rest on. Rain of a slow row that is longer than the window may all have fallen in it.
     pub(crate) fn figure(&self) -> Millionths {
-        Millionths(match self.rule.take {
+        let rule = self.terms.rule;
+        self.figure_spread_over(rule.silent_after_ms.unwrap_or(PATIENCE_MS).max(rule.window_ms + SLACK_MS))
+    }
+
+    /// The figure that an alert may rest on. If the window's only further tip is just like the row before, it may be a copy.
+    pub(crate) fn least_figure(&self) -> Millionths {
+        let mut tipped = self.inside.clone().filter(|it| it.tips > 0);
+        let lone = tipped.next().filter(|it| it.tips == 1 && tipped.next().is_none());
+        Millionths(self.figure_spread_over(i64::MAX).0.saturating_sub(lone.map_or(0, |it| it.copied)))
+    }
+
+    fn figure_spread_over(&self, span_max: i64) -> Millionths {
+        Millionths(match self.terms.rule.take {
             Take::Latest | Take::Silence => self.tested.value,
             Take::Rise => {
                 let lowest = self.level_at_start().unwrap_or(i64::MAX).min(self.lowest().value);
@@ -154,26 +172,21 @@ impl Window<'_> {
             }
             Take::Sum => {
                 let sum = self.inside.clone().map(|it| it.sum).fold(0, i64::saturating_add);
-                sum.saturating_sub(self.rain_before_start().unwrap_or(0))
+                let first = self.first_row().filter(|(_, span)| *span <= span_max);
+                sum.saturating_sub(
+                    first.map_or(0, |(row, span)| self.share_before_start(row.value, row.at, span)),
+                )
             }
         })
     }
 
-    /// The figure that an alert may rest on.
-    pub(crate) fn least_figure(&self) -> Millionths {
-        let straddles = |it: &&Bucket| self.rule.rough_buckets.is_some() && it.first.at < self.start();
-        let mut inside = self.inside.clone();
-        let Some(first) = inside.next().filter(straddles) else { return self.figure() };
-        let rest = Self { inside, before: None, ..*self }.figure();
-        let counts =
-            |it: &Sample| self.rule.take == Take::Rise && (self.start()..=self.tested.at).contains(&it.at);
-        let known = [first.least, first.last].into_iter().filter(counts);
-        known.map(|it| Millionths(self.tested.value.saturating_sub(it.value))).fold(rest, Millionths::max)
+    pub(crate) fn vote(&self) -> Vote {
+        Vote { figure: self.least_figure(), evidence: self.evidence() }
     }
 
     /// The indices of the readings behind the figure, the tested one first.
-    pub(crate) fn evidence(&self) -> Vec<u64> {
-        let cited = match (self.rule.take, self.edge()) {
+    fn evidence(&self) -> Vec<u64> {
+        let cited = match (self.terms.rule.take, self.edge()) {
             (Take::Latest | Take::Silence, _) => Vec::new(),
             (Take::Rise, Some((before, next))) if self.level_at_start() < Some(self.lowest().value) => {
                 vec![before, next.first]
@@ -183,10 +196,6 @@ impl Window<'_> {
         };
         let others = cited.iter().map(|it| it.index).filter(|index| *index != self.tested.index);
         [self.tested.index].into_iter().chain(others).collect()
-    }
-
-    pub(crate) fn unsure(&self) -> i64 {
-        self.inside.clone().map(|it| it.unsure).max().unwrap_or(0)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -199,7 +208,7 @@ impl Window<'_> {
     }
 
     fn start(&self) -> i64 {
-        self.tested.at - self.rule.window_ms
+        self.tested.at - self.terms.rule.window_ms
     }
 
     fn lowest(&self) -> Sample {
@@ -215,38 +224,31 @@ impl Window<'_> {
 
     fn level_at_start(&self) -> Option<i64> {
         let (before, next) = self.edge()?;
-        Some(before.value + self.share_before_start(next.first.value.saturating_sub(before.value))?)
+        let (rise, step) = (next.first.value.saturating_sub(before.value), next.first.at - before.at);
+        Some(before.value + self.share_before_start(rise, next.first.at, step))
     }
 
-    pub(crate) fn rain_before_start(&self) -> Option<i64> {
-        let (before, next) = self.edge()?;
-        let is_whole = !next.follows_gap && next.first.at - before.at <= self.rule.silent_after_ms;
-        self.share_before_start(next.first.value).filter(|_| is_whole)
-    }
-
-    /// The rain that the figure counts whole for want of the reading before it, and that may well have fallen before the start.
-    /// It fell over one `stated` or `learned` period.
-    pub(crate) fn doubtful_rain(&self, Period { stated, learned }: Period) -> i64 {
-        let counts_whole = self.rule.take == Take::Sum && self.rain_before_start().is_none();
-        let is_doubted = |it: &&Bucket| counts_whole && it.first.at >= self.start() && self.rule.version >= 6;
-        let Some(Bucket { first, .. }) = self.inside.clone().next().filter(is_doubted) else {
-            return 0;
+    /// The first row of rain, and the time before its date over which that fell, if there is any telling.
+    fn first_row(&self) -> Option<(Sample, i64)> {
+        let (Terms { rule, period_ms }, mut inside) = (self.terms, self.inside.clone());
+        let Bucket { first, follows_gap, .. } = inside.next().filter(|it| it.first.at >= self.start())?;
+        let step = self.before.map_or(i64::MAX, |before| first.at - before.at);
+        let follows_on =
+            !follows_gap && step <= self.terms.step_ms_max().min(rule.silent_after_ms.unwrap_or(PATIENCE_MS));
+        let span = match period_ms {
+            _ if follows_on => step,
+            Some(period) if step >= period - SLACK_MS => period,
+            None if rule.silent_after_ms.is_some() => return None,
+            // The gauge does not keep to any period that is known, and to count each row whole would raise false alerts.
+            _ => inside.next()?.first.at - first.at,
         };
-        let span = match self.before.map(|before| first.at - before.at) {
-            Some(step) if stated.is_some_and(|period| (step - period).abs() <= SLACK_MS) => step,
-            // Only a later row shows how often a logger that leaves out its zeros reports in rain.
-            _ if first.at >= self.tested.at => 0,
-            Some(step) => learned.into_iter().chain(stated).min().unwrap_or(0).clamp(1, step),
-            None => stated.unwrap_or(0),
-        };
-        let outside = (span - (first.at - self.start())).max(0);
-        (i128::from(first.value.max(0)) * i128::from(outside) / i128::from(span.max(1))) as i64
+        Some((*first, span.min(step)))
     }
 
-    fn share_before_start(&self, amount: i64) -> Option<i64> {
-        let (before, next) = self.edge()?;
-        let (outside, whole) = (self.start() - before.at, next.first.at - before.at);
-        Some((i128::from(amount) * i128::from(outside) / i128::from(whole)) as i64)
+    /// Of an amount that is spread evenly over the `span` before a date.
+    fn share_before_start(&self, amount: i64, date: i64, span: i64) -> i64 {
+        let outside = (span - (date - self.start())).max(0);
+        (i128::from(amount) * i128::from(outside) / i128::from(span)) as i64
     }
 }
 

@@ -8,84 +8,74 @@ use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::Answer::{self, Alert, Clear, Unknown};
 use tidewatch_rules::{Moment, Record, Rule, Rules, Take, Watch};
 
-/// A reading's time in milliseconds, its level, its rain, and whether the gauge lost readings just before: by its own
-/// word, and by its pace.
-type Row = (f64, f64, f64, [bool; 2]);
+/// A reading's time in milliseconds, its level, its rain, and whether the gauge has signed a gap just before.
+type Row = (f64, f64, f64, bool);
 
 fn log_time(time_ms: u64) -> LogTime {
     LogTime::new(0, time_ms / 1_000).expect("a time")
 }
 
-/// One gauge's state after its newest reading, for a window of `window` milliseconds.
+/// How long after a reading the next is missing. A gauge without a period has a `silent_after` of 20 minutes.
+fn limit(period: Option<f64>) -> f64 {
+    period.map_or(1.2e6, |period| (2.0 * period + 3e4).min((period + period / 3.0).floor().max(1.2e6)))
+}
+
+/// One gauge's state after its newest reading, for a window of `window` milliseconds. `down_since` is for being low, and for
+/// having fallen.
 fn simply(
     rule: &Rule,
     period: Option<f64>,
     window: f64,
     rows: &[Row],
     was: Answer,
-    down_since: &mut Option<f64>,
+    down_since: &mut [Option<f64>; 2],
 ) -> Answer {
-    let (now, level, ..) = rows[rows.len() - 1];
-    let is_gap = |pair: &[Row]| pair[1].3[0] || pair[1].0 - pair[0].0 > rule.silent_after_ms as f64;
-    let is_hole = |pair: &[Row]| pair[1].3[1] || is_gap(pair);
-    let spans = || rows.windows(2).rev().take_while(|pair| pair[1].0 >= now - window);
-    let outside = |pair: &[Row]| ((now - window - pair[0].0) / (pair[1].0 - pair[0].0)).max(0.0);
-    let rain = |pair: &[Row]| pair[1].2 * if is_gap(pair) { 1.0 } else { 1.0 - outside(pair) };
+    let (last, (now, level, ..)) = (rows.len() - 1, rows[rows.len() - 1]);
+    let step_max = period.filter(|_| rule.take == Take::Sum).map_or(limit(period), |it| 1.5 * it);
+    let step = |at: usize| if at == 0 { f64::INFINITY } else { rows[at].0 - rows[at - 1].0 };
+    let is_hole = |at: usize| rows[at].3 || step(at) > step_max;
+    let breaks_fall =
+        |at: usize| at == 0 || rows[at].3 || is_hole(at) && (at == 1 || step(at - 1) <= step_max);
+    let inside = || (0..=last).rev().take_while(|at| rows[*at].0 >= now - window);
+    let outside = |at: usize, span: f64| ((now - window - (rows[at].0 - span)) / span).max(0.0);
+    let rain = |at: usize| {
+        let span = if is_hole(at) { period } else { Some(step(at)) };
+        rows[at].2 * (1.0 - span.map_or(0.0, |span| outside(at, span)))
+    };
+    let rise = |at: usize| level - rows[at - 1].1 - (rows[at].1 - rows[at - 1].1) * outside(at, step(at));
     let figure = match rule.take {
         Take::Latest | Take::Silence => level,
-        Take::Rise => spans().map(|p| level - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
-        Take::Sum => spans().map(rain).sum::<f64>() + if rows[0].0 >= now - window { rows[0].2 } else { 0.0 },
+        Take::Rise => inside().filter(|at| *at > 0).map(rise).fold(0.0, f64::max),
+        Take::Sum => inside().map(rain).sum(),
+    } - 1e-7;
+    let is_held = |breaks: &dyn Fn(usize) -> bool, since: &mut Option<f64>| {
+        let is_whole = !inside().any(|at| rows[at].0 > now - rule.window_ms as f64 && breaks(at));
+        let is_down = is_whole && figure <= rule.clear().0 as f64 / 1e6;
+        *since = since.filter(|_| !breaks(last)).or(Some(now)).filter(|_| is_down);
+        since.is_some_and(|since| now - since >= rule.hold_ms as f64)
     };
-    // Rain that counts whole against `clear` raises an alert only by the share that truly fell in the window.
-    let doubtful = |pair: &[Row]| {
-        period.map_or(0.0, |period| pair[1].2 * (now - window - (pair[1].0 - period)).max(0.0) / period)
-    };
-    let sure = figure - spans().filter(|it| rule.take == Take::Sum && is_gap(it)).map(doubtful).sum::<f64>();
-    let start = now - rule.window_ms as f64;
-    let is_whole = rows[0].0 <= start && !spans().any(|pair| pair[1].0 > start && is_hole(pair));
-    let follows_on = rows.windows(2).last().is_some_and(|pair| !is_hole(pair));
-    let is_down = is_whole && figure - 1e-7 <= rule.clear().0 as f64 / 1e6;
-    *down_since = down_since.filter(|_| follows_on).or(Some(now)).filter(|_| is_down);
-    match *down_since {
-        _ if sure - 1e-7 > rule.above.0 as f64 / 1e6 => Alert,
-        Some(since) if now - since >= rule.hold_ms as f64 => Clear,
-        _ if follows_on => was,
-        _ => was.max(Unknown),
+    match [is_held(&is_hole, &mut down_since[0]), is_held(&breaks_fall, &mut down_since[1])] {
+        _ if figure > rule.above.0 as f64 / 1e6 => Alert,
+        [true, _] => Clear,
+        [_, true] => Unknown,
+        _ if is_hole(last) => was.max(Unknown),
+        _ => was,
     }
 }
 
 /// Whether a gauge with these readings is in doubt at this log time, however low they are.
-fn is_silent(rows: &[Row], is_paced: bool, now: u64) -> bool {
-    let due = if is_paced && rows.len() > 2 { paced_ms(rows) } else { 1_200_000 };
-    let is_back = rows.windows(2).last().is_some_and(|it| logged(&it[1]) - logged(&it[0]) > due + 60_000);
-    is_back || is_overdue(rows, is_paced, now)
+fn is_silent(rows: &[Row], period: Option<f64>, now: f64) -> bool {
+    let is_back =
+        rows.windows(2).last().is_some_and(|it| logged(&it[1]) - logged(&it[0]) > limit(period) + 6e4);
+    is_back || is_overdue(rows, period, now)
 }
 
-fn logged(row: &Row) -> u64 {
-    row.0 as u64 / 1_000 * 1_000
+fn logged(row: &Row) -> f64 {
+    (row.0 / 1e3).floor() * 1e3
 }
 
-fn is_overdue(rows: &[Row], is_paced: bool, now: u64) -> bool {
-    let most = if is_paced { paced_ms(rows) } else { 1_200_000 };
-    rows.last().is_none_or(|last| now > logged(last) + most)
-}
-
-/// The same rows, with a gap before each that comes too long after the last for the gauge's pace.
-fn mark_holes(rows: &[Row]) -> Vec<Row> {
-    let step = |at: usize| (rows[at].0 - rows[at - 1].0) as u64;
-    let is_late = |at: usize| match at {
-        0 | 1 => false,
-        2 => step(1).max(step(2)) > paced_ms(&rows[..3]),
-        _ => step(at) > paced_ms(&rows[..at]),
-    };
-    (0..).zip(rows).map(|(at, it)| (it.0, it.1, it.2, [it.3[0], is_late(at)])).collect()
-}
-
-fn paced_ms(rows: &[Row]) -> u64 {
-    let mut pauses =
-        Vec::from_iter(rows.windows(2).rev().take(16).map(|pair| (pair[1].0 - pair[0].0) as u64));
-    pauses.sort_unstable();
-    pauses.iter().nth_back(1).map_or(60_000, |pause| 2 * pause + 30_000).min(1_200_000)
+fn is_overdue(rows: &[Row], period: Option<f64>, now: f64) -> bool {
+    rows.last().is_none_or(|last| now > logged(last) + limit(period))
 }
 
 fn true_period(seed: u64) -> f64 {
@@ -103,22 +93,25 @@ fn river(rng: &mut StdRng, seed: u64) -> Vec<Row> {
         let tide = 2.4 + 0.9 * (time / 7.1e6 + phase).sin();
         let level = [tide, 1.0 + surge, 1.0 + f64::from(step) / 700.0, rng.random_range(2.2..3.2)];
         let thousandths = |value: f64| (value * 1e3).round() / 1e3;
-        (time, thousandths(level[seed as usize % 4]), thousandths(surge * every / 1e5), [missed == 1, false])
+        (time, thousandths(level[seed as usize % 4]), thousandths(surge * every / 1e5), missed == 1)
     };
     (0..2_000).map(row).collect()
 }
 
-/// Only gauges in doubt can keep an agreement from its all-clear, which then must not come.
+/// Alerts and all-clears take turns. Only doubt can keep back an all-clear, and a further flood then updates the alert.
 fn note(it: &tidewatch_rules::Alert, stood: &mut Vec<Moment>, was_in_doubt: bool, seed: u64) {
     if it.is_all_clear() {
         assert_eq!(std::mem::take(stood), it.clears, "{seed}: an alert is left without an all-clear");
     } else {
-        assert!(stood.is_empty() || it.gauge.is_none() && was_in_doubt, "{seed}: {it:?} follows {stood:?}");
+        assert!(
+            it.updates == *stood && (stood.is_empty() || was_in_doubt),
+            "{seed}: {it:?} follows {stood:?}"
+        );
         stood.push(it.at);
     }
 }
 
-fn payloads(sensor: SensorId, (time, level, rain, [is_gap, _]): Row) -> Vec<Payload> {
+fn payloads(sensor: SensorId, (time, level, rain, is_gap): Row) -> Vec<Payload> {
     let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().expect("a value"));
     let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
     let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
@@ -147,58 +140,37 @@ fn tally(rule: &Rule, vote: impl Fn(usize) -> Answer) -> Answer {
     votes[votes.len() - rule.agree.unwrap_or(1)]
 }
 
-fn example(is_paced: bool, has_hold: bool) -> Rules {
-    let limit = if is_paced { "" } else { "silent_after = '20m'" };
+fn example(period: Option<f64>, has_hold: bool) -> Rules {
+    let limit = if period.is_some() { "" } else { "silent_after = '20m'" };
     let start = format!("[[rule]]\n{limit}\n{}", if has_hold { "hold = '40m'" } else { "" });
     let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", &start);
-    Rules::from_toml(&rules, &Valley::new([1; 32], 4, 4).expect("a valley").roster).expect("sound rules")
-}
-
-/// Where the rules fall short of the simple implementation.
-#[derive(Default)]
-struct Misses {
-    /// Answers of `unknown` where a sum is too much only with rain that fell before its window.
-    answers: u32,
-    /// Alerts of an agreement whose last has had no all-clear.
-    second_alerts: u32,
+    let period_s = period.and_then(|ms| ((ms / 1e3) as u32).try_into().ok());
+    let valley =
+        Valley::with([1; 32], 4, 4, |file| file.sensors.iter_mut().for_each(|it| it.period_s = period_s));
+    Rules::from_toml(&rules, &valley.expect("a valley").roster).expect("sound rules")
 }
 
 #[test]
 fn the_rules_agree_with_a_simple_implementation() {
-    assert!(compare(true, true).second_alerts <= 33);
+    assert!(compare(true) > 0, "no flood came before the last had its all-clear");
 }
 
 #[test]
 fn the_rules_agree_with_a_simple_implementation_under_a_silent_after() {
-    assert!(compare(false, true).second_alerts <= 29);
-}
-
-#[test]
-#[should_panic(expected = "have no alert")]
-fn known_issue_rain_that_follows_a_gap_counts_whole_toward_an_alert() {
-    let Misses { answers, .. } = compare(true, false);
-    assert!(answers <= 236 && compare(false, false).answers <= 236, "it has got worse");
-    assert_eq!(answers, 0, "so many answers have no alert");
-}
-
-#[test]
-#[should_panic(expected = "with no all-clear")]
-fn known_issue_an_agreements_alerts_and_all_clears_take_turns() {
-    assert_eq!(compare(true, true).second_alerts, 0, "so many alerts follow another with no all-clear");
+    assert!(compare(false) > 0, "no flood came before the last had its all-clear");
 }
 
 /// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
-/// If the simple one `knows_period`, it is told over how long each row's rain truly fell, which the rules are not.
+/// Returns the number of updates.
 #[cfg(test)]
-fn compare(is_paced: bool, knows_period: bool) -> Misses {
-    let (mut seen, mut inexact, mut misses) = ([[0; 3]; 4], 0, Misses::default());
+fn compare(has_period: bool) -> u32 {
+    let (mut seen, mut inexact, mut updates) = ([[0; 3]; 4], 0, 0);
     for seed in 0..96 {
-        let (rules, rng) = (example(is_paced, seed >= 48), &mut StdRng::seed_from_u64(seed));
-        let (rivers, period) = ([(); 4].map(|()| river(rng, seed)), knows_period.then(|| true_period(seed)));
-        let with_holes = rivers.each_ref().map(|rows| if is_paced { mark_holes(rows) } else { rows.clone() });
+        let (period, rng) = (has_period.then(|| true_period(seed)), &mut StdRng::seed_from_u64(seed));
+        let (rules, rivers) = (example(period, seed >= 48), [(); 4].map(|()| river(rng, seed)));
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
         let (mut heard, mut raised) = ([0; 4], BTreeMap::<_, Vec<_>>::new());
-        let (mut simple, mut answers) = ([[[(Unknown, None); 4]; 2]; 4], [Unknown; 4]);
+        let (mut simple, mut answers) = ([[[(Unknown, [None; 2]); 4]; 2]; 4], [Unknown; 4]);
         // Whether the simple rule has been unknown since its last alert, and never clear.
         let mut doubted = [None; 4];
         for (index, (gauge, count)) in (0..).zip(in_order(&rivers)) {
@@ -206,19 +178,20 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
             heard[gauge] = count;
             let is_agreed =
                 raised.iter().any(|((_, gauge), at): (&(_, Option<_>), _)| gauge.is_none() && !at.is_empty());
-            let was_lost =
-                is_overdue(&rivers[gauge][..count - 1], is_paced, logged(&rivers[gauge][count - 1]));
+            let was_lost = is_overdue(&rivers[gauge][..count - 1], period, logged(&rivers[gauge][count - 1]));
             let (mut begins, now) = ([false; 4], log_time(time as u64));
             for (place, watch) in watches.iter_mut().enumerate() {
                 for it in documents(watch, index, SensorId(gauge as u32), row) {
                     let stood = raised.entry((place, it.gauge)).or_default();
-                    misses.second_alerts += u32::from(!it.is_all_clear() && !stood.is_empty());
-                    note(&it, stood, doubted[place].take_if(|_| !it.is_all_clear()) == Some(true), seed);
+                    updates += u32::from(!it.is_all_clear() && !stood.is_empty());
+                    let was_in_doubt = doubted[place].take_if(|_| !it.is_all_clear()) == Some(true);
+                    let has_fallen =
+                        it.gauge.is_some() && simple[place].iter().any(|it| it[gauge].0 == Unknown);
+                    note(&it, stood, has_fallen || it.gauge.is_none() && was_in_doubt, seed);
                     begins[place] |= !it.is_all_clear();
                 }
             }
-            let silent =
-                [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], is_paced, now.unix_ms().unwrap()));
+            let silent = [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], period, logged(&row)));
             for (place, rule) in rules.rules.iter().enumerate() {
                 let [least, most] = [0, 1].map(|longer| {
                     let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;
@@ -226,21 +199,16 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
                     if rule.agree.is_some() && is_agreed && was_lost {
                         *state = (*state).max(Unknown);
                     }
-                    *state = simply(rule, period, window, &with_holes[gauge][..count], *state, down_since);
-                    let vote = |id: usize| {
-                        let is_doubted = silent[id] || is_paced && rule.window_ms > 0 && heard[id] < 3;
-                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(is_doubted)])
-                    };
-                    tally(rule, vote)
+                    *state = simply(rule, period, window, &rivers[gauge][..count], *state, down_since);
+                    tally(rule, |id| {
+                        simple[place][longer][id].0.max(if silent[id] { Unknown } else { Clear })
+                    })
                 });
                 if least != Alert {
                     doubted[place] = Some(doubted[place] != Some(false) && most != Clear);
                 }
                 let answer = watches[place].state(now).answer;
-                let may_miss = !knows_period && rule.take == Take::Sum && least == Alert;
-                let allowed = if may_miss { Unknown } else { least }..=most;
-                assert!(allowed.contains(&answer), "{seed}, {} at {index}: {answer:?}", rule.name);
-                misses.answers += u32::from(answer < least);
+                assert!((least..=most).contains(&answer), "{seed}, {} at {index}: {answer:?}", rule.name);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());
                 assert!(
                     answer == Unknown || stands == (answer == Alert),
@@ -257,7 +225,7 @@ fn compare(is_paced: bool, knows_period: bool) -> Misses {
         }
     }
     assert!(seen.as_flattened().iter().all(|count| *count > 1_000) && inexact < 3_000, "{seen:?}, {inexact}");
-    misses
+    updates
 }
 
 /// Two followers read one gauge. One's log has each reading once. The other's also has parts of the history again.
@@ -269,7 +237,9 @@ fn history_that_is_sent_again_never_clears_what_holds() {
     let mut floods = 0;
     for seed in 0..3_000 {
         let (take, hold) = (takes[seed % 3], ["", "hold = '25m'"][seed / 3 % 2]);
-        let rule = format!("name = 'r'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\n{take}\n{hold}");
+        let rule = format!(
+            "name = 'r'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\n{take}\n{hold}\nsilent_after = '20m'"
+        );
         let rules = Rules::from_toml(&format!("sender = 'a@b'\n[[rule]]\n{rule}"), &roster).unwrap();
         let (rng, mut history) = (&mut StdRng::seed_from_u64(seed as u64), Vec::new());
         let [mut once, mut again] = [(); 2].map(|()| Watch::new(rules.rules[0].clone(), 0));
@@ -295,32 +265,4 @@ fn history_that_is_sent_again_never_clears_what_holds() {
         }
     }
     assert!(floods > 20_000, "{floods}");
-}
-
-/// Gauges may stay high for longer, since a rough window takes longer to show that they are down.
-#[test]
-fn rough_rules_are_clear_only_when_the_true_ones_are_and_alert_only_when_those_do() {
-    let mut counts = [[0; 3]; 3];
-    for (seed, buckets) in (0..48).flat_map(|seed| [(seed, 2), (seed, 15)]) {
-        let rows = river(&mut StdRng::seed_from_u64(seed), seed);
-        for rule in &example(true, false).rules[..3] {
-            let (mut watches, mut was) =
-                ([rule.clone(), rule.roughly(buckets)].map(|it| Watch::new(it, 0)), Unknown);
-            for (index, row) in (0..).zip(&rows) {
-                let [exact, rough] = watches.each_mut().map(|watch| {
-                    for payload in &payloads(SensorId(0), *row) {
-                        watch.take(Record { index, logged: log_time(row.0 as u64), payload });
-                    }
-                    watch.answer_for(SensorId(0))
-                });
-                let may_differ = rough == Unknown || rough == Alert && was == Alert;
-                assert!(rough == exact || may_differ, "{seed}, {} at {index}: {rough:?}", rule.name);
-                counts[exact as usize][rough as usize] += 1;
-                was = rough;
-            }
-        }
-    }
-    for answer in [Clear, Alert].map(|it| it as usize) {
-        assert!(counts[answer][answer] > 10_000.max(9 * counts[answer][Unknown as usize]), "{counts:?}");
-    }
 }

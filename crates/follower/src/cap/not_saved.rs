@@ -43,6 +43,7 @@ pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Ve
         gauge: rule.agree.is_none().then_some(sensor),
         at: Moment { index: u64::MAX - 1, row: 0, time_ms },
         clears: Vec::new(),
+        updates: Vec::new(),
         gauges: shown.iter().map(|it| (it.reading.sensor, it.figure)).collect(),
         evidence: Vec::new(),
         from: None,
@@ -60,7 +61,7 @@ pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Ve
         expires: Some(cap_time(time_ms + life_ms(rule))),
         headline: headline.clone(),
         parameter: parameters.map(|(name, value)| Parameter { value_name: name.into(), value }).into(),
-        ..Info::new(rule, &description, Area::of(roster, rule, Some(&draft)))
+        ..Info::new(rule, &description, Area::of(roster, rule, &draft))
     };
     let xml = Document::new(rules, &identifier, time_ms, info).to_xml();
     Message { identifier, summary: format!("{headline}. {description}"), xml }

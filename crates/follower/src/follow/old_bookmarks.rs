@@ -93,7 +93,8 @@ fn upgrade_outbox(old: OldOutbox, roster: &Roster, rules: &[Rule]) -> io::Result
     let draft = |(place, gauge, at, clears, figures, evidence): OldAlert| {
         let gauges = figures.into_iter().map(|(gauge, figure)| (gauge, Millionths(figure))).collect();
         let clears = Vec::from_iter(clears.map(moment));
-        let alert = Alert { gauge, at: moment(at), clears, gauges, evidence, from: None };
+        let alert =
+            Alert { gauge, at: moment(at), clears, updates: Vec::new(), gauges, evidence, from: None };
         rule_at(rules, place).map(|rule| Draft { origin: None, ..Draft::new(roster, rule, alert) })
     };
     let mut outbox = Outbox::default();
@@ -119,7 +120,7 @@ fn moment((index, time_ms): At) -> Moment {
 fn fingerprint(rules: &[Rule]) -> Hash {
     let conditions = rules.iter().map(|rule| {
         let (gauges, test) = (Vec::from_iter(rule.gauges.keys()), (rule.kind, rule.above.0, rule.clear().0));
-        let times = (rule.window_ms, rule.hold_ms, rule.silent_after_ms);
+        let times = (rule.window_ms, rule.hold_ms, rule.silent_after_ms.unwrap_or(20 * 60_000));
         (&rule.name, gauges, rule.agree, rule.take as u8, test, times)
     });
     blake3::hash(&borsh::to_vec(&Vec::from_iter(conditions)).expect("writing to memory cannot fail")).into()

@@ -42,7 +42,7 @@ pub(super) struct Cited {
 
 impl Cited {
     fn new(told: &Standing, from: u64) -> Self {
-        let all = told.votes().flat_map(|(_, it)| it.evidence.iter().copied()).collect();
+        let all = told.high.values().flat_map(|it| it.evidence.iter().copied()).collect();
         Self { from, all, invalid: BTreeSet::new() }
     }
 
@@ -97,7 +97,7 @@ impl Rebuild {
         rules: Vec<(Rule, Standing)>,
     ) -> Box<Self> {
         let (end, reach_ms) =
-            (*source.head.borrow(), rules.iter().map(|(rule, _)| rule.look_back_ms()).max().unwrap_or(0));
+            (*source.head.borrow(), rules.iter().map(|(rule, _)| rule.reach_ms()).max().unwrap_or(0));
         let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
         if from > start {
             let since_ms = source.time_before(end).await.saturating_sub(reach_ms as u64);

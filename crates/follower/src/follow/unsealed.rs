@@ -76,11 +76,9 @@ impl High {
         self.reading.time_ms.saturating_sub_signed(self.lead_ms)
     }
 
-    /// Whether it shows as much under the rule as that now is.
+    /// Whether it concerns the rule as that now is. No edit of its numbers lowers a gauge.
     fn holds_under(&self, rule: &Rule) -> bool {
-        let is_comparable = self.measure.is_none_or(|it| it == measure(rule));
-        let is_high = self.millionths > rule.above.0 && rule.can_give(Millionths(self.millionths));
-        is_comparable && is_high && rule.watches(self.reading.sensor)
+        self.measure.is_none_or(|it| it == measure(rule)) && rule.watches(self.reading.sensor)
     }
 }
 
@@ -170,8 +168,10 @@ impl Lookout {
     fn hold(&mut self, signed: &Unsealed) {
         let sensor = signed.entry().sensor();
         let is_watched = self.outputs.rules().iter().any(|rule| rule.watches(sensor));
-        for reading in
-            signed.entry().readings().filter(|it| is_watched && Some(&it.number) > self.saved.get(&sensor))
+        for reading in signed
+            .entry()
+            .readings()
+            .filter(|it| is_watched && !it.is_import() && Some(&it.number) > self.saved.get(&sensor))
         {
             let values = reading.measurements.iter().map(|it| (it.kind.0, it.exponent, it.value));
             let (print, held) = ((reading.time_ms, values.collect()), self.held.entry(sensor).or_default());
@@ -229,6 +229,7 @@ impl Lookout {
             let told = told.entry(gauge).or_default();
             if self.tasks.len() < TASKS_MAX
                 && watch.answer_for(sensor) != Answer::Alert
+                && subject.iter().any(|it| it.millionths > rule.above.0)
                 && date.is_some_and(|date| told.admits(date, not_saved::life_ms(rule) / 2))
             {
                 let shown = subject.iter().map(|it| Showing {

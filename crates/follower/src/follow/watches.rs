@@ -121,7 +121,7 @@ impl Watches {
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let mut told = stand_in.standing();
-            told.retain_votes(|it| !cited.belies(it));
+            told.high.retain(|_, it| !cited.belies(it));
             for alert in since_start.iter().chain(last.values().filter(|it| it.is_all_clear())) {
                 if !is_used(alert) && told.add(alert) {
                     raise(watch.rule(), alert.clone());

@@ -256,7 +256,7 @@ fn the_list_of_newest_readings_looks_into_packs() {
 /// The state of a rise over 15 minutes, for a gauge that gave these levels a day ago, each at a second.
 fn first_look_at(levels: impl IntoIterator<Item = (u64, u32)>) -> String {
     let ((rig, rules), now) = (with_rules(), now_s());
-    std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'")).unwrap();
+    std::fs::write(&rules, format!("{RULES}\ntake = 'rise'\nwindow = '15m'\nsilent_after = '20m'")).unwrap();
     for (number, (second, level)) in (1..).zip(levels) {
         report(&rig, 2, number, now - 86_400 + second, &format!("level={level}"));
     }

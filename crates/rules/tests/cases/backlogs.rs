@@ -65,12 +65,11 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_open_no_gate() {
 fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        for mut log in Log::paced_and_patient(rule) {
-            assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
-            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
-        }
+        let mut log = Log::new(rule);
+        assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
+        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
     }
 }
 
@@ -78,12 +77,11 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
 fn a_wild_timestamp_among_readings_that_were_held_back_gives_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        for mut log in Log::paced_and_patient(rule) {
-            assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
-            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
-        }
+        let mut log = Log::new(rule);
+        assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
+        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
     }
 }
 
@@ -154,14 +152,15 @@ fn a_level_that_comes_newest_first_shows_the_rise_of_one_that_came_before_it() {
 fn a_rise_that_only_late_levels_show_has_its_alert_though_another_followed_it() {
     let (late, rest) =
         ([(103, 1.0), (102, 1.0), (101, 0.8)], [(104, 1.4), (106, 1.0), (108, 2.0), (110, 1.0)]);
-    // By default, the pause before minute 100 would be a hole.
-    for (mut log, step) in Log::paced_and_patient(RISE).into_iter().zip([1, 10]) {
+    for step in [1, 10] {
+        let mut log = Log::new(RISE);
         log.minutes(&Vec::from_iter((90..=100).step_by(step).map(|minute| (minute, 1.0))));
         log.minutes(&[(101, 0.8), (102, 1.0), (103, 1.0)]);
         assert_eq!(log.minutes(&rest), "!o!o");
     }
 
-    for (mut log, step) in Log::paced_and_patient(RISE).into_iter().zip([2, 10]) {
+    for step in [2, 10] {
+        let mut log = Log::new(RISE);
         log.at_minute(110).minutes(&Vec::from_iter((90..=100).step_by(step).map(|minute| (minute, 1.0))));
         assert_eq!(log.minutes(&rest), "..!o");
         let marks = log.minutes(&late);
@@ -196,12 +195,14 @@ fn a_rise_out_of_a_silence_has_its_alert_though_over_a_window_comes_newest_first
     assert!(marks.contains('!'), "the order of a backlog decides");
 }
 
-/// The logger sends each timestamp's first tip at once, and the rest later.
+/// The logger sends each timestamp's first tip at once, and the rest later. Or else it has corrected a row.
 #[test]
-fn tips_that_were_held_back_have_their_alert_though_they_look_like_earlier_ones() {
+fn tips_that_were_held_back_and_look_like_corrections_are_not_clear() {
     let mut log = Log::new(SUM);
-    log.minutes(&[(100, 1.0), (110, 10.0), (120, 1.0)]);
-    assert_eq!(log.minutes(&[(100, 1.0), (110, 15.0), (110, 10.0)]), "..!", "38 mm raised no alert");
+    log.minutes(&[(40, 0.0), (60, 0.0), (80, 0.0), (100, 1.0), (110, 10.0), (120, 1.0)]);
+    assert_eq!(log.answer(), Answer::Clear);
+    log.minutes(&[(100, 1.0), (110, 15.0), (110, 10.0), (125, 0.0)]);
+    assert_eq!(log.answer(), Answer::Unknown, "38 mm are clear");
 }
 
 #[test]
@@ -236,11 +237,13 @@ fn a_backfilled_level_from_yesterday_makes_no_rise() {
     assert_eq!(story, "...");
 }
 
+/// The lost row may have been made just now, so only current readings give the all-clear.
 #[test]
-fn each_flood_of_an_old_file_has_its_documents_though_rows_are_missing() {
+fn each_flood_of_an_old_file_has_its_alert_though_rows_are_missing() {
     let mut log = Log::new(LEVEL);
-    let first = log.at_minute(DAY_MINUTES).minutes(&[(0, 4.0), (15, -7999.0), (30, 1.0), (45, 4.0)]);
-    assert_eq!(first + &log.gap().minutes(&[(75, 1.0)]), "!.o!o");
+    let first =
+        log.at_minute(DAY_MINUTES).minutes(&[(0, 4.0), (15, -7999.0), (30, 1.0), (35, 1.0), (45, 4.0)]);
+    assert_eq!(first + &log.gap().minutes(&[(75, 1.0), (DAY_MINUTES, 1.0)]), "!...!.o");
 }
 
 #[test]
@@ -255,10 +258,10 @@ fn each_flood_of_a_backlog_has_its_alert_though_a_row_is_out_of_order() {
     let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
     log.at_minute(600).minutes(&[(10, 1.0), (5, 1.0)]);
     let river = every_two_minutes(12..300, |minute| if minute % 100 < 10 { 4.0 } else { 1.0 });
-    assert_eq!(log.minutes(&river).replace('.', ""), "!!");
+    assert_eq!(log.minutes(&river).replace('.', ""), "!o!o");
     assert_ne!(log.answer(), Answer::Clear);
     let present = log.live(0, &every_two_minutes(602..620, |_| 1.0));
-    assert_eq!((&*present.replace('.', ""), log.answer()), ("o", Answer::Clear));
+    assert_eq!((&*present.replace('.', ""), log.answer()), ("", Answer::Clear));
 }
 
 #[test]
@@ -325,10 +328,8 @@ fn a_backlog_that_drains_at_about_the_speed_of_life_gives_no_all_clear() {
     }
 }
 
-/// Once dates have gone back, the flood may have been read as late as it was logged.
 #[test]
-#[should_panic(expected = "no all-clear in the backlog")]
-fn known_issue_a_flood_in_a_backlog_that_is_out_of_order_has_its_all_clear_in_that_backlog() {
+fn a_flood_in_a_backlog_that_is_out_of_order_has_its_all_clear_in_that_backlog() {
     let low = |minutes: std::ops::RangeInclusive<u64>| Vec::from_iter(minutes.map(|minute| (minute, 1.0)));
     let mut log = Log::new(&format!("{LEVEL}; hold = '10m'"));
     assert_eq!(log.at_minute(240).minutes(&[(0, 1.0), (2, 1.0), (1, 1.0), (3, 4.0)]), "...!");

@@ -18,7 +18,7 @@ fn a_clock_that_is_set_back_a_little_gives_no_all_clear_in_a_rise() {
     let mut log = Log::new(RISE);
     let story = log.live(0, &[(15, 1.0), (30, 1.0), (45, 2.0)]) + &log.live(-3, &[(44, 1.0), (61, 2.0)]);
     assert_eq!((&*story, log.answer()), ("..!..", Answer::Alert));
-    assert_eq!(log.live(-3, &[(76, 2.0)]), "o");
+    assert_eq!(log.live(-3, &[(76, 2.0), (78, 2.0)]).replace('.', ""), "o");
 }
 
 #[test]
@@ -172,8 +172,6 @@ fn a_gauge_is_believed_again_once_log_time_is_set_right() {
     log.at_minute(100).minutes(&[(95, 1.0)]);
     assert_eq!(log.answer(), Answer::Unknown, "it may be from before the other");
     log.at_minute(110).minutes(&[(110, 1.0)]);
-    assert!(log.is_only_back());
-    log.live(0, &[(111, 1.0)]);
     assert_eq!(log.answer(), Answer::Clear);
 }
 
@@ -200,12 +198,10 @@ fn rain_that_is_like_the_last_before_a_clock_was_set_back_is_not_taken_for_its_d
 
 #[test]
 fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
-    let logs = Log::paced_and_patient(
-        "kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]",
-    );
+    let keys = "kind = 'level'; take = 'rise'; window = '1m'; above = 1; valid = [-inf, inf]";
     let [least, most] = ["level=-2147483648e127", "level=2147483647e127"].map(|level| (0, u64::MAX, level));
-    // By default, one pause of 19 minutes would be a hole.
-    for (mut log, early) in logs.into_iter().zip([[(8, 2.0), (15, 2.5)], [(1, 2.0), (3, 2.5)]]) {
+    for early in [[(8, 2.0), (15, 2.5)], [(1, 2.0), (3, 2.5)]] {
+        let mut log = Log::new(keys);
         assert_eq!(log.at_second(0).story(&[least, most, (0, 0, "level=1e-128")]), ".!.");
         assert_eq!(log.live(0, &[early, [(22, 2.5), (23, 3.6)]].concat()), "..o!");
     }
@@ -227,9 +223,9 @@ fn rain_that_was_ahead_of_a_log_time_that_was_ahead_itself_leaves_no_doubt_until
 fn like_tips_that_are_dated_ahead_drain_anew_when_log_time_is_set_back() {
     let mut log = Log::new(SUM);
     log.at_minute(200).minutes(&[(400, 16.0), (400, 16.0)]);
-    for minute in (100..=160).step_by(5) {
+    for minute in (100..=165).step_by(5) {
         log.live(0, &[(minute, 0.0)]);
-        assert_eq!(log.answer() == Answer::Clear, minute == 160, "at minute {minute}");
+        assert_eq!(log.answer() == Answer::Clear, minute == 165, "at minute {minute}");
     }
 }
 
@@ -248,13 +244,13 @@ fn rain_that_is_dated_hours_ahead_counts_with_the_rain_around_it() {
 }
 
 #[test]
-fn rain_at_the_windows_edge_counts_whole_beside_a_wild_timestamp() {
-    for (dated, story) in [(330, "."), (5, "!")] {
+fn rain_at_the_windows_edge_is_not_clear_beside_a_wild_timestamp() {
+    for (dated, answer) in [(330, Answer::Clear), (5, Answer::Unknown)] {
         let mut log = Log::new(SUM);
         log.live(0, &[(285, 0.0), (300, 20.0), (315, 0.0)]);
         log.at_minute(330).minutes(&[(dated, 1.0)]);
-        log.live(0, &[(345, 0.0)]);
-        assert_eq!(log.live(0, &[(360, 12.0)]), story);
+        log.live(0, &[(345, 0.0), (360, 12.0)]);
+        assert_eq!(log.answer(), answer);
     }
 }
 
@@ -266,12 +262,12 @@ fn an_alert_ends_at_once_though_two_readings_have_shared_a_timestamp() {
 }
 
 #[test]
-fn a_rise_that_is_dated_hours_back_has_its_alert_near_a_flood_and_is_unknown_long_after_one() {
-    for (minute, mark, answer) in [(150, "!", Answer::Alert), (400, ".", Answer::Unknown)] {
+fn a_rise_that_is_dated_hours_back_has_its_alert_near_a_flood_and_long_after_one() {
+    for minute in [150, 400] {
         let mut log = Log::new(RISE);
         let river = every_two_minutes(90..minute, |at| if at == 100 { 2.0 } else { 1.0 });
         assert_eq!(log.live(0, &river).replace('.', ""), "!o");
-        assert_eq!((&*log.at_minute(minute).minutes(&[(1, 2.0)]), log.answer()), (mark, answer));
+        assert_eq!((&*log.at_minute(minute).minutes(&[(1, 2.0)]), log.answer()), ("!", Answer::Alert));
     }
 }
 
@@ -311,41 +307,18 @@ fn a_level_that_a_wild_timestamp_once_gave_still_restarts_the_hold() {
     assert_eq!(log.answer(), Answer::Alert);
 }
 
-/// The answer is `unknown`. The same entries come from a logger that sends one late row, which must raise no alert.
 #[test]
-#[should_panic(expected = "no alert")]
-fn known_issue_a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert() {
+fn a_first_flood_that_needs_one_reading_dated_far_back_has_its_alert() {
     let mut log = Log::new(RISE);
     let story = log.live(0, &[(100, 1.0), (110, 1.0), (120, 1.0)]) + &log.live(-30, &[(92, 2.0)]);
     assert_ne!(log.answer(), Answer::Clear);
     assert!(story.contains('!'), "no alert");
 }
 
+/// After the flood, the clock is a day behind, and gains a minute a day. It reads every 5 minutes.
 #[test]
 fn a_wrong_clock_has_its_all_clear_though_it_drifts_and_uploads_at_odd_times() {
-    expect_an_all_clear_after(|log, high| log.live(0, &[(1_999, 0.0)]) + &log.live(-2_000, &[(0, high)]));
-}
-
-/// It has sent only one in so many at once.
-#[test]
-fn readings_that_a_logger_had_left_out_end_no_later_flood_though_they_come_at_the_speed_of_life() {
-    for one_in in [2, 15] {
-        let (mut log, rows) = (Log::new(LEVEL), (0..=300).map(|at| (at, if at == 300 { 4.0 } else { 1.0 })));
-        let (first, rest): (Vec<_>, Vec<_>) = rows.partition(|(at, _)| at % one_in == 0);
-        log.live(0, &first);
-        assert_eq!((&*log.live(-300, &rest).replace('.', ""), log.answer()), ("", Answer::Alert));
-    }
-}
-
-/// The log is that of a backlog from before the flood, which must end no alert.
-#[test]
-#[should_panic(expected = "no all-clear")]
-fn known_issue_a_clock_that_is_set_back_a_day_in_a_flood_soon_has_its_all_clear() {
-    expect_an_all_clear_after(|log, high| log.live(0, &[(2_000, high)]));
-}
-
-/// After the flood, the clock is a day behind, and gains a minute a day. It reads every 5 minutes.
-fn expect_an_all_clear_after(flood: fn(&mut Log, f64) -> String) {
+    let flood = |log: &mut Log, high| log.live(0, &[(1_999, 0.0)]) + &log.live(-2_000, &[(0, high)]);
     let day = SUM.replace("1h", "24h");
     for (keys, minutes) in [(LEVEL, 20), (&format!("{LEVEL}; hold = '10m'"), 30), (SUM, 80), (&day, 1_460)] {
         for (uploads_seconds, delay_seconds) in [(300, 0), (420, 0), (900, 0), (300, 240), (660, 400)] {
@@ -368,6 +341,27 @@ fn expect_an_all_clear_after(flood: fn(&mut Log, f64) -> String) {
             );
         }
     }
+}
+
+/// It has sent only one in so many at once.
+#[test]
+fn readings_that_a_logger_had_left_out_end_no_later_flood_though_they_come_at_the_speed_of_life() {
+    for one_in in [2, 15] {
+        let (mut log, rows) = (Log::new(LEVEL), (0..=300).map(|at| (at, if at == 300 { 4.0 } else { 1.0 })));
+        let (first, rest): (Vec<_>, Vec<_>) = rows.partition(|(at, _)| at % one_in == 0);
+        log.live(0, &first);
+        assert_eq!((&*log.live(-300, &rest).replace('.', ""), log.answer()), ("", Answer::Alert));
+    }
+}
+
+/// The log is also that of a backlog from before the flood, whose gauge has drowned.
+#[test]
+fn an_alert_stands_if_its_clock_is_set_back_a_day_in_the_flood_until_that_is_set_right() {
+    let mut log = Log::new(LEVEL);
+    assert_eq!(log.live(0, &[(2_000, 4.0)]), "!");
+    let behind = log.live(-1_440, &every_two_minutes(562..900, |_| 1.0));
+    assert_eq!((&*behind.replace('.', ""), log.answer()), ("", Answer::Alert));
+    assert_eq!(log.live(0, &[(2_340, 1.0)]), "o");
 }
 
 /// Gauge 0 keeps local time, eight hours behind. Gauge 2 drowned before it could report the flood.
@@ -395,8 +389,8 @@ fn a_clock_that_is_set_back_in_a_flood_hides_no_later_one_and_has_its_all_clear_
     let mut log = Log::new(LEVEL);
     log.live(0, &[(1_000, 4.0)]);
     let behind = log.live(-300, &every_two_minutes(702..1_000, |at| if at == 800 { 4.0 } else { 1.0 }));
-    assert_eq!((&*behind.replace('.', ""), log.answer()), ("!", Answer::Alert));
-    assert_eq!(log.live(-300, &[(1_001, 1.0)]), "o");
+    assert_eq!((&*behind.replace('.', ""), log.answer()), ("", Answer::Alert));
+    assert_eq!(log.live(-300, &every_two_minutes(1_001..1_102, |_| 1.0)), ".".repeat(50) + "o");
 }
 
 #[test]

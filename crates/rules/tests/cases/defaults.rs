@@ -15,16 +15,17 @@ fn a_gauge_between_two_readings_is_believed_for_silent_after() {
 
 /// Or else each was logged twice.
 #[test]
-fn two_pairs_of_like_tips_count_but_for_one() {
+fn two_pairs_of_like_tips_count() {
     assert_eq!(Log::new(SUM).minutes(&[(0, 12.0), (0, 12.0), (15, 12.0), (15, 12.0)]), "...!");
 }
 
-/// The tip may have been logged twice.
+/// The row may have been logged twice.
 #[test]
-fn rain_that_is_too_much_by_one_like_tip_is_unknown() {
+fn rain_that_is_too_much_by_the_only_like_tip_of_its_window_is_unknown() {
     let mut log = Log::new(SUM);
-    assert!(!one_tip_too_many(&mut log).contains('!'));
+    assert_eq!(log.live(0, &[(0, 0.0), (20, 0.0), (40, 0.0), (60, 16.0), (60, 16.0)]), ".....");
     assert_eq!(log.answer(), Answer::Unknown);
+    assert!(one_tip_too_many(&mut Log::new(SUM)).ends_with(".!"));
 }
 
 /// Or else the clock was set back in the pause, and the rain is new.
@@ -37,11 +38,11 @@ fn late_rain_counts_at_its_date() {
 
 /// It may be new, or may have been held back.
 #[test]
-fn rain_that_is_dated_hours_back_is_unknown() {
+fn rain_that_is_dated_hours_back_counts_as_it_came() {
     let mut log = Log::new(SUM);
     log.live(0, &every_two_minutes(200..300, |_| 0.0));
     let story = log.live(0, &[(300, 16.0)]) + &log.live(-300, &[(5, 16.0)]) + &log.live(0, &[(310, 0.0)]);
-    assert_eq!((&*story, log.answer()), ("...", Answer::Unknown));
+    assert_eq!((&*story, log.answer()), (".!.", Answer::Alert));
 }
 
 /// The rest might never have come.
@@ -68,13 +69,13 @@ fn gauges_agree_until_their_backlogs_are_followed_by_a_window_in_order() {
 
 /// Or else a wrong clock has given new rain the very dates and values that the history has at that point.
 #[test]
-fn a_flood_in_the_middle_of_a_history_is_unknown_until_the_logger_has_begun_twice_alike() {
-    let mut log = Log::new(SUM);
-    let history = |until| every_two_minutes(0..until, |minute| if minute == 2 { 40.0 } else { 0.0 });
-    log.live(0, &history(90));
-    log.minutes(&history(90));
-    assert_eq!(log.answer(), Answer::Unknown);
-    log.live(0, &every_two_minutes(90..200, |_| 0.0));
-    log.minutes(&history(200));
-    assert_eq!(log.answer(), Answer::Clear);
+fn a_flood_in_the_middle_of_a_history_is_unknown_until_the_next_row_shows_that_none_is_missing() {
+    for (mut log, answer) in [(Log::with_period(2, SUM), Answer::Clear), (Log::new(SUM), Answer::Unknown)] {
+        let history = every_two_minutes(0..90, |minute| if minute == 2 { 40.0 } else { 0.0 });
+        log.live(0, &history);
+        log.minutes(&history);
+        assert_eq!(log.answer(), Answer::Unknown);
+        log.live(0, &[(90, 0.0)]);
+        assert_eq!(log.answer(), answer);
+    }
 }

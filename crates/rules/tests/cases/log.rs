@@ -31,19 +31,20 @@ pub(crate) fn one_rule(keys: &str) -> String {
 }
 
 impl Log {
+    /// For a gauge with no period. Unless the keys say otherwise, only a pause of over 20 minutes shows a reading missing.
     pub(crate) fn new(keys: &str) -> Self {
+        Self::in_valley(&valley(), &patient(keys))
+    }
+
+    /// For a gauge of which nothing is stated, by the roster or the rule.
+    pub(crate) fn unstated(keys: &str) -> Self {
         Self::in_valley(&valley(), keys)
     }
 
-    /// On the default settings, and with a `silent_after` under which only a pause of over 20 minutes shows a reading missing.
-    pub(crate) fn paced_and_patient(keys: &str) -> [Self; 2] {
-        [Self::new(keys), Self::new(&format!("{keys}; silent_after = '20m'"))]
-    }
-
-    /// For a rule that watches so many gauges that it remembers only 1,024 readings of each.
+    /// For a rule that watches so many gauges that it remembers only 256 readings of each.
     pub(crate) fn crowded(keys: &str) -> Self {
         let valley = Valley::new([1; 32], 4, 1_024).expect("a sound valley");
-        Self::in_valley(&valley, keys.trim_start_matches("gauges = { gauge-0 = 0 }; "))
+        Self::in_valley(&valley, &patient(keys.trim_start_matches("gauges = { gauge-0 = 0 }; ")))
     }
 
     /// For a gauge whose period in the roster is so many minutes.
@@ -132,6 +133,10 @@ impl Log {
     pub(crate) fn time(&self, seconds: u64) -> LogTime {
         LogTime::new(self.era, START_SECONDS + seconds).expect("a time")
     }
+}
+
+fn patient(keys: &str) -> String {
+    if keys.contains("silent_after") { keys.into() } else { format!("{keys}; silent_after = '20m'") }
 }
 
 fn is_only_back(RuleState { answer, why, .. }: &RuleState) -> bool {

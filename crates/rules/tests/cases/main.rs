@@ -3,13 +3,13 @@
 mod backlogs;
 mod clocks;
 mod defaults;
+mod imports;
 mod log;
 mod log_time;
-mod paces;
+mod periods;
 mod plain;
 mod repeats;
 mod silences;
 mod slow_gauges;
 mod unsealed;
-mod uploads;
 mod window_starts;

@@ -176,7 +176,7 @@ fn a_reading_that_is_logged_twice_raises_no_alert() {
 fn rain_that_comes_late_or_in_tips_that_look_alike_is_counted() {
     assert_eq!(Log::new(SUM).minutes(&[(0, 16.0), (30, 0.0), (15, 16.0)]), "..!");
     let tips = Vec::from_iter((0..160).map(|tip| (tip / 4, 0.2)));
-    assert_eq!(Log::new(SUM).minutes(&tips).find('!'), Some(151), "at one tip more than 30.2 mm");
+    assert_eq!(Log::new(SUM).minutes(&tips).find('!'), Some(150), "at 30.2 mm");
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn rain_that_is_too_much_only_with_tips_that_look_alike_is_not_clear_until_it_ha
     one_tip_too_many(&mut log);
     for minute in 98..=150 {
         log.at_minute(minute).minutes(&[(minute, 0.0)]);
-        assert_eq!(log.answer() == Answer::Clear, minute >= 148, "at minute {minute}");
+        assert_eq!(log.answer() == Answer::Clear, minute >= 146, "at minute {minute}");
     }
 }
 
@@ -227,9 +227,8 @@ fn rain_that_looks_like_a_copy_is_not_aged_by_the_history_that_follows_it() {
 
 #[test]
 fn a_wild_reading_among_forgotten_ones_is_not_aged_by_the_history_that_follows_it() {
-    // By default, one pause of 14 minutes would be a hole.
-    for (mut log, step) in Log::paced_and_patient(&format!("{LEVEL}; hold = '15m'")).into_iter().zip([2, 14])
-    {
+    for step in [2, 14] {
+        let mut log = Log::new(&format!("{LEVEL}; hold = '15m'"));
         log.minutes(&every_two_minutes(0..361, |_| 1.0));
         // The first was made at minute 364.
         assert_eq!(log.minutes(&[(119, 4.0), (350, 1.0), (360, 1.0)]), "!..");
@@ -242,7 +241,7 @@ fn a_wild_reading_among_forgotten_ones_is_not_aged_by_the_history_that_follows_i
 fn a_logger_that_sends_all_its_history_each_time_has_each_alert_and_all_clear_once_and_in_time() {
     for keys in [LEVEL, RISE, SUM] {
         let value = |minute: u64| (minute, if (600..630).contains(&(minute % 1_000)) { 20.0 } else { 0.0 });
-        let (mut once, mut again) = (Log::new(keys), Log::new(keys));
+        let (mut once, mut again) = (Log::with_period(15, keys), Log::with_period(15, keys));
         let mut stories = [String::new(), String::new()];
         for now in (0..3_800).step_by(15) {
             stories[0] += &once.at_minute(now).minutes(&[value(now)]);
@@ -362,7 +361,7 @@ fn fresh_rain_among_readings_that_are_forgotten_is_not_aged_by_a_history() {
     let dry = |minutes: std::ops::Range<u64>| Vec::from_iter(minutes.map(|minute| (minute, 0.0)));
     assert!(log.minutes(&[dry(0..2_000), vec![(500, 35.0)]].concat()).ends_with('!'));
     let story = log.minutes(&[dry(501..700), dry(2_000..2_062)].concat());
-    assert_eq!(story.find('o'), Some(199 + 60), "the all-clear must wait for a window of new readings");
+    assert_eq!(story.find('o'), Some(199 + 61), "the all-clear must wait for a window of new readings");
 }
 
 #[test]
@@ -387,7 +386,7 @@ fn a_history_of_seventeen_floods_that_are_forgotten_raises_none_of_them_again() 
 
 #[test]
 fn a_logger_whose_history_always_begins_with_a_cloudburst_is_clear_again() {
-    let mut log = Log::new(SUM);
+    let mut log = Log::with_period(10, SUM);
     for now in (0..400).step_by(10) {
         log.at_minute(now)
             .minutes(&Vec::from_iter((0..=now).step_by(10).map(|at| (at, [35.0, 0.0][at.min(1) as usize]))));
@@ -410,14 +409,13 @@ fn rain_that_looks_like_the_middle_of_a_history_counts_against_clear() {
 #[test]
 fn uploads_that_overlap_count_steady_rain_once() {
     for overlap in [10, 30, 90, 600] {
-        let mut log = Log::new(SUM);
+        let mut log = Log::with_period(5, SUM);
         for now in (600..DAY_MINUTES).step_by(5) {
             // That is 21 mm an hour.
             let rain = |minute: u64| (minute, [1.5, 2.0][minute as usize / 5 % 2]);
             let upload = Vec::from_iter((now - overlap..=now).step_by(5).map(rain));
             assert!(!log.at_minute(now).minutes(&upload).contains('!'), "{overlap} at {now}");
-            assert!(now < 800 || log.answer() != Answer::Alert, "{overlap} at {now}");
-            assert!(now < 800 || overlap < 60 || log.answer() == Answer::Clear, "{overlap} at {now}");
+            assert!(now < 800 || log.answer() == Answer::Clear, "{overlap} at {now}");
         }
     }
 }
@@ -469,7 +467,7 @@ fn like_tips_count_though_uploads_overlap() {
     let mut log = Log::new(SUM);
     let tips = [(50, 0.0), (55, 0.0), (60, 11.0), (60, 11.0), (60, 11.0), (60, 11.0)];
     let marks = (3..=6).map(|count| log.at_minute(57 + count).minutes(&tips[..count as usize]).contains('!'));
-    assert_eq!(Vec::from_iter(marks), [false, false, false, true], "at one tip more than 33 mm");
+    assert_eq!(Vec::from_iter(marks), [false, false, true, false], "at 33 mm");
 }
 
 /// A logger sends all its history three times, but for the minutes that the last upload leaves out.
@@ -492,49 +490,55 @@ fn a_flood_that_looks_like_a_part_of_the_usual_upload_is_unknown() {
     }
 }
 
-/// The logger has left out the old cloudburst, and a wrong clock has put a new one in its very place. To doubt that would
-/// leave every logger that sends all its history `unknown` for good after its first flood.
+/// The logger has left out the old cloudburst, and a wrong clock has put a new one in its very place.
 #[test]
-#[should_panic(expected = "clear in a flood")]
-fn known_issue_a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_history_is_unknown() {
+fn a_flood_that_takes_the_very_place_of_an_old_one_in_a_whole_history_is_unknown() {
     assert_ne!(after_a_habit(2, 0..0), Answer::Clear, "clear in a flood");
 }
 
 /// The story of rows that come, a minute apart, after 18 mm at minute 10 and 7 mm at minute 15.
 fn after_two_showers(rows: &[(u64, f64)]) -> String {
-    let mut log = Log::new(SUM);
+    let mut log = Log::with_period(5, SUM);
     log.at_minute(20).minutes(&[(5, 0.0), (10, 18.0), (15, 7.0)]);
     String::from_iter((21..).zip(rows).map(|(now, row)| log.at_minute(now).minutes(&[*row])))
 }
 
 #[test]
 fn a_corrected_row_of_rain_counts_once() {
-    assert_eq!(after_two_showers(&[(10, 17.0), (20, 5.0), (22, 1.0)]), "..!");
+    assert_eq!(after_two_showers(&[(10, 17.0), (20, 5.0), (22, 1.5)]), "..!");
     assert_eq!(after_two_showers(&[(15, 8.0), (20, 4.0), (22, 1.0)]), "..!");
-    assert_eq!(
-        after_two_showers(&[(10, 0.0), (16, 0.0), (10, 18.0), (20, 6.0)]),
-        "...!",
-        "it was corrected back"
-    );
+}
+
+#[test]
+fn rain_that_is_corrected_back_to_its_first_value_looks_like_a_copy_and_is_not_clear() {
+    let mut log = Log::with_period(5, SUM);
+    log.live(0, &Vec::from_iter((0..=100).step_by(5).map(|at| (at, if at == 90 { 18.0 } else { 0.0 }))));
+    log.at_minute(101).minutes(&[(90, 0.0), (90, 18.0)]);
+    log.live(0, &[(105, 13.0)]);
+    assert_ne!(log.answer(), Answer::Clear);
 }
 
 #[test]
 fn rain_that_a_clock_puts_on_the_very_dates_of_earlier_rows_has_its_alert() {
     let mut log = Log::new(SUM);
     log.at_minute(20).minutes(&[(5, 0.0), (10, 7.0), (15, 7.0), (20, 7.0)]);
-    assert_eq!(log.at_minute(35).minutes(&[(10, 6.0), (15, 6.0), (20, 6.0)]), "..!");
+    assert_eq!(log.live(-15, &[(10, 6.0), (15, 6.0), (20, 6.0)]), "..!");
 }
 
-/// The log is that of a clock that was set back in a cloudburst, which must have its alert.
 #[test]
-#[should_panic(expected = "a false alert")]
-fn known_issue_several_corrected_rows_of_rain_count_once() {
+fn several_corrected_rows_of_rain_count_once() {
     assert_eq!(after_two_showers(&[(10, 17.0), (15, 6.0)]), "..", "a false alert");
 }
 
-/// The log is that of 18 mm, and of 1 mm more by a clock that was set back.
 #[test]
-#[should_panic(expected = "a false alert")]
-fn known_issue_rain_that_is_corrected_far_down_counts_with_its_new_value() {
+fn rain_that_is_corrected_far_down_counts_with_its_new_value() {
     assert_eq!(after_two_showers(&[(10, 1.0), (20, 22.0), (22, 1.0)]), "..!", "a false alert");
+}
+
+#[test]
+fn rows_that_are_each_corrected_at_once_count_once_toward_an_alert_and_twice_against_clear() {
+    let mut log = Log::with_period(15, SUM);
+    let rows = Vec::from_iter((0..=120).step_by(15).flat_map(|minute| [(minute, 9.0), (minute, 7.0)]));
+    let story = log.live(0, &[(0, 0.0)]) + &log.live(0, &rows[2..rows.len() - 1]);
+    assert_eq!((&*story.replace('.', ""), log.answer()), ("", Answer::Unknown));
 }

@@ -12,7 +12,7 @@ use crate::log::*;
 const SILENCE: &str = "kind = 'level'; take = 'silence'; above = 3";
 
 /// Gauge 0 reports every 10 s, gauge 1 every minute, and gauge 2 has no period.
-pub(crate) fn paced(keys: &str) -> Log {
+fn paced(keys: &str) -> Log {
     Log::in_valley(&paced_valley(), keys)
 }
 
@@ -80,9 +80,9 @@ fn each_gauge_is_silent_after_its_own_periods_and_until_it_gives_a_valid_value()
     let log = &mut paced(SILENCE);
     assert_eq!(log.answer(), Unknown);
     report(log, 0, &[0, 1, 2], "level=1");
-    assert_eq!((wait(log, 0..45), log.answer()), (vec![], Clear));
+    assert_eq!((wait(log, 0..40), log.answer()), (vec![], Clear));
     let silent = [(45, 0), (195, 1), (3_615, 2)].map(|(second, id)| (second, vec![SensorId(id)], false));
-    assert_eq!((wait(log, 45..4_000), log.answer()), (silent.into(), Alert));
+    assert_eq!((wait(log, 40..4_000), log.answer()), (silent.into(), Alert));
 
     report(log, 4_000, &[0], "level=-9999");
     report(log, 4_000, &[1], "battery=12");
@@ -185,17 +185,10 @@ fn each_step_of_a_valley_that_is_asked_seldom_counts_toward_a_silence() {
 }
 
 #[test]
-fn rain_that_comes_less_often_than_its_stations_period_has_its_all_clears() {
-    let log = &mut paced(SUM);
-    let storms = Vec::from_iter((0..200).step_by(5).map(|at| (at, if at % 100 == 20 { 40.0 } else { 0.0 })));
-    assert_eq!(log.live(0, &storms).replace('.', ""), "!o!o");
-}
-
-#[test]
-fn a_logger_that_uploads_less_often_than_its_period_is_clear_after_each_upload() {
-    let log = &mut paced(LEVEL);
+fn a_logger_that_uploads_less_often_than_its_period_is_clear_under_a_silent_after() {
+    let log = &mut paced(&format!("{LEVEL}; silent_after = '4m'"));
     for second in (10..=600_u64).step_by(10) {
         log.at_second(second.next_multiple_of(200)).read(0, second, "level=1");
     }
-    assert_eq!(log.state_at(600_000).answer, Clear);
+    assert_eq!(log.state_at(800_000).answer, Clear);
 }

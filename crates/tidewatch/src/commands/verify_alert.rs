@@ -1,32 +1,24 @@
 //! The part of `verify` that derives alerts again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_follower::cap::Received;
 use tidewatch_follower::recheck::{Case, Replay, Support};
-use tidewatch_follower::state::Clocks;
 use tidewatch_proof::Roster;
 use tidewatch_rules::Rules;
-use tokio::time::{Instant, timeout_at};
-
-/// Nodes that give no reading's log time for this long count as away. A document can be checked without them.
-const MARK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A document whose receipts are verified.
 pub(super) struct Alert {
     name: String,
     pub(super) received: Received,
     checked: Checked,
-    is_expiry_in_doubt: bool,
 }
 
 /// How much of it has been found true.
 enum Checked {
-    /// With what it would take to check more.
-    Receipts(String),
+    Receipts,
     /// With why the log was not read.
     Wording(String),
     /// The log neither gives it nor belies it.
@@ -45,27 +37,12 @@ pub(super) async fn recheck(
 ) -> anyhow::Result<()> {
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
-    let mut deadline = Instant::now() + MARK_PATIENCE;
-    for Alert { name, received, checked, is_expiry_in_doubt } in alerts {
-        let now_ms = Clocks::now().time_ms;
-        *is_expiry_in_doubt = received.may_lack_its_mark(rules, now_ms) && !received.expires_by_date(roster);
-        if let (Ok(reader), true) = (&reader, *is_expiry_in_doubt)
-            && let Ok(Ok(proof)) = timeout_at(deadline, reader.time_proof(received.claim.at.index)).await
-        {
-            *is_expiry_in_doubt = !received.date_by(proof, rules, now_ms);
-            deadline = Instant::now() + MARK_PATIENCE;
-        }
-        let tipping = match (received.receipts.first(), reader.clone()) {
-            (Some(receipt), _) => Ok(receipt.clone()),
-            (None, Ok(reader)) => reader.receipt(received.claim.at.index).await.map_err(|it| it.to_string()),
-            (None, Err(why)) => Err(why),
-        };
-        match tipping {
-            Ok(receipt) => tipped.push((&*name, &*received, receipt, checked)),
-            Err(why) => {
-                *checked = Checked::Receipts(format!("Its receipts were taken out, and not fetched: {why}"))
-            }
-        }
+    for Alert { name, received, checked } in
+        alerts.into_iter().filter(|it| !it.received.claim.is_of_earlier_rules())
+    {
+        let tipping =
+            received.receipts.first().with_context(|| format!("{name}: the alert has no receipt"))?;
+        tipped.push((&*name, &*received, tipping, checked));
     }
     let (mut cases, mut open, mut sealed) = (Vec::new(), Vec::new(), 0);
     for (name, received, tipping, checked) in &mut tipped {
@@ -104,12 +81,11 @@ async fn read(replay: &mut Replay, reader: &Reader, sealed: u64) -> Result<(), R
 
 impl Alert {
     pub(super) fn parse(name: &str, xml: &str) -> anyhow::Result<Self> {
-        let checked = Checked::Receipts("Give --rules to check them.".into());
-        Ok(Self { name: name.into(), received: Received::parse(xml)?, checked, is_expiry_in_doubt: false })
+        Ok(Self { name: name.into(), received: Received::parse(xml)?, checked: Checked::Receipts })
     }
 
     pub(super) fn is_verified(&self) -> bool {
-        matches!(self.checked, Checked::Alone | Checked::Whole) && !self.is_expiry_in_doubt
+        matches!(self.checked, Checked::Alone | Checked::Whole)
     }
 
     pub(super) fn verdict(&self, are_seals_in_doubt: bool) -> String {
@@ -118,8 +94,13 @@ impl Alert {
             (&claim.rule, claim.at.index, if claim.clears.is_empty() { "alert" } else { "all-clear" });
         let link = if self.received.is_stripped { " Nor was the link in place of its receipts." } else { "" };
         let from = claim.from().map(|from| format!(", over the log from index {from}")).unwrap_or_default();
+        let cure = if claim.is_of_earlier_rules() {
+            "It says that an earlier release wrote it, whose rules this program does not have."
+        } else {
+            "Give --rules to check them."
+        };
         match &self.checked {
-            Checked::Receipts(cure) => format!(
+            Checked::Receipts => format!(
                 "UNVERIFIED {name}: only its receipts were checked. That any rule raised it, and its sender, time, \
                  status, severity, figures and text, were not. {cure}"
             ),
@@ -130,12 +111,7 @@ impl Alert {
             ),
             Checked::Possible => format!(
                 "UNVERIFIED {name}: the log so far does not give this {kind} under the rule {rule}, nor does it belie it. \
-                 An earlier release may have written it, or a follower whose alert stood through an edit or an upgrade. \
-                 So may a forger."
-            ),
-            _ if self.is_expiry_in_doubt => format!(
-                "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but it may expire too soon. It has the form \
-                 of an earlier release, which does not prove when its reading was logged, and no node has shown that this was in time."
+                 A follower whose alert stood through an edit or an upgrade may have written it. So may a forger."
             ),
             _ if are_seals_in_doubt => format!(
                 "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but its receipts may be forged."

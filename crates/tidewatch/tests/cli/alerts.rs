@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use tidewatch_proof::Roster;
 use tidewatch_rules::VERSION;
 
 use crate::bookmarks::log_levels;
@@ -184,7 +183,8 @@ fn a_follower_removes_the_drafts_that_no_other_is_writing() {
 }
 
 /// The exit codes, by the version that it names, for the alert of a late reading, which has lost its mark and has the expiry of a timely one.
-fn verdicts_on_an_early_expiry(site: Site, options: &str) -> [Option<i32>; 3] {
+fn verdicts_on_an_early_expiry(options: &str) -> [Option<i32>; 4] {
+    let site = Site::start();
     let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
     // No gate is clear until the log has a time.
     (1..=3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
@@ -199,38 +199,18 @@ fn verdicts_on_an_early_expiry(site: Site, options: &str) -> [Option<i32>; 3] {
         let start = xml.find(from).expect(from);
         xml.replace_range(start..start + xml[start..].find(to).expect(to), new);
     }
-    [VERSION, 4, 3].map(|version| {
+    [VERSION, 6, 4, 3].map(|version| {
         let named = "rulesVersion</valueName>\n      <value>";
         let xml = xml.replace(&format!("{named}{VERSION}"), &format!("{named}{version}"));
-        site.output(&format!("verify --rules rules.toml{options}"), &xml).status.code()
+        let output = site.output(&format!("verify --rules rules.toml{options}"), &xml);
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert_eq!(said.contains("only its receipts were checked"), version < VERSION, "{said}");
+        assert_eq!(said.contains("an earlier release wrote it"), version < VERSION, "{said}");
+        output.status.code()
     })
 }
 
-/// Version 3 gave that very document.
 #[test]
-fn an_alert_that_is_edited_to_have_expired_is_false() {
-    assert_eq!(verdicts_on_an_early_expiry(Site::start(), ""), [1, 1, 3].map(Some));
-}
-
-#[test]
-fn an_alert_that_is_edited_to_have_expired_is_not_verified_offline() {
-    assert_eq!(verdicts_on_an_early_expiry(Site::start(), " --offline"), [1, 3, 3].map(Some));
-}
-
-#[test]
-fn the_alert_that_version_3_gave_for_a_late_reading_is_verified_in_a_valley_of_its_time() {
-    for (options, verdicts) in [("", [1, 1, 0]), (" --offline", [1, 3, 0])] {
-        let mut site = Site::laid_out();
-        site.write("roster.toml", &site.read("roster.toml").replace("protocol = 2", "protocol = 1"));
-        site.valley.roster = Roster::from_toml(&site.read("roster.toml")).unwrap();
-        site.start_all();
-        assert_eq!(verdicts_on_an_early_expiry(site, options), verdicts.map(Some));
-    }
-}
-
-/// A follower that nobody has upgraded writes what a forger would.
-#[test]
-#[should_panic(expected = "unverified")]
-fn known_issue_the_alert_that_version_3_gives_for_a_late_reading_is_verified_under_protocol_2() {
-    assert_eq!(verdicts_on_an_early_expiry(Site::start(), "")[2], Some(0), "unverified");
+fn an_alert_that_is_edited_to_have_expired_is_false_and_one_of_an_earlier_release_is_never_verified() {
+    assert_eq!(["", " --offline"].map(verdicts_on_an_early_expiry), [[1, 3, 3, 3].map(Some); 2]);
 }

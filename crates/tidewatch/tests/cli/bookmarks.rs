@@ -38,6 +38,15 @@ pub(crate) fn log_levels(site: &Site, rows: impl IntoIterator<Item = (u64, u32)>
     }
 }
 
+/// Gives gauge 0 a period, in the roster that clients read.
+pub(crate) fn state_period(site: &Site, seconds: u32) {
+    let name = "name = \"gauge-0\"";
+    site.write(
+        "roster.toml",
+        &site.read("roster.toml").replace(name, &format!("{name}\nperiod_s = {seconds}")),
+    );
+}
+
 fn site_with_rule(keys: &str) -> Site {
     let site = Site::start();
     let rule = "[[rule]]\nname = 'high'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3";
@@ -56,6 +65,7 @@ fn expect_document(site: &Site, follower: &mut Program, rule: &str, place: usize
 fn a_follower_that_was_stopped_or_killed_or_has_lost_its_cache_still_knows_each_reading() {
     for (is_killed, cache) in [(false, None), (true, None), (false, Some("damaged"))] {
         let site = site_with_rule("hold = '30m'");
+        state_period(&site, 120);
         let row = |step: u64| (LONG_AGO_S + 120 * step, if (95..100).contains(&step) { 4 } else { 1 });
         let mut follower = site.spawn(FOLLOW);
         log_levels(&site, (0..105).map(row));
@@ -167,7 +177,19 @@ fn the_bookmark_of_the_release_opens_whole() {
     );
 
     let mut follower = site.spawn(FOLLOW);
-    (2..=4).for_each(|place| expect_document(&site, &mut follower, "ford-high", place));
+    let expect_receipts = |file: &str| {
+        let verdict = site.output(&format!("verify --rules rules.toml {file}"), "");
+        let said = String::from_utf8_lossy(&verdict.stdout);
+        assert!(
+            verdict.status.code() == Some(3) && said.contains("only its receipts were checked"),
+            "{said}"
+        );
+    };
+    for place in 2..=4 {
+        let line = follower.wait_for("-ford-high:");
+        assert!(line.contains(&format!("-{place}-ford-high:")), "{line}");
+        expect_receipts(&file_of(&line));
+    }
     assert_eq!(follower.indices_up_to(5), [2, 3, 4, 5]);
     wait_for_answer(&site, "ford-high --state state", ALERT, "");
     for (place, (gauge, values, rule)) in (6..).zip([
@@ -181,5 +203,5 @@ fn the_bookmark_of_the_release_opens_whole() {
         site.run(&gauge, &format!("time={second},{values}\n"));
         expect_document(&site, &mut follower, rule, place);
     }
-    site.run("verify --rules rules.toml alerts/tidewatch-3dde5310-1-ford-high.xml", "");
+    expect_receipts("alerts/tidewatch-3dde5310-1-ford-high.xml");
 }

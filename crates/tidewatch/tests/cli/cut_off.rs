@@ -204,7 +204,7 @@ fn known_issue_three_correct_nodes_of_five_save_a_reading() {
 }
 
 #[test]
-fn an_unsaved_alert_does_not_outlast_its_threshold() {
+fn an_unsaved_alert_outlasts_an_edit_of_its_threshold_and_has_no_document_under_that() {
     let mut site = Site::start();
     let mut follower = site.spawn(FOLLOW);
     follower.wait_for("fresh");
@@ -218,8 +218,8 @@ fn an_unsaved_alert_does_not_outlast_its_threshold() {
     site.write("rules.toml", &site.read("rules.toml").replace("above = 2.5", "above = 6"));
     let mut follower = site.spawn(FOLLOW);
     follower.wait_for("STALE");
+    wait_for_answer(&site, FORD, ALERT, "not saved");
     assert!(!follower.has_said("ALERT"), "{:#?}", follower.lines());
-    wait_for_answer(&site, FORD, UNKNOWN, "");
 }
 
 #[test]

@@ -20,6 +20,14 @@ const RUN: usize = 64;
 /// Readings are dated this far apart, so that each one raises or clears `fast-rise`.
 const APART_MS: u64 = 15 * 60_000;
 
+/// Tells `fast-rise` that the readings are so far apart.
+pub(crate) fn let_rises_end(site: &Site) {
+    site.write(
+        "rules.toml",
+        &site.read("rules.toml").replace("take = \"rise\"", "take = \"rise\"\nsilent_after = \"20m\""),
+    );
+}
+
 /// Up and down at every reading.
 fn alternating() -> impl Iterator<Item = u32> {
     [0, 1].into_iter().cycle()
@@ -72,6 +80,7 @@ fn wait_for_file(site: &Site, folder: &str, end: &str) {
 fn a_hundred_flapping_keys_raise_the_same_alerts_at_every_follower() {
     let mut site = Site::with_sensors(4, FIRST_STOLEN as usize + 100);
     site.start_all();
+    let_rises_end(&site);
     let resumable = "follow --rules rules.toml --alerts restarted --bookmark gate";
     let (mut steady, mut restarted) =
         (site.spawn("follow --rules rules.toml --alerts steady"), site.spawn(resumable));
@@ -105,6 +114,7 @@ fn a_hundred_flapping_keys_raise_the_same_alerts_at_every_follower() {
 #[test]
 fn a_key_that_flaps_for_long_fills_no_folder_and_the_state_counts_every_change() {
     let site = Site::start();
+    let_rises_end(&site);
     let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
     follower.wait_for("fresh");
     flood(&site, 7, alternating().take(64 * RUN));
@@ -122,6 +132,7 @@ fn a_key_that_flaps_for_long_fills_no_folder_and_the_state_counts_every_change()
 #[test]
 fn an_export_that_nobody_reads_holds_up_no_alert_and_loses_no_entry() {
     let site = Site::start();
+    let_rises_end(&site);
     let mut follow = site.command("follow --rules rules.toml --alerts alerts --state state --json");
     let (mut follower, mut output) = Program::spawn_with_output(&mut follow);
     follower.wait_for("fresh");
@@ -140,6 +151,7 @@ fn an_export_that_nobody_reads_holds_up_no_alert_and_loses_no_entry() {
 #[test]
 fn an_alert_that_was_not_out_at_a_stop_goes_out_after_the_restart() {
     let site = Site::start();
+    let_rises_end(&site);
     let mut broker = Mosquitto::start(&site);
     let mut siren = broker.subscribe();
     let follow = format!("follow --rules rules.toml --bookmark gate --mqtt {}", broker.address);
@@ -161,6 +173,7 @@ fn how_soon_a_true_alert_is_out() {
     for (keys, home_is_paused) in [(1, false), (100, false), (100, true)] {
         let mut site = Site::with_sensors(4, (FIRST_STOLEN + keys) as usize);
         site.start_all();
+        let_rises_end(&site);
         let broker = Mosquitto::start(&site);
         let mut follower = site
             .spawn(&format!("follow --node 0 --rules rules.toml --alerts alerts --mqtt {}", broker.address));

@@ -200,6 +200,7 @@ fn a_dry_run_needs_no_roster_and_leaves_the_spool_alone() {
 fn a_gate_says_unknown_once_a_gauge_has_lost_rain_and_alert_if_the_rest_is_enough() {
     let site = Site::start();
     let rule = "name = 'storm'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '1h'\nabove = 30\nclear = 10";
+    crate::bookmarks::state_period(&site, 600);
     site.write("storm.toml", &format!("sender = 'test@example.org'\n[[rule]]\n{rule}"));
     let _follower = site.spawn("follow --rules storm.toml --state state");
     let wait_for = |code, text| wait_for_answer(&site, "storm --state state", code, text);

@@ -43,7 +43,7 @@ fn no_file_or_option_takes_a_capital_m_for_months_or_joins_two_numbers() {
 
 /// The nodes hold the log's start back, as if the flood were further back than the rules read.
 #[test]
-fn a_gauge_that_drowned_while_high_stays_so_under_any_edit_that_leaves_its_crest_above_the_threshold() {
+fn a_gauge_that_drowned_while_high_stays_so_under_any_edit_of_its_thresholds() {
     let site = Site::start();
     let write = |[near, far]: [f64; 2], window: &str| {
         let level = |name, above| rule(name, &format!("kind = 'level'; above = {above}"));
@@ -68,7 +68,7 @@ fn a_gauge_that_drowned_while_high_stays_so_under_any_edit_that_leaves_its_crest
         let mut follower = site.spawn(&format!("{FOLLOW} --json --roster lying.toml"));
         wait_for_answer(&site, "near --state state", ALERT, "gauge-0");
         wait_for_answer(&site, "sum --state state", ALERT, "gauge-0");
-        wait_for_answer(&site, "far --state state", UNKNOWN, "no gauge is high");
+        wait_for_answer(&site, "far --state state", ALERT, "gauge-0");
         follower.stop();
     }
 }

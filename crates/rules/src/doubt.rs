@@ -1,0 +1,52 @@
+//! Why a gauge is in doubt, and what would cure that.
+
+use std::time::Duration;
+
+use tidewatch_proof::SensorRecord;
+
+use crate::terms::Terms;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Doubt {
+    Revoked,
+    NoTime,
+    Ahead,
+    Behind,
+    Overdue,
+    NotLow,
+    Back,
+}
+
+impl Doubt {
+    /// In words that follow the gauge's name. It `is_slow` if its last steps were all holes.
+    pub(crate) fn explain(self, terms: Terms<'_>, is_slow: bool) -> String {
+        let what = match self {
+            Self::Revoked => return "is revoked".into(),
+            Self::NoTime => {
+                return "is not known to be alive until the log proves the time, which needs the nodes' clocks".into();
+            }
+            Self::Ahead => return "dates its readings ahead of the log's time".into(),
+            Self::Overdue => "has no recent reading",
+            Self::Behind => "has no recent reading, since they come late or its clock is behind",
+            Self::NotLow => "has too few readings in order to show that it is low",
+            Self::Back => "is back from a silence, and must report again in time",
+        };
+        let (kind, cure) = (terms.rule.kind, "state its period with `tidewatch roster set-gauge`");
+        let every = |ms: i64| humantime::format_duration(Duration::from_millis(ms.unsigned_abs()));
+        match (terms.period_ms, terms.rule.silent_after_ms) {
+            (None, None) => {
+                let default = humantime::format_duration(SensorRecord::DEFAULT_PERIOD);
+                format!(
+                    "{what}. Unless it reports {kind} every {default}, {cure}, or give the rule a `silent_after`"
+                )
+            }
+            _ if !is_slow => what.into(),
+            (Some(ms), _) => {
+                format!("{what}. It reports {kind} less often than every {}, so {cure}", every(ms))
+            }
+            (None, Some(ms)) => {
+                format!("{what}. It pauses for over {}, so lengthen `silent_after`", every(ms))
+            }
+        }
+    }
+}

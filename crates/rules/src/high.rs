@@ -1,0 +1,156 @@
+//! Whether a reading shows its gauge high. Each new one is tested twice: at its date, and as it came.
+//!
+//! The first finds a flood in a backlog of any order, and the second one under a wrong clock. They differ only where a
+//! date is doubtful. As readings came, the step to or from such a date counts as the log time that it took.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::order::{Order, Row};
+use crate::terms::Terms;
+use crate::window::{BUCKETS, Sample, Series};
+use crate::{Take, Vote, WRONG_MS_MAX};
+
+/// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest, and at most
+/// for that of a late reading and one on either side of it.
+const WINDOWS: usize = 1 << 12;
+const SHARE_MAX: usize = 4;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct High {
+    pub(crate) as_they_came: Series,
+    /// It is `None` for as long as it would be the same, which halves the memory of an orderly gauge.
+    by_date: Option<Series>,
+    /// What is added to a date in `as_they_came`.
+    shift: i64,
+    /// The last reading that counted, how many of its date have, and how many of that date have now come in a row.
+    last: Option<Row>,
+    tips: u32,
+    in_a_row: u32,
+    went_back: bool,
+    /// A correction that has come since.
+    correction: Option<Row>,
+    pub(crate) follows_gap: bool,
+    /// The first and the last date of any flood.
+    floods: Option<(i64, i64)>,
+}
+
+impl High {
+    /// Whether a reading counts as new. One that looks like a copy does if its clock keeps pace with log time, as a clock
+    /// does that was set back, or if it is a further tip of a bucket within one timestamp.
+    pub(crate) fn admits(&mut self, it: &Row, order: &Order) -> bool {
+        let (date, before) = (it.date(), self.last.unwrap_or(*it));
+        let is_known =
+            || self.floods.is_some_and(|it| (it.0..=it.1).contains(&date)) || self.by_date().spans(date);
+        let may_be_copy = it.is_copy || it.is_late && Some(date) <= order.forgotten_until && is_known();
+        self.in_a_row = if date == before.date() { self.in_a_row.saturating_add(1) } else { 0 };
+        let is_new = !may_be_copy || self.in_a_row > self.tips || it.keeps_pace_with(&before);
+        if is_new {
+            self.tips = if date == before.date() { self.tips.saturating_add(1) } else { 1 };
+            self.in_a_row = self.tips;
+        }
+        is_new
+    }
+
+    /// Takes a new reading. If it shows a flood, returns the figure.
+    pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, present: i64) -> Option<Vote> {
+        let (rule, sample, before) = (terms.rule, it.sample, self.last.replace(*it));
+        let vote = if rule.take == Take::Latest {
+            Some(self.by_date().window(terms, sample)).filter(|it| it.figure() > rule.above)?.vote()
+        } else {
+            let placed = self.add(terms, it, before.unwrap_or(*it));
+            let windows = rule.share(WINDOWS, sample.index).clamp(1, SHARE_MAX);
+            if let Some(by_date) = &mut self.by_date {
+                by_date.keep_near([sample.at, present], (BUCKETS + 3) * windows.max(2));
+            }
+            self.as_they_came.keep_last((BUCKETS + 3) * if self.by_date.is_some() { 1 } else { windows });
+            self.test(terms, sample, placed)?
+        };
+        let (first, last) = self.floods.unwrap_or((sample.at, sample.at));
+        self.floods = Some((first.min(sample.at), last.max(sample.at)));
+        Some(vote)
+    }
+
+    /// A reading under the date that it has in `as_they_came`.
+    pub(crate) fn placed(&self, sample: Sample) -> Sample {
+        Sample { at: sample.at + self.shift, ..sample }
+    }
+
+    fn by_date(&self) -> &Series {
+        self.by_date.as_ref().unwrap_or(&self.as_they_came)
+    }
+
+    /// Returns its place among the readings as they came, unless it is a correction.
+    fn add(&mut self, terms: Terms<'_>, it: &Row, before: Row) -> Option<Sample> {
+        let (rule, sample, follows_gap) = (terms.rule, it.sample, std::mem::take(&mut self.follows_gap));
+        let (step, skipped) = (sample.at - before.date(), skipped_ms(terms, it, &before));
+        // Rain under a known date replaces what that had, unless it is a further tip.
+        let is_tip = step == 0 && it.earlier.is_some() && terms.is_tip(it);
+        let replaced = it.earlier.filter(|_| rule.take == Take::Sum && !is_tip);
+        let tip = (is_tip && rule.take == Take::Sum).then_some(if it.is_copy { sample.value } else { 0 });
+        if step < 0 || skipped != 0 || it.is_late != before.is_late {
+            self.by_date.get_or_insert_with(|| self.as_they_came.clone());
+        }
+        if let Some(by_date) = &mut self.by_date {
+            let held = replaced.filter(|_| by_date.spans(sample.at));
+            by_date.add(rule, sample, follows_gap).amend(held, tip);
+        }
+        // Rows that keep pace with log time are no corrections, but those of a clock that was set back.
+        let previous = self.correction.take().unwrap_or(before);
+        if replaced.is_some() && it.is_late && step != 0 && !it.keeps_pace_with(&previous) {
+            (self.last, self.correction) = (Some(before), Some(*it));
+            let placed = self.placed(sample);
+            if self.as_they_came.spans(placed.at) {
+                self.as_they_came.add(rule, placed, false).amend(replaced, None);
+            }
+            return None;
+        }
+        self.shift -= skipped;
+        if self.is_history(terms, it, &before) {
+            (self.as_they_came, self.shift) = Default::default();
+        }
+        if step != 0 {
+            self.went_back = step < 0;
+        }
+        let placed = self.placed(sample);
+        self.as_they_came.add(rule, placed, follows_gap).amend(replaced.filter(|_| step == 0), tip);
+        Some(placed)
+    }
+
+    /// Whether the step between two readings is one through a backlog, which only its dates can sort.
+    fn is_history(&self, terms: Terms<'_>, it: &Row, before: &Row) -> bool {
+        let (rule, step) = (terms.rule, it.date() - before.date());
+        // A level from hours ago may be the top of a rise, but the river has not risen from it.
+        let is_return = rule.take == Take::Rise && step > rule.window_ms.max(terms.patience_ms());
+        step < 0 && self.went_back || it.is_late != before.is_late && (step.abs() > WRONG_MS_MAX || is_return)
+    }
+
+    /// Tests each window that the reading is in, but for later ones that were high without it.
+    fn test(&mut self, terms: Terms<'_>, sample: Sample, placed: Option<Sample>) -> Option<Vote> {
+        let came = placed.map(|placed| (sample.at, self.as_they_came.window(terms, placed)));
+        let dated = self.by_date.iter().flat_map(|series| {
+            // In a backlog that comes newest first, what came earlier under the same date was made later.
+            let later = series.ends_from(terms.rule, sample.at + i64::from(!self.went_back));
+            later.chain([sample]).map(|end| (end.at, series.window(terms, end)))
+        });
+        let figures = came.into_iter().chain(dated).map(|(end, window)| (window.least_figure(), end, window));
+        let high = Vec::from_iter(figures.filter(|(figure, ..)| *figure > terms.rule.above));
+        let vote = high.iter().max_by_key(|(figure, ..)| *figure)?.2.vote();
+        for end in Vec::from_iter(high.iter().map(|(_, end, _)| *end)) {
+            self.by_date.as_mut().unwrap_or(&mut self.as_they_came).mark_high(end);
+        }
+        Some(vote)
+    }
+}
+
+/// By how much a doubtful step between dates exceeds the log time that it took, or one period if that is more. It is in
+/// whole buckets, so that followers agree on those whether or not they have seen the step.
+fn skipped_ms(terms: Terms<'_>, it: &Row, before: &Row) -> i64 {
+    let (step, elapsed) = (it.date() - before.date(), (it.logged - before.logged).max(0));
+    let is_long = step > terms.rule.window_ms.max(terms.patience_ms());
+    let is_doubtful = step < 0
+        || (it.is_ahead, it.is_late) != (before.is_ahead, before.is_late) && elapsed > 0
+        || is_long && !(it.is_in_order() && before.is_in_order());
+    let (took, bucket_ms) = (elapsed.max(terms.period_ms.unwrap_or(0)), terms.rule.bucket_ms());
+    let skipped = if step < 0 { step - took } else { (step - took).max(0) };
+    if is_doubtful { skipped.div_euclid(bucket_ms) * bucket_ms } else { 0 }
+}

@@ -1,0 +1,204 @@
+//! Whether a gauge has come down.
+//!
+//! It has *fallen* once its readings, taken at their word, have been down for window and hold since its flood. It is
+//! *low* once readings in order show that with no hole, and whatever else has come would not change it even if that was
+//! made when it was logged.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::high::High;
+use crate::order::Row;
+use crate::terms::Terms;
+use crate::window::{Sample, Series};
+use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, WRONG_MS_MAX};
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Low {
+    /// The last new reading that had a date of its own.
+    newest: Option<Row>,
+    /// The latest date of its flood. Earlier readings may be a backlog.
+    crest: i64,
+    /// The log time of the last reading that was dated over a minute from that.
+    untimely: i64,
+    /// How many steps running have been too long.
+    long_steps: u8,
+    fall: Spell,
+    /// The log time since which it has had fallen.
+    fell: Option<i64>,
+    proof: Proof,
+    /// The proof as it was before the copies that have come since the newest reading.
+    before_copies: Option<Proof>,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Proof {
+    spell: Spell,
+    /// Readings that are dated before these may be older than one that is lost, or than one that was not down.
+    whole_from: i64,
+    down_from: i64,
+    /// Copies and late readings, by log time.
+    others: Series,
+    is_low: bool,
+}
+
+/// The dates since which no reading is missing, and since which the figure of a whole window has been down.
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Spell {
+    whole: Option<i64>,
+    down: Option<i64>,
+}
+
+impl Spell {
+    /// Takes a reading, and returns whether the hold is served.
+    fn take(&mut self, rule: &Rule, date: i64, is_down: bool) -> bool {
+        let is_whole = date - *self.whole.get_or_insert(date) >= rule.window_ms;
+        self.down = self.down.or(Some(date)).filter(|_| is_down && is_whole);
+        self.down.is_some_and(|since| date - since >= rule.hold_ms)
+    }
+}
+
+impl Low {
+    pub(crate) fn is_low(&self) -> bool {
+        self.proof.is_low
+    }
+
+    pub(crate) fn has_fallen(&self) -> bool {
+        self.fell.is_some()
+    }
+
+    /// Whether it reports less often than it should.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.long_steps > 1
+    }
+
+    pub(crate) fn newest(&self) -> Option<Row> {
+        self.newest
+    }
+
+    /// Takes word that readings of any time up to this one may be missing.
+    pub(crate) fn hole(&mut self, until: i64) {
+        (self.fall, self.fell) = Default::default();
+        self.doubt_until(until);
+    }
+
+    /// Takes word that it must be down again, and not merely below the threshold, to be low.
+    pub(crate) fn unsettle(&mut self) {
+        (self.proof.is_low, self.before_copies) = (false, None);
+    }
+
+    /// Takes a reading that does not count as new.
+    pub(crate) fn take_copy(&mut self, terms: Terms<'_>, it: &Row, high: &High) {
+        if terms.on_time_ms().is_some() {
+            self.before_copies.get_or_insert_with(|| self.proof.clone());
+        }
+        self.allow_for(terms, it, high);
+    }
+
+    /// Takes a new reading, which `high` has taken. Returns whether it shows the gauge low.
+    pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, is_high: bool, high: &High) -> bool {
+        let (rule, date, before) = (terms.rule, it.date(), self.newest.unwrap_or(*it));
+        let (step, before_copies) = (date - before.date(), self.before_copies.take());
+        // A gauge makes one row in a period. If none is missing, the copies were just that.
+        if let Some(proof) = before_copies.filter(|_| step > 0 && Some(step) <= terms.on_time_ms()) {
+            self.proof = proof;
+        }
+        if !it.is_timely() {
+            self.untimely = it.logged;
+        }
+        if is_high {
+            let is_wild = date > it.logged + WRONG_MS_MAX;
+            self.crest = self.crest.max(if is_wild { it.logged + terms.limit_ms() + SLACK_MS } else { date });
+        }
+        // A step back within a bucket changes no window, unless it takes the place of a row.
+        let is_near = step == 0 || (-rule.bucket_ms()..0).contains(&step) && it.earlier.is_none();
+        let shares_date = self.newest.is_some() && is_near;
+        if !shares_date {
+            self.follow(terms, it, &before);
+        }
+        let figure = high.as_they_came.window(terms, high.placed(it.sample)).figure();
+        if it.is_late || if shares_date { !it.is_timely() } else { it.is_copy } {
+            self.allow_for(terms, it, high);
+        }
+        // What looks like a correction may be a tip after all.
+        if let Some(value) = it.earlier.filter(|_| step == 0 && rule.take == Take::Sum && !terms.is_tip(it)) {
+            self.allow_for(terms, &Row { sample: Sample { value, ..it.sample }, ..*it }, high);
+        }
+        let most = self.most(terms, it.sample, it.logged, high).max(figure);
+        self.proof.is_low &= !is_high && most <= rule.above;
+        let is_down = |figure| !is_high && figure <= rule.clear();
+        let has_fallen =
+            self.fall.take(rule, date, is_down(figure) && date > self.crest) && self.fall.whole < Some(date);
+        self.fell = self.fell.or(Some(it.logged).filter(|_| !shares_date)).filter(|_| has_fallen);
+        // A clock that was ahead in the flood has been set right if its readings keep coming on time.
+        let is_after = date > self.crest || it.logged - self.untimely > terms.limit_ms() + SLACK_MS;
+        let is_served = !it.is_late
+            && date >= self.proof.whole_from
+            && self.proof.spell.take(rule, date, is_down(most) && date >= self.proof.down_from);
+        // One that stays wrong must not keep back the all-clear for ever. It is never fresh, so it opens no gate.
+        let has_lasted = |since| it.logged - since > rule.window_ms + rule.hold_ms + terms.limit_ms();
+        let is_low = !shares_date
+            && if it.is_in_order() { is_served && is_after } else { self.fell.is_some_and(has_lasted) };
+        if is_low {
+            (self.proof.is_low, self.crest) = (true, 0);
+        }
+        is_low
+    }
+
+    /// Takes the step to a reading with a date of its own.
+    fn follow(&mut self, terms: Terms<'_>, it: &Row, before: &Row) {
+        let step = it.date() - before.date();
+        self.newest = Some(*it);
+        self.long_steps = if step > terms.step_ms_max() { self.long_steps.saturating_add(1) } else { 0 };
+        // A gauge that is always too slow to be low must still tell one flood from the next.
+        if step < 0 || (it.is_late, it.is_ahead) != (before.is_late, before.is_ahead) || self.long_steps == 1
+        {
+            (self.fall, self.fell) = Default::default();
+        }
+        if step < 0 && before.is_ahead {
+            self.doubt_until(before.logged + LAG_MS + 1);
+        } else if it.is_late || self.long_steps > 0 {
+            self.doubt_until(0);
+        }
+    }
+
+    fn doubt_until(&mut self, date: i64) {
+        self.unsettle();
+        (self.proof.spell, self.proof.whole_from) = (Spell::default(), self.proof.whole_from.max(date));
+    }
+
+    /// Allows for a reading to have been made when it was logged.
+    fn allow_for(&mut self, terms: Terms<'_>, it: &Row, high: &High) {
+        let (rule, newest) = (terms.rule, self.newest.unwrap_or(*it).sample);
+        let value = if rule.take == Take::Sum { it.sample.value.max(0) } else { it.sample.value };
+        if rule.take != Take::Latest {
+            self.proof.others.add(rule, Sample { at: it.logged, value, ..it.sample }, false);
+            self.proof
+                .others
+                .forget_before(it.logged - rule.window_ms - terms.limit_ms().min(8 * rule.window_ms));
+        }
+        let top = if rule.take == Take::Latest { value } else { value.max(newest.value) };
+        let most = self.most(terms, Sample { value: top, ..newest }, it.logged, high);
+        self.proof.is_low &= most <= rule.above;
+        if most > rule.clear() {
+            (self.proof.spell.down, self.proof.down_from) = (None, it.logged + LAG_MS + 1);
+        }
+    }
+
+    /// The highest that the figure can be, with this reading for the newest.
+    fn most(&self, terms: Terms<'_>, newest: Sample, logged: i64, high: &High) -> Millionths {
+        let placed = high.placed(newest);
+        let window = high.as_they_came.window(terms, placed);
+        let (start, last) = (window.reaches(), Sample { at: i64::MAX, ..newest });
+        let since = newest.at.min(logged) - (placed.at - start) - LAG_MS;
+        let others = self.proof.others.tail(terms, since, last);
+        if others.is_empty() {
+            return window.figure();
+        }
+        let (own, others) = (high.as_they_came.tail(terms, start, last).figure(), others.figure());
+        if terms.rule.take == Take::Sum {
+            Millionths(own.0.saturating_add(others.0))
+        } else {
+            own.max(others)
+        }
+    }
+}
