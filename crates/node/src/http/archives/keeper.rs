@@ -105,14 +105,14 @@ impl Keeper {
         }
         let Some(start) = self.arrears.start() else { return self.approve_drop(looks, retention).await };
         let step = start..tree.size().min(start.saturating_add(DROP_ENTRIES_MAX));
-        let settled = if step.is_empty() {
-            // The skip has come to nothing.
-            start
-        } else if let Some(served) = self.check(&tree, step, true).run(looks, copies).await {
-            served
-        } else {
-            start.max(Peers::ask(roster, Some(self.api.bridge.place().key)).await.settled())
-        };
+        // It is empty if the skip has come to nothing.
+        let mut settled = start;
+        if !step.is_empty() {
+            settled = self.check(&tree, step, true).run(looks, copies).await.unwrap_or(start);
+        }
+        if settled < tree.size() {
+            settled = settled.max(Peers::ask(roster, Some(self.api.bridge.place().key)).await.settled());
+        }
         if let Err(error) = self.arrears.set(settled, tree.size()).await {
             warn!("The data folder cannot note how far the archives are checked: {error}");
         }

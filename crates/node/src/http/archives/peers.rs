@@ -15,6 +15,21 @@ use tokio::time::timeout;
 const ASKED_AT_ONCE: usize = 32;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 const ANSWER_BYTES_MAX: usize = 32 << 10;
+/// A fetch that has stood still this long is given up: soon if peers may well have dropped what follows, and otherwise only
+/// after the node that holds it has had time to restart.
+pub(super) const STALL_SHORT: Duration = Duration::from_secs(5);
+const STALL_LONG: Duration = Duration::from_secs(120);
+
+/// What a node that is behind needs of the archives.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Need {
+    /// The first index that neither it nor a correct peer has checked.
+    pub(super) unchecked: u64,
+    /// Where its check begins. That is later if it has given up on getting the entries before from any node.
+    pub(super) from: u64,
+    /// Whether no peer gives it the next entry.
+    pub(super) is_cut_off: bool,
+}
 
 /// The words of those that have answered.
 pub(super) struct Peers {
@@ -73,14 +88,29 @@ impl Peers {
         self.words.iter().any(|it| it.held.contains(&index))
     }
 
-    /// Whether all have answered, none has this entry, and some have later ones.
-    pub(super) fn have_passed(&self, index: u64) -> bool {
-        self.silent == 0 && !self.offer(index) && self.next_floor(index).is_some()
+    /// Whether those that have answered have only later entries than the first that a node with this log must check or fetch.
+    pub(super) fn lack(&self, held: &Range<u64>) -> bool {
+        let next = held.end.max(self.checked());
+        !self.offer(next) && self.next_floor(next).is_some()
     }
 
-    /// The first index past this one at which a peer's log begins.
-    pub(super) fn next_floor(&self, index: u64) -> Option<u64> {
+    fn next_floor(&self, index: u64) -> Option<u64> {
         self.words.iter().map(|it| it.held.start).filter(|&floor| floor > index).min()
+    }
+
+    /// For a node that holds these entries, whose fetch has `stalled` for so long, and whose peers have [`lacked`](Self::lack)
+    /// entries for so long. Its log `is_old` if peers may have dropped what follows.
+    pub(super) fn need(&self, held: Range<u64>, [stalled, lacked]: [Duration; 2], is_old: bool) -> Need {
+        let (own, unchecked) = (held.end, held.start.max(self.checked()));
+        let next = own.max(unchecked);
+        let is_on_no_node = self.lack(&held) && (self.silent == 0 || lacked >= STALL_LONG);
+        let patience = if is_old && self.are_unknown() { STALL_SHORT } else { STALL_LONG };
+        let gives_up = is_on_no_node || own == next && stalled >= patience;
+        Need {
+            unchecked,
+            from: if gives_up { self.next_floor(next).unwrap_or(next) } else { unchecked },
+            is_cut_off: gives_up || own < next && (!self.offer(own) || stalled >= STALL_SHORT),
+        }
     }
 
     /// The index of the log's first mark, if a correct node has named it.
@@ -158,5 +188,23 @@ mod tests {
         assert_eq!((last_copy.settled(), last_copy.keep(&(0..4096))), (0, false));
         assert!(peers(&[skipper, holder, holder]).keep(&(0..4096)));
         assert_eq!([2, 3].map(|count| peers(&vec![skipper; count]).settled()), [0, 4096]);
+    }
+
+    #[test]
+    fn an_unchecked_stretch_is_passed_over_only_if_no_node_has_it_or_its_holder_stays_away() {
+        let (skipper, holder) = ((90_000, 5000), (5000, 5000));
+        let from = |words: &[_], own, stalled| peers(words).need(0..own, [stalled; 2], true).from;
+        for stalled in [Duration::ZERO, STALL_SHORT, STALL_LONG] {
+            assert_eq!(from(&[skipper, skipper, holder], 0, stalled), 5000);
+            assert_eq!(from(&[skipper; 3], 0, stalled), 90_000);
+        }
+        for own in [0, 6000] {
+            assert_eq!(
+                [STALL_SHORT, STALL_LONG].map(|it| from(&[skipper, skipper], own, it)),
+                [5000, 90_000]
+            );
+        }
+        // A check holds the log back, and so stops the count of a stall.
+        assert_eq!(peers(&[skipper, skipper]).need(0..0, [Duration::ZERO, STALL_LONG], true).from, 90_000);
     }
 }

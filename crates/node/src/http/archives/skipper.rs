@@ -17,15 +17,11 @@ use tracing::{info, warn};
 
 use super::keeper::Keeper;
 use super::looks::{Look, first_segments, holdings, nth_largest, shared_end};
-use super::peers::{self, Peers};
+use super::peers::{self, Need, Peers, STALL_SHORT};
 use super::unmarked::Replay;
 use super::{lock, snapshots};
 use crate::adoption;
 
-/// A fetch that has stood still this long is given up: soon if peers may well have dropped what follows, and otherwise only
-/// after the node that holds it has had time to restart.
-const STALL_SHORT: Duration = Duration::from_secs(5);
-const STALL_LONG: Duration = Duration::from_secs(120);
 /// Twice what an entry takes on a node's disk.
 const ROOM_PER_ENTRY_BYTES: u64 = 200;
 
@@ -35,6 +31,7 @@ pub(super) struct Skip {
     /// The log's size while it is behind, and since when. The time in which it was held back is left out.
     stall: Option<(u64, Instant)>,
     held_since: Option<Instant>,
+    lacked_since: Option<Instant>,
     replay: Replay,
     /// What it is waiting for, at this look.
     pub(super) wait: Option<Wait>,
@@ -54,8 +51,7 @@ struct Outlook<'a> {
     peers: Peers,
     /// The size of the node's log.
     own: u64,
-    /// Whether no peer gives it the next entry.
-    is_cut_off: bool,
+    need: Need,
 }
 
 impl Skip {
@@ -85,17 +81,15 @@ impl Keeper {
         retention: &Retention,
     ) -> Option<()> {
         let outlook = self.outlook(looks, roster, retention).await?;
-        let (Outlook { peers, own, is_cut_off, .. }, needed) = (&outlook, retention.copies_needed());
-        let unchecked = self.api.log.floor().max(peers.checked());
-        let from =
-            if *is_cut_off { unchecked.max(peers.next_floor(*own).unwrap_or(*own)) } else { unchecked };
+        let Outlook { ref peers, own, need: Need { unchecked, from, is_cut_off }, .. } = outlook;
+        let needed = retention.copies_needed();
         // With enough archives it skips as far as they reach. With fewer it skips only as far as it must.
         let end =
             nth_largest(holdings(looks).map(|it| it.reach(from)), needed).map(|it| shared_end(looks, it));
         let furthest =
-            end.filter(|&end| end >= from && end > *own).map(|end| (from.min(end - 1)..end, needed));
+            end.filter(|&end| end >= from && end > own).map(|end| (from.min(end - 1)..end, needed));
         let mut plans = Vec::from_iter(furthest);
-        for segment in first_segments(looks, from.max(own + 1)).into_iter().filter(|_| *is_cut_off) {
+        for segment in first_segments(looks, from.max(own + 1)).into_iter().filter(|_| is_cut_off) {
             let start = from.clamp(segment.start, segment.end - 1);
             // Peers that cannot be asked may need it to skip all that an archive has.
             let reaches =
@@ -132,18 +126,18 @@ impl Keeper {
         let is_blank = log.floor() == 0 && log.size() == 0 && holdings(looks).any(|it| it.end > own);
         let is_keen = is_blank || self.skip.held_since.is_some();
         if !is_keen && stalled < STALL_SHORT {
+            self.skip.lacked_since = None;
             return None;
         }
         let peers = Peers::ask(roster, Some(self.api.bridge.place().key)).await;
         let logged_s = log.newest_mark().and_then(|(_, mark)| mark.time.seconds()).unwrap_or(0);
         let is_old = logged_s + retention.keep_s() <= self.api.clock.wall_ms() / 1000;
-        let is_cut_off = if own < peers.checked() {
-            !peers.offer(own) || stalled >= STALL_SHORT
-        } else {
-            let patience = if is_old && peers.are_unknown() { STALL_SHORT } else { STALL_LONG };
-            peers.have_passed(own) || stalled >= patience
-        };
-        (is_keen || is_old || is_cut_off).then_some(Outlook { roster, peers, own, is_cut_off })
+        let held = log.floor()..own;
+        self.skip.lacked_since =
+            peers.lack(&held).then(|| self.skip.lacked_since.unwrap_or_else(Instant::now));
+        let lacked = self.skip.lacked_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let need = peers.need(held, [stalled, lacked], is_old);
+        (is_keen || is_old || need.is_cut_off).then_some(Outlook { roster, peers, own, need })
     }
 
     /// Gives so many archives a turn at serving these entries. Returns the snapshot that the node may then take, and the index
@@ -155,7 +149,7 @@ impl Keeper {
         indices: Range<u64>,
         copies: usize,
     ) -> Option<(Prefix, Snapshot, u64)> {
-        let Outlook { peers, own, is_cut_off, .. } = outlook;
+        let Outlook { peers, own, need: Need { is_cut_off, .. }, .. } = outlook;
         let (prefix, snapshot) = self.snapshot(looks, outlook, indices.end).await?;
         self.skip.hold_back(&self.api.log, true);
         let served = self.check(&prefix.tree, indices.clone(), false).run(looks, copies).await?;
@@ -165,7 +159,8 @@ impl Keeper {
         }
         // It skips what is checked and fetches the rest, if its peers have that and it fits on the disk.
         let room = lock(&self.api.free_bytes).unwrap_or(0) / ROOM_PER_ENTRY_BYTES;
-        let can_fetch = (peers.offer(checked_end) || !is_cut_off) && indices.end - checked_end <= room;
+        let can_fetch = (peers.offer(checked_end) || peers.are_unknown() && !is_cut_off)
+            && indices.end - checked_end <= room;
         if can_fetch
             && checked_end > indices.start.max(*own)
             && let Some((prefix, snapshot)) = self.snapshot(looks, outlook, checked_end).await
@@ -189,7 +184,7 @@ impl Keeper {
         })
         .await?;
         let snapshot = match snapshot.entries.is_empty() {
-            true if outlook.is_cut_off => self.work_out(looks, &prefix.tree).await?,
+            true if outlook.need.is_cut_off => self.work_out(looks, &prefix.tree).await?,
             true => return None,
             false => snapshot,
         };
