@@ -121,7 +121,7 @@ fn no_young_entry_is_given_up_because_the_clocks_were_wrong_for_a_while() {
     drop(archives);
     guided.site.run("archive copy --once north", "");
     guided.site.nodes.fill_with(|| None);
-    (0..3).for_each(|node| fs::remove_dir_all(guided.site.path(&format!("node-{node}/data"))).unwrap());
+    guided.site.shell("rm -r node-?/data");
     guided.follow("Every disk is lost");
     guided.site.start_node(0);
     assert_eq!(floor(&guided.site, 0), 4096);
