@@ -19,9 +19,9 @@ A further amount leaves a gap, since it may as well be true rain. One of zero is
 
 **Neighbours come from the spool's rows, and not from the last time alone.** With only the last time, the first live row after a correction or a backfill would get a needless gap, and a resent frame would be signed when its file was read again. The spool already reads the pages that hold a row's time, and now reads one and a half periods further.
 
-**Amounts without times go on.** To refuse them was the first plan, but the guide's first example has one. A live row is dated as it comes, so the same two checks apply. With no stated period they use the rules' default of 2 s. A slower gauge then signs all its rain with a gap before each row, and names the key to add. It still raises alerts, which a refusal would have ended.
+**Amounts without times go on.** To refuse them was the first plan, but the guide's first example has one. A live row is dated as it comes, so the same two checks apply. Our first version then set aside true rain whenever a pause of the gauge brought quick rows together, so the second check now needs half a period that is longer than any wait. With no stated period, holes are judged by the rules' default of 2 s. A slower gauge then signs all its rain with a gap before each row, and names the key to add. It still raises alerts, which a refusal would have ended.
 
-Dated amounts with no period are refused. The default would sign a resent frame twice.
+Amounts that are dated, or declared to come by `arrival`, are refused if they have no period. The default would sign a resent frame twice.
 
 ## Counters
 

@@ -20,7 +20,7 @@ func (p *Programs) runPacker() {
 	dice, disk, file := p.Dice(9080), p.newDisk("packer"), kit.Must(os.Create(p.File("packer.csv")))
 	key := p.key("packer", p.Sensor(record.PackerRule))
 	gauge := func(input ...string) *exec.Cmd {
-		return disk.mount(p.command(append([]string{"gauge", "--key", key, "--spool", "valley/packer", "--pack", "--json", "--columns", "time,level,rain"}, input...)...))
+		return disk.mount(p.command(append([]string{"gauge", "--key", key, "--spool", "valley/packer", "--pack", "--json", "--columns", "time,level,rain", "--declare", "rain.counter=true"}, input...)...))
 	}
 	var logger sync.WaitGroup
 	logger.Go(func() { p.writeRows(file) })
@@ -39,12 +39,14 @@ func (p *Programs) runPacker() {
 	p.launch(record.Packer, gauge("--file", file.Name(), "--growing")).finish(file, p.Patience(20_000))
 }
 
-// writeRows counts in millionths of a metre, from 0 m or in a flood from 4 m. Its rain is drawn at random.
+// writeRows counts in millionths of a metre, from 0 m or in a flood from 4 m. Its total of rain grows at random.
 func (p *Programs) writeRows(file *os.File) {
+	total := 0
 	for dice, count := p.Dice(9086), int64(1); p.IsLoading(); count++ {
 		kit.Sleep(rowMs)
 		value, timeMs := count+kit.If[int64](p.IsFlooded.Load(), 4*record.Million, 0), int64(record.Now())/rowMs*rowMs
 		p.Record.Add(record.Event{Kind: record.Written, Value: value, Count: timeMs})
-		fmt.Fprintf(file, "%s,%s,%d\n", date(timeMs), metres(value), dice.IntN(10))
+		total += dice.IntN(10)
+		fmt.Fprintf(file, "%s,%s,%d\n", date(timeMs), metres(value), total)
 	}
 }

@@ -9,7 +9,7 @@ use crate::decode::{BadInput, Decoded, Decoder};
 use crate::delivery::Rows;
 
 /// The longest that a row without a time may have waited for the gauge.
-const WAIT_MAX_MS: u64 = 10_000;
+pub(crate) const WAIT_MAX_MS: u64 = 10_000;
 
 pub(crate) const IS_STORED: &str = "a row in a file or named pipe needs its own time: have the logger write one, as from \
                                     `date +%s`, or pipe live rows to standard input";

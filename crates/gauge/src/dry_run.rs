@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use crate::delivery::{Delivery, Saved};
 use crate::source::{Outlet, Start};
-use crate::spool::{Known, Rain};
+use crate::spool::{Known, Rain, Verdict};
 use crate::{Declaration, Error, Notice, Sample, Source};
 
 /// Shows each reading until the source has ended, until `stop`, or until `show` has had enough.
@@ -20,7 +20,7 @@ pub async fn dry_run(
     let scratch = tempfile::tempdir()?;
     let saved = Saved { spool: rand::random(), ..Saved::default() };
     let (outlet, mut deliveries, _stops_when_dropped) = Outlet::new();
-    let (mut rain, is_counter) = (Rain::default(), declaration.counts_rain());
+    let (mut rain, terms) = (Rain::default(), declaration.rain());
     tokio::spawn(source.run(Start { declaration, saved, folder: scratch.path().into() }, outlet));
     let (mut stop, mut known) = (pin!(stop), Known::default());
     loop {
@@ -29,12 +29,17 @@ pub async fn dry_run(
             None => return Ok(()),
             Some(Delivery::Message(message)) => {
                 (message.stored)();
+                known.limit();
+                known.expect(message.rows.rows.iter());
                 for item in message.rows.with_losses() {
-                    let new = item.ok().and_then(|row| known.admit_and_remember(row.clone()));
-                    if rain.needs_gap(item, new.as_ref(), is_counter) {
-                        tell(Notice::RainLost);
-                    }
-                    if new.is_some_and(|row| show(row.sample).is_break()) {
+                    let judged = rain.judge(item, &mut known, terms);
+                    judged
+                        .further
+                        .into_iter()
+                        .for_each(|(amount, why)| tell(Notice::skipped_row(&amount, why)));
+                    judged.notices.into_iter().for_each(&mut tell);
+                    let new = judged.verdict.as_ref().and_then(Verdict::new_values);
+                    if new.is_some_and(|row| show(row.sample.clone()).is_break()) {
                         return Ok(());
                     }
                 }

@@ -4,11 +4,16 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use tidewatch_client::{ReadError, Trouble};
-use tidewatch_proof::Receipt;
+use tidewatch_proof::{Measurement, Receipt};
 
-use super::BadInput;
+use super::{BadInput, Sample};
+
+const HOLE: &str =
+    "and a row is missing: signing a gap. If rows come less often, declare their `rain.period`";
+const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
+                        right, or choose one series with `only` or `rows`";
 
 /// Something that happened. A healthy gauge gives only [`Notice::Saved`] and [`Notice::Listening`].
 #[derive(Debug)]
@@ -25,6 +30,10 @@ pub enum Notice {
     Missed(&'static str),
     /// Rain was not measured, or was in something that is lost or set aside, so a gap is signed.
     RainLost,
+    /// Rain is due at this period, and has missed one, so a gap is signed.
+    RainHole(SignedDuration),
+    /// This value is signed, though its kind has had another for this time.
+    Conflict(Measurement, Timestamp),
     /// Rows would mislead a rule, for this reason, so a gap is signed behind them.
     Misleading(&'static str),
     /// The input is not read, for this reason.
@@ -96,6 +105,12 @@ pub enum Notice {
     },
 }
 
+impl Notice {
+    pub(crate) fn skipped_row(row: &Sample, why: BadInput) -> Self {
+        Self::Skipped { place: format!("the row of {}", row.time()), why }
+    }
+}
+
 impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -111,6 +126,8 @@ impl fmt::Display for Notice {
             Self::Broker(what) => write!(f, "the broker {what}"),
             Self::Missed(what) => write!(f, "the broker {what}, so messages may be missing: signing a gap"),
             Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
+            Self::RainHole(period) => write!(f, "rain is due every {period:#}, {HOLE}"),
+            Self::Conflict(value, time) => write!(f, "signing {value} for {time}, {CONFLICT}"),
             Self::Misleading(why) => write!(f, "{why}: signing a gap"),
             Self::Refused(why) => {
                 write!(f, "the input is refused, so only what the spool holds is handed in: {why}")

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewatch_client::ReadError;
-use tidewatch_proof::Entry;
+use tidewatch_proof::{Entry, Kind};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -63,14 +63,15 @@ impl Gauge {
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let folder = self.folder.clone();
+        let period = self.reader.roster().sensor(self.sensor).and_then(|gauge| gauge.period(Kind::RAIN));
+        let declaration = declaration.with_roster_period(period);
         let start = move |spool: &mut Spool| {
             if source.is_file(&folder.join(skipped::FILE)) {
                 let why = "the gauge adds to this very file, so move it out of the spool first";
                 return Err(Error::Source(why.into()));
             }
             let can_wait = source.can_wait();
-            spool.counts_rain = declaration.counts_rain();
-            spool.has_rain_counter = declaration.has_rain_counter();
+            spool.rain = declaration.rain();
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();

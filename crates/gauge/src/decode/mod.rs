@@ -35,6 +35,7 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use self::declaration::Format;
+pub(crate) use self::declaration::RainTerms;
 pub use self::declaration::{Changes, Dating, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};

@@ -1,6 +1,6 @@
 //! What comes of a record: rows to sign, and what is set aside, with the reason.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Kind, Measurement};
 
@@ -13,6 +13,16 @@ pub struct Sample {
     pub time_ms: u64,
     /// What was measured.
     pub measurements: Vec<Measurement>,
+}
+
+impl Sample {
+    pub(crate) fn has_rain(&self) -> bool {
+        self.measurements.iter().any(|it| it.kind == Kind::RAIN)
+    }
+
+    pub(crate) fn time(&self) -> Timestamp {
+        timestamp(self.time_ms)
+    }
 }
 
 /// As in `2026-11-03T08:00:00Z level=1.25 rain=0.2`.
@@ -190,6 +200,12 @@ pub enum BadInput {
     /// One value is wrong. The others of its row are signed.
     #[error("its {0} is set aside: {1}")]
     Value(Kind, String),
+    /// It is an amount of rain within half of this period from another.
+    #[error(
+        "its period of {0:#} has an amount of rain already, so this may be that one again: if rows come more often, \
+         declare their `rain.period`, or send a total"
+    )]
+    FurtherAmount(SignedDuration),
     /// It is a header that cannot be followed.
     #[error("it is taken for a header, so the rows under it cannot be read: {0}")]
     Header(String),

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::declaration::Role;
+use super::declaration::{NO_PERIOD, Role};
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
@@ -151,9 +151,7 @@ impl Pass<'_> {
             return self.set_aside(faults, row.origin.clone());
         }
         let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
-        self.decoded
-            .rows
-            .push(Row { sample, is_dated: row.time_ms.is_some() && !self.declaration.keep_repeats });
+        self.decoded.rows.push(Row { sample, is_dated: row.time_ms.is_some() });
         match row.origin.clone() {
             // To give the row again would double the values that are signed now.
             Origin::Replayable(line) => self.set_aside(faults, Origin::Other(&line)),
@@ -180,6 +178,9 @@ impl Pass<'_> {
         // Kinds that are measured at different times leave each other's cells empty.
         if text.is_empty() {
             return Ok(None);
+        }
+        if kind == Kind::RAIN && self.declaration.lacks_period(time_ms.is_some()) {
+            return Err(NO_PERIOD.into());
         }
         let stated = [cell.unit, unit, cell.unit_field].into_iter().flatten();
         let has_known = rule.unit.is_some() && stated.clone().any(|unit| Unit::leading(unit, kind).is_some());

@@ -20,7 +20,7 @@ use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1600;
+pub const STATE_BYTES_MAX: usize = 1664;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -88,10 +88,7 @@ impl State {
         match <(u8, Self)>::deserialize(&mut saved) {
             Ok((VERSION, state)) if state.fingerprint == fingerprint => {
                 let mut padded = saved.chain(io::repeat(0).take(STATE_BYTES_MAX as u64));
-                let mut added = Added::deserialize_reader(&mut padded).unwrap_or_default();
-                (added.retired_near_999, added.retired_suffixes_and_total) = Default::default();
-                added.retired_last_in_range.clear();
-                Self { added, retired_trend: Default::default(), ..state }
+                Self { added: Added::deserialize_reader(&mut padded).unwrap_or_default(), ..state }
             }
             _ => Self { fingerprint, ..Self::default() },
         }

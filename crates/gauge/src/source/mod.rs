@@ -137,11 +137,11 @@ impl Source {
             move || (self.metadata().map(|it| it.file_type()), self.opening(), self.stores_rows(), self);
         let (kind, opened, stores_rows, source) = blocking(look).await;
         outlet.send(opened).await;
-        if stores_rows && matches!(declaration.dating(), Dating::Arrival | Dating::Never) {
+        let is_undated = stores_rows && matches!(declaration.dating(), Dating::Arrival | Dating::Never);
+        let undated = is_undated.then(|| format!("its declaration gives rows no time, and {IS_STORED}"));
+        if let Some(why) = undated.or(declaration.check_period().err()) {
             pump.finish().await;
-            outlet
-                .send(Delivery::Refused(format!("its declaration gives rows no time, and {IS_STORED}")))
-                .await;
+            outlet.send(Delivery::Refused(why)).await;
             return Ok(());
         }
         let source = match source {

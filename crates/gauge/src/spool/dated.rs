@@ -5,6 +5,7 @@
 //! memory must shrink, the earliest times go. A row among those is refused, since nothing shows whether it is new.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use tidewatch_proof::Measurement;
@@ -12,25 +13,30 @@ use tidewatch_proof::Measurement;
 use super::mirror::Mirror;
 use super::rows::{Leaf, Span, Stored, paged};
 use super::state::State;
-use crate::decode::Row;
+use crate::decode::{RainTerms, Row, Sample};
 
 /// Forgotten rows from a logger whose clock was ahead must not keep the present river from the log. So they refuse no
 /// row that is dated this close to the gauge's clock.
 const PRESENT_MS: u64 = 3_600_000;
 
-/// A kind, how many of that kind precede it in its row, and a value with no zeros at its end.
-type Key = (u8, usize, i32, i16);
+/// A kind, and a value with no zeros at its end.
+type Key = (u8, i32, i16);
 
 /// What the spool has for the times of some rows.
 #[derive(Default)]
 pub(crate) struct Known {
     values: BTreeMap<u64, BTreeSet<Key>>,
+    /// The times of the rain among those rows and near them.
+    rain: BTreeSet<u64>,
+    /// The times of those rows that bring rain, and the earliest time of any row that was stored before them.
+    coming_rain: BTreeSet<u64>,
+    first_ms: Option<u64>,
     /// The times of rows that are forgotten, cannot be read, or may have left the log.
     unsure: Vec<Span>,
     now_ms: u64,
 }
 
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     /// These values of the row are new. A download that fills in a level does not double that row's rain.
     New(Row),
     Stored,
@@ -39,7 +45,7 @@ pub(super) enum Verdict {
 }
 
 impl Verdict {
-    pub(super) fn new_values(&self) -> Option<&Row> {
+    pub(crate) fn new_values(&self) -> Option<&Row> {
         if let Self::New(row) = self { Some(row) } else { None }
     }
 }
@@ -47,16 +53,24 @@ impl Verdict {
 impl Known {
     pub(super) fn about<'a>(
         rows: impl Iterator<Item = &'a Row>,
+        terms: RainTerms,
         state: &State,
         mirror: &Mirror,
         now_ms: u64,
     ) -> Self {
-        let values =
-            rows.filter(|row| row.is_dated).map(|row| (row.sample.time_ms, BTreeSet::new())).collect();
-        let mut known = Self { values, unsure: Vec::from_iter(state.hot.forgotten), now_ms };
+        let (unsure, first_ms) =
+            (Vec::from_iter(state.hot.forgotten), state.hot.dated.map(|span| span.first));
+        let mut known = Self { unsure, first_ms, now_ms, ..Self::default() };
+        known.expect(rows);
+        let reach_ms = terms.period_ms.filter(|_| !terms.holds_lost).map_or(0, RainTerms::reach_ms);
         known.note(&state.hot.tail);
         for (leaf, span) in state.cold.leaves.iter().filter_map(|leaf| Some((leaf, leaf.dated?))) {
-            if known.values.range(span.first..=span.last).next().is_some() {
+            if known
+                .values
+                .range(span.first.saturating_sub(reach_ms)..=span.last.saturating_add(reach_ms))
+                .next()
+                .is_some()
+            {
                 match leaf.read(mirror) {
                     Ok(Some(rows)) => known.note(&rows),
                     _ => known.unsure.push(span),
@@ -65,6 +79,7 @@ impl Known {
         }
         if let Some(span) = state.hot.doubted {
             known.values.range_mut(span.first..=span.last).for_each(|(_, stored)| stored.clear());
+            known.rain.retain(|&time| !span.contains(time));
             known.unsure.push(span);
         }
         known
@@ -73,14 +88,11 @@ impl Known {
     /// Judges one of those rows, and counts it as stored if it is new.
     pub(super) fn admit(&mut self, mut row: Row) -> Verdict {
         let time = row.sample.time_ms;
-        let Some(stored) = self.values.get_mut(&time).filter(|_| row.is_dated) else {
+        if !row.is_dated {
             return Verdict::New(row);
-        };
-        let all = std::mem::take(&mut row.sample.measurements);
-        // Readers know the values of one kind only by their order, so a new one keeps those before it.
-        let new = Vec::from_iter(keys(&all).filter(|key| !stored.contains(key)));
-        let is_kept = |key: &Key| new.iter().any(|new| new.0 == key.0 && new.1 >= key.1);
-        row.sample.measurements.extend(keys(&all).zip(&all).filter(|(key, _)| is_kept(key)).map(|it| it.1));
+        }
+        let stored = self.values.entry(time).or_default();
+        row.sample.measurements.retain(|it| !stored.contains(&key(it)));
         let is_present = time.abs_diff(self.now_ms) <= PRESENT_MS;
         if row.sample.measurements.is_empty() {
             Verdict::Stored
@@ -91,40 +103,71 @@ impl Known {
         {
             Verdict::Unsure(row)
         } else {
-            stored.extend(keys(&all));
+            self.note_values(&row.sample);
             Verdict::New(row)
         }
     }
 
-    /// What is new of any row, for a dry run. With no pages to read, that remembers a million times.
-    pub(crate) fn admit_and_remember(&mut self, row: Row) -> Option<Row> {
-        if self.values.len() >= 1_000_000 {
-            self.values.pop_first();
+    /// The row's values whose kinds have had others, and only others, for its time.
+    pub(super) fn conflicts(&self, row: &Row) -> Vec<Measurement> {
+        let Some(stored) = self.values.get(&row.sample.time_ms).filter(|_| row.is_dated) else {
+            return Vec::new();
+        };
+        let differs =
+            |it: &&Measurement| !stored.contains(&key(it)) && stored.iter().any(|key| key.0 == it.kind.0);
+        row.sample.measurements.iter().filter(differs).copied().collect()
+    }
+
+    pub(super) fn has_rain(&self, times: RangeInclusive<u64>) -> bool {
+        self.rain.range(times).next().is_some()
+    }
+
+    pub(super) fn will_have_rain(&self, times: Range<u64>) -> bool {
+        self.rain.range(times.clone()).chain(self.coming_rain.range(times)).next().is_some()
+    }
+
+    pub(super) fn begins_before(&self, time_ms: u64) -> bool {
+        let firsts = [self.first_ms, self.rain.first().copied(), self.coming_rain.first().copied()];
+        firsts.into_iter().flatten().any(|first_ms| first_ms < time_ms)
+    }
+
+    /// Takes the rows that are to be judged next.
+    pub(crate) fn expect<'a>(&mut self, rows: impl Iterator<Item = &'a Row>) {
+        self.coming_rain.clear();
+        for Row { sample, .. } in rows.filter(|row| row.is_dated) {
+            self.values.entry(sample.time_ms).or_default();
+            self.coming_rain.extend(sample.has_rain().then_some(sample.time_ms));
         }
-        if row.is_dated {
-            self.values.entry(row.sample.time_ms).or_default();
+    }
+
+    /// With no pages to read, a dry run remembers a million times.
+    pub(crate) fn limit(&mut self) {
+        while self.values.len() > 1_000_000
+            && let Some((time, _)) = self.values.pop_first()
+        {
+            self.rain.remove(&time);
         }
-        if let Verdict::New(row) = self.admit(row) { Some(row) } else { None }
     }
 
     fn note(&mut self, rows: &[Stored]) {
-        for row in rows {
-            if let Some(stored) = row.date().and_then(|time| self.values.get_mut(&time)) {
-                stored.extend(keys(&row.0.sample.measurements));
-            }
+        rows.iter().filter(|row| row.date().is_some()).for_each(|row| self.note_values(&row.0.sample));
+    }
+
+    fn note_values(&mut self, sample: &Sample) {
+        if let Some(stored) = self.values.get_mut(&sample.time_ms) {
+            stored.extend(sample.measurements.iter().map(key));
         }
+        self.rain.extend(sample.has_rain().then_some(sample.time_ms));
     }
 }
 
-fn keys(row: &[Measurement]) -> impl Iterator<Item = Key> {
-    row.iter().enumerate().map(|(at, it)| {
-        let (mut value, mut exponent) = (it.value, if it.value == 0 { 0 } else { i16::from(it.exponent) });
-        while value != 0 && value % 10 == 0 {
-            value /= 10;
-            exponent += 1;
-        }
-        (it.kind.0, row[..at].iter().filter(|other| other.kind == it.kind).count(), value, exponent)
-    })
+fn key(it: &Measurement) -> Key {
+    let (mut value, mut exponent) = (it.value, if it.value == 0 { 0 } else { i16::from(it.exponent) });
+    while value != 0 && value % 10 == 0 {
+        value /= 10;
+        exponent += 1;
+    }
+    (it.kind.0, value, exponent)
 }
 
 /// The pages that are kept only as this memory.

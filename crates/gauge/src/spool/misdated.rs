@@ -7,7 +7,7 @@ use tidewatch_proof::Kind;
 
 use super::rows::Stored;
 use super::state::State;
-use super::{Rain, Spool, is_full};
+use super::{Spool, is_full};
 use crate::Notice;
 use crate::decode::Row;
 
@@ -38,7 +38,7 @@ impl State {
 
     /// A gap that ends any run of losses.
     pub(super) fn push_gap(&mut self) {
-        self.hot.rain = Rain::default();
+        self.hot.rain.note_gap();
         self.push(Stored::GAP);
     }
 }

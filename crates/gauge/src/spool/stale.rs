@@ -22,7 +22,7 @@ impl Spool {
     pub(crate) fn meet_log(&mut self, last: Option<&Entry>) -> io::Result<bool> {
         let (number, given) = (last.map_or(0, Entry::number), self.state.hot.queue.last);
         let foreign = last.filter(|_| Some(number) > given);
-        match foreign.filter(|_| self.has_rain_counter) {
+        match foreign.filter(|_| self.rain.is_counter) {
             Some(_) if given.is_none() => {
                 self.state.push_gap();
                 self.notices.push(HAS_NO_TOTAL);

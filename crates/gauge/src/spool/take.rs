@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{self, Known, Verdict};
@@ -56,7 +55,7 @@ impl Spool {
         let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
         let (now_ms, mut newest) = (now_ms(), self.newest);
         next.note_ahead(newest, now_ms);
-        let mut known = Known::about(rows, &next, &self.mirror, now_ms);
+        let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
         let mut forgotten = None;
         for delivery in deliveries {
@@ -71,13 +70,13 @@ impl Spool {
             notices.extend(is_late.then_some(HAS_WAITED));
             refused += &message.rows.kept;
             for item in message.rows.with_losses() {
-                let verdict = item.map(|row| (row, known.admit(row.clone())));
-                let new = verdict.as_ref().ok().and_then(|(_, verdict)| verdict.new_values());
-                if next.hot.rain.needs_gap(item, new, self.counts_rain) {
+                let judged = next.hot.rain.judge(item, &mut known, self.rain);
+                if judged.has_gap {
                     next.push(Stored::GAP);
-                    notices.push(Notice::RainLost);
                 }
-                let Ok((row, verdict)) = verdict else { continue };
+                notices.extend(judged.further.map(|(amount, why)| refuse(&amount, why, &mut refused)));
+                notices.extend(judged.notices);
+                let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
                     Verdict::New(mut row) => {
                         if let Some(step) = next.take_stale_step(&mut row) {
@@ -93,10 +92,10 @@ impl Spool {
                         next.push(Stored(row));
                         next.note_ahead(newest, now_ms);
                     }
-                    Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
+                    Verdict::Stored => repeat = repeat.or(Some(row.sample.time())),
                     // A file that is read again may have millions, and keeps them.
                     Verdict::Unsure(row) if message.rows.are_of_file => {
-                        forgotten = forgotten.or(Some(time_of(&row.sample)))
+                        forgotten = forgotten.or(Some(row.sample.time()))
                     }
                     Verdict::Unsure(row) => {
                         notices.push(refuse(&row.sample, BadInput::Forgotten, &mut refused))
@@ -130,7 +129,7 @@ impl Spool {
         match delivery {
             &Delivery::Opened { stream, was_emptied } => {
                 let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
-                if is_lost && !self.counts_rain && next.lose_unseen() {
+                if is_lost && !self.rain.holds_lost && next.lose_unseen() {
                     notices.push(Notice::RainLost);
                 }
                 next.hot.stream = stream;
@@ -197,14 +196,10 @@ impl State {
     }
 }
 
-fn time_of(sample: &Sample) -> Timestamp {
-    Timestamp::from_millisecond(sample.time_ms as i64).unwrap_or_default()
-}
-
 /// Adds the row to `kept` in the gauge's own form.
 fn refuse(sample: &Sample, why: BadInput, kept: &mut String) -> Notice {
-    let time = time_of(sample);
+    let time = sample.time();
     let values = String::from_iter(sample.measurements.iter().map(|value| format!(",{value}")));
     *kept += &format!("time={time:.3}{values}\n");
-    Notice::Skipped { place: format!("the row of {time}"), why }
+    Notice::skipped_row(sample, why)
 }

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use tidewatch_gauge::Sample;
 use tidewatch_proof::{Entry, Reading, SensorId};
 
+use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::gauges::GAUGE;
 use crate::harness::{Program, Site, eventually};
@@ -198,23 +199,25 @@ fn a_dry_run_needs_no_roster_and_leaves_the_spool_alone() {
 
 #[test]
 fn a_gate_says_unknown_once_a_gauge_has_lost_rain_and_alert_if_the_rest_is_enough() {
-    let site = Site::start();
+    let site = pilot();
+    enact(&site, "set-gauge gauge-0 --period-s 600");
     let rule = "name = 'storm'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '1h'\nabove = 30\nclear = 10";
     crate::bookmarks::state_period(&site, 600);
     site.write("storm.toml", &format!("sender = 'test@example.org'\n[[rule]]\n{rule}"));
     let _follower = site.spawn("follow --rules storm.toml --state state");
     let wait_for = |code, text| wait_for_answer(&site, "storm --state state", code, text);
     let (mut gauge, now) = (site.spawn(GAUGE), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let row = |ago: u64, values: &str| format!("time={},{values}", now + 50 - 600 * ago);
     // A sum shows nothing until its window has filled.
-    (1..=8).rev().for_each(|ago| gauge.type_line(&format!("time={},rain=0.2", now - 600 * ago)));
+    (3..=10).rev().for_each(|ago| gauge.type_line(&row(ago, "rain=0.2")));
     // A lost level says nothing about rain, and gives no gap.
-    gauge.type_line("level=-9999,rain=1");
+    gauge.type_line(&row(2, "level=-9999,rain=1"));
     gauge.wait_for("saved number 9 ");
     wait_for(CLEAR, "");
-    gauge.type_line("rain=-9999\nrain=2");
+    gauge.type_line(&row(0, "rain=2"));
     gauge.wait_for("saved a gap up to number 10 ");
     gauge.wait_for("saved number 11 ");
-    wait_for(UNKNOWN, "too few readings");
-    gauge.type_line("rain=31");
+    wait_for(UNKNOWN, "");
+    gauge.type_line(&row(1, "rain=31"));
     wait_for(ALERT, "");
 }

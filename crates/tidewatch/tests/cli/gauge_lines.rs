@@ -65,15 +65,15 @@ fn a_gauge_that_is_killed_in_the_middle_of_a_row_goes_on_with_that_row_under_its
     let site = Site::start();
     let (pipe, mut logger) = io::pipe().unwrap();
     let gauge = gauge_on(&site, &pipe);
-    feed(&mut logger, "rain\n1.");
+    feed(&mut logger, "flow\n1.");
     drop(gauge);
     let mut gauge = gauge_on(&site, &pipe);
     feed(&mut logger, "250\n");
-    assert_eq!(last_reading(&site, 1).measurements[0].to_string(), "rain=1.250");
+    assert_eq!(last_reading(&site, 1).measurements[0].to_string(), "flow=1.250");
     gauge.stop();
     // A logger may print its header only once, so it holds for the next pipe too.
     site.run(GAUGE, "2\n");
-    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "rain=2");
+    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "flow=2");
 }
 
 #[test]
@@ -103,12 +103,12 @@ pub(crate) fn serial_port() -> (OwnedFd, File) {
 fn a_port_that_hangs_up_keeps_its_header() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
     // The last byte makes a read give nothing, as it does when an adapter is unplugged.
-    for rows in ["rain\n1\n\x04", "2\n\x04"] {
+    for rows in ["flow\n1\n\x04", "2\n\x04"] {
         logger.write_all(rows.as_bytes()).unwrap();
         let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
         assert_eq!(gauge.exit_code(), Some(0));
     }
-    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "rain=2");
+    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "flow=2");
 }
 
 #[test]

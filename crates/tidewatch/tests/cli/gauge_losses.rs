@@ -9,36 +9,41 @@ use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_out
 use crate::harness::{Program, Site};
 use crate::mosquitto::Mosquitto;
 
+/// A gauge whose rain may come at any pace that a test keeps.
+fn bucket() -> String {
+    format!("{GAUGE} --declare rain.period=19s")
+}
+
 /// So it is after a power cut, which takes the pipe and all that was not synced.
 #[test]
 fn a_pipe_that_ends_with_its_gauge_leaves_a_gap_and_one_that_outlives_it_or_is_drained_leaves_none() {
     let site = Site::start();
     let (pipe, mut logger) = io::pipe().unwrap();
     for number in 1..=2 {
-        let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
+        let mut gauge = Program::spawn_on(&mut site.command(&bucket()), pipe.try_clone().unwrap());
         writeln!(logger, "rain={number}").unwrap();
         gauge.wait_for(&format!("saved number {number} "));
     }
     writeln!(logger, "rain=30").unwrap();
-    let mut gauge = site.spawn(GAUGE);
+    let mut gauge = site.spawn(&bucket());
     gauge.type_line("rain=4");
     assert_eq!(logged(&site, 3)[..3], ["1", "2", "gap 3-3"]);
     gauge.stop();
-    site.run(GAUGE, "rain=5\n");
+    site.run(&bucket(), "rain=5\n");
     assert_eq!(logged(&site, 5)[3..], ["4", "5"]);
 }
 
 #[test]
 fn a_gap_whose_number_is_taken_gets_another() {
     let mut site = Site::start();
-    site.run(GAUGE, "rain=1\n");
+    site.run(&bucket(), "rain=1\n");
     copy_folder(&site, "spool", "copy");
-    site.run(GAUGE, "rain=2\nrain=3\nrain=4\n");
+    site.run(&bucket(), "rain=2\nrain=3\nrain=4\n");
     copy_folder(&site, "copy", "spool");
     store_during_an_outage(&mut site, &["rain=5", "rain=NAN"]);
     restart_nodes(&mut site);
-    site.run(GAUGE, "");
-    site.run(GAUGE, "rain=7\n");
+    site.run(&bucket(), "");
+    site.run(&bucket(), "rain=7\n");
     assert_eq!(logged(&site, 6)[4..6], ["5", "gap 6-6"]);
     assert_eq!(logged(&site, 7)[6..], ["7"]);
 }
@@ -55,4 +60,44 @@ fn an_absence_leaves_a_gap_while_levels_are_published_at_qos_0() {
         assert_eq!(gauge.exit_code(), Some(code), "{:#?}", gauge.lines());
     }
     assert_eq!(logged(&site, 4), ["1", "gap 2-2", "3", "4"]);
+}
+
+/// The broker loses what it has not saved, and what its queue has no room for. Nothing in MQTT shows either.
+#[test]
+fn rain_that_a_broker_has_lost_in_a_crash_or_from_a_full_queue_leaves_a_gap() {
+    let site = Site::start();
+    let settings = "allow_anonymous true\npersistence true\nmax_queued_messages 1";
+    let mut broker = Mosquitto::with_settings(&site, "broker", settings);
+    let command = format!("{GAUGE} --mqtt {} --topic weir --declare rain.period=10m", broker.address);
+    let publish = |broker: &Mosquitto, nth: u64| {
+        broker.publish("weir", &format!("time={},rain={nth}", 1_700_000_000 + 600 * nth), &[]);
+    };
+    let listen_for = |broker: &Mosquitto, nth, after: usize| {
+        let mut gauge = site.spawn(&command);
+        gauge.wait_for("listening to");
+        logged(&site, after);
+        publish(broker, nth);
+        gauge.wait_for(&format!("saved number {} ", after + if nth > 1 { 2 } else { 1 }));
+        gauge.stop();
+    };
+    listen_for(&broker, 1, 0);
+    broker.restart();
+    publish(&broker, 2);
+    broker.kill();
+    broker.resume();
+    listen_for(&broker, 3, 1);
+    (4..=6).for_each(|nth| publish(&broker, nth));
+    listen_for(&broker, 7, 4);
+    assert_eq!(logged(&site, 6), ["1", "gap 2-2", "3", "4", "gap 5-5", "7"]);
+}
+
+/// The file is filled and emptied while no gauge runs, and no copy is kept.
+#[test]
+fn rain_that_a_file_gains_and_loses_unseen_leaves_a_gap() {
+    let site = Site::start();
+    for nth in [1, 2, 4] {
+        site.write("rows", &format!("time={},rain={nth}\n", 1_700_000_000 + 600 * nth));
+        site.run(&format!("{GAUGE} --file rows --growing --declare rain.period=10m"), "");
+    }
+    assert_eq!(logged(&site, 4), ["1", "2", "gap 3-3", "4"]);
 }

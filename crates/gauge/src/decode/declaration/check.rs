@@ -100,7 +100,7 @@ fn check_value(kind: Kind, rule: &ValueRule) -> Result<(), Fault> {
     let why = "`wraps_at` is the first total that the counter cannot show, such as 128";
     ensure(rule.wraps_at.is_none_or(|size| size.0 > Decimal::ZERO), kind, why)?;
     let why = "only rain has a `period` here: the roster states those of other kinds";
-    ensure(kind == Kind::RAIN || rule.period.is_none_or(|period| period.0 == 0), kind, why)?;
+    ensure(kind == Kind::RAIN || rule.period.is_none(), kind, why)?;
     ensure(!rule.counter || rule.offset.is_none(), kind, "a counter's steps have no offset: leave it out")?;
     let why = "its topic is malformed: `+` stands for a whole part, and `#` for all the last ones";
     ensure(rule.topic.as_deref().is_none_or(tidewatch_mqtt::is_filter), kind, why)

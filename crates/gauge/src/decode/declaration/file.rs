@@ -15,7 +15,7 @@ use super::parts::{Charset, Choice, Separator, Texts};
 
 const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
                         columns, rows, address, measurement, only, unless, series, missing, genuine, \
-                        keep_repeats, whole, time";
+                        whole, time";
 
 #[derive(Default)]
 pub(super) struct File {
@@ -33,6 +33,12 @@ impl TryFrom<String> for Key {
     type Error = String;
 
     fn try_from(key: String) -> Result<Self, String> {
+        if key == "keep_repeats" {
+            let fix = "have the logger write its total of tips, and declare rain.counter = true";
+            return Err(format!(
+                "`keep_repeats` is no more, since equal rows of one time may be a repeat: {fix}"
+            ));
+        }
         if SETTINGS.split(", ").any(|setting| setting == key) || key.parse::<Kind>().is_ok() {
             return Ok(Self(key));
         }
@@ -92,7 +98,6 @@ impl<'de> Visitor<'de> for File {
                 "series" => self.choice.series = map.next_value()?,
                 "genuine" => terms.genuine = map.next_value()?,
                 "missing" => terms.missing = map.next_value()?,
-                "keep_repeats" => terms.keep_repeats = map.next_value()?,
                 "whole" => terms.whole = map.next_value()?,
                 "time" => terms.time = map.next_value()?,
                 kind => {

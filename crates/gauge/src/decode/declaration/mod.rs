@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use encoding_rs::{Encoding, UTF_8};
@@ -25,6 +26,9 @@ use super::{Columns, digest};
 pub(super) const FIELDS_MAX: usize = 32;
 /// So much rain may fall among a few lost rows.
 pub(super) const STORM_MM: u8 = 200;
+
+pub(super) const NO_PERIOD: &str = "amounts of rain need a period, so that a lost row shows: declare it, as in \
+    rain.period = \"15m\", or have the roster state it. If rows come at no fixed pace, send a total, with rain.counter = true";
 
 /// How to read an input. It is parsed from TOML, and is cheap to clone. The default reads the gauge's own forms.
 #[derive(Debug, Clone)]
@@ -50,7 +54,7 @@ pub struct Terms {
     pub(super) rows: Option<RowPath>,
     pub(super) address: Option<char>,
     pub(super) measurement: u8,
-    pub(super) keep_repeats: bool,
+    roster_period_ms: Option<u64>,
     /// Whether the owner vouches that an input ends with a whole row, though that has no newline.
     pub(super) whole: bool,
     missing: Texts,
@@ -136,6 +140,16 @@ pub enum Dating {
     Unstated,
 }
 
+/// What a declaration says of its rain.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct RainTerms {
+    pub(crate) is_counter: bool,
+    /// Whether the next total holds the rain of a lost row. A reset may fall in between, and so may a whole turn of a
+    /// small counter.
+    pub(crate) holds_lost: bool,
+    pub(crate) period_ms: Option<u64>,
+}
+
 impl Declaration {
     /// Whether its rows have times of their own.
     pub fn dating(&self) -> Dating {
@@ -155,16 +169,33 @@ impl Declaration {
         self.values.values().any(|rule| rule.counter)
     }
 
-    pub(crate) fn has_rain_counter(&self) -> bool {
-        self.rule(Kind::RAIN).counter
-    }
-
-    /// Whether rain is a running total, so that the next row holds that of a lost one. A reset may fall in between,
-    /// and so may a whole turn of a small counter.
-    pub(crate) fn counts_rain(&self) -> bool {
+    pub(crate) fn rain(&self) -> RainTerms {
         let rule = self.rule(Kind::RAIN);
         let turn_mm = rule.wraps_at.and_then(|size| rule.converted(Kind::RAIN, size.0));
-        rule.counter && !rule.may_reset() && turn_mm.is_none_or(|mm| mm > STORM_MM.into())
+        RainTerms {
+            is_counter: rule.counter,
+            holds_lost: rule.counter && !rule.may_reset() && turn_mm.is_none_or(|mm| mm > STORM_MM.into()),
+            period_ms: self.rain_period_ms(),
+        }
+    }
+
+    /// Adds the period that the roster states for the gauge's rain. It holds unless `rain.period` is declared.
+    pub(crate) fn with_roster_period(mut self, period: Option<Duration>) -> Self {
+        Arc::make_mut(&mut self.0).roster_period_ms = period.map(|period| period.as_millis() as u64);
+        self
+    }
+
+    /// Refuses at the start what would have each row's rain set aside.
+    pub(crate) fn check_period(&self) -> Result<(), String> {
+        let is_read = self
+            .columns
+            .as_ref()
+            .map_or(self.values.contains_key(&Kind::RAIN), |it| it.has(Role::Value(Kind::RAIN)));
+        if is_read && self.lacks_period(self.dating() == Dating::Own) {
+            Err(NO_PERIOD.into())
+        } else {
+            Ok(())
+        }
     }
 
     /// Adds `--columns`.
@@ -180,6 +211,17 @@ impl Declaration {
 impl Terms {
     pub(super) fn encoding(&self) -> &'static Encoding {
         self.encoding.unwrap_or(UTF_8)
+    }
+
+    fn rain_period_ms(&self) -> Option<u64> {
+        self.rule(Kind::RAIN).period.map(|period| period.0).or(self.roster_period_ms)
+    }
+
+    /// Whether nothing would show that an amount of rain is lost, or has come twice. A bare pipe or port repeats nothing.
+    pub(super) fn lacks_period(&self, is_dated: bool) -> bool {
+        (is_dated || self.time.format == TimeFormat::Arrival)
+            && !self.rule(Kind::RAIN).counter
+            && self.rain_period_ms().is_none()
     }
 
     pub(super) fn has_decimal_comma(&self) -> bool {

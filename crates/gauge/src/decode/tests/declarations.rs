@@ -19,6 +19,7 @@ fn a_mistake_is_named_with_its_line_and_its_fix() {
         ("level.range = [12, -1]", "lower end first"),
         ("level.topic = 'a/#/b'", "malformed"),
         ("rain.wraps_at = 128", "counter = true"),
+        ("keep_repeats = true", "rain.counter = true"),
         ("rain.period = 15", "with its unit"),
         ("rain.period = '1 month'", "with its unit"),
         ("level.period = '15m'", "only rain"),

@@ -4,6 +4,7 @@ mod declarations;
 mod documents;
 mod formats;
 mod own_forms;
+mod periods;
 mod places;
 mod stated_units;
 mod times;
@@ -66,6 +67,11 @@ impl Outcome {
     }
 }
 
+/// Of a gauge whose roster states a period.
+fn declared(text: &str) -> Declaration {
+    text.parse::<Declaration>().unwrap().with_roster_period(Some(std::time::Duration::from_secs(900)))
+}
+
 fn read(declaration: &str, input: impl AsRef<[u8]>) -> Outcome {
     read_each(declaration, &[input])
 }
@@ -73,10 +79,10 @@ fn read(declaration: &str, input: impl AsRef<[u8]>) -> Outcome {
 /// Reads inputs one after another. Each must give the same if it comes byte by byte, to a gauge that is restarted
 /// before every record.
 fn read_each(declaration: &str, inputs: &[impl AsRef<[u8]>]) -> Outcome {
-    let declaration: Declaration = declaration.parse().unwrap();
+    let declaration = declared(declaration);
     let [whole, trickled] = [false, true].map(|is_trickled| {
         let (mut decoder, mut outcome) = (Decoder::new(declaration.clone(), &[]), Outcome::default());
-        outcome.counts_rain = declaration.counts_rain();
+        outcome.counts_rain = declaration.rain().holds_lost;
         for input in inputs {
             decoder.begin();
             let mut unread = Vec::new();
@@ -104,7 +110,7 @@ fn read_each(declaration: &str, inputs: &[impl AsRef<[u8]>]) -> Outcome {
 fn receive(declaration: &str, is_retained: bool, messages: &[(&str, &str)]) -> Outcome {
     let (mut state, mut outcome) = (Vec::new(), Outcome::default());
     for (topic, payload) in messages {
-        let mut decoder = Decoder::new(declaration.parse().unwrap(), &state);
+        let mut decoder = Decoder::new(declared(declaration), &state);
         let record = Record::line(payload.as_bytes(), NOW_MS);
         outcome.add(decoder.decode(Record {
             topic: Some(topic),

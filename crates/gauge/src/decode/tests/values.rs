@@ -91,9 +91,8 @@ fn one_row_dated_far_ahead_does_not_silence_a_counter() {
 fn only_a_row_with_its_own_time_is_known_again() {
     for (declaration, line, is_dated) in [
         ("", "rain=1", false),
-        ("", "time=1800000000,rain=1", true),
-        ("keep_repeats = true", "time=1800000000,rain=1", false),
-        ("", r#"[{"n":"rain","v":1,"t":1800000000}]"#, true),
+        ("", "time=1800000000,level=1", true),
+        ("", r#"[{"n":"level","v":1,"t":1800000000}]"#, true),
         ("", r#"[{"n":"rain","v":1,"t":-5}]"#, false),
     ] {
         let decoded =

@@ -6,7 +6,7 @@ use super::*;
 fn a_dated_file_gives_the_values_that_a_new_declaration_adds() {
     let mut rig = Rig::new();
     rig.write("rows", "When,Stage (m),Precip (mm)\n1700000000,1,2\n");
-    for more in ["", "rain.from = 'Precip (mm)'"] {
+    for more in ["", "rain = { from = 'Precip (mm)', period = '1h' }"] {
         rig.declaration = format!("time.from = 'When'\nlevel.from = 'Stage (m)'\n{more}").parse().unwrap();
         rig.read(false);
     }
@@ -35,10 +35,9 @@ fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
 fn a_run_under_other_columns_leaves_a_pipe_its_header_and_its_counter_a_gap() {
     for (own, expected) in [("", "1 9 4"), ("rain.counter = true", "9 gap")] {
         let mut rig = Rig::new();
-        for (declaration, rows) in
-            [(own, "rain\n1\n"), ("columns = 'time,rain'", "1700000000,9\n"), (own, "4\n")]
-        {
-            rig.declaration = declaration.parse().unwrap();
+        let dated = format!("{},9\n", crate::now_ms() / 1000);
+        for (declaration, rows) in [(own, "rain\n1\n"), ("columns = 'time,rain'", &dated), (own, "4\n")] {
+            rig.declaration = format!("rain.period = '19s'\n{declaration}").parse().unwrap();
             let (pipe, mut logger) = io::pipe().unwrap();
             logger.write_all(rows.as_bytes()).unwrap();
             drop(logger);

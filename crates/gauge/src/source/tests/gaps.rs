@@ -5,7 +5,8 @@ use super::*;
 /// What is stored of these downloads. A blank stands for a newline, and `@` for a time's start.
 fn stored(declaration: &str, files: &[&str]) -> String {
     let mut rig = Rig::new();
-    rig.declaration = declaration.parse().unwrap();
+    let period = if files.concat().contains('@') { "1s" } else { "19s" };
+    rig.declaration = format!("rain.period = '{period}'\n{declaration}").parse().unwrap();
     for text in files {
         rig.pipe(&(text.replace(' ', "\n") + "\n"));
     }
@@ -53,5 +54,25 @@ fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
 #[test]
 fn a_loss_in_downloads_that_have_their_newest_row_first_leaves_one_gap() {
     let files = ["@2,2 @1,1", "@4,4 @3,NAN @2,2", "@4,4 @3,NAN @2,2", "@5,5 @4,4 @3,NAN @2,2"];
-    assert_eq!(stored("columns = 'time,rain'", &files), "2 1 4 gap 5");
+    assert_eq!(stored("columns = 'time,rain'", &files), "2 1 gap 4 5");
+    for (second, expected) in [("@5,5 @4,4 @3,3 @2,2", "2 1 5 4 3"), ("@5,5 @4,4 @2,2", "2 1 5 gap 4")] {
+        assert_eq!(stored("columns = 'time,rain'", &["@2,2 @1,1", second]), expected);
+    }
+}
+
+/// The spool must find a row's neighbours on pages that hold none of the new times.
+#[test]
+fn holes_and_further_amounts_are_found_among_rows_that_were_logged_long_ago() {
+    let mut rig = Rig::new();
+    rig.declaration = "columns = 'time,rain'\nrain.period = '10m'".parse().unwrap();
+    let row = |minute: u64| format!("{},1\n", 1_700_000_000 + 60 * minute);
+    for nth in 0..600 {
+        rig.pipe(&row(10 * nth));
+        assert_eq!(rig.stored(), ["rain=1"]);
+    }
+    for nth in 0..600 {
+        rig.pipe(&row(10 * nth + 1));
+    }
+    rig.pipe(&(row(6_000) + &row(6_020)));
+    assert_eq!(rig.rain(), "gap 1 gap 1");
 }

@@ -73,7 +73,7 @@ impl Rig {
 
     /// Runs a source until it ends, or until the delivery after so many have been stored.
     fn run_until(&mut self, source: Source, deliveries_max: usize) {
-        self.spool.counts_rain = self.declaration.counts_rain();
+        self.spool.rain = self.declaration.rain();
         let (declaration, folder) = (self.declaration.clone(), self.path(""));
         let ((outlet, mut deliveries, _stop), saved) = (Outlet::new(), self.spool.saved());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {

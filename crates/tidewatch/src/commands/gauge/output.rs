@@ -23,6 +23,7 @@ pub(super) struct Output {
     json: bool,
     skipped: AtomicU64,
     has_missed: AtomicBool,
+    has_conflict: AtomicBool,
     /// Whether receipts have been waited for in vain, and have not all been printed since.
     is_stalled: AtomicBool,
 }
@@ -37,7 +38,15 @@ pub(super) struct Voice {
 impl Output {
     pub(super) fn new(json: bool) -> io::Result<Self> {
         let (out, err) = (Printer::new(io::stdout())?, Printer::new(io::stderr())?);
-        Ok(Self { out, err, json, skipped: 0.into(), has_missed: false.into(), is_stalled: false.into() })
+        Ok(Self {
+            out,
+            err,
+            json,
+            skipped: 0.into(),
+            has_missed: false.into(),
+            has_conflict: false.into(),
+            is_stalled: false.into(),
+        })
     }
 
     /// Once every gauge has ended.
@@ -56,6 +65,7 @@ impl Output {
         let outcome = outcome.and_then(|()| {
             ensure!(skipped == 0, "skipped {skipped} of the lines or values");
             ensure!(!self.has_missed.load(Ordering::Relaxed), "the broker may have lost messages");
+            ensure!(!self.has_conflict.load(Ordering::Relaxed), "a kind has had two values for one time");
             ensure!(unprinted == 0 || stop.peek().is_some(), "the output is incomplete");
             Ok(())
         });
@@ -89,6 +99,7 @@ impl Voice {
         let output = &self.output;
         output.skipped.fetch_add(matches!(notice, Notice::Skipped { .. }).into(), Ordering::Relaxed);
         output.has_missed.fetch_or(matches!(notice, Notice::Missed(_)), Ordering::Relaxed);
+        output.has_conflict.fetch_or(matches!(notice, Notice::Conflict(..)), Ordering::Relaxed);
         let Notice::Saved(receipt, _) = notice else { return self.warn(notice) };
         let line = if output.json {
             serde_json::to_string(receipt).unwrap_or_default()
