@@ -1,6 +1,6 @@
 //! `tidewatch gauge` with rain, on a spool that is new or is an old copy.
 
-use crate::gauges::{GAUGE, complaints, logged, timed};
+use crate::gauges::{GAUGE, complaints, logged, restart_nodes, timed};
 use crate::harness::{Site, eventually};
 
 fn counter() -> String {
@@ -65,4 +65,16 @@ fn an_old_copy_of_a_spool_signs_no_row_of_a_file_under_a_second_date() {
     let readings = site.readings(4).into_iter().flat_map(|(_, entry)| Vec::from_iter(entry.readings()));
     let rows = readings.map(|it| format!("time={},{}", it.time_ms / 1_000, it.measurements[0]));
     assert_eq!(Vec::from_iter(rows), [1, 2, 2, 3].map(timed));
+}
+
+#[test]
+#[should_panic(expected = "rain is signed again")]
+fn known_issue_an_old_copy_of_a_spool_that_starts_in_an_outage_doubles_no_counters_rain() {
+    let mut site = put_copy_back_after("rain=130\n");
+    site.nodes.fill_with(|| None);
+    let mut gauge = site.spawn(&counter());
+    gauge.type_line("rain=132");
+    gauge.wait_for("waiting on disk");
+    restart_nodes(&mut site);
+    assert_ne!(logged(&site, 3)[2], "31", "rain is signed again");
 }

@@ -147,10 +147,10 @@ fn what_a_pipe_holds_when_a_gauge_is_stopped_with_no_reserve_is_logged_once() {
 }
 
 /// A gauge on a port is killed with a row that no file has room for. This gives the log after the next.
-fn logged_around_a_row_that_found_no_room(meanwhile: impl Fn(&Site)) -> Vec<String> {
+fn logged_around_a_row_that_found_no_room(kind: &str, meanwhile: impl Fn(&Site)) -> Vec<String> {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
     let mut gauge = Program::spawn_on(&mut on_bad_disk(&site, GAUGE), port.try_clone().expect("a copy"));
-    logger.write_all(b"1\n").expect("it is open");
+    write!(logger, "{kind}\n1\n").expect("it is open");
     gauge.wait_for("saved number 1 ");
     ALL_FULL.set(&site);
     logger.write_all(b"2\n").expect("it is open");
@@ -167,18 +167,23 @@ fn logged_around_a_row_that_found_no_room(meanwhile: impl Fn(&Site)) -> Vec<Stri
 
 #[test]
 fn a_serial_ports_rows_are_not_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full() {
-    assert_eq!(logged_around_a_row_that_found_no_room(|_| ())[1], "2", "a row that found no room is lost");
+    assert_eq!(
+        logged_around_a_row_that_found_no_room("level", |_| ())[1],
+        "2",
+        "a row that found no room is lost"
+    );
 }
 
+/// The disk is then just as it is if no row had come, so any end in the middle of a port's rows counts as a loss of rain.
 #[test]
-#[should_panic(expected = "a row that found no room is lost")]
-fn known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full() {
+fn a_serial_ports_rain_that_is_lost_with_the_machine_once_the_disk_and_the_reserve_are_full_leaves_a_gap() {
     let empty_shared_memory = |site: &Site| {
         let spool = u64::from_le_bytes(heads(site)[18..26].try_into().unwrap());
         fs::remove_file(format!("/dev/shm/tidewatch-{spool:016x}-intake")).unwrap();
+        // The next row is then no further amount of the first one's period.
+        std::thread::sleep(std::time::Duration::from_secs(1));
     };
-    let logged = logged_around_a_row_that_found_no_room(empty_shared_memory);
-    assert_eq!(logged[1], "2", "a row that found no room is lost");
+    assert_eq!(logged_around_a_row_that_found_no_room("rain", empty_shared_memory)[..2], ["1", "gap 2-2"]);
 }
 
 /// The disk may be full by the first start on a port.

@@ -273,3 +273,40 @@ fn a_cursor_of_197bc41e_goes_on_through_a_link_and_rotations() {
     rig.catch_up(&mut rig.follower("link/rows"));
     assert_eq!(rig.heights(), "2 3 4");
 }
+
+#[test]
+fn json_lines_behind_a_power_cuts_zeros_are_all_stored() {
+    let row = |value| format!("{{\"time\":@{value},\"level\":{value}}}\n");
+    for is_growing in [false, true] {
+        let mut rig = Rig::new();
+        rig.write("rows", &[row(1), row(2), "\0".repeat(40), row(3), row(4)].concat());
+        rig.read(is_growing);
+        assert_eq!((rig.heights(), rig.skipped), ("1 2 3 4".into(), Vec::new()));
+    }
+}
+
+/// So it is if a writer takes room in advance, or a network's file system shows a new length before the new bytes.
+#[test]
+fn zeros_at_a_files_end_that_are_filled_in_later_cost_no_row() {
+    let mut rig = Rig::new();
+    rig.write("rows", &(dated([1]) + &"\0".repeat(4096)));
+    let mut follower = rig.follower("rows");
+    follower.patience = Duration::from_secs(60);
+    rig.catch_up(&mut follower);
+    rig.overwrite(dated([1]).len(), &dated(2..=3));
+    rig.catch_up(&mut follower);
+    assert_eq!((rig.heights(), rig.skipped), ("1 2 3".into(), Vec::new()));
+}
+
+#[test]
+fn a_counter_loses_no_step_and_gains_no_gap_when_its_files_are_read_again() {
+    let mut rig = Rig::new();
+    rig.declaration = "rain.counter = true".parse().unwrap();
+    rig.write("rows", "");
+    for (last, replace) in (2..).zip(REPLACEMENTS) {
+        let totals = String::from_iter((1..=last).map(|nth| format!("@{nth},{}\n", nth * nth)));
+        replace(&mut rig, &format!("# Download {last}\ntime,rain\n{totals}"));
+        rig.read(true);
+    }
+    assert_eq!((rig.rain(), rig.skipped), ("3 5 7 9 11".into(), Vec::new()));
+}

@@ -1,0 +1,84 @@
+# Knowing a row by its time
+
+## The problem
+
+The gauge took rows without times from any input, and promised to log each once and never to date an old one as new. To keep that, it guessed.
+It judged a file by its inode, its times, its first and last bytes and how alike its rows were. It judged a broker by packet identifiers, their jumps, and `$SYS/broker/uptime`.
+
+Each fix added a guess, and the next search found a history that gave the same bytes. At `8bd0aed1`, 14 of the gauge's 30 known ways to lose, double or misdate a row had this one cause.
+Nearly every entry ended with the same advice: have the logger write times.
+
+## The decision
+
+A stored row has its own time, and is known by time, kind and value. A row without a time is only taken live. The spool already stored a dated value once, so the sources need only read enough.
+
+### Files
+
+| Option | Result |
+|---|---|
+| No cursor: read everything at each change | Exact, but a change costs as much as the last line of the table below |
+| Keep the old follower, and only refuse rows without times | Not built. It keeps 1,400 lines whose only job is those rows |
+| **A hash of the bytes read, and a list of finished files** | Chosen. Any file that begins with those bytes goes on from there, and any other is read whole |
+
+Rotated files are ordered by their first rows' times. That removed all that told counts that run up from counts that run down, and made a clock that is set back harmless.
+The model of a logger (400 seeds of rotations, copies, links, zeros and kills) passes with dated rows, and no longer needs its two excuses for histories that looked alike.
+Four real gauges under 106 rotations, rewrites in place and kills logged 2,421 rows exactly and in order.
+
+A year of rows at one every 2 s is 15.8 million, in 268 MB. The spool remembers only the newest 4.7 million. Each case ran once on one busy core, into a spool on disk with no valley:
+
+| The file | Seconds | Rows stored |
+|---|--:|--:|
+| is read for the first time | 174 | all |
+| is unchanged at a start | 0.33 | 0 |
+| is replaced by a copy with one more row | 0.33 | 1 |
+| loses its first row and gains one, and so is read again | 66 | 1 |
+
+The new row waits for that last minute. To find the old place in a changed file would spare that, and is the kind of search that was just removed.
+
+Rows from before the spool's memory used to be named one by one and copied to `skipped`. For a file that is read again they are millions, and the file keeps them, so only the first is named.
+
+### Pipes
+
+Bytes that one look counts came after the look before it. That bounds each byte's wait with no file times, however far the gauge is behind, in 60 lines without I/O.
+A first idea, "late unless the pipe was seen empty within 10 s", would have refused a fast writer that never lets the pipe run dry.
+The last look used to be kept in shared memory for a gauge that follows a kill. It now rides on each commit. So a row that comes between a kill and the next start is skipped if the pipe had been silent for 10 s.
+
+### Brokers
+
+The guide publishes `1.42` with no declaration, and that should go on working.
+
+| Option | Why not |
+|---|---|
+| Demand `time.format = "arrival"`, and keep no session under it | It breaks the guide's use. Each restart needs a gap, and what was missed is gone instead of kept in `skipped` |
+| Call the queue empty once a ping comes back with no message before it | A broker that meters out its queue would pass an old level as new. This was not tried on such a broker |
+| A second connection with no session, for rows without times | The two streams must be paired, and a shared subscription splits them |
+| **A new label for each connection's subscription** | Chosen. A queued message has the old label or none. Three restarts at Mosquitto with nothing missed left no gap |
+
+A broker might label a message only when it sends it. So the first late message ends the trust in labels, and the session is emptied and begun anew. Its gap is due anyway.
+MQTT 3.1.1 has no labels, so there a gauge whose messages have no times begins a new session at each start.
+
+A broker's crash or full queue is no longer guessed from identifiers. The hole in the rows' times shows it.
+An absence at QoS 0 used to leave a gap only for rain, and so lost a crest in silence. It now leaves one for any row.
+
+## What it gained
+
+| | Lines gone | Lines come |
+|---|--:|--:|
+| Source of `gauge` and `mqtt` | 3,695 | 1,513 |
+| Their unit tests | 1,465 | 366 |
+| Tests of the program | 657 | 486 |
+
+The price is that files and named pipes need times, and that rows without times which come while the gauge is away reach `skipped` and not the log.
+
+## Wrong guesses
+
+- Files with no row yet were sorted first, since their time was unknown. A logger that went on in a freshly rotated file then had that row logged before older ones, in 2 of 400 seeds. The first guess at the cause was a power cut's zeros, and mending that changed nothing. They are now sorted last.
+- "The session is new" was read from the last connection alone. The gauge falls back to MQTT 3.1.1 only on its third connection, by which time the broker has a session, so the first live message was skipped. What counts is a session that has never had a topic.
+- The test of a paused gauge failed once, when a row that was written just after `SIGSTOP` was signed. A signal does not stop all threads at once, so the test now waits until it has.
+
+## What is left
+
+- `echo 250` and a relay that starts within `1.250` give the same bytes, as do a port's whole first number and the end of one. A pipe's is signed, and a port's is skipped. A name or a time in the row settles both.
+- A correction that is taken back gives the same rows as an old download. To log it would have every new reading of a file with both values log them again.
+- With no room on the disk, a port's rows have only memory, and a reboot takes them. To send them unstored could sign one number twice.
+- An old copy of a spool that starts in an outage signs a counter's rain since the copy as one step. It learns that it is old only when that row is stored and numbered. To hold the step back would hold back every counter's first step in every outage.
