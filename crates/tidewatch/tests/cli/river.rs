@@ -52,3 +52,20 @@ fn gauges_are_judged_by_their_own_periods_and_their_names_stay_text() {
     assert!(site.fail("gauges", "").contains("--stale"));
     assert!(site.run("gauges --stale --node 3", "").contains("ford"));
 }
+
+#[test]
+fn a_gauges_part_states_its_kinds_and_an_allowance_that_follows_its_periods() {
+    let site = crate::changes::pilot();
+    let part = |words| site.run(&format!("keygen sensor --key new.key --name new {words}"), "");
+    assert!(part("--km 1").contains("allowance = 36000\n") && part("--allowance 7").contains("allowance = 7\n"));
+    assert!(site.fail("keygen sensor --name new --kinds level,level:5", "").contains("only once"));
+    site.write("new.toml", &part("--period-s 900 --kinds level,battery:3600"));
+    let said = site.run("roster add new.toml", "");
+    assert!(said.contains("kinds level,battery:3600, allowance 3600 an hour"), "{said}");
+
+    let said = site.run("roster set-gauge new --kinds level:10,rain", "");
+    assert!(said.contains("kinds level:10,rain, allowance 7200 an hour"), "{said}");
+    site.run("roster set-gauge new --allowance 100", "");
+    let said = site.run("roster set-gauge new --period-s 1", "");
+    assert!(said.contains("allowance 100 an hour"), "one that was chosen stays: {said}");
+}
