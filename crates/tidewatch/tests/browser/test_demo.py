@@ -78,6 +78,16 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     expect(banner).to_contain_text("No answer from the node")
 
 
+def test_a_healed_liar_that_is_still_shunned_is_not_counted_on(demo: Demo, page: Page) -> None:
+    page.goto(demo.url)
+    expect(page.locator("#margin b")).to_have_text("2")
+    press(page, "Add a liar")
+    expect(page.locator("#concerns")).to_contain_text("1 node caught lyingnode 2")
+    assert "go on shunning it" in press(page, "Heal everything")
+    assert "can spare no more" in press(page, "Kill a node")
+    expect(page.locator("#margin b")).to_have_text("0")
+
+
 def test_the_page_shows_a_flood_a_revoked_key_and_a_new_node(demo: Demo, page: Page) -> None:
     page.goto(demo.url)
     expect(page.locator("#verdict")).to_contain_text("over the warning level")

@@ -57,7 +57,9 @@ fn gauges_are_judged_by_their_own_periods_and_their_names_stay_text() {
 fn a_gauges_part_states_its_kinds_and_an_allowance_that_follows_its_periods() {
     let site = crate::changes::pilot();
     let part = |words| site.run(&format!("keygen sensor --key new.key --name new {words}"), "");
-    assert!(part("--km 1").contains("allowance = 36000\n") && part("--allowance 7").contains("allowance = 7\n"));
+    assert!(
+        part("--km 1").contains("allowance = 36000\n") && part("--allowance 7").contains("allowance = 7\n")
+    );
     assert!(site.fail("keygen sensor --name new --kinds level,level:5", "").contains("only once"));
     site.write("new.toml", &part("--period-s 900 --kinds level,battery:3600"));
     let said = site.run("roster add new.toml", "");
