@@ -135,6 +135,11 @@ impl Paths {
         self.peers.iter().filter(|path| path.present != path.listed).count()
     }
 
+    /// Whether a payload is a greeting, which may go through relays too.
+    pub(crate) fn is_greeting(payload: &[u8]) -> bool {
+        matches!(payload, [ECHO, token @ ..] if *token == GREETING.to_le_bytes())
+    }
+
     /// Takes a payload that `peer` once made. Returns whether it was a challenge or an echo, and so is not for the engine.
     pub(crate) fn receive(&mut self, now: Time, peer: NodeId, source: SocketAddr, payload: &[u8]) -> bool {
         self.peers[peer.index()].heard_at = Some(now);

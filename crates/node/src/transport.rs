@@ -12,10 +12,11 @@ use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustix::net::sockopt;
 use tidewatch_proof::{Directory, NodeId};
 use tidewatch_protocol::Time;
+use tidewatch_protocol::mesh::FRAME_BYTES_MAX;
 
 /// Longer datagrams are cut to this, and then fail their link tag. It is a little more than the
 /// protocol sends, so that a transport built on [`Udp`] has room for a header.
-const DATAGRAM_BYTES_MAX: usize = 1280;
+const DATAGRAM_BYTES_MAX: usize = FRAME_BYTES_MAX + 80;
 /// Datagrams read by one system call.
 const BATCH: usize = 32;
 /// Datagrams that wait for a flush.

@@ -11,7 +11,7 @@
 //!
 //! `machine` calls them in turn, and `epoch` starts a machine for each roster.
 //! `sync` brings a node back after an absence, and `peers` decides what is sent to whom,
-//! and how fast. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
+//! and how fast. [`mesh`] forwards through peers. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
 mod aggregation;
@@ -27,6 +27,7 @@ mod keys;
 mod liveness;
 mod machine;
 mod mempool;
+pub mod mesh;
 mod peers;
 mod safety;
 mod storage;

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each module may import only those before it.
-const LAYERS: [&str; 20] = [
+const LAYERS: [&str; 21] = [
     "tuning",
     "keys",
     "storage",
@@ -15,6 +15,7 @@ const LAYERS: [&str; 20] = [
     "election",
     "safety",
     "engine",
+    "mesh",
     "timers",
     "peers",
     "context",

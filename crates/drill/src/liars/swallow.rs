@@ -8,9 +8,19 @@ use tidewatch_protocol::Time;
 use tidewatch_protocol::message::{Hop, Message};
 
 use super::{Kit, Trick};
+use crate::scenario::Act;
 
 /// The share of the rounds in which it delays, and does not drop.
 const DELAY_ODDS: f64 = 0.3;
+
+/// Pings, pongs and most votes are shorter, even on a long route.
+const SMALL_FRAME_BYTES: usize = 200;
+
+/// Whether a liar with this act drops a frame that it should forward. None forwards in good faith, and `swallow` lets the small
+/// ones through, so that the route seems to work.
+pub(crate) fn swallows(act: Act, frame: &[u8]) -> bool {
+    act != Act::Swallow || frame.len() >= SMALL_FRAME_BYTES
+}
 
 pub(super) struct Swallow;
 

@@ -18,6 +18,7 @@ mod desk;
 mod heads;
 mod host;
 mod meter;
+mod open_keys;
 mod post;
 mod questions;
 mod retired;

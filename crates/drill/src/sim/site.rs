@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::iter::once;
 use std::time::Duration;
 
-use tidewatch_protocol::link::OVERHEAD_BYTES;
-
 use super::coap::Caller;
 use super::desk::Call;
 use super::host::{Host, Input};
+use super::open_keys::datagram_bytes;
 use super::post::{Content, Ends, Evidence, Letter, Post};
 use super::questions::Asked;
 use super::sensors::Sensors;
@@ -136,8 +135,7 @@ impl Site {
         let post = &mut self.post;
         match content {
             Content::Datagram(ends, payload) => {
-                let through =
-                    self.host.downlink.receive(&post.network, at, from, payload.len() + OVERHEAD_BYTES);
+                let through = self.host.downlink.receive(&post.network, at, from, datagram_bytes(&payload));
                 // If the cap has just been lifted, it must still not pass those that are queued.
                 let last = self.queued.back().map_or(at, |(last, ..)| *last);
                 self.queued.extend(through.map(|at| (at.max(last), ends, payload)));

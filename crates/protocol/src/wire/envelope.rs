@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! messages                        of the first epoch
+//! 0x7a or 0x7b | note             about forwarding, which the host deals with
 //! 0x7c or 0x7d | 16 bytes         a challenge to an address, or its echo, which the host deals with
 //! 0x7e | epoch u24 | messages     of a later one
 //! 0x7f | letter

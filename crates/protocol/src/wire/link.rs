@@ -181,7 +181,9 @@ impl Links {
         let (from, rest) = datagram.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (claimed, sealed) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (version, from) = version_and_sender(*from);
-        if sealed.len() > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES {
+        if sealed.len()
+            > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES + super::frame::PING_BYTES
+        {
             return Err(Rejected::Malformed);
         }
         let has_tagged = |&peer: &NodeId| {
@@ -214,6 +216,36 @@ impl Links {
                 inward_root,
             }
         })
+    }
+}
+
+/// What forwarding needs of a node's keys to its peers. A simulator can put something cheaper in their place.
+pub trait Keyring {
+    /// As [`Links::wrap`].
+    fn wrap(&self, to: NodeId, payload: &[u8], datagram: &mut Vec<u8>);
+    /// As [`Links::unwrap`].
+    fn open<'a>(&self, datagram: &[u8], payload: &'a mut Vec<u8>) -> Result<(NodeId, &'a [u8]), Rejected>;
+    /// A short tag that shows a peer that these bytes are from this node. They must be no valid payload.
+    fn outward_code(&self, to: NodeId, bytes: &[u8]) -> u32;
+    /// The code that a peer makes for this node.
+    fn inward_code(&self, from: NodeId, bytes: &[u8]) -> u32;
+}
+
+impl Keyring for Links {
+    fn wrap(&self, to: NodeId, payload: &[u8], datagram: &mut Vec<u8>) {
+        Links::wrap(self, to, payload, datagram);
+    }
+
+    fn open<'a>(&self, datagram: &[u8], payload: &'a mut Vec<u8>) -> Result<(NodeId, &'a [u8]), Rejected> {
+        self.unwrap(datagram, payload)
+    }
+
+    fn outward_code(&self, to: NodeId, bytes: &[u8]) -> u32 {
+        tag(&self.keys(to).outward.tag, bytes) as u32
+    }
+
+    fn inward_code(&self, from: NodeId, bytes: &[u8]) -> u32 {
+        tag(&self.keys(from).inward.tag, bytes) as u32
     }
 }
 

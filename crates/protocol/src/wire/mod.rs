@@ -5,6 +5,7 @@ mod delta;
 pub mod envelope;
 pub(crate) mod erasure;
 pub(crate) mod fragments;
+pub(crate) mod frame;
 pub mod link;
 pub mod message;
 pub(crate) mod ticket;

@@ -101,7 +101,8 @@ pub fn main() -> Result<()> {
     let (clock, cue) = (node.clock.clone(), Cue::default());
     let levers = Levers { me, network, faults: watch::Sender::default(), clock, cue: cue.clone() };
     levers.pull(&read_line()?);
-    let shim = Shim::new(node.bind()?, me, &part, shim_network, meter.clone())?;
+    let mut shim = Shim::new(node.bind()?, me, &part, shim_network, meter.clone())?;
+    shim.cue = cue.clone();
 
     let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
     let (band, liars_cue) = (Band::new(&part.scenario, part.acts), cue.clone());

@@ -13,6 +13,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster};
 use tidewatch_protocol::epoch::{self, Identity, Member};
+use tidewatch_protocol::mesh::Mesh;
 use tidewatch_protocol::{Engine, Keys, Phase, Setup, Standing, Status};
 use tidewatch_store::{Counts, MemoryDisk, OpenError, Owner, Store};
 
@@ -74,6 +75,8 @@ pub(super) struct Host {
     pub(super) origin: Duration,
     meter: Arc<Meter>,
     uplink: Uplink,
+    /// That of its last start.
+    mesh: Mesh,
     pub(super) downlink: Downlink,
     rng: ChaCha8Rng,
     sync: SyncTime,
@@ -121,6 +124,7 @@ impl Host {
         band: Arc<Band>,
     ) -> Result<Self, OpenError> {
         let (disk, params) = (MemoryDisk::new(), signatures.roster.params());
+        let public = signatures.roster.nodes()[me.index() % params.nodes].keys;
         Store::create(disk.clone(), Owner::numbered(&params, me))?;
         Ok(Self {
             disk,
@@ -133,7 +137,7 @@ impl Host {
             me,
             params,
             number: me,
-            public: signatures.roster.nodes()[me.index() % params.nodes].keys,
+            public,
             roster: signatures.roster.clone(),
             started_in: 1,
             signatures,
@@ -141,6 +145,7 @@ impl Host {
             origin: options.warm_up,
             meter: Arc::new(Meter::new(options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
+            mesh: Mesh::new(&public, Arc::default(), [0; 32]),
             rng: scenario.rng("host", me.0.into()),
             sync: SyncTime {
                 healthy: options.sync,
@@ -259,8 +264,14 @@ impl Host {
         self.old_refusals = self.disk.counts().refusals;
         let time = time_of_day(now.as_secs_f64() - self.origin.as_secs_f64() + self.skew_s);
         process.engine.handle(now, tidewatch_protocol::Input::Clock(time));
-        let mut line = Line::new((now, self.number), &self.meter, &mut self.uplink, &mut self.sent, post);
-        line.is_lying = self.cue.has_begun();
+        let mut line = Line::new(
+            (now, self.number),
+            &self.meter,
+            (&mut self.uplink, &mut self.mesh),
+            &mut self.sent,
+            post,
+        );
+        line.act = self.liar.map(|liar| liar.act).filter(|_| self.cue.has_begun());
         if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
         }
@@ -403,8 +414,10 @@ impl Host {
             }),
             entropy: self.rng.random(),
         };
+        let entropy = identity.entropy;
         let member = Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?;
         let (standing, engine) = (member.standing(), Box::new(member));
+        self.mesh = Mesh::new(&self.public, standing.directory.clone(), entropy);
         Ok(Process::new(engine, log, [journal, checkpointer, preparer, changer], standing, now))
     }
 

@@ -139,9 +139,13 @@ impl Process {
                 // A real node has no key for a peer that it has not heard of.
                 Input::Datagram(from, _) if from.index() >= self.standing.directory.peers().len() => {}
                 Input::Datagram(from, payload) => {
+                    let mut opened = Vec::new();
+                    let Some((from, payload)) = line.receive(woken, from, &payload, &mut opened) else {
+                        continue;
+                    };
                     let site = line.post.homes[from.index()];
-                    match self.engine.receive(woken, from, &payload) {
-                        Ok(()) | Err(Rejected::OverBudget) => line.post.trace_received(woken, site, &payload),
+                    match self.engine.receive(woken, from, payload) {
+                        Ok(()) | Err(Rejected::OverBudget) => line.post.trace_received(woken, site, payload),
                         Err(why) => line.post.evidence.push(Evidence::Accused(site, why)),
                     }
                 }
@@ -174,7 +178,7 @@ impl Process {
         }
         stepped?;
         (self.free_at, self.rested_at, self.due) =
-            (line.now(), woken + self.wake_gap, self.engine.deadline());
+            (line.now(), woken + self.wake_gap, self.engine.deadline().min(line.deadline()));
         let View { decided, proved, share, .. } = self.engine.view(self.free_at);
         self.questions.follow_up(self.free_at, proved.as_deref(), &self.log, line.post);
         let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));

@@ -5,16 +5,19 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::envelope::Envelope;
-use tidewatch_protocol::link::OVERHEAD_BYTES;
+use tidewatch_protocol::mesh::{Mesh, Outgoing, frame_source, is_frame};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::{Standing, Wire};
 
 use super::conduct::Conduct;
 use crate::liars::letters::falsify;
+use crate::liars::swallows;
 use crate::network::Uplink;
+use crate::scenario::Act;
 use crate::sim::Traffic;
 use crate::sim::breakdown::Event;
 use crate::sim::meter::Meter;
+use crate::sim::open_keys::{OpenKeys, datagram_bytes};
 use crate::sim::post::{Content, Crossing, Ends, Evidence, Post};
 
 /// What a node has sent, counted before any of it is lost.
@@ -31,11 +34,12 @@ pub(super) struct Line<'a> {
     pub(super) meter: &'a Meter,
     pub(super) post: &'a mut Post,
     uplink: &'a mut Uplink,
+    mesh: &'a mut Mesh,
     pub(super) sent: &'a mut Sent,
     /// The node's number in the directory.
     pub(super) number: NodeId,
-    /// Whether the node lies. A trick sees only its epoch's own messages, so its letters are falsified here.
-    pub(super) is_lying: bool,
+    /// Its act, if it lies. A trick sees only its epoch's own messages, so its letters and others' frames are dealt with here.
+    pub(super) act: Option<Act>,
     /// The node's standing, if this step has changed it.
     pub(super) standing: Option<Standing>,
     /// The time and the processor time when the step began.
@@ -48,12 +52,12 @@ impl<'a> Line<'a> {
     pub(super) fn new(
         (now, number): (Duration, NodeId),
         meter: &'a Meter,
-        uplink: &'a mut Uplink,
+        (uplink, mesh): (&'a mut Uplink, &'a mut Mesh),
         sent: &'a mut Sent,
         post: &'a mut Post,
     ) -> Self {
         let began = (now, meter.spent());
-        Self { meter, post, uplink, sent, number, is_lying: false, standing: None, began, queue: Vec::new() }
+        Self { meter, post, uplink, mesh, sent, number, act: None, standing: None, began, queue: Vec::new() }
     }
 
     /// The step's start, and all the work since.
@@ -61,22 +65,48 @@ impl<'a> Line<'a> {
         let (at, spent) = self.began;
         at + (self.meter.spent() - spent)
     }
+
+    /// Takes what has come from a neighbour. Returns whose payload it holds for the engine, if anyone's.
+    pub(super) fn receive<'b>(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        bytes: &'b [u8],
+        opened: &'b mut Vec<u8>,
+    ) -> Option<(NodeId, &'b [u8])> {
+        let keys = OpenKeys(self.number);
+        match is_frame(bytes) {
+            true => self.mesh.receive_frame(now, bytes, &keys, opened).ok()?,
+            false => self.mesh.receive(now, from, bytes, &keys).ok()?.then_some((from, bytes)),
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        self.mesh.deadline()
+    }
+
+    fn transmit(&mut self, to: NodeId, bytes: Box<[u8]>) {
+        self.meter.charge_datagram();
+        self.sent.bytes += datagram_bytes(&bytes) as u64;
+        self.sent.packets += 1;
+        self.queue.push((to, bytes));
+    }
 }
 
 impl Wire for Line<'_> {
     fn send(&mut self, to: NodeId, payload: &[u8]) {
         assert!(to != self.number, "node {to} sends to itself");
         let lie = match Envelope::open(payload) {
-            Ok(Envelope::Letter(letter)) if self.is_lying => {
+            Ok(Envelope::Letter(letter)) if self.act.is_some() => {
                 let Some(lie) = falsify(letter, self.sent.bytes) else { return };
                 Some(lie)
             }
             _ => None,
         };
         let payload = lie.as_deref().unwrap_or(payload);
-        self.meter.charge_datagram();
-        self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
-        self.sent.packets += 1;
+        if !self.mesh.relay(self.now(), to, payload, &OpenKeys(self.number)) {
+            self.transmit(to, payload.into());
+        }
         let mut rest =
             if let Ok(Envelope::Messages(_, messages)) = Envelope::open(payload) { messages } else { &[] };
         while let before @ 1.. = rest.len()
@@ -87,12 +117,12 @@ impl Wire for Line<'_> {
             self.post.evidence.extend(evidence);
             self.post.trace(self.now(), Event::sent(message));
         }
-        self.queue.push((to, payload.into()));
     }
 
     fn note_standing(&mut self, standing: &Standing) {
         self.post.evidence.push(Evidence::Followed(standing.roster.clone()));
         self.standing = Some(standing.clone());
+        self.mesh.set_directory(standing.directory.clone());
         let seat = standing.directory.peers().get(self.number.index()).and_then(|me| me.seat);
         if let Some((conduct, seat)) = self.sent.conduct.as_mut().zip(seat) {
             conduct.me = seat;
@@ -100,13 +130,21 @@ impl Wire for Line<'_> {
     }
 
     fn flush(&mut self) {
+        for (to, Outgoing::Payload(bytes) | Outgoing::Frame(bytes)) in
+            self.mesh.step(self.now(), &OpenKeys(self.number))
+        {
+            let act = self.act.filter(|_| frame_source(&bytes).is_some_and(|source| source != self.number));
+            if !act.is_some_and(|act| swallows(act, &bytes)) {
+                self.transmit(to, bytes.into());
+            }
+        }
         if self.queue.is_empty() {
             return;
         }
         let now = self.now();
         for (to, payload) in self.queue.drain(..) {
             let (ends, to) = (Ends { from: self.number, to }, self.post.homes[to.index()]);
-            let (from, bytes) = (self.post.me, payload.len() + OVERHEAD_BYTES);
+            let (from, bytes) = (self.post.me, datagram_bytes(&payload));
             let flight = self.uplink.send(&self.post.network, now, to, bytes);
             let way = self.post.network.way(from, to, bytes);
             if !way.is_over() {

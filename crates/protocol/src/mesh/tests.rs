@@ -1,0 +1,327 @@
+//! Meshes of real keys and no engine, on a virtual clock. Every node sends every other a payload twenty times a second.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidewatch_proof::Valley;
+
+use super::*;
+use crate::link::Links;
+
+const HOP: Time = Time::from_millis(8);
+
+/// What a relay does with another's frame: passes it on after this long, or drops it.
+type Conduct = fn(&[u8]) -> Option<Time>;
+
+struct Net {
+    valley: Valley,
+    nodes: Vec<Option<(Mesh, Links)>>,
+    is_linked: Box<dyn Fn(usize, usize) -> bool>,
+    liars: BTreeMap<usize, Conduct>,
+    loss: f64,
+    now: Time,
+    flights: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
+    /// Every datagram since the last run began, with its sender and receiver.
+    sent: Vec<(usize, usize, Vec<u8>)>,
+    rng: ChaCha8Rng,
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId(node as u16)
+}
+
+impl Net {
+    fn new(nodes: usize, seed: u64, is_linked: impl Fn(usize, usize) -> bool + 'static) -> Self {
+        let mut net = Self {
+            valley: Valley::new([1; 32], nodes, 1).unwrap(),
+            nodes: (0..nodes).map(|_| None).collect(),
+            is_linked: Box::new(is_linked),
+            liars: BTreeMap::new(),
+            loss: 0.0,
+            now: Time::ZERO,
+            flights: BTreeMap::new(),
+            sent: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        };
+        (0..nodes).for_each(|node| net.start(node));
+        net
+    }
+
+    fn line(nodes: usize, reach: usize, seed: u64) -> Self {
+        Self::new(nodes, seed, move |a, b| a.abs_diff(b) <= reach)
+    }
+
+    fn start(&mut self, node: usize) {
+        let (roster, secret) = (&self.valley.roster, self.valley.nodes[node].clone());
+        let mesh = Mesh::new(&secret.public(), roster.directory().clone(), self.rng.random());
+        self.nodes[node] = Some((mesh, Links::new(roster, secret)));
+    }
+
+    fn mesh(&mut self, node: usize) -> &mut Mesh {
+        &mut self.nodes[node].as_mut().unwrap().0
+    }
+
+    fn transmit(&mut self, from: usize, to: usize, outgoing: Outgoing) {
+        let (mut datagram, mut held) = (Vec::new(), Some(Time::ZERO));
+        match outgoing {
+            Outgoing::Payload(payload) => {
+                self.nodes[from].as_ref().unwrap().1.wrap(id(to), &payload, &mut datagram)
+            }
+            Outgoing::Frame(frame) => datagram = frame,
+        }
+        if let Some(conduct) =
+            self.liars.get(&from).filter(|_| frame_source(&datagram).is_some_and(|it| it != id(from)))
+        {
+            held = conduct(&datagram);
+        }
+        if let Some(held) = held.filter(|_| (self.is_linked)(from, to) && !self.rng.random_bool(self.loss)) {
+            self.flights.insert((self.now + HOP + held, self.rng.random()), (to, datagram.clone()));
+        }
+        self.sent.push((from, to, datagram));
+    }
+
+    /// Returns whose payload the node's engine gets, if anyone's.
+    fn deliver(&mut self, to: usize, datagram: &[u8]) -> Result<Option<usize>, Rejected> {
+        let (Some((mesh, links)), mut opened) = (&mut self.nodes[to], Vec::new()) else { return Ok(None) };
+        let taken = if is_frame(datagram) {
+            mesh.receive_frame(self.now, datagram, links, &mut opened)?
+        } else {
+            let (from, payload) = links.open(datagram, &mut opened)?;
+            mesh.receive(self.now, from, payload, links)?.then_some((from, payload))
+        };
+        Ok(taken.map(|(from, payload)| {
+            assert_eq!(payload[..3], [0, from.0 as u8, to as u8]);
+            from.index()
+        }))
+    }
+
+    fn step(&mut self, node: usize) -> usize {
+        let Some((mesh, links)) = &mut self.nodes[node] else { return 0 };
+        let outgoing = mesh.step(self.now, links);
+        outgoing.into_iter().map(|(to, outgoing)| self.transmit(node, to.index(), outgoing)).count()
+    }
+
+    /// Returns the share of the payloads that arrived, for the pair of correct nodes that fared worst.
+    fn run(&mut self, ms: u64) -> f64 {
+        let (count, mut arrived) = (self.nodes.len(), BTreeMap::<_, u32>::new());
+        let pairs =
+            Vec::from_iter((0..count * count).map(|it| (it / count, it % count)).filter(|(a, b)| a != b));
+        self.sent.clear();
+        for _ in 0..ms / 2 {
+            self.now += Time::from_millis(2);
+            while let Some(first) = self.flights.first_entry().filter(|it| it.key().0 <= self.now) {
+                let (to, datagram) = first.remove();
+                if let Ok(Some(from)) = self.deliver(to, &datagram) {
+                    *arrived.entry((from, to)).or_default() += 1;
+                }
+            }
+            let turn = self.now.as_millis() as usize / 2 % 25;
+            for &(from, to) in pairs.iter().filter(|(from, to)| (from * 7 + to) % 25 == turn) {
+                let Some((mesh, links)) = &mut self.nodes[from] else { continue };
+                let mut payload = vec![0, from as u8, to as u8];
+                payload.resize(self.rng.random_range(3..600), 0);
+                if !mesh.relay(self.now, id(to), &payload, links) {
+                    self.transmit(from, to, Outgoing::Payload(payload));
+                }
+            }
+            (0..count).for_each(|node| _ = self.step(node));
+        }
+        let is_correct = |node: &usize| self.nodes[*node].is_some() && !self.liars.contains_key(node);
+        let counts =
+            pairs.iter().filter(|(a, b)| is_correct(a) && is_correct(b)).map(|pair| arrived.get(pair));
+        f64::from(counts.min().unwrap().copied().unwrap_or(0)) * 50.0 / ms as f64
+    }
+
+    fn frames(&self) -> impl Iterator<Item = &(usize, usize, Vec<u8>)> {
+        self.sent.iter().filter(|(.., datagram)| is_frame(datagram))
+    }
+
+    /// A frame with a payload that the first node sends the last along this route.
+    fn frame(&mut self, route: &[usize]) -> Vec<u8> {
+        let ([from, relays @ .., to], now) = (route, self.now) else { panic!("a route has two ends") };
+        let (mesh, links) = self.nodes[*from].as_mut().unwrap();
+        let mut payload = vec![0, *from as u8, *to as u8];
+        payload.resize(1000, 0);
+        mesh.send_frame(
+            now,
+            id(*to),
+            &Vec::from_iter(relays.iter().map(|&it| id(it))),
+            (&Note::Nothing, &payload),
+            links,
+        );
+        let Some((_, Outgoing::Frame(frame))) = mesh.outgoing.pop() else { panic!("it lacks a counter") };
+        frame
+    }
+}
+
+#[test]
+fn nodes_that_all_hear_each_other_send_nothing_of_their_own() {
+    let mut net = Net::line(7, 7, 1);
+    assert!(net.run(3000) > 0.95);
+    assert_eq!(net.sent.len(), 7 * 6 * 60);
+}
+
+#[test]
+fn the_ends_of_the_longest_chain_find_each_other() {
+    let mut net = Net::line(31, 1, 1);
+    net.run(12_000);
+    let share = net.run(2000);
+    assert!(share > 0.9, "{share}");
+}
+
+#[test]
+fn any_connected_graph_delivers_through_loss_and_restarts() {
+    for seed in 0..12 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut links = BTreeSet::from_iter((1..10).map(|node| (rng.random_range(0..node), node)));
+        links.extend((0..seed).map(|_| (rng.random_range(0..5), rng.random_range(5..10))));
+        let mut net = Net::new(10, seed, move |a, b| links.contains(&(a.min(b), a.max(b))));
+        net.loss = 0.05;
+        net.run(3000);
+        (0..3).for_each(|_| net.start(rng.random_range(0..10)));
+        net.run(3000);
+        let share = net.run(4000);
+        assert!(share > 0.55, "seed {seed}: {share}");
+    }
+}
+
+/// Three of the four nodes that could bridge one place lie.
+#[test]
+fn routes_go_round_relays_that_drop_pick_or_delay() {
+    let conducts: [Conduct; 3] =
+        [|_| None, |frame| (frame.len() < 200).then_some(Time::ZERO), |_| Some(Time::from_secs(1))];
+    for (seed, conduct) in (0..).zip(conducts.repeat(2)) {
+        let mut net = Net::line(19, 4, seed);
+        net.run(seed / 3 * 3000);
+        net.liars.extend((8..11).map(|liar| (liar, conduct)));
+        net.run(5000);
+        let share = net.run(3000);
+        let through_liars = net.frames().filter(|(from, _, frame)| {
+            net.liars.contains_key(from)
+                && frame_source(frame).is_some_and(|it| !net.liars.contains_key(&it.index()))
+        });
+        let (through_liars, all) = (through_liars.count(), net.frames().count());
+        assert!(share > 0.5 && through_liars < all / 100, "seed {seed}: {share}, {through_liars} of {all}");
+    }
+}
+
+#[test]
+fn a_liar_that_claims_to_hear_everyone_draws_no_route() {
+    let mut net = Net::line(13, 2, 1);
+    net.liars.insert(2, |_| None);
+    let map = Map::new(13, |_| true);
+    net.mesh(2).map = (map.clone(), map.digest(), Time::MAX);
+    net.run(5000);
+    assert!(net.run(3000) > 0.8);
+}
+
+#[test]
+fn a_link_that_works_one_way_is_gone_round_and_is_used_again_once_it_has_healed() {
+    let mut net = Net::new(4, 1, |from, to| (from, to) != (0, 3));
+    net.run(4000);
+    assert!(net.run(2000) > 0.95 && net.frames().count() > 0);
+    net.is_linked = Box::new(|_, _| true);
+    net.run(4000);
+    assert!(net.run(2000) > 0.95 && net.frames().count() == 0);
+}
+
+#[test]
+fn a_dead_node_costs_few_datagrams_and_none_of_its_payloads_is_relayed() {
+    let mut net = Net::line(10, 10, 1);
+    net.run(1000);
+    net.nodes[9] = None;
+    net.run(10_000);
+    net.run(10_000);
+    let payloads = 9 * 9 * 200;
+    assert!(net.sent.len() < payloads * 105 / 100, "{} for {payloads}", net.sent.len());
+    assert!(net.frames().all(|(.., frame)| frame.len() < 100));
+}
+
+#[test]
+fn no_relay_passes_on_a_frame_that_is_replayed_or_changed() {
+    let mut net = Net::line(4, 1, 1);
+    net.run(3000);
+    let frame = net.frame(&[0, 1, 2, 3]);
+    // A later hop's counter and code, and the datagram's body, are for that hop to check.
+    let checked: [Range<usize>; 3] = [0..16, 22..24, 30..48];
+    for at in checked.into_iter().flatten() {
+        let mut changed = frame.clone();
+        changed[at] ^= 1;
+        assert!(!is_frame(&changed) || net.deliver(1, &changed).is_err(), "byte {at}");
+    }
+    assert!(net.deliver(1, &[&frame[..], &[0]].concat()).is_err());
+    assert_eq!(net.step(1), 0);
+    assert_eq!((net.deliver(1, &frame), net.step(1)), (Ok(None), 1));
+    assert_eq!(net.deliver(1, &frame), Err(Rejected::Unauthentic));
+    net.start(1);
+    net.run(3000);
+    assert_eq!(net.deliver(1, &frame), Err(Rejected::Unauthentic));
+}
+
+#[test]
+fn a_relay_cannot_pass_a_frames_datagram_off_as_a_direct_one() {
+    let mut net = Net::line(4, 1, 1);
+    net.run(3000);
+    let frame = net.frame(&[0, 1, 2]);
+    assert_eq!(net.deliver(2, Frame::read(&frame).unwrap().datagram), Err(Rejected::Unauthentic));
+}
+
+#[test]
+fn a_liar_gets_no_more_than_its_share_of_a_relay_and_takes_nobody_elses() {
+    let mut net = Net::line(5, 1, 1);
+    net.run(3000);
+    let mut passed = 0;
+    for _ in 0..200 {
+        for _ in 0..30 {
+            let frame = net.frame(&[1, 2, 3, 4]);
+            passed += usize::from(net.deliver(2, &frame).is_ok()) * frame.len();
+        }
+        let frame = net.frame(&[3, 2, 1]);
+        assert_eq!(net.deliver(2, &frame), Ok(None));
+        net.run(10);
+    }
+    assert!((400_000..700_000).contains(&passed), "{passed} of 6 MB in 2 s");
+}
+
+#[test]
+fn a_liar_cannot_send_a_frame_the_long_way_round() {
+    let mut net = Net::line(10, 10, 1);
+    net.run(1000);
+    let now = net.now;
+    (1..10).for_each(|peer| net.mesh(0).ping_directly(now, id(peer)));
+    net.run(100);
+    let frame = net.frame(&Vec::from_iter(0..10));
+    net.flights.insert((net.now, 0), (1, frame));
+    net.run(200);
+    assert_eq!(Vec::from_iter(net.frames().map(|&(from, to, _)| (from, to))), [(1, 9)]);
+}
+
+#[test]
+fn a_flood_of_pings_through_relays_draws_twenty_pongs_a_second() {
+    let mut net = Net::line(4, 1, 1);
+    net.run(3000);
+    let now = net.now;
+    let (mesh, links) = net.nodes[0].as_mut().unwrap();
+    mesh.try_route(now, id(3), vec![id(1), id(2)], &[], links);
+    let Some((_, Outgoing::Frame(ping))) = mesh.outgoing.pop() else { panic!("it lacks a counter") };
+    let (ping, mut pongs) = (Frame::passed_on(&ping, 2), 0);
+    for _ in 0..1000 {
+        net.now += Time::from_millis(1);
+        net.deliver(3, &ping).unwrap();
+        pongs += std::mem::take(&mut net.mesh(3).outgoing).len();
+    }
+    assert!((1..=21).contains(&pongs), "{pongs}");
+}
+
+#[test]
+fn routes_leave_the_nodes_that_a_staged_change_removes() {
+    let mut net = Net::line(7, 2, 1);
+    net.run(3000);
+    let mut directory = Directory::clone(net.valley.roster.directory());
+    directory.expect(&[0, 1, 2, 4, 5, 6].map(|node| net.valley.roster.nodes()[node].clone()));
+    (0..7).for_each(|node| net.mesh(node).set_directory(directory.clone().into()));
+    net.run(2000);
+    let now = net.now;
+    let routes = Vec::from_iter(net.mesh(0).routes(now));
+    assert!(routes.len() == 4 && routes.iter().all(|(_, relays)| !relays.contains(&id(3))), "{routes:?}");
+}
