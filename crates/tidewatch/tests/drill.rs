@@ -136,6 +136,18 @@ fn a_drill_whose_strikes_come_late_fails() {
     assert!(matches!(&report.violations[..], [only] if only.contains("events_late_ms")), "{report}");
 }
 
+#[test]
+fn a_chain_saves_through_a_restart_a_lost_disk_and_a_new_node() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("chain.toml"), folder.path().join("report.json"));
+    let text = "name='chain'\nnodes=7\nseconds=12\nload.sensors=200\nnetwork={loss=0.05, neighbours=1}
+        event=[{at=1, do='kill', nodes='reach:0.4-0.5', for=1}, {at=5, do='wipe', nodes='reach:0-0.1', for=1},
+        {at=9, do='replace', nodes='reach:0.5-0.7'}]";
+    fs::write(&file, text).unwrap();
+    assert!(drill(&file, &folder).arg("--report").arg(&report).status().unwrap().success());
+    assert_eq!(kept_promises(&report).faults["replace"], 1);
+}
+
 /// Three sites on two machines, so that one link is between two routers.
 #[test]
 fn backhauls_between_machines_are_shared_and_counted() {

@@ -92,6 +92,11 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("quorum_nodes", "Nodes that make a quorum", status.quorum as f64);
     gauge("live_nodes", "Nodes that lately signed or were heard from", protocol.live.len() as f64);
     gauge("margin_nodes", "Voting nodes that could be lost: below 0 without a quorum", status.margin as f64);
+    gauge(
+        "relayed_nodes",
+        "Peers that are reached only through other nodes",
+        status.counts.relayed_peers as f64,
+    );
     gauge("banned_nodes", "Peers caught forging", protocol.banned.len() as f64);
     gauge(
         "equivocating_sensors",
@@ -139,6 +144,7 @@ fn counters(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     counter("steps", "Steps of the protocol", counts.steps);
     counter("sent_datagrams", "Datagrams sent", counts.sent_datagrams);
     counter("sent_bytes", "Bytes of datagrams sent", counts.sent_bytes);
+    counter("forwarded_bytes", "Bytes of those that it passed on for other nodes", counts.forwarded_bytes);
     counter("received_datagrams", "Datagrams received", counts.received_datagrams);
     counter("received_bytes", "Bytes of datagrams received", counts.received_bytes);
     counter("written_bytes", "Bytes written to journal and log", disk.written_bytes);

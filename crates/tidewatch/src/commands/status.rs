@@ -111,6 +111,9 @@ fn in_full(status: &NodeStatus) -> Vec<String> {
         format!("peers     {:.1} ms away", protocol.round_trip_ms),
         format!("up        {} s, version {}", status.uptime_ms / 1000, status.version),
     ];
+    if let peers @ 1.. = status.counts.relayed_peers {
+        lines.push(format!("relayed   {peers} of its peers are reached only through other nodes"));
+    }
     if let Some(waits) = status.waits {
         lines.push(format!("waits     p50 {} ms, p99 {} ms, of {}", waits.p50_ms, waits.p99_ms, waits.count));
     }

@@ -9,6 +9,7 @@ mod laggards;
 mod large_vertices;
 mod log_time;
 mod long_paths;
+mod mesh;
 mod packs;
 mod quiet;
 mod radio;
