@@ -128,8 +128,9 @@ mod tests {
         let weather = "sites=4, backhaul_mbit=10";
         assert_eq!(carried(weather, "", [(0, 1), (1, 0), (1, 3)]).0, [8.0; 3]);
         let (mbit, offered) = carried(weather, "", [(0, 2), (1, 3)]);
-        assert!(mbit[0] + mbit[1] == 10.0 && mbit[0].min(mbit[1]) >= 4.0, "{mbit:?}");
-        assert_eq!(Vec::from_iter(offered.iter().map(|it| it.bytes / 1_250_000)), [8, 0, 16, 0, 5, 0]);
+        // The flow that an earlier link has paced meets a full queue less often.
+        assert_eq!(mbit, [6.0, 4.0]);
+        assert_eq!(Vec::from_iter(offered.iter().map(|it| it.bytes / 1_250_000)), [8, 0, 16, 0, 4, 0]);
         assert_eq!(offered.iter().filter(|it| it.dropped_bytes > 0).count(), 1);
     }
 
