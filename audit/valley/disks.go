@@ -51,9 +51,11 @@ func (v *Valley) Spoil(disk record.Disk, processes ...int) {
 	}
 }
 
-// removeStamps leaves a dead process no way to tell that its folder is a copy.
+// removeStamps leaves a dead process no way to tell that its folder is a copy, or even that it has been rebooted.
+// The program refuses to accept a folder that is empty or lost, which then stays so.
 func (v *Valley) removeStamps(p int) {
-	kit.Sh(`cd %s; rm -rf data/stamp.? node.key.stamp stamps`, v.Home(p))
+	kit.Sh(`cd %s; rm -rf data/stamp.? node.key.stamp stamps; sed '/^data = "mounted"/d' node.toml > moved.toml
+		'%s' accept-move --config moved.toml >/dev/null 2>&1 || true`, v.Home(p), v.version(&v.NodesAreEarlier))
 }
 
 // SwapDisks restarts the processes, on each of the disks in turn.

@@ -86,6 +86,16 @@ fn a_machine_that_is_put_back_does_not_vote_twice_if_a_peer_that_knows_is_back_w
     assert!(node.status().journal_lost && node.vote(Stage::Echo, slot(NEXT, 0)) == Some(Some(first)));
 }
 
+/// Its first echo is in no certificate, so all that it sees is just what it would see after a blackout.
+#[test]
+fn a_machine_that_is_put_back_unseen_signs_no_slot_for_a_minute() {
+    let mut node = rebooted(Disk::default(), PARAMS.nodes - 2);
+    node.propose((slot(2, 0), 0), Puppet::body(2, &[reading(0, 1)]));
+    node.wait_ms(59_000);
+    let binds = |it: &Message| matches!(it, Message::Vote(Statement::Slots { .. } | Statement::Seal(_), _));
+    assert!(!node.said.iter().any(|(_, said)| binds(said)));
+}
+
 fn vote_from(node: &mut Puppet, peer: NodeId) {
     _ = node.hear(peer, &Message::Vote(timeout_vote(slot(1, 0), 0), VoteSignature([0; 48])));
 }
