@@ -5,8 +5,10 @@ mod courier;
 mod progress;
 mod tracker;
 
+use std::future::ready;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tidewatch_proof::{Hash, NodeId, Roster};
@@ -17,12 +19,16 @@ pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
 pub(crate) use self::tracker::{Named, Tracker};
-use crate::Http;
+use crate::{Http, Reader};
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
 const ASKED_AT_ONCE: usize = 16;
 /// How long a node gets to say that it knows of a change, before another is asked in its place.
 const STATUS_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// A reader asks so many nodes besides its own at its start, and waits so long for the first of them.
+const ASKED_AROUND: usize = 3;
+const AROUND_TIME_MAX: Duration = Duration::from_secs(2);
 
 const TRANSITION_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -67,6 +73,17 @@ struct Heard {
 impl Claim {
     fn is_known_to(self, roster: &Roster) -> bool {
         roster.edition(self.epoch).is_some_and(|it| it.hash == self.hash)
+    }
+}
+
+impl Reader {
+    /// Gives another node than its own the chance to tell of a later roster. Whoever has a quorum of retired keys needs only
+    /// one address to forge all else, so call this before anything is read.
+    pub async fn ask_around(&self) {
+        let others = self.order().into_iter().skip(1).take(ASKED_AROUND);
+        // Every answer has the roster brought up to the epoch that it names.
+        let asks = FuturesUnordered::from_iter(others.map(|node| self.http.roster_status(node)));
+        _ = timeout(AROUND_TIME_MAX, asks.any(|answer| ready(answer.is_ok()))).await;
     }
 }
 

@@ -67,6 +67,23 @@ fn file_alert(site: &Site) -> String {
 }
 
 #[test]
+fn a_reader_with_an_old_roster_takes_no_forgery_from_the_one_address_that_it_asks_first() {
+    let site = pilot();
+    let truth = site.submit(1, "level=9");
+    let mut log = MadeUpLog::new(site.valley.clone(), 1_700_000_000);
+    log.grow_to(2_000, 1..7);
+    let index = truth["index"].as_u64().unwrap();
+    let mark = (index..).map(|it| log.receipt(it)).find(|it| it.entry.is_mark());
+    let forged = serde_json::json!({ "receipt": log.receipt(index), "mark": mark });
+    let _forger = stand_in(&site, 1, move |_, _, _| std::future::ready(Some(forged.clone())));
+    let ask = || site.run(&format!("receipt --roster stand-ins.toml --node 0 --wait 0s {index}"), "");
+    let is_true = || ask().contains(truth["entry"].as_str().unwrap());
+    eventually(|| "the forgery to pass while its keys are in force".into(), || (!is_true()).then_some(()));
+    enact(&site, "set-gauge 2 --name culvert");
+    assert!(is_true());
+}
+
+#[test]
 fn a_later_roster_that_is_slow_to_fetch_is_waited_for() {
     let site = pilot();
     let _thin = stand_in(&site, 4, async |_, path: String, truth| {
