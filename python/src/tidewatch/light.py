@@ -126,7 +126,7 @@ class LightFollower:
     def _whole(self) -> Iterator[View]:
         """Reads whole pages up to the cursor.
 
-        No chain holds the entries before the log's first mark, and no memory a long stretch that has no states.
+        No chain holds the entries before the log's first mark, and a long stretch may have no states.
         """
         pages, undated = self._client._pages(self._next), list[tuple[int, Entry]]()
         while self._cursor and self._held.seal and self._next < self._cursor.next:
