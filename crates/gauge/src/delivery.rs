@@ -50,6 +50,10 @@ pub(crate) struct Rows {
     pub(crate) has_waited: bool,
     /// Whether their input keeps them.
     pub(crate) are_of_file: bool,
+    /// Whether that file has more behind them.
+    pub(crate) has_more: bool,
+    /// Whether they are said to be old records.
+    pub(crate) are_imported: bool,
 }
 
 /// The parts of [`Saved`] that change with a message.

@@ -15,6 +15,9 @@ const HOLE: &str =
 const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
                         right, or choose one series with `only` or `rows`";
 
+const IMPORTED: &str = "signing rows as an import, which moves no gate: they are dated far back, and span more time than \
+    has passed since the last reading. The last rows stay live, since a clock may have been reset. To import those too, give --import";
+
 /// Something that happened. A healthy gauge gives only [`Notice::Saved`] and [`Notice::Listening`].
 #[derive(Debug)]
 pub enum Notice {
@@ -63,6 +66,8 @@ pub enum Notice {
     Unread(PathBuf),
     /// A row with this time has come again, and is not logged again. It is said once.
     Repeated(Timestamp),
+    /// Rows are signed as an import, though nobody has said that they are one. It is said once.
+    Imported,
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
     /// No receipt has come for a while.
@@ -153,6 +158,7 @@ impl fmt::Display for Notice {
                 write!(f, "{} has a bad sector, whose rows are not imported", path.display())
             }
             Self::Repeated(time) => write!(f, "passing over rows that came before, such as that of {time}"),
+            Self::Imported => f.write_str(IMPORTED),
             Self::Asking(error) => {
                 let why = "the spool is new, so nothing is signed until the valley gives the last number";
                 write!(f, "{why}: {error}")

@@ -40,6 +40,10 @@ pub struct Settings {
     /// Its logger only adds to that file, so go on behind what an earlier start has read
     #[arg(long, requires = "file")]
     pub(crate) growing: bool,
+    /// That file holds old records, so sign them as an import, which moves no gate
+    #[arg(long, requires = "file", conflicts_with = "growing")]
+    #[serde(skip)]
+    import: bool,
     /// Read this file or named pipe as it grows, through rotation and truncation
     #[arg(long, value_name = "FILE", group = "source")]
     pub(crate) follow: Option<PathBuf>,
@@ -90,6 +94,7 @@ impl Settings {
             }
             Self { follow: Some(path), .. } => Source::Follow(path),
             Self { port: Some(path), baud, .. } => Source::Port { path, baud },
+            Self { file: Some(path), import: true, .. } => Source::Import(path),
             Self { file: Some(path), growing, .. } => Source::File { path, is_growing: growing },
             _ => Source::Open(io::stdin().as_fd().try_clone_to_owned()?.into()),
         })

@@ -107,6 +107,7 @@ impl OpenFile {
             if length > 0 {
                 self.rest = bytes.split_off(length);
                 self.advance(&bytes, &rows);
+                rows.has_more = self.rest.len() + length >= wanted && self.has_bytes_to_come()?;
                 return Ok(Next::Rows(rows));
             } else if bytes.len() < wanted {
                 self.rest = bytes;

@@ -49,6 +49,8 @@ pub enum Source {
         /// Whether its logger only ever adds to it. It is then read as a followed file is, but only to its present end.
         is_growing: bool,
     },
+    /// A file of old records, which is read to its end and signed as an import.
+    Import(PathBuf),
     /// A file or named pipe that is read without end, through rotation and truncation.
     Follow(PathBuf),
     /// A serial port, which is opened again whenever it has been unplugged.
@@ -74,7 +76,9 @@ impl Source {
     /// Whether the gauge may give up on a full disk: the input keeps its rows, and nobody relies on its being followed.
     pub(crate) fn can_wait(&self) -> bool {
         match self {
-            Self::Open(_) | Self::File { .. } => self.metadata().is_some_and(|it| it.is_file()),
+            Self::Open(_) | Self::File { .. } | Self::Import(_) => {
+                self.metadata().is_some_and(|it| it.is_file())
+            }
             Self::Follow(_) | Self::Port { .. } => false,
             Self::Mqtt(_) => true,
         }
@@ -105,7 +109,7 @@ impl Source {
                 path.canonicalize().is_ok()
             }
             Self::File { path, is_growing: false } => File::open(path).is_ok_and(|file| !is_drivers(&file)),
-            Self::File { .. } | Self::Follow(_) => true,
+            Self::File { .. } | Self::Import(_) | Self::Follow(_) => true,
         }
     }
 
@@ -118,7 +122,9 @@ impl Source {
     fn metadata(&self) -> Option<fs::Metadata> {
         match self {
             Self::Open(file) => file.metadata().ok(),
-            Self::File { path, .. } | Self::Follow(path) | Self::Port { path, .. } => path.metadata().ok(),
+            Self::File { path, .. } | Self::Import(path) | Self::Follow(path) | Self::Port { path, .. } => {
+                path.metadata().ok()
+            }
             Self::Mqtt(_) => None,
         }
     }
@@ -170,6 +176,9 @@ impl Source {
                 match source {
                     Self::Open(input) if stores_rows => {
                         once::read_once(input, declaration, saved, outlet).await
+                    }
+                    Self::Import(path) => {
+                        once::import(&path, declaration, outlet).await.map_err(about(&path))
                     }
                     Self::Open(input) => once::read_driver(input, declaration, saved, outlet).await,
                     Self::File { path, .. } => {

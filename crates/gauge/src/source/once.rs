@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
+use std::path::Path;
 
 use super::cursor::{Cursor, Place, input_id};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at};
@@ -41,7 +42,30 @@ pub(super) async fn read_once(
     outlet: Outlet,
 ) -> io::Result<()> {
     let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
-    let (mut open, mut lines) = blocking(move || take_up(file, input, declaration, &saved)).await?;
+    let (open, lines) = blocking(move || take_up(file, input, declaration, &saved)).await?;
+    read_on(open, lines, outlet, |rows, open, lines| Message::new(rows, open.progress(input, lines))).await
+}
+
+/// Old records neither use nor change what is kept of the live input, such as a counter's last total.
+pub(super) async fn import(path: &Path, declaration: Declaration, outlet: Outlet) -> io::Result<()> {
+    let path = path.to_owned();
+    let open = move || match path.metadata()?.is_file() {
+        true => take_up(File::open(path)?, 0, declaration, &Saved::default()),
+        false => Err(io::Error::other("an import must be a regular file, so write it to one first")),
+    };
+    let (open, lines) = blocking(open).await?;
+    read_on(open, lines, outlet, |rows, _, _| {
+        Message::new(Rows { are_imported: true, ..rows }, Progress::default())
+    })
+    .await
+}
+
+async fn read_on(
+    mut open: OpenFile,
+    mut lines: Lines,
+    outlet: Outlet,
+    message: impl Fn(Rows, &OpenFile, &Lines) -> Message,
+) -> io::Result<()> {
     if lines.line.count > 0 {
         outlet.tell(Notice::Resumed(lines.line.count)).await;
     }
@@ -59,7 +83,7 @@ pub(super) async fn read_once(
                 return Err(io::Error::other("the file was written anew while it was being read"));
             }
         };
-        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
+        outlet.send(Delivery::Message(message(rows, &open, &lines))).await;
         if has_ended {
             // Whoever shares this opening of the file expects it to be read.
             (&open.file).seek(SeekFrom::Start(open.place.position + open.rest.len() as u64))?;

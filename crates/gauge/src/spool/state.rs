@@ -21,6 +21,7 @@ use super::given::Given;
 use super::is_full;
 use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
 use super::misdated::Misdated;
+use super::old_records::OldRecords;
 use super::packs::Packs;
 use super::queue::Queue;
 use super::rain::Rain;
@@ -94,6 +95,7 @@ pub(super) struct Hot {
     pub(super) has_moved: bool,
     /// The date of the last row that has the gauge's own time.
     pub(super) given_ms: u64,
+    pub(super) old_records: OldRecords,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

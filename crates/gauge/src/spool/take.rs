@@ -3,15 +3,17 @@
 use std::io;
 use std::sync::Arc;
 
+use jiff::Timestamp;
 use tidewatch_client::Signing;
+use tidewatch_proof::Reading;
 
 use super::dated::{self, Known, Verdict};
 use super::mirror::Mirror;
 use super::misdated::spread;
 use super::rows::Stored;
 use super::state::State;
-use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
-use crate::decode::{BadInput, Sample};
+use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
+use crate::decode::{BadInput, Row, Sample};
 use crate::delivery::{Delivery, Progress, Saved};
 use crate::{Notice, now_ms};
 
@@ -57,7 +59,7 @@ impl Spool {
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
-        let mut forgotten = None;
+        let (mut forgotten, mut suspects) = (None, Vec::new());
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut notices);
             let Some(message) = delivery.message() else { continue };
@@ -70,7 +72,9 @@ impl Spool {
             notices.extend(is_late.then_some(HAS_WAITED));
             refused += &message.rows.kept;
             for item in message.rows.with_losses() {
-                let judged = next.hot.rain.judge(item, &mut known, self.rain);
+                // A gap among old records would put the present in doubt, so none is held against the rain before it.
+                let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
+                let judged = rain.judge(item, &mut known, self.rain);
                 if judged.has_gap {
                     next.push(Stored::GAP);
                 }
@@ -78,6 +82,7 @@ impl Spool {
                 notices.extend(judged.notices);
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
+                    Verdict::New(row) if message.rows.are_imported => next.push_import(&row),
                     Verdict::New(mut row) => {
                         if let Some(step) = next.take_stale_step(&mut row) {
                             notices.push(refuse(&step, BadInput::StaleTotal, &mut refused));
@@ -89,6 +94,7 @@ impl Spool {
                             spread(&mut row, &mut next.hot.given_ms);
                         }
                         newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
+                        suspects.extend(next.hot.old_records.note(&row.sample, next.hot.tail.len(), now_ms));
                         next.push(Stored(row));
                         next.note_ahead(newest, now_ms);
                     }
@@ -103,6 +109,9 @@ impl Spool {
                 }
             }
         }
+        let has_more = deliveries.iter().rev().find_map(Delivery::message).map(|it| it.rows.has_more);
+        let has_imports =
+            has_more.is_some_and(|it| next.hot.old_records.mark(&suspects, &mut next.hot.tail, it));
         let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
         if self.signing_of(&next.hot.queue) == Signing::Alone {
             next.hot.queue.number(NUMBERED_MAX);
@@ -114,6 +123,15 @@ impl Spool {
         self.newest = newest;
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
+        self.tell_once(repeat, forgotten, has_imports);
+        Ok(())
+    }
+
+    /// Tells of the first row that came again, of the first that is forgotten, and of the first imports.
+    fn tell_once(&mut self, repeat: Option<Timestamp>, forgotten: Option<Timestamp>, has_imports: bool) {
+        if has_imports && !std::mem::replace(&mut self.has_told_imports, true) {
+            self.notices.push(Notice::Imported);
+        }
         self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));
         if let Some(time) = forgotten.filter(|_| !std::mem::replace(&mut self.has_told_forgotten, true)) {
             let place = format!("the file's row of {time}, and any others like it");
@@ -121,7 +139,6 @@ impl Spool {
         }
         self.has_told_repeat |= repeat.is_some();
         self.has_passed_over |= repeat.is_some();
-        Ok(())
     }
 
     /// Takes a delivery that has no rows.
@@ -161,6 +178,14 @@ impl State {
             self.push(Stored::GAP);
         }
         needs_gap
+    }
+
+    /// Its word takes the place of one value, so a full row becomes two.
+    fn push_import(&mut self, row: &Row) {
+        for values in row.sample.measurements.chunks(Reading::MEASUREMENTS_MAX - 1) {
+            let sample = Sample { measurements: [values, &[Reading::IMPORT]].concat(), ..row.sample };
+            self.push(Stored(Row { sample, ..*row }));
+        }
     }
 
     fn ends_in_gap(&self, mirror: &Mirror) -> bool {

@@ -36,7 +36,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     settings: Settings,
     /// Serve all the gauges that this file lists, each with the settings above
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["key", "spool", "declaration", "declare", "columns", "source", "growing", "baud", "pack"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["key", "spool", "declaration", "declare", "columns", "source", "growing", "import", "baud", "pack"])]
     config: Option<PathBuf>,
     /// Only print what would be signed. It needs no key, spool or roster
     #[arg(long)]

@@ -1,0 +1,95 @@
+//! Old records move no gate, and a flood from a clock that was reset does.
+
+use serde_json::Value;
+use tidewatch_follower::state::Clocks;
+
+use crate::gates::{ALERT, CLEAR, wait_for_answer};
+use crate::harness::{Program, Site, eventually};
+
+const GAUGE: &str = "gauge --key sensors/0.key --spool spool --file";
+const GATE: &str = "gate --state state";
+const YEAR_S: u64 = 365 * 86_400;
+
+/// Gives the gauge a file of levels 15 minutes apart, of which the last is dated so long ago. Returns what it says.
+fn give(site: &Site, ago_s: u64, levels: &[f64], options: &str) -> String {
+    let first_s = Clocks::now().time_ms / 1_000 - ago_s - 900 * (levels.len() as u64 - 1);
+    let rows = (first_s..).step_by(900).zip(levels).map(|(time, level)| format!("{time},{level}\n"));
+    site.write("rows.csv", &format!("time,level\n{}", String::from_iter(rows)));
+    let output = site.output(&format!("{GAUGE} rows.csv{options}"), "");
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8_lossy(&output.stderr).into()
+}
+
+/// A gate that is clear.
+fn low_river() -> (Site, Program) {
+    let site = Site::start();
+    let rule = "name = 'gate'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 2.5\nsilent_after = '20m'";
+    site.write("rules.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}"));
+    let follower = site.spawn("follow --rules rules.toml --state state");
+    give(&site, 0, &[1.0; 4], "");
+    wait_for_answer(&site, GATE, CLEAR, "");
+    (site, follower)
+}
+
+/// Whether each of the log's readings is an import, once the follower has issued a state past them all.
+fn imports(site: &Site) -> Vec<bool> {
+    let lines = site.run("tail --from 0 --once --json", "");
+    let lines = Vec::from_iter(lines.lines().map(|line| line.parse::<Value>().expect("JSON")));
+    let last = lines.last().and_then(|line| line["index"].as_f64());
+    let is_past = |state: &Value| state["index"].as_f64() > last;
+    eventually(|| "a later state".into(), || site.read("state").parse().ok().filter(is_past));
+    lines.iter().map(|line| line["import"] == true).collect()
+}
+
+fn changes(site: &Site) -> Value {
+    site.read("state").parse::<Value>().expect("JSON")["rules"]["gate"]["changes"].clone()
+}
+
+#[test]
+fn a_stated_import_that_ends_in_a_flood_leaves_the_gate_clear_and_is_logged_once() {
+    let (site, _follower) = low_river();
+    give(&site, YEAR_S, &[1.0, 2.0, 3.4], " --import --pack");
+    let again = site.output(&format!("{GAUGE} rows.csv"), "");
+    assert!(again.status.success() && again.stdout.is_empty(), "{again:?}");
+    site.run("submit --key sensors/0.key --import 2020-02-16T09:00:00Z level=5.6", "");
+    assert_eq!(imports(&site), [[false; 4], [true; 4]].concat());
+    wait_for_answer(&site, GATE, CLEAR, "");
+    assert_eq!(changes(&site), 0);
+}
+
+/// It takes several batches, and all but its last row are high.
+#[test]
+fn last_years_flood_raises_no_alert_though_nobody_says_that_it_is_an_import() {
+    let (site, _follower) = low_river();
+    let levels = Vec::from_iter((0..20_000).map(|row| if row < 19_999 { 3.4 } else { 1.0 }));
+    assert_eq!(give(&site, YEAR_S, &levels, " --pack").matches("give --import").count(), 1);
+    assert_eq!(imports(&site), [&[false; 4][..], &[true; 19_999], &[false]].concat());
+    assert_eq!(changes(&site), 0);
+}
+
+#[test]
+fn a_flood_from_a_logger_whose_clock_was_reset_raises_its_alert() {
+    let (site, _follower) = low_river();
+    give(&site, 20 * YEAR_S, &[1.0, 2.0, 3.4], "");
+    wait_for_answer(&site, GATE, ALERT, "");
+}
+
+#[test]
+fn an_import_leaves_the_live_counter_alone_and_signs_no_gap() {
+    let site = Site::start();
+    site.write("rain.toml", "rain.counter = true");
+    let now_s = Clocks::now().time_ms / 1_000;
+    for (name, options, first_s, totals) in [
+        ("live", "", now_s - 4, "100 101"),
+        ("old", " --import", now_s - YEAR_S, "5 7 10"),
+        ("next", "", now_s - 2, "105"),
+    ] {
+        let rows = (first_s..).zip(totals.split(' ')).map(|(time, total)| format!("{time},{total}\n"));
+        site.write(name, &format!("time,rain\n{}", String::from_iter(rows)));
+        site.run(&format!("{GAUGE} {name} --declaration rain.toml{options}"), "");
+    }
+    let rows = site.run("tail --from 0 --once --format csv", "");
+    let values = rows.lines().skip(1).map(|row| Vec::from_iter(row.split(',').skip(5).take(2)).join("="));
+    let expected = ["rain=1", "import=", "rain=2", "import=", "rain=3", "rain=4"];
+    assert_eq!(Vec::from_iter(values), expected);
+}
