@@ -127,6 +127,24 @@ fn what_only_an_archive_holds_that_was_left_out_is_a_declared_loss() {
 }
 
 #[test]
+fn a_restore_keeps_a_change_that_the_last_disk_has_logged_and_not_saved() {
+    let mut site = pilot();
+    let saved = site.submit(1, "level=9.9");
+    site.wait_for_logs(std::slice::from_ref(&saved));
+    site.shell("mkdir node-3/data/change.00000001");
+    site.run("roster revoke gauge-7", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.shell("cp roster.toml office.toml; mv change.toml revoke.toml");
+    let _apply = site.spawn("roster apply revoke.toml --roster office.toml");
+    assert_eq!(site.node(3).exit_code(), Some(1));
+    site.shell("rmdir node-3/data/change.00000001");
+    site.lose_disks(0..3);
+    site.restore(&[]);
+    assert!(site.read("roster.toml").contains("revoked"));
+    site.run("verify", &saved.to_string());
+}
+
+#[test]
 fn an_offer_lapses_once_its_node_has_run_again() {
     let mut site = pilot();
     site.submit(1, "level=1");

@@ -1,14 +1,15 @@
 //! What one node has left. All of it proves itself, so no offer is trusted.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::{Context, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_node::Node;
-use tidewatch_proof::{Hash, Seal, Snapshot, Transition, merkle};
-use tidewatch_protocol::{Log, RosterKeys, replay_journal};
+use tidewatch_proof::{Hash, Roster, Seal, Snapshot, Transition, merkle};
+use tidewatch_protocol::epoch::Disk;
+use tidewatch_protocol::{Log, Recovered, RosterKeys, replay_journal};
 use tidewatch_store::{FolderDisk, Store};
 
 use super::folder::{self, Note};
@@ -41,14 +42,16 @@ impl Offer {
         let Some(disk) = disk else { return Ok(empty) };
 
         let (mut store, mut records) = folder::open(node, disk)?;
-        let (changes, data) = (store.transitions()?, || node.config.data.display().to_string());
+        let (mut changes, data) = (store.transitions()?, || node.config.data.display().to_string());
         let roster = Arc::new(copy::after(&node.roster, &changes).with_context(data)?);
         if store.frontier().size() >= roster.first_index() {
             let keys = RosterKeys::new(roster.clone(), node.secret.clone());
             records = replay_journal(&roster.params(), &keys, &mut store, records).with_context(data)?;
             store.begin_checkpoint().with_context(data)?;
         }
-        Ok(Self { changes, size: store.frontier().size(), end: sealed_end(&store), records, ..empty })
+        let (size, end) = (store.frontier().size(), sealed_end(&store));
+        changes.extend(unsaved_change(store, &roster).with_context(data)?);
+        Ok(Self { changes, size, end, records, ..empty })
     }
 
     /// Locks a node's data folder, if it has one.
@@ -67,6 +70,15 @@ impl Offer {
             anyhow!("{} is not the whole of what `tidewatch restore offer` prints", path.display())
         })
     }
+}
+
+/// The end of the roster's epoch, if the node has logged that and was stopped before it had saved the change.
+fn unsaved_change(store: Store, roster: &Roster) -> io::Result<Option<Transition>> {
+    let Disk { epochs, changes, .. } = store.into_disk(Recovered::Lost, None)?;
+    let Some(closing) = epochs.closing() else { return Ok(None) };
+    let stagings = changes.stagings.into_iter().flatten();
+    let mut staged = stagings.map(|it| Transition { text: it.text, closing: closing.clone() });
+    Ok(staged.find(|transition| roster.follow(transition).is_ok()))
 }
 
 /// `None` if the log has no mark, or the node was stopped while it fetched entries beyond its seal.
