@@ -76,7 +76,10 @@ fn clients_that_an_old_disk_has_given_lost_changes_go_back_to_the_restore_and_sa
     let mut gauge = site.spawn("gauge --roster gauge.toml --key sensors/2.key --spool spool --json");
     gauge.type_line("level=3");
 
+    // Only node 3 was to lose the stamps of its machine.
+    site.shell("mkdir -p machine; cp -an other/. machine");
     (0..3).for_each(|node| site.start_node(node));
+    (0..3).for_each(|node| assert!(!site.wait_for_status(node, |_| true).protocol.journal_lost));
     gauge.wait_for("\"seal\"");
     site.run(
         "verify",
