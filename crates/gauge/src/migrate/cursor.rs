@@ -97,6 +97,6 @@ impl From<OldCursor> for Cursor {
             }
         };
         let begun = old.begun.map(|(length, time_ms, ..)| (length, Arrival { time_ms, age: Age::Live }));
-        Self { place, line, decoder: old.decoder, watched_ms: old.watched_ms, begun }
+        Self { place, line, decoder: old.decoder, watched_ms: old.watched_ms, begun, period_ms: None }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Cursor {
     pub(crate) watched_ms: Option<u64>,
     /// How much of the next record has been seen, and how that came.
     pub(crate) begun: Option<(u32, Arrival)>,
+    /// The period of rain, under which the spool may have set rows aside.
+    pub(crate) period_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -15,8 +15,9 @@ type Decode = fn(&mut Decoder, Record<'_>) -> Decoded;
 pub(crate) struct Lines {
     pub(crate) decoder: Decoder,
     pub(crate) line: Line,
-    /// Whether the saved state was of another declaration, so that the decoder began without it.
+    /// Whether the saved state was of other fields, so that the decoder began without it, or of another period.
     pub(super) is_declared_anew: bool,
+    period_ms: Option<u64>,
     /// Whether the input keeps nothing of what has been read.
     pub(super) is_only_copy: bool,
     /// The time of the last row that was set aside.
@@ -55,9 +56,10 @@ pub(crate) enum Doubt {
 
 impl Lines {
     pub(crate) fn new(declaration: Declaration, saved: &[u8], line: Line) -> Self {
-        let decoder = Decoder::new(declaration, saved);
+        let (period_ms, decoder) = (declaration.rain().period_ms, Decoder::new(declaration, saved));
         Self {
             is_declared_anew: decoder.state() != saved,
+            period_ms,
             decoder,
             line,
             is_only_copy: false,
@@ -78,6 +80,7 @@ impl Lines {
     pub(super) fn at(declaration: Declaration, cursor: &Cursor, saved: &Saved) -> Self {
         let mut lines = Self::new(declaration, &cursor.decoder, cursor.line.clone());
         lines.has_lost_count = !lines.decoder.take_over_counters(&saved.decoders(), crate::now_ms());
+        lines.is_declared_anew |= cursor.period_ms.is_some_and(|then| Some(then) != lines.period_ms);
         Self { watched_ms: cursor.watched_ms, begun: cursor.begun, ..lines }
     }
 
@@ -88,6 +91,7 @@ impl Lines {
             decoder: self.decoder.state(),
             watched_ms: self.watched_ms,
             begun: self.begun,
+            period_ms: self.period_ms,
         }
     }
 

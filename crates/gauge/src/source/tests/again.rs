@@ -62,3 +62,14 @@ fn a_last_row_that_is_cut_to_the_decimals_of_those_before_it_is_not_signed() {
         assert_eq!(rig.skipped.iter().any(|it| it.contains("no newline")), !expected.contains(' '), "{rows}");
     }
 }
+
+#[test]
+fn rain_that_was_set_aside_for_a_wrong_period_is_stored_when_its_file_is_given_under_the_right_one() {
+    let mut rig = Rig::new();
+    rig.write("rows", "time,rain\n@1,1\n@2,2\n@3,3\n");
+    for (period, expected) in [("1h", &["rain=1"][..]), ("1s", &["rain=2", "rain=3"])] {
+        rig.declaration = format!("rain.period = '{period}'").parse().unwrap();
+        rig.read(false);
+        assert_eq!(Vec::from_iter(rig.stored().into_iter().filter(|it| it != "gap")), expected);
+    }
+}
