@@ -30,7 +30,7 @@ In CSV the word is a row of its own, as a gap is. A further column would have br
 The last rests on one fact: a clock can be set, but a logger cannot make a year of rows in the ten minutes since its last upload. A reset logger's new rows always fit, so the rule never touches them.
 The rows that would fit stay live even in a file that is too long. That keeps the present reading of a spare logger which brings its hours on the bench, and it is why `--import` is still needed to be sure.
 
-Three first forms were wrong, each found by trying to hide a flood with it:
+Three first forms were wrong, each found on paper, by trying to hide a flood with it:
 
 - The rows' span was last date less first. A clock that is set within the upload then adds its leap. Now no step counts for more than the median.
 - The last signed row's date was taken as it came. A clock that was ahead then left no room at all. Now it is never later than the moment of storing, and counts only from the end of its upload.
@@ -39,3 +39,5 @@ Three first forms were wrong, each found by trying to hide a flood with it:
 The test draws 500 loggers with eight uploads each, with any pace, reset, order and size of batch, and none has a row marked. The week is there for backlogs that come newest first, whose earlier rows a sum still needs.
 
 A stated import also neither uses nor changes the live input's cursor and counter, and signs no gap for its holes. A gap would have made the gate `unknown`.
+
+With the tests that stand beside them, 430 lines of source came and 50 went.

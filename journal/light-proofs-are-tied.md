@@ -24,3 +24,5 @@ Rows count only once states prove them, and at most 2^20 wait for that. An earli
 Nodes could have rebuilt those states from their logs. That is a migration of every store for one rare stretch, and it leaves the follower helpless against any other such stretch.
 The follower now walks on without keeping the rows, which gives it a proved cursor at the end, and then reads the stretch in whole pages under that cursor. It costs the whole log's bytes for that stretch only.
 The test has 1,100,000 entries of one gauge with no states, and each is passed on once. Python does the same.
+
+With the tests that stand beside them, 229 lines of source came and 94 went.

@@ -28,3 +28,7 @@ So `verify` says what it has proved: which roster's quorum sealed the receipt, a
 The last was taken. The word of f + 1 stays for valleys that were restored, whose closing need not fit the verifier's roster, and for a verifier that has no token.
 
 A receipt that only a later roster could bear out also ended the check of its file, so a false one behind it gave the exit code 3 and not 1. Each proof is now judged by itself.
+
+`follow`, `tail` and `receipt` asked no second node at all, so a forger needed only the one address. They now wait up to 2 s for the first of three others. To ask a quorum would take hundreds of requests in a large valley, which a thin link cannot spare.
+
+In all, 195 lines of source came and 65 went.

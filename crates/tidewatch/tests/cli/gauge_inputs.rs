@@ -202,7 +202,6 @@ fn a_gate_says_unknown_once_a_gauge_has_lost_rain_and_alert_if_the_rest_is_enoug
     let site = pilot();
     enact(&site, "set-gauge gauge-0 --period-s 600");
     let rule = "name = 'storm'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '1h'\nabove = 30\nclear = 10";
-    crate::bookmarks::state_period(&site, 600);
     site.write("storm.toml", &format!("sender = 'test@example.org'\n[[rule]]\n{rule}"));
     let _follower = site.spawn("follow --rules storm.toml --state state");
     let wait_for = |code, text| wait_for_answer(&site, "storm --state state", code, text);
