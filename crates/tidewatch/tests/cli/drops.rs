@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -29,28 +30,44 @@ pub(crate) struct Archives {
 
 impl Archives {
     pub(crate) fn start(site: &Site, lies_at: &'static str, lie: fn(&mut Vec<u8>)) -> Self {
+        Self::behind_fronts(site, &["south"], lies_at, lie)
+    }
+
+    /// The same with a front for each of these.
+    pub(crate) fn behind_fronts(
+        site: &Site,
+        names: &[&str],
+        lies_at: &'static str,
+        lie: fn(&mut Vec<u8>),
+    ) -> Self {
         let (is_honest, lies) = (Arc::<AtomicBool>::default(), Arc::<Mutex<Vec<_>>>::default());
-        let [north, south, front] = free_addresses(3).expect("free ports").try_into().expect("three");
+        let runtime = Runtime::new().expect("a runtime");
+        let front = |own: SocketAddr, address: SocketAddr| {
+            let shared = (is_honest.clone(), lies.clone());
+            let pass_on = async move |uri: Uri| {
+                let ask =
+                    || ureq::get(format!("http://{own}{}", uri.path())).call()?.into_body().read_to_vec();
+                let mut answer = tokio::task::block_in_place(ask).map_err(|_| StatusCode::BAD_GATEWAY)?;
+                if uri.path().contains(lies_at) && !shared.0.load(SeqCst) {
+                    tokio::task::block_in_place(|| lie(&mut answer));
+                    shared.1.lock().expect("no panic").push(uri.path().to_owned());
+                }
+                Ok::<_, StatusCode>(answer)
+            };
+            let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).expect("a free port");
+            runtime.spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
+            address
+        };
+        let addresses = free_addresses(4).expect("free ports");
         fs::remove_dir_all(site.path("south")).expect("it is there");
         site.run("archive copy --once --segment-entries 4096 south", "");
-        let copiers = [("north", north, north), ("south", south, front)].map(|(name, own, listed)| {
+        let copiers = [("north", 0), ("south", 2)].map(|(name, at)| {
+            let own = addresses[at];
+            let listed = if names.contains(&name) { front(own, addresses[at + 1]) } else { own };
             let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{listed}");
             site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
             site.spawn(&format!("archive copy {name} --key {name}.key --http {own} --every 500ms"))
         });
-        let shared = (is_honest.clone(), lies.clone());
-        let pass_on = async move |uri: Uri| {
-            let ask = || ureq::get(format!("http://{south}{}", uri.path())).call()?.into_body().read_to_vec();
-            let mut answer = tokio::task::block_in_place(ask).map_err(|_| StatusCode::BAD_GATEWAY)?;
-            if uri.path().contains(lies_at) && !shared.0.load(SeqCst) {
-                tokio::task::block_in_place(|| lie(&mut answer));
-                shared.1.lock().expect("no panic").push(uri.path().to_owned());
-            }
-            Ok::<_, StatusCode>(answer)
-        };
-        let runtime = Runtime::new().expect("a runtime");
-        let listener = runtime.block_on(tokio::net::TcpListener::bind(front)).expect("a free port");
-        runtime.spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
         enact(site, "set-retention --keep-days 7 north.toml south.toml");
         Self { is_honest, lies, running: (copiers, runtime) }
     }

@@ -22,13 +22,13 @@ fn wipe(site: &mut Site, node: u16) {
     site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
 }
 
-/// A valley with young history, whose south archive takes its time. At a `delay` of 4 s a piece, a whole check takes over two minutes.
-fn beside_a_slow_archive(delay: fn(&mut Vec<u8>)) -> (Guided, Archives) {
+/// A valley with young history, some of whose archives take their time. At a `delay` of 4 s a piece, a whole check takes over two minutes.
+fn beside_slow_archives(names: &[&str], delay: fn(&mut Vec<u8>)) -> (Guided, Archives) {
     let (guided, _, ()) = Guided::with_history(|log| {
         log.seconds += 9 * 86_400;
         log.grow_to(100_000, 1..7);
     });
-    let archives = Archives::start(&guided.site, "/pieces/", delay);
+    let archives = Archives::behind_fronts(&guided.site, names, "/pieces/", delay);
     guided.site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
     (guided, archives)
 }
@@ -66,7 +66,8 @@ fn served_pieces(archives: &Archives) -> BTreeSet<u64> {
 
 #[test]
 fn an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips() {
-    let (mut guided, archives) = beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
+    let (mut guided, archives) =
+        beside_slow_archives(&["south"], |_| std::thread::sleep(Duration::from_secs(4)));
     let site = &mut guided.site;
     // No peer says that it keeps a copy.
     site.nodes.fill_with(|| None);
@@ -81,7 +82,8 @@ fn an_empty_node_serves_only_once_a_slow_archive_has_served_all_that_it_skips() 
 
 #[test]
 fn emptying_all_nodes_in_turn_loses_no_segment_that_has_rotted_unseen_in_every_archive() {
-    let (mut guided, _archives) = beside_a_slow_archive(|_| std::thread::sleep(Duration::from_secs(4)));
+    let (mut guided, _archives) =
+        beside_slow_archives(&["north", "south"], |_| std::thread::sleep(Duration::from_secs(4)));
     let site = &mut guided.site;
     let receipt = site.get(0, "/v1/receipts/90000");
     for name in ["north/segments/000000/000000175.seg", "south/segments/000000/000000021.seg"] {
@@ -103,7 +105,7 @@ fn emptying_all_nodes_in_turn_loses_no_segment_that_has_rotted_unseen_in_every_a
 fn an_empty_node_votes_first_and_then_checks_all_that_it_has_skipped_though_it_is_killed() {
     static DELAY_S: AtomicU64 = AtomicU64::new(4);
     let delay = |_: &mut Vec<u8>| std::thread::sleep(Duration::from_secs(DELAY_S.load(SeqCst)));
-    let (mut guided, archives) = beside_a_slow_archive(delay);
+    let (mut guided, archives) = beside_slow_archives(&["south"], delay);
     let site = &mut guided.site;
     empty(site, 3);
     skip(site, 3);
