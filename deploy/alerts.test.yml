@@ -109,6 +109,16 @@ tests:
             exp_annotations: { summary: "a keeps restarting." }
   - interval: 1m
     input_series:
+      - { series: 'tidewatch_revocation_lists_due{job="tidewatch", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: RevocationListDue, eval_time: 10m, exp_alerts: [] }
+      - alertname: RevocationListDue
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a has a revocation list that is missing, has expired or soon will." }
+  - interval: 1m
+    input_series:
       - { series: 'tidewatch_submitted_entries_total{job="tidewatch", instance="a", outcome="overloaded"}', values: "0x10 1+1x19" }
     alert_rule_test:
       - { alertname: NodeOverloaded, eval_time: 10m, exp_alerts: [] }

@@ -88,6 +88,10 @@ groups:
         expr: (tidewatch_certificate_expiry_seconds > 0) - time() < 14 * 86400
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has a TLS certificate with less than two weeks left." }
+      - alert: RevocationListDue
+        expr: tidewatch_revocation_lists_due > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has a revocation list that is missing, has expired or soon will." }
       - alert: NodeRestarting
         expr: resets(tidewatch_uptime_seconds[15m]) >= 3
         labels: { severity: ticket }

@@ -51,6 +51,9 @@ fn certificate(registry: &mut Registry, api: &Api) {
     let all = api.access.iter().filter_map(|access| Some(access.tls.as_ref()?.get().expiry_s()));
     let help = "The Unix time at which its first TLS certificate expires: 0 if it has none";
     registry.register("certificate_expiry_seconds", help, ConstGauge::new(all.min().unwrap_or(0) as f64));
+    let due = api.access.iter().flat_map(|access| access.troubles()).count();
+    let help = "Its revocation lists that are missing, have expired or soon will";
+    registry.register("revocation_lists_due", help, ConstGauge::new(due as f64));
 }
 
 fn labelled(registry: &mut Registry, api: &Api, status: &NodeStatus) {

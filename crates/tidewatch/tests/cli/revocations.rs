@@ -48,7 +48,9 @@ fn assert_told(site: &mut Site, words: &str) {
             site.address(0)
         ))
     };
-    assert!(ask("/v1/status").contains(words));
+    assert!(
+        ask("/v1/status").contains(words) && ask("/metrics").contains("tidewatch_revocation_lists_due 1.0")
+    );
 }
 
 #[test]
