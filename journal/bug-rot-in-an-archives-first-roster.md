@@ -1,6 +1,6 @@
 # Rot in an archive's first roster passes the audit
 
-Status: open, with a warning. **Found by** an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 ## How it shows
 
@@ -15,9 +15,9 @@ The file is checked only by the network's id, which covers neither.
 | Option | Verdict |
 |---|---|
 | Fail, or write the file anew, if it differs from the given roster | The formats let an operator change addresses and names in a roster's file. A sound archive would then fail, and two copiers would overwrite each other |
-| Store a checksum with the file | This is the cure, also for `archive roster`, which has nothing to compare with. It changes the archive's format, so it was not built |
-| **`audit` warns of the difference** | Done. It costs one more small read |
+| **Store a checksum with the file** | Chosen later, as a comment in the file's first line. So the file is still written at once, copied whole, and read by earlier releases |
+| `audit` warns of the difference | Done first, and kept for a file with no checksum. A copier adds the checksum if the file is the same as its own roster |
 
 ## Tests
 
-`copiers::audit_tells_of_a_first_roster_that_differs_in_a_name` failed on the old program. `known_issue_rot_in_a_name_in_an_archives_first_roster_fails_the_audit` is an expected failure.
+`copiers::rot_in_a_name_in_an_archives_first_roster_fails_the_audit_and_is_mended` was an expected failure.

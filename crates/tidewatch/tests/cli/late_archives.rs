@@ -110,6 +110,23 @@ fn nothing_is_dropped_by_archives_that_begin_after_a_nodes_first_entry() {
     assert_eq!(guided.floors_after_a_checkpoint(), floors);
 }
 
+#[test]
+fn a_valley_is_restored_from_an_archive_that_begins_later() {
+    let mut guided = half_dropped();
+    let kept = guided.site.submit(1, "level=9.9");
+    guided.site.run("archive copy --once --from 8192 east", "");
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    guided.site.nodes.fill_with(|| None);
+    guided.site.shell("rm -r node-?/data north south; mv east north");
+    guided.follow("Every disk is lost");
+    let site = &mut guided.site;
+    site.write("nodes.toml", &site.read("roster.toml"));
+    (0..3).for_each(|node| site.start_node(node));
+    site.submit(1, "level=1");
+    assert_eq!(floor(site, 0), 8704);
+    assert_eq!(site.get(0, &format!("/v1/receipts/{}", kept["index"]))["entry"], kept["entry"]);
+}
+
 /// Only the lost entries lead to the states that a segment's snapshot needs.
 #[test]
 #[should_panic(expected = "no archive takes what the nodes hold")]
