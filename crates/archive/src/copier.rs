@@ -190,7 +190,7 @@ impl Copier {
         std::mem::take(&mut self.mended)
     }
 
-    /// Reads the rosters and the recent segments in turn, at one small one of each a call, and [less often](pace) in a bucket.
+    /// Reads the rosters and the recent segments in turn, at one small one of each a call, and less often in a bucket.
     /// Returns the name of one that it had to write anew.
     pub async fn check_recent(&mut self, source: &impl Source) -> Result<Option<String>> {
         if self.archive.objects.is_metered()
