@@ -76,3 +76,29 @@ fn clear_draft(data: &Path) -> io::Result<()> {
     let draft = data.join(DRAFT);
     if draft.exists() { fs::remove_dir_all(draft) } else { Ok(()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_is_set_aside_outlasts_what_the_store_then_does_and_has_no_journal() {
+        let (folder, indices) = (tempfile::tempdir().unwrap(), 512..4000);
+        let (data, files) = (folder.path(), ["checkpoint.a", "log-000000.entries", "log-000001.entries"]);
+        files.iter().chain(&["journal-1"]).for_each(|name| fs::write(data.join(name), name).unwrap());
+        // A kill has left a draft.
+        fs::create_dir(data.join(DRAFT))
+            .and_then(|()| fs::write(data.join(DRAFT).join(files[1]), ""))
+            .unwrap();
+        keep(data, &indices).unwrap();
+        fs::remove_file(data.join(files[1])).unwrap();
+        [files[0], files[2]].iter().for_each(|name| fs::write(data.join(name), "later").unwrap());
+        keep(data, &indices).unwrap();
+
+        let kept = path(data, &indices);
+        assert_eq!(files.map(|name| fs::read_to_string(kept.join(name)).unwrap()), files);
+        assert_eq!((names(&kept).unwrap().len(), list(data).unwrap()), (3, vec![indices.clone()]));
+        remove(data, &indices).unwrap();
+        assert_eq!(names(data).unwrap().len(), 3);
+    }
+}
