@@ -81,10 +81,11 @@ def alone(bench: Bench, entries: int) -> str:
     bench.timed("audit", entries, "audit north")
     exported = bench.timed("export", entries, "archive export --format csv north")
     bench.timed("export one gauge", entries, "archive export --sensor 7 --format csv north")
+    for node in range(4):
+        shutil.rmtree(f"node-{node}/data")
     bench.run("restore propose north")
     bench.run("roster sign --key holder-0.key --yes")
     for node in range(4):
-        shutil.rmtree(f"node-{node}/data")
         bench.timed("restore", entries, f"restore node -c node-{node}/node.toml north", f"vote-{node}")
     bench.run("restore seal vote-0 vote-1 vote-2")
     return exported

@@ -113,6 +113,10 @@ func (j *judge) checkSealVotes(node int, disks []contents, firsts []*event) {
 			continue
 		}
 		head, hasVote, hasEntries := e.Answer.Seal.Head, false, false
+		// A restore's closing is signed by stopped nodes, of which some fetch the log only afterwards.
+		if named := j.roster.OfRound(head.Round).Heads; len(named) > 0 && head.Round == named[len(named)-1].Round {
+			continue
+		}
 		for i, disk := range disks {
 			hasVote = hasVote || disk.syncedAt(head.Root) <= e.At
 			hasEntries = hasEntries || wholeAt[i][head.Size] <= e.At

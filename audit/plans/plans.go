@@ -17,7 +17,7 @@ type Plan struct {
 // All are described in README.md.
 var All = map[string]Plan{
 	"outages":     {steps: (*Run).outages, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Changes: true}},
-	"power":       {steps: (*Run).power, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Volatile: true}},
+	"power":       {steps: (*Run).power, Setup: record.Setup{Load: record.Bulk, Gauges: 4000, Volatile: true, Changes: true}},
 	"quiet":       {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true}},
 	"quiet-power": {steps: (*Run).quiet, Setup: record.Setup{Load: record.Resting, Gauges: 4000, Watched: true, Volatile: true}},
 	"control":     {steps: (*Run).control, Setup: record.Setup{Load: record.Busy, Forks: true}, HasTwins: true},

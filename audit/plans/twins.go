@@ -8,7 +8,14 @@ import (
 
 // control breaks the fault bound, to show that the twins can fork a log and that the judge would see it.
 func (r *Run) control() {
-	r.stage("control: f+1 twins, split", free, 8000, func() { r.Clone(r.victims(r.f + 1)...); r.SetWeather(weather{Side: r.victims(r.f), Cut: true}) })
+	r.stage("control: f+1 twins, split", free, 8000, func() {
+		// The cut comes first, since a twin backs off if it is shown a vote that the other has cast since the copy.
+		twins := r.victims(r.f + 1)
+		split := weather{Side: r.victims(r.f, twins...), Cut: true}
+		r.SetWeather(split)
+		r.Clone(twins...)
+		r.SetWeather(split)
+	})
 	r.stage("control: both sides restarted", free, 5000, func() { r.Restart(r.Running()...) })
 }
 

@@ -126,13 +126,15 @@ func (v *Valley) Restore(nodes []int) {
 	archive := kit.If(v.Office, v.Archive(), "")
 	kit.Sh("cd %s; rm -f change.toml offer-* vote-*", v.office())
 	for _, node := range nodes {
-		kit.Sh("cd %s; '%s' restore offer --config %s/node.toml > offer-%d", v.office(), v.Program, v.Home(node), node)
+		// A volatile disk is mounted only while its node runs.
+		kit.Sh(`cd %s; sed '/^data = "mounted"/d' node.toml > stopped.toml`, v.Home(node))
+		kit.Sh("cd %s; '%s' restore offer --config %s/stopped.toml > offer-%d", v.office(), v.Program, v.Home(node), node)
 	}
 	kit.Sh("cd %s; %s '%s' restore propose --roster roster.toml offer-* %s", v.office(), clock, v.Program, archive)
 	v.amend()
 	for _, node := range nodes {
 		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
-		kit.Sh("cd %s; '%s' restore node --config %s/node.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), archive, also, node)
+		kit.Sh("cd %s; '%s' restore node --config %s/stopped.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), archive, also, node)
 	}
 	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
 	v.readRoster()
