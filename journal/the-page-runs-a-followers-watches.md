@@ -26,12 +26,23 @@ The price is that one dead gauge makes a new rule read all that the node holds, 
 
 On four real nodes that shared three cores, with 4,000 gauges and 2.1 million entries, the first answer came after 1.6 s, and each later one within 1 s while the node read back.
 
+We then gave such a valley 16 minutes of dates in 480,000 entries, a rule on the level and a rise over 15 minutes, and the default limit. These runs have the new engine of the rules too, and the old program's was the release build.
+
+| | Before | After |
+|---|--:|--:|
+| Seconds until it had read back | about 30 | 13 to 18 |
+| The rise's answer in a calm river | `unknown` | `clear` |
+| The node's peak before the first look, in MB | 48 | 60 to 62 |
+| Its peak afterwards | 127 | 134 to 139 |
+
+Handing freed memory back to the kernel before each run changed nothing, so we left that out.
+
 ## What failed
 
 - The first version stopped all reading back when memory was short, so a rule on the level lost a ten-day-old flood to 400 sums. A test caught it. Only windows take memory, so only rules with windows now stop.
 - The last run first waited for the search of the archives. With the archives down, it would never have read the node's own oldest entries. The archives' last readings are now a step of their own.
 - "No alerts so far" was grey, which was harmless for the seconds that reading back once took. It can now take hours, so a rule that cannot tell makes the page amber at once.
-- Without rough windows, a rise over 4,000 gauges can outgrow the default `limits.memory_mb`. The page then says so, keeps its alerts, empties its windows, and is never green. The rough rules hid that shortage by giving other answers than the gates.
+- Without rough windows, a second rise over 4,000 gauges would outgrow the default `limits.memory_mb`. The page then says so, keeps its alerts, empties its windows, and is never green. The rough rules hid that shortage by giving other answers than the gates.
 
 ## The charts
 
