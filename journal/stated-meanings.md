@@ -37,6 +37,8 @@ Reports from other projects gave more inputs that were signed in silence. Each w
 | A unit in a document's head | Refuse any unit in the document that differs; match descriptions by name and place | The second, and then the first for units that belong to no other value. Matching by place also catches a battery that has moved to the level's place |
 | A bare `nan` | A JSON5 parser; quoting six known words after a failed parse | The second. Valid documents pay nothing, and no other broken document begins to pass |
 
+A second look at the unit's kind, with heads in the forms of five services, found four more that passed in silence: a list of column names such as `level_ft`, a description under the field's own name, `feet above datum`, and `"units": "english"`. All four are checked now.
+
 Two values of one time are signed as well as named, since a flood under dates that are already logged raises its alert only through them.
 
 The 14 examples were saved again in 473 ways, as editors and spreadsheets do. None was misread in silence.

@@ -10,7 +10,7 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
-use super::json_members::check_names;
+use super::json_members::{check_names, members};
 use super::json_rows::{Found, RowPath, items};
 use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
@@ -53,6 +53,11 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
             Vec::from_iter(rows.unwrap_or(vec![document]).into_iter().map(Found::whole))
         }
     };
+    let head = if declaration.rows.is_some() { members(document) } else { Vec::new() };
+    if let Some((mark, _)) = head.iter().find(|(name, value)| value.get() == "true" && is_trial(name)) {
+        return pass
+            .refuse(BadInput::Form(format!("the whole document is marked as {}", quoted(mark))), text);
+    }
     let mut dated = Vec::new();
     for Found { name, row, around, list } in &rows {
         match cells(declaration, name.as_deref(), row, around) {
@@ -124,15 +129,17 @@ fn cells(
 /// declaration reads is the owner's to judge.
 fn mark_of_trial<'a>(declaration: &Declaration, row: &'a Value) -> Option<&'a str> {
     let is_mark = |name: &str, value: &Value| {
-        let is_set = || ["true", "1", "yes"].contains(&value.to_string().to_lowercase().trim_matches('"'));
-        let name = name.to_lowercase();
-        ["simulated", "test", "forecast"].contains(&name.trim_start_matches("is").trim_start_matches('_'))
-            && is_set()
+        is_trial(name) && ["true", "1", "yes"].contains(&value.to_string().to_lowercase().trim_matches('"'))
     };
     row.as_object()?.iter().find_map(|(name, value)| match value {
         Value::Object(_) if is_read(declaration, &Value::Null, name) => mark_of_trial(declaration, value),
         _ => (is_mark(name, value) && !is_read(declaration, &Value::Null, name)).then_some(&**name),
     })
+}
+
+fn is_trial(name: &str) -> bool {
+    ["simulated", "test", "forecast"]
+        .contains(&name.to_lowercase().trim_start_matches("is").trim_start_matches('_'))
 }
 
 /// Whether a member of this name is on the way to some field, or may be its unit.
@@ -254,13 +261,13 @@ fn units(
     kinds: &[Kind],
 ) -> Units {
     let (name, within) = match from {
-        Selector::Name(name) => (&**name, vec![unit_field::beside(row, name)]),
+        Selector::Name(name) => (&**name, vec![unit_field::beside(row, name, false)]),
         Selector::Path(_, path) => path.query_located(row).first().map_or(("", Vec::new()), |node| {
             let name = node.location().iter().rev().find_map(|step| match step {
                 PathElement::Name(name) => Some(*name),
                 PathElement::Index(_) => None,
             });
-            (name.unwrap_or_default(), unit_field::along(row, node.location().iter()))
+            (name.unwrap_or_default(), unit_field::along(row, node.location().iter(), false))
         }),
         Selector::Place(_) => ("", Vec::new()),
     };

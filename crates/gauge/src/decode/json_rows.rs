@@ -103,7 +103,7 @@ impl RowPath {
                     let list = text(&way[..way.iter().rposition(|step| step.is_index()).unwrap_or(0)]);
                     // The items of one array have the same around them.
                     if name.is_some() || last.0 != list || list.is_empty() {
-                        let around = unit_field::along(&tree, way.into_iter()).into_iter();
+                        let around = unit_field::along(&tree, way.into_iter(), true).into_iter();
                         last.1 = around.filter(|units| !units.is_empty()).collect();
                         last.0 = if name.is_some() { Vec::new() } else { list.clone() };
                     }
@@ -125,7 +125,7 @@ impl Step {
             .into_iter()
             .filter(|(own, it)| own != name && it.get().len() <= DESCRIPTION_BYTES_MAX);
         let object = short.filter_map(|(name, it)| Some((name, from_str::<Value>(it.get()).ok()?))).collect();
-        let units = unit_field::beside(&object, name);
+        let units = unit_field::beside(&object, name, true);
         if units.is_empty() { around } else { around.iter().cloned().chain([units]).collect() }
     }
 

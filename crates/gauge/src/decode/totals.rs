@@ -12,7 +12,7 @@ use tidewatch_proof::{Kind, Measurement};
 use super::counter::{Counter, Doubt};
 use super::declaration::{Resets, STORM_MM};
 use super::value::failure_code;
-use super::{Missing, Pass};
+use super::{BadInput, Missing, Pass, SetAside};
 
 const HOUR_MS: u64 = 3_600_000;
 /// A station may reset its total so long after it should.
@@ -109,6 +109,18 @@ impl Pass<'_> {
                 ))
             }
             Ok(false) => {
+                let mut known = pause.iter().flatten().copied().chain([(last_ms, last)]);
+                if let Some((_, other)) =
+                    known.rfind(|it| it.0 == time_ms).filter(|it| it.1 != value && code.is_none())
+                {
+                    let why = format!(
+                        "its total is {value}, and another row of the same time had {other}: unless it is a correction, \
+                         set the logger's clock right, or choose one series with `only`"
+                    );
+                    self.decoded
+                        .set_aside
+                        .push(SetAside { why: BadInput::Value(kind, why), kept: String::new() });
+                }
                 if let Some([before, newest]) = pause.filter(|_| code.is_none())
                     && time_ms == newest.0
                     && value < newest.1

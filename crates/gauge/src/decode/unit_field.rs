@@ -8,7 +8,7 @@ use serde_json_path::PathElement;
 use tidewatch_proof::Kind;
 
 use super::declaration::Declaration;
-use super::unit::Unit;
+use super::unit::{Unit, stated_in};
 
 /// An object with more members is a list of rows by another name.
 const MEMBERS_MAX: usize = 64;
@@ -41,6 +41,8 @@ struct Way<'a> {
     depth: usize,
     holder: &'a str,
     is_of_units: bool,
+    /// Whether it describes the rows, and so may have their fields' names.
+    is_head: bool,
     place: Option<(usize, usize)>,
 }
 
@@ -86,13 +88,14 @@ pub(super) fn in_objects<'a>(
 pub(super) fn along<'a, 'p: 'a>(
     mut node: &Value,
     way: impl Iterator<Item = &'a PathElement<'p>>,
+    is_head: bool,
 ) -> Vec<Vec<Stated>> {
     let mut objects = Vec::new();
     for step in way {
         node = match step {
             PathElement::Index(place) => &node[*place],
             PathElement::Name(name) => {
-                objects.push(beside(node, name));
+                objects.push(beside(node, name, is_head));
                 &node[*name]
             }
         };
@@ -100,10 +103,10 @@ pub(super) fn along<'a, 'p: 'a>(
     objects
 }
 
-/// The units in an object that may be those of its member `name`.
-pub(super) fn beside(object: &Value, name: &str) -> Vec<Stated> {
+/// The units in an object that may be those of its member `name`. It `is_head` if that leads to the rows.
+pub(super) fn beside(object: &Value, name: &str, is_head: bool) -> Vec<Stated> {
     let mut units = Vec::new();
-    gather(object, name, Way::default(), &mut units);
+    gather(object, name, Way { is_head, ..Way::default() }, &mut units);
     units
 }
 
@@ -138,18 +141,50 @@ fn gather(object: &Value, own: &str, way: Way<'_>, units: &mut Vec<Stated>) {
         for (nth, item) in list.map_or(std::slice::from_ref(value), Vec::as_slice).iter().enumerate() {
             let place = list.map(|items| (nth, items.len())).or(way.place);
             let text = item.as_str().filter(|_| is_sure || list.is_none());
-            // As in `wmoUnit:m`.
-            let bare =
-                text.and_then(|text| if is_sure { text.rsplit([':', '#']).next() } else { Some(text) });
-            if let Some(unit) = bare.and_then(|text| unit_in(text, is_sure)) {
+            let found = text.map_or(Vec::new(), |text| units_in(text, is_sure));
+            for &unit in &found {
                 let texts = members.values().filter_map(Value::as_str).filter(|_| way.depth > 0);
-                let labels =
-                    texts.chain([way.holder]).filter(|it| !it.is_empty()).map(String::from).collect();
-                units.push(Stated { name: name.clone(), unit, labels, place, is_taken: is_taken(name) });
+                let labels = texts.chain([way.holder]).filter(|it| !it.is_empty() && found.len() == 1);
+                let (labels, is_taken) = (labels.map(String::from).collect(), is_taken(name));
+                let name = if found.len() == 1 { name.clone() } else { "units".into() };
+                units.push(Stated { name, unit, labels, place, is_taken });
             }
-            gather(item, own, Way { depth: way.depth + 1, holder: name, is_of_units: is_sure, place }, units);
+            if let Some(unit) = item.as_str().filter(|_| way.is_head && found.is_empty()).and_then(in_name) {
+                units.push(Stated {
+                    name: name.clone(),
+                    unit,
+                    labels: vec![name.clone()],
+                    place,
+                    is_taken: true,
+                });
+            }
+            gather(
+                item,
+                own,
+                Way { depth: way.depth + 1, holder: name, is_of_units: is_sure, place, ..way },
+                units,
+            );
         }
     }
+}
+
+/// In a unit's place, that may be as in `wmoUnit:m` or `feet above datum`, or a whole system of them.
+fn units_in(text: &str, is_in_place: bool) -> Vec<Unit> {
+    if !is_in_place {
+        return Vec::from_iter(unit_in(text, false));
+    }
+    if ["english", "imperial"].contains(&&*text.to_lowercase()) {
+        return ["ft", "in", "ft3/s", "ft/s", "degF"].into_iter().filter_map(Unit::named).collect();
+    }
+    let bare = text.rsplit([':', '#']).next().unwrap_or(text);
+    let first = || Unit::leading(bare, Kind::LEVEL).filter(|it| it.0 == 1.into() && !bare.contains(" per "));
+    Vec::from_iter(unit_in(bare, true).or_else(|| Some(first().filter(|_| bare.len() > 1)?.1)))
+}
+
+/// The unit in a field's name, as in `level_ft` or `Stage (ft)`.
+fn in_name(name: &str) -> Option<Unit> {
+    let kinds = [Kind::LEVEL, Kind::FLOW, Kind::BATTERY, Kind::TEMPERATURE, Kind::VELOCITY];
+    kinds.into_iter().filter(|_| name.len() > 2).find_map(|kind| Unit::named(stated_in(name, kind)?))
 }
 
 /// Whether a number of this name may be what the unit beside it measures, as no station's `id` is.

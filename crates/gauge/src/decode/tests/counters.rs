@@ -227,3 +227,11 @@ fn rain_across_a_reset_leaves_a_gap_and_rain_at_other_times_none() {
             .contains("time.zone")
     );
 }
+
+#[test]
+fn a_lower_total_under_a_date_that_was_just_counted_is_named() {
+    for rows in ["08:00=50 08:00=1", "08:00=0 08:10=40 08:20=50 08:00=0 08:10=30"] {
+        let reasons = dated("resets = 'restart'", rows).reasons;
+        assert!(matches!(&reasons[..], [why] if why.contains("the same time")), "{reasons:?}");
+    }
+}

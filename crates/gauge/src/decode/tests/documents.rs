@@ -53,21 +53,36 @@ fn a_unit_counts_wherever_the_document_states_it() {
             r#"{"t":@,"h":5}"#,
         ),
         (by_name, r#""meta":{"fields":{"x":{"unit":"m"},"h":{"unit":"U"}}}"#, r#"{"t":@,"h":5}"#),
+        (by_place, r#""columns":["time","level_U","depth_m"]"#, "[@,5,1]"),
+        (by_name, r#""channel":{"id":7,"g":"Depth (m)","h":"Stage (U)"}"#, r#"{"t":@,"h":5}"#),
+        (by_name, r#""unit":"U above the datum""#, r#"{"t":@,"h":5}"#),
         (by_name, r#""meta":{"id":7,"unit":"U"}"#, r#"{"t":@,"h":5}"#),
         (by_name, r#""a":{"b":{"c":{"d":{"unitCode":"wmoUnit:U"}}}}"#, r#"{"t":@,"h":5}"#),
     ] {
         for rows in ["$.data[*]", "$.data[?@]"] {
             let keys = format!("rows = '{rows}'\ntime.from = {time}\nlevel.from = {from}\n");
             let document = |unit: &str| {
-                let head = head.replace("\"U\"", &format!("\"{unit}\"")).replace(":U", &format!(":{unit}"));
+                let head = head
+                    .replace("UTC", "")
+                    .replace("Units", "_units")
+                    .replace("wmoUnit", "x")
+                    .replace('U', unit);
                 format!("{{\"data\":[{row}],{head}}}")
             };
-            println!("{head}");
             json(&keys, &document("ft")).is(&[], &["level.unit = \"ft\""]);
             json(&keys, &document("m")).is(&["level=5"], &[]);
             json(&(keys + "level.unit = 'ft'"), &document("ft")).is(&["level=1.524"], &[]);
         }
     }
+}
+
+#[test]
+fn a_whole_document_may_be_in_imperial_units_or_be_no_measurement() {
+    let keys = "rows = '$.data[*]'\ntime.from = 1\nlevel.from = 2\n";
+    let document = r#"{"meta":{"units":"english"},"data":[[@,5]]}"#;
+    json(keys, document).is(&[], &["level.unit = \"ft\""]);
+    json(&format!("{keys}level.unit = 'in'"), document).is(&["level=0.127"], &[]);
+    json(keys, r#"{"forecast":true,"data":[[@,5]]}"#).is(&[], &["marked as `forecast`"]);
 }
 
 #[test]
