@@ -26,7 +26,15 @@ A machine that is put back must boot, and a process that is restarted need not. 
 | Serve nothing during the minute | Gauges could then hand in no flood for an unsaved alert. A node says where its log ends only with a fresh nonce, so it misleads nobody meanwhile |
 | A counter in a TPM | It cannot count every vote, and a virtual one is put back with its machine |
 
-It costs a minute after a blackout from which some node does not return, if no quorum has kept running.
+It costs a minute after a blackout from which some node does not return, if no quorum has kept running. We had the simulator take each power cut for a reboot, and cut all nodes for 2 s at 10% loss. These are the seconds from their return to the next seal, in six seeds:
+
+| Nodes | All return | Only a quorum returns |
+|--:|--:|--:|
+| 4 | 2.1 to 2.2 | 60.1 to 61.2 |
+| 16 | 2.2 to 2.6 | 60.5 to 62.5 |
+| 61 | not run | 60.9 to 67.5 |
+
+We had expected 65 s at most. Restarted processes took 2.6 to 3.2 s in four of the last row's seeds, so a long stall costs some seconds of its own. We did not trace that.
 
 **What is left.** In one history three of four machines return from a blackout, and the fourth has drowned. In the other, two of the three are images, and the fourth, which saved a reading with them, is away for over a minute. The three hold the same bytes and hear the same messages. Either they never go on without the fourth, or they fork in the second history. The same holds with no wait at all if every machine is an image.
 
