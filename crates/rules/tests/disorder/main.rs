@@ -6,12 +6,14 @@
 mod followers;
 mod world;
 
+use std::collections::BTreeMap;
+
 use rand::prelude::*;
 use tidewatch_proof::{LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::Answer::{Alert, Clear};
 use tidewatch_rules::{Answer, Record, Rules, Watch};
 
-use self::world::{Clock, Event, Logger, Truth, world};
+use self::world::{Clock, Event, Logger, Truth, world, world_at_any_pace};
 
 const LOGGERS: [Logger; 3] = [Logger::Once, Logger::History, Logger::Overlap];
 
@@ -35,10 +37,10 @@ fn uploads<'a>(log: &'a [Event], has_outages: bool, rng: &mut StdRng) -> Vec<&'a
 }
 
 /// Whether no alert stands once each gauge has gone on for five hours with its last reading, by its own clock and in order.
-fn is_ended_by_calm_hours(mut watch: Watch, log: &[Event], mut index: u64) -> bool {
+fn is_ended_by_calm_hours(mut watch: Watch, log: &[Event], mut index: u64, step: i64) -> bool {
     let last =
         Vec::from_iter((0..3).filter_map(|gauge| log.iter().rfind(|it| it.gauge == gauge && !it.is_copy)));
-    for now in (1..=30).map(|step| log[log.len() - 1].now + 10 * step) {
+    for now in (1..=300 / step).map(|nth| log[log.len() - 1].now + step * nth) {
         for mut event in last.iter().map(|it| **it) {
             (event.dated, event.now) = (event.dated + now - event.now, now);
             watch.take(Record { index, logged: event.time(0), payload: &event.payload() });
@@ -78,12 +80,24 @@ impl Tally {
 }
 
 fn search(clock: Clock) {
-    let roster = Valley::new([1; 32], 4, 4).expect("a sound valley").roster;
+    search_at_any_pace(clock, false);
+}
+
+fn search_at_any_pace(clock: Clock, is_periodic: bool) {
+    let mut rosters = BTreeMap::new();
     let (mut faults, mut tallies) = (Vec::new(), [Tally::default(), Tally::default()]);
     let kinds = LOGGERS.map(|logger| [(logger, false), (logger, true)]).concat();
     for (seed, (logger, has_outages)) in seeds().flat_map(|seed| kinds.iter().map(move |it| (seed, *it))) {
-        let ((terms, log), rng) = (world(seed, clock, logger), &mut StdRng::seed_from_u64(seed));
-        let rule = Rules::from_toml(&terms.file(), &roster).expect("a sound rule").rules.remove(0);
+        let ((terms, log), rng) =
+            (world_at_any_pace(seed, clock, logger, is_periodic), &mut StdRng::seed_from_u64(seed));
+        let roster = rosters.entry(terms.period).or_insert_with(|| {
+            let period_s = terms.period.and_then(|minutes| (60 * minutes as u32).try_into().ok());
+            let valley = Valley::with([1; 32], 4, 4, |file| {
+                file.sensors.iter_mut().for_each(|it| it.period_s = period_s)
+            });
+            valley.expect("a sound valley").roster
+        });
+        let rule = Rules::from_toml(&terms.file(), roster).expect("a sound rule").rules.remove(0);
         let (mut watch, mut truth) = (Watch::new(rule, 0), Truth::default());
         let (mut answer, mut stands, mut index) = (Clear, false, 0);
         let mut check = |is_right: bool, index, what| {
@@ -130,7 +144,11 @@ fn search(clock: Clock) {
         // A clock that stays behind makes every reading look old.
         check(answer == Clear || clock == Clock::SetBack || has_outages, index, "never clear");
         check(!stands || has_outages, index, "no all-clear");
-        check(is_ended_by_calm_hours(watch, &log, index), index, "no all-clear after the last outage");
+        check(
+            is_ended_by_calm_hours(watch, &log, index, terms.period.unwrap_or(10)),
+            index,
+            "no all-clear after the last outage",
+        );
     }
     println!("{clock:?}: {:?}\n{clock:?} with outages: {:?}", tallies[0], tallies[1]);
     assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(12)]);
@@ -165,6 +183,14 @@ fn a_clock_that_was_a_month_ahead_opens_no_gate_in_a_flood() {
 #[test]
 fn wild_timestamps_open_no_gate_in_a_flood() {
     search(Clock::Wild);
+}
+
+/// A clock that is coarser than its gauge's period belies that period, so it is left out.
+#[test]
+fn no_clock_opens_a_gate_in_a_flood_if_its_gauge_keeps_to_a_stated_period() {
+    for clock in [Clock::Right, Clock::SetBack, Clock::SetRight, Clock::MonthAhead, Clock::Wild] {
+        search_at_any_pace(clock, true);
+    }
 }
 
 /// Whoever has a gauge's key can give any times and values.

@@ -42,6 +42,8 @@ pub(crate) struct Terms {
     clear: f64,
     hold: i64,
     silent_after: i64,
+    /// If the gauges keep to a period, which the roster then states in place of `silent_after`.
+    pub(crate) period: Option<i64>,
     /// Whether two of three gauges must agree. Otherwise there is one.
     pub(crate) is_agreement: bool,
 }
@@ -74,6 +76,15 @@ struct TrueGauge {
 }
 
 pub(crate) fn world(seed: u64, clock: Clock, logger: Logger) -> (Terms, Vec<Event>) {
+    world_at_any_pace(seed, clock, logger, false)
+}
+
+pub(crate) fn world_at_any_pace(
+    seed: u64,
+    clock: Clock,
+    logger: Logger,
+    is_periodic: bool,
+) -> (Terms, Vec<Event>) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let (take, window, above, clear) = [
         ("latest", 0, 2.0, 1.0),
@@ -83,11 +94,14 @@ pub(crate) fn world(seed: u64, clock: Clock, logger: Logger) -> (Terms, Vec<Even
         ("sum", 10, 4.0, 4.0),
     ][seed as usize % 5];
     let (hold, silent_after) = ([0, 25][rng.random_range(0..2)], [20, 20, 60][rng.random_range(0..3)]);
-    let terms = Terms { take, window, above, clear, hold, silent_after, is_agreement: rng.random_bool(0.3) };
-    let gauges = 0..if terms.is_agreement { 3 } else { 1 };
+    let is_agreement = rng.random_bool(0.3);
+    let gauges = 0..if is_agreement { 3 } else { 1 };
     let (step, count) =
         ([3, 8, 16][rng.random_range(0..3)], [30, 30, 30, 30, 30, 100, 100, 300][rng.random_range(0..8)]);
-    let mut log = Vec::from_iter(gauges.flat_map(|gauge| events(rng, gauge, (step, count), clock, logger)));
+    let period = is_periodic.then_some(step);
+    let terms = Terms { take, window, above, clear, hold, silent_after, period, is_agreement };
+    let mut log =
+        Vec::from_iter(gauges.flat_map(|gauge| events(rng, gauge, (step, count, period), clock, logger)));
     log.sort_by_key(|event| event.now);
     (terms, log)
 }
@@ -96,7 +110,7 @@ pub(crate) fn world(seed: u64, clock: Clock, logger: Logger) -> (Terms, Vec<Even
 fn events(
     rng: &mut StdRng,
     gauge: usize,
-    (step, count): (i64, i64),
+    (step, count, period): (i64, i64, Option<i64>),
     clock: Clock,
     logger: Logger,
 ) -> Vec<Event> {
@@ -107,7 +121,7 @@ fn events(
     let (calm, end) = ([0.0, 0.7][rng.random_range(0..2)], count * step + 900);
     for number in 0.. {
         let is_dry = number >= count;
-        now += if is_dry { 10 } else { rng.random_range(1..=step) };
+        now += period.unwrap_or_else(|| if is_dry { 10 } else { rng.random_range(1..=step) });
         let dated = match clock {
             Clock::Coarse => now - now % 5,
             Clock::SetBack if number >= turn => now - wrong_by,
@@ -159,7 +173,8 @@ impl Terms {
         let others = if self.is_agreement { ", gauge-1 = 1, gauge-2 = 2 }\nagree = 2" } else { " }" };
         format!(
             "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\ntake = '{take}'\nabove = {above}\nclear = {clear}\n\
-             silent_after = '{silent_after}m'\n{}{}gauges = {{ gauge-0 = 0{others}",
+             {}{}{}gauges = {{ gauge-0 = 0{others}",
+            time("silent_after", if self.period.is_some() { 0 } else { *silent_after }),
             time("window", self.window),
             time("hold", self.hold)
         )
@@ -208,8 +223,12 @@ impl TrueGauge {
             "latest" => value,
             "rise" => spans().map(|p| value - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
             _ => {
-                let rain = spans().map(|p| p[1].1 * if p[1].2 { 1.0 } else { 1.0 - outside(p) }).sum::<f64>();
-                rain + if self.rows[0].0 >= start { self.rows[0].1 } else { 0.0 }
+                let after_hole =
+                    |at: i64| terms.period.map_or(1.0, |it| ((at - start) as f64 / it as f64).min(1.0));
+                let rain = spans()
+                    .map(|p| p[1].1 * if p[1].2 { after_hole(p[1].0) } else { 1.0 - outside(p) })
+                    .sum::<f64>();
+                rain + if self.rows[0].0 >= start { self.rows[0].1 * after_hole(self.rows[0].0) } else { 0.0 }
             }
         } - 1e-5;
         let is_whole = !self.rows.iter().rev().take_while(|row| row.0 > start).any(|row| row.2);
