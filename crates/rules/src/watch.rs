@@ -394,10 +394,12 @@ impl Watch {
         let present = gauge.present();
         let shown = gauge.take(terms, record);
         let is_belied = gauge.present() == present && !gauge.low.is_low();
+        let is_of_other_kinds =
+            matches!(record.payload, Payload::Reading(it) if self.rule.measured(it).is_none());
         // What befalls the other gauges of an agreement is weighed when log time moves on.
         if is_belied && (subject.is_some() || known.fallen.contains_key(&sensor)) {
             known.ending.remove(&subject);
-            if known.raised.contains_key(&subject) {
+            if known.raised.contains_key(&subject) && !(is_of_other_kinds && gauge.low.has_fallen()) {
                 known.high.extend(known.fallen.remove_entry(&sensor));
             }
         }

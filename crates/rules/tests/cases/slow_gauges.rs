@@ -51,3 +51,14 @@ fn a_reading_that_a_slow_gauge_misses_begins_its_hold_anew() {
     assert_eq!((&*log.live(0, &rows), log.answer()), ("..!...", Answer::Alert));
     assert_eq!(log.live(0, &[(210, 0.0)]), "o");
 }
+
+#[test]
+fn a_row_of_another_kind_in_each_upload_hides_no_further_flood() {
+    let (mut log, mut alerts) = (Log::unstated(HOLD), 0);
+    for (second, level) in (0..).step_by(1_800).zip([4, 1, 1, 1, 1, 4]) {
+        for values in [&format!("level={level}"), "battery=12"] {
+            alerts += log.append(log.time(second), &reading(0, second, values)).len();
+        }
+    }
+    assert_eq!(alerts, 2);
+}

@@ -1,6 +1,7 @@
 //! Readings that are not in the log.
 
-use tidewatch_proof::Payload;
+use tidewatch_proof::{LogTime, Payload};
+use tidewatch_rules::Answer;
 
 use crate::log::{LEVEL, Log, RISE, SUM, reading};
 
@@ -49,11 +50,12 @@ fn a_flood_is_recent_by_the_clock_that_the_log_has_shown() {
     }
 }
 
-/// It looks like an old flood that a stranger passes on.
+/// The same reading may be an old flood that waits in a spool, or that a stranger passes on.
 #[test]
-#[should_panic(expected = "no alert")]
-fn known_issue_a_clock_that_goes_wrong_in_an_outage_raises_an_unsaved_alert() {
+fn a_flood_under_a_clock_that_goes_wrong_in_an_outage_is_unknown_until_it_is_saved() {
     let mut log = Log::new(LEVEL);
     log.live(0, &[(1_000, 1.0)]);
-    assert_eq!(high(&log, 1_005, &[(5, "level=4")]), Some(0), "no alert");
+    assert_eq!(high(&log, 1_005, &[(5, "level=4")]), None);
+    assert_eq!(log.watch.state(LogTime::NONE).answer, Answer::Unknown);
+    assert_eq!(log.at_minute(1_010).minutes(&[(5, 4.0)]), "!");
 }
