@@ -99,7 +99,8 @@ impl Low {
         let (rule, date, before) = (terms.rule, it.date(), self.newest.unwrap_or(*it));
         let (step, before_copies) = (date - before.date(), self.before_copies.take());
         // A gauge makes one row in a period. If none is missing, the copies were just that.
-        if let Some(proof) = before_copies.filter(|_| step > 0 && Some(step) <= terms.on_time_ms()) {
+        let is_next = step > 0 && Some(step) <= terms.on_time_ms() && !it.is_copy && !before.is_copy;
+        if let Some(proof) = before_copies.filter(|_| is_next) {
             self.proof = proof;
         }
         if !it.is_timely() {

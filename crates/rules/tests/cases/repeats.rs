@@ -542,3 +542,14 @@ fn rows_that_are_each_corrected_at_once_count_once_toward_an_alert_and_twice_aga
     let story = log.live(0, &[(0, 0.0)]) + &log.live(0, &rows[2..rows.len() - 1]);
     assert_eq!((&*story.replace('.', ""), log.answer()), ("", Answer::Unknown));
 }
+
+/// The clock was ahead twice, and gave minute 120 each time. The flood is the last reading of its upload.
+#[test]
+fn a_copy_that_stands_where_a_row_is_due_does_not_show_that_none_is_missing() {
+    let mut log = Log::with_period(5, &format!("{LEVEL}; hold = '10m'"));
+    log.at_minute(50).minutes(&[(120, 1.0), (120, 4.0)]);
+    log.live(0, &Vec::from_iter((55..120).step_by(5).map(|minute| (minute, 1.0))));
+    log.at_minute(120).minutes(&[(120, 1.0), (115, 1.0), (120, 4.0)]);
+    log.live(0, &[(125, 1.0), (130, 1.0)]);
+    assert_ne!(log.answer(), Answer::Clear, "the hold is not served");
+}

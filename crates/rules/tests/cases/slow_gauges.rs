@@ -1,6 +1,6 @@
 //! Gauges that report seldom, or less often than is stated.
 
-use tidewatch_rules::{Answer, RuleState};
+use tidewatch_rules::{Answer, RuleState, Standing};
 
 use crate::log::*;
 
@@ -61,4 +61,14 @@ fn a_row_of_another_kind_in_each_upload_hides_no_further_flood() {
         }
     }
     assert_eq!(alerts, 2);
+}
+
+/// An earlier release has given its all-clear, by the pace that it had learned.
+#[test]
+fn a_watch_that_reads_the_log_again_raises_no_flood_that_is_over() {
+    for (last, news) in [(1.0, 0), (4.0, 1)] {
+        let mut log = Log::unstated(HOLD);
+        log.live(0, &[(0, 4.0), (30, 1.0), (60, 1.0), (90, 1.0), (120, last)]);
+        assert_eq!(log.watch.take_over(Standing::default()).len(), news);
+    }
 }

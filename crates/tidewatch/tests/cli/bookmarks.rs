@@ -192,6 +192,8 @@ fn the_bookmark_of_the_release_opens_whole() {
     }
     assert_eq!(follower.indices_up_to(5), [2, 3, 4, 5]);
     wait_for_answer(&site, "ford-high --state state", ALERT, "");
+    // A gauge signs amounts of rain only if it has a period.
+    state_period(&site, 2);
     for (place, (gauge, values, rule)) in (6..).zip([
         (2, "level=3.2", "close-the-gate"),
         (0, "rain=6", "cloudburst"),
