@@ -4,7 +4,7 @@
 //! 1. `neighbours`: a peer that is sent things and sends nothing back is pinged, and is then *missing*.
 //! 2. `chart`: a pong carries its sender's *map* of the peers that it hears. While a peer is missing, the node pings ever
 //!    further nodes through those that have answered, and finds the cheapest route in their maps.
-//! 3. The node writes the whole route into each [frame](crate::wire::frame). The datagram inside stays encrypted from end to
+//! 3. The node writes the whole route into each frame (`wire::frame`). The datagram inside stays encrypted from end to
 //!    end, so a relay can only drop or delay it. Now and then one carries a ping, unseen by the relays, as a *trial*.
 //!    A route that answers in time is kept, and one that misses makes way for the cheapest.
 //! 4. `toll`: a relay passes on only what a node of the roster has made for it, once, and up to that node's share.
