@@ -19,4 +19,4 @@ With 16 liars in a list of 49, the worst spread wins one draw in 7 million, by c
 
 The draw does nothing for thin links. There an errand that newer readings have ended is now carried on from its last node, in the next errand's second round. The first round keeps its nodes, since fresh ones more often meet only liars and dead nodes. Fifteen liars in a row then lose their hold within five readings.
 
-This added 35 lines of source.
+This added 43 lines of source.

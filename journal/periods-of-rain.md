@@ -34,3 +34,11 @@ The first version took 3, 0 and 4 mm around a stated midnight for a glitch and i
 **A clock can go back.** New totals under old dates were passed over as repeats. To compare them with the last total is not enough, since a file that is read again has higher totals from before each reset. So the gauge keeps the date since which the counter has only risen, and its peak before that. A total above that bound was never seen, and is named behind a gap. One under an old peak, dated before the last reset, still passes for a repeat. The gauge is then silent, so gates answer `unknown`, and the next true date has the rain.
 
 **A long silence stays one step.** 48 mm after two silent days is drizzle, or a cloudburst that has just woken the logger. To spread it would invent readings and miss the cloudburst, so the step is signed whole, and may raise a false alert. It has no gap before it, which tells it from an amount after a hole.
+
+## Size
+
+The periods added 374 lines of source and removed 126.
+
+## What is left
+
+A followed file keeps its place when its owner declares a missing period, so the rain that was set aside is logged only once the file is given to a plain `--file`. We tried marking the decoder's state as changed. That did nothing, since a followed file is then read again only for its header and counters.

@@ -43,6 +43,10 @@ Two values of one time are signed as well as named, since a flood under dates th
 
 The 14 examples were saved again in 473 ways, as editors and spreadsheets do. None was misread in silence.
 
+## What it cost
+
+We expected the decoder to shrink, and it grew. With [the periods of rain](periods-of-rain.md), it went from 5,709 lines to about 6,380. The guesses were small, some 250 lines by estimate, and the checks of documents, series and counters are new. What the contract saved is in the sources, which no longer infer losses.
+
 ## What was not done
 
 Rows of two stations in one flat list, at different times and with no `series`, still merge. Nothing in them shows which field names a station. Taking any field called `id` for that was rejected, since it often numbers the records.
