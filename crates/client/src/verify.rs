@@ -1,6 +1,7 @@
 //! Checking what nodes say, at the cost of one pairing for each seal.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use tidewatch_proof::{Entry, FreshProof, Hash, Params, Receipt, Roster, Seal, SensorId, merkle};
@@ -51,6 +52,8 @@ pub struct SealCache {
     roster: watch::Sender<Arc<Roster>>,
     checks: Mutex<VecDeque<Arc<Check>>>,
     keeper: Keeper,
+    /// Whether a restore has undone a change of any roster that it has had.
+    pub(crate) has_gone_back: AtomicBool,
 }
 
 type Keeper = Box<dyn Fn(&Roster) + Send + Sync>;
@@ -64,7 +67,12 @@ struct Check {
 impl SealCache {
     /// An empty cache.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self { roster: watch::Sender::new(roster), checks: Mutex::default(), keeper: Box::new(|_| {}) }
+        Self {
+            roster: watch::Sender::new(roster),
+            checks: Mutex::default(),
+            keeper: Box::new(|_| {}),
+            has_gone_back: false.into(),
+        }
     }
 
     /// Has `keep` store each later roster before it is used. A client that forgot it would trust retired keys again.
@@ -90,6 +98,7 @@ impl SealCache {
         }
         let mut checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);
         if is_later() {
+            self.has_gone_back.fetch_or(!next.follows_from(&self.roster()), SeqCst);
             self.roster.send_replace(next);
             checks.clear();
         }

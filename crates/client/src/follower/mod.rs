@@ -12,10 +12,10 @@ mod view;
 mod whole;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Roster, Round, Seal, SensorId, Steps};
+use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId, Steps};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -66,7 +66,6 @@ pub enum Event {
 pub struct Follower {
     reader: Reader,
     view: View,
-    began_with: Arc<Roster>,
     feed: Feed,
     _vigil: JoinSet<()>,
 }
@@ -98,13 +97,7 @@ impl Follower {
     }
 
     fn with(feed: Feed, reader: Reader, view: View) -> Self {
-        Self {
-            _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]),
-            began_with: reader.roster(),
-            feed,
-            reader,
-            view,
-        }
+        Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -178,7 +171,7 @@ impl Follower {
     pub fn fresh_for(&mut self) -> Result<Duration, Stale> {
         let roster = self.reader.roster();
         // Its owner may know gauges by ids that a restore has taken back, and given to others.
-        let is_undone = !roster.follows_from(&self.began_with);
+        let is_undone = self.reader.seals.has_gone_back.load(SeqCst);
         let fresh_for = self.feed.look(|it| self.view.fresh_for(it, &roster))?;
         if is_undone { Err(Stale::LacksChange) } else { Ok(fresh_for) }
     }
