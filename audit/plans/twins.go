@@ -8,18 +8,7 @@ import (
 
 // control breaks the fault bound, to show that the twins can fork a log and that the judge would see it.
 func (r *Run) control() {
-	r.stage("control: f+1 twins, split", free, 8000, func() {
-		// A twin backs off if it is shown a vote that the other has cast since the copy. So the cut comes first, and no
-		// client reaches it.
-		twins := r.victims(r.f + 1)
-		for _, node := range twins {
-			kit.Sh(`sed -i '/^http = /s/0.0.0.0/127.0.0.1/' %s/node.toml`, r.Home(r.Size+node))
-		}
-		split := weather{Side: r.victims(r.f, twins...), Cut: true}
-		r.SetWeather(split)
-		r.Clone(twins...)
-		r.SetWeather(split)
-	})
+	r.stage("control: f+1 twins, split", free, 8000, func() { r.Clone(r.victims(r.f + 1)...); r.SetWeather(weather{Side: r.victims(r.f), Cut: true}) })
 	r.stage("control: both sides restarted", free, 5000, func() { r.Restart(r.Running()...) })
 }
 
