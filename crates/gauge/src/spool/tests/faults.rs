@@ -110,6 +110,8 @@ impl World {
 
     /// Goes on from the spool's cursor, which now and then is too long for the head.
     fn read(&mut self, count: i32) -> io::Result<()> {
+        // Only the wide rows have rain.
+        self.spool.rain.period_ms = Some(7_000);
         let (from, mut rows) = (self.position(), Rows::default());
         let again = (from.max(20) - 20..from).map(record).filter(|row| row.is_dated);
         rows.rows.extend(again.filter(|_| self.disk.free_bytes().is_none() && !self.is_loss_named));
