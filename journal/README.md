@@ -47,6 +47,38 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
 
+## Stating what used to be guessed
+
+These replace many of the entries under [Bugs](#bugs).
+
+| Entry | Question |
+|---|---|
+| [rows-known-by-their-times](rows-known-by-their-times.md) | How does a gauge know which rows are new, and how old those without times are? |
+| [stated-meanings](stated-meanings.md) | Why is no value judged by its neighbours, and how are test rows and second series kept out? |
+| [periods-of-rain](periods-of-rain.md) | How is lost and doubled rain found, and what does a counter do at resets? |
+| [rules-with-stated-periods](rules-with-stated-periods.md) | How does a rule know that readings are missing, and what does it make of a doubtful date? |
+| [gauges-are-judged-by-stated-periods](gauges-are-judged-by-stated-periods.md) | How does the list of gauges know a period? |
+| [the-page-runs-a-followers-watches](the-page-runs-a-followers-watches.md) | Where does the page get its answers, and why not from a state file? |
+| [imports](imports.md) | How does an old record say that it is one, and what if nobody says so? |
+| [confirmed-feeds](confirmed-feeds.md) | What may a bookmark pass? |
+| [light-proofs-are-tied](light-proofs-are-tied.md) | How does a light follower know that a proof is of its own log? |
+| [which-roster-sealed-it](which-roster-sealed-it.md) | What can `verify` say about the roster? |
+| [one-restore](one-restore.md) | How does a valley go on after it has lost more journals than it can spare? |
+| [who-may-vote-at-a-start](who-may-vote-at-a-start.md) | When may a starting node vote, after a reboot and behind dead links? |
+| [stamps-without-a-clock](stamps-without-a-clock.md) | How does a node know the folder that last voted? |
+| [expiry-by-the-peers-clocks](expiry-by-the-peers-clocks.md) | Whose clock decides that an order has expired? |
+| [archives-begin-anywhere](archives-begin-anywhere.md) | What may a node do without, when archives have holes? |
+| [revocation-lists](revocation-lists.md) | What should a node do when a list is stale, forged or missing? |
+| [what-buckets-take-and-cost](what-buckets-take-and-cost.md) | Which buckets can hold an archive, and what does checking one cost? |
+| [drawn-copies](drawn-copies.md) | How does a radio gauge beat 16 liars with 15 copies? |
+
+## The mesh
+
+| Entry | Question |
+|---|---|
+| [shared-links-in-drills](shared-links-in-drills.md) | How does a drill show a link that many nodes share, and does the kernel agree? |
+| [forwarding](forwarding.md) | How do nodes reach peers that they cannot hear, past relays that lie? |
+
 ## Waiting, and giving up
 
 In the order of their writing: the later ones revise the earlier.
