@@ -26,7 +26,7 @@ Peers now say how much they have *checked*, apart from their floor.
 
 A node whose log is held back for a check has a stalled fetch by its own doing. Our first draft counted that time, so after two minutes of checking it would have passed over the very hole that it had just found. The time is now left out.
 
-One pair of histories remains. The only node that holds an unchecked stretch may be down or gone. A node that waited for ever would stop the valley in the second case, so it waits two minutes, passes over the stretch, and says so. That deletes nothing.
+One pair of histories remains. The only node that holds an unchecked stretch may be down or gone. A node that waited for ever would be lost to the quorum in the second case, so it waits two minutes, passes over the stretch, and says so. That deletes nothing.
 
 ## A snapshot from one archive
 

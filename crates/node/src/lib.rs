@@ -44,8 +44,8 @@ pub use error::{Error, Result};
 pub use heap::{CountedHeap, return_large_blocks};
 pub use http::guarded::Guard;
 pub use http::{
-    ArchiveStatus, Beginning, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers, page,
-    refusal_reason,
+    ArchiveStatus, Beginning, DiskCounts, NodeStatus, RetentionStatus, Waits, coap, light_answers,
+    owe_all_checks, page, refusal_reason,
 };
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};

@@ -103,15 +103,16 @@ fn nothing_is_dropped_while_an_archive_withholds_one_piece_of_a_segment() {
 fn a_blank_node_takes_no_snapshot_on_one_archives_word() {
     let (mut guided, _) = Guided::old();
     let move_first_mark = |answer: &mut Vec<u8>| *answer.last_chunk_mut().unwrap() = 3000u64.to_le_bytes();
-    let _archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
+    let archives = Archives::start(&guided.site, "/snapshots/", move_first_mark);
     guided.wait_for_floors(0..3, 8000);
     let site = &mut guided.site;
-    site.nodes[3] = None;
-    fs::remove_dir_all(site.path("node-3/data")).unwrap();
-    site.start_node(3);
-    site.wait_for_status(3, |it| it.status.serving);
-    assert!(site.node(3).has_said("from a snapshot"));
-    assert_eq!([0, 3].map(|node| site.get(node, "/v1/roster")["first_mark"].as_u64()), [Some(0); 2]);
+    archives.lies.lock().unwrap().clear();
+    // A node asks the archives in an order of its own.
+    while archives.lies.lock().unwrap().is_empty() {
+        crate::skips::wipe(site, 3);
+        assert!(site.node(3).has_said("from a snapshot"));
+        assert_eq!([0, 3].map(|node| site.get(node, "/v1/roster")["first_mark"].as_u64()), [Some(0); 2]);
+    }
 }
 
 #[test]

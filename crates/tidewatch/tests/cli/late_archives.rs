@@ -14,7 +14,7 @@ fn start_of(site: &Site, name: &str) -> u64 {
 }
 
 /// Serves two archives, and has the roster name only those.
-fn go_by(site: &Site, names: [&str; 2], keep_days: u32) -> Vec<Program> {
+pub(crate) fn go_by(site: &Site, names: [&str; 2], keep_days: u32) -> Vec<Program> {
     let serve = |(name, address)| {
         let keygen = format!("keygen archive --key {name}.key --name {name} --http http://{address}");
         site.write(&format!("{name}.toml"), &site.run(&keygen, ""));
@@ -26,7 +26,7 @@ fn go_by(site: &Site, names: [&str; 2], keep_days: u32) -> Vec<Program> {
 }
 
 /// The nodes have dropped the entries of ten days ago, and keep those of three days ago.
-fn half_dropped() -> Guided {
+pub(crate) fn half_dropped() -> Guided {
     let (mut guided, _, ()) = Guided::with_history(|log| {
         log.grow_to(6000, 1..8);
         log.seconds += 7 * 86_400;

@@ -16,7 +16,7 @@ use crate::retention::Guided;
 
 const ARREARS: &str = "have yet to serve it";
 
-fn wipe(site: &mut Site, node: u16) {
+pub(crate) fn wipe(site: &mut Site, node: u16) {
     empty(site, node);
     site.start_node(node);
     site.wait_for_status(node.into(), |it| it.condition == Condition::Healthy);
@@ -54,7 +54,7 @@ fn skip(site: &mut Site, node: u16) {
     site.start_node(node);
 }
 
-fn empty(site: &mut Site, node: u16) {
+pub(crate) fn empty(site: &mut Site, node: u16) {
     site.nodes[usize::from(node)] = None;
     fs::remove_dir_all(site.path(&format!("node-{node}/data"))).expect("it is there");
 }

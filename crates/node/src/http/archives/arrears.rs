@@ -8,15 +8,26 @@ use std::{fs, io};
 
 use tokio::task::spawn_blocking;
 
+const FILE: &str = "unchecked";
+
 pub(super) struct Arrears {
     path: PathBuf,
     from: Option<u64>,
 }
 
+/// For a stopped node that is about to be given a snapshot: notes that it has checked nothing before that.
+pub fn owe_all_checks(folder: &Path) -> io::Result<()> {
+    write(&folder.join(FILE), 0)
+}
+
+fn write(path: &Path, from: u64) -> io::Result<()> {
+    tidewatch_disk::durable::replace(path, &borsh::to_vec(&(from, from))?)
+}
+
 impl Arrears {
     /// If the file is damaged, all the log is in arrears.
     pub(super) async fn load(folder: &Path) -> Self {
-        let path = folder.join("unchecked");
+        let path = folder.join(FILE);
         let own = path.clone();
         let read = move || match fs::read(own) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -34,12 +45,12 @@ impl Arrears {
     pub(super) async fn set(&mut self, from: u64, floor: u64) -> io::Result<()> {
         let (path, from) = (self.path.clone(), Some(from).filter(|&it| it < floor));
         if from != self.from {
-            let write = move || match from {
-                Some(from) => tidewatch_disk::durable::replace(&path, &borsh::to_vec(&(from, from))?),
+            let note = move || match from {
+                Some(from) => write(&path, from),
                 None if !path.exists() => Ok(()),
                 None => fs::remove_file(path),
             };
-            spawn_blocking(write).await??;
+            spawn_blocking(note).await??;
         }
         self.from = from;
         Ok(())

@@ -14,14 +14,14 @@ use tidewatch_proof::{LogTime, Point, Retention, Roster};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::{Floor, ReadError, Reader};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::arrears::Arrears;
 use super::checks::Check;
 use super::looks::{Look, holdings, nth_largest, shared_end};
 use super::mend::mend;
-use super::peers::Peers;
+use super::peers::{Peers, STALL_LONG};
 use super::skipper::{Skip, Wait};
 use super::{ArchiveStatus, lock};
 use crate::aside;
@@ -43,13 +43,16 @@ pub(super) struct Keeper {
     /// The entries of the logs that it has set [aside].
     asides: Vec<Range<u64>>,
     lots: RandomState,
+    /// When a node last said that it holds the first entry in arrears, or else when this one started.
+    offered_at: Instant,
 }
 
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(in crate::http) async fn keep(api: Arc<Api>) {
     let (arrears, folder) = (Arrears::load(&api.data).await, api.data.clone());
     let asides = spawn_blocking(move || aside::list(&folder)).await.into_iter().flatten().flatten().collect();
-    let mut keeper = Keeper { api, arrears, skip: Skip::default(), asides, lots: RandomState::new() };
+    let (lots, offered_at) = (RandomState::new(), Instant::now());
+    let mut keeper = Keeper { api, arrears, skip: Skip::default(), asides, lots, offered_at };
     keeper.report_waits();
     loop {
         let roster = keeper.api.archives.roster();
@@ -111,12 +114,24 @@ impl Keeper {
             settled = self.check(&tree, step, true).run(looks, copies).await.unwrap_or(start);
         }
         if settled < tree.size() {
-            settled = settled.max(Peers::ask(roster, Some(self.api.bridge.place().key)).await.settled());
+            settled = self.pass_over(roster, settled).await;
         }
         if let Err(error) = self.arrears.set(settled, tree.size()).await {
             warn!("The data folder cannot note how far the archives are checked: {error}");
         }
         None
+    }
+
+    /// The end of the entries from `start` on that need no check, since they have had one or are on no node. Nodes that have
+    /// left the roster count, as they are released once the others have no arrears.
+    async fn pass_over(&mut self, roster: &Roster, start: u64) -> u64 {
+        let own = Some(self.api.bridge.place().key);
+        let (peers, leavers) = tokio::join!(Peers::ask(roster, own), Peers::ask_leavers(roster, own));
+        let start = start.max(peers.checked());
+        if peers.offer(start) || leavers.offer(start) {
+            self.offered_at = Instant::now();
+        }
+        peers.settled().clamp(start, leavers.first_held(start, self.offered_at.elapsed() >= STALL_LONG))
     }
 
     async fn remove_aside(&mut self, indices: Range<u64>) {

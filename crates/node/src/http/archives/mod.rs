@@ -28,6 +28,7 @@ use tidewatch_store::Reader;
 use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
+pub use self::arrears::owe_all_checks;
 pub use self::beginning::Beginning;
 pub(super) use self::keeper::keep;
 use self::remote::Remote;

@@ -18,7 +18,7 @@ const ANSWER_BYTES_MAX: usize = 32 << 10;
 /// A fetch that has stood still this long is given up: soon if peers may well have dropped what follows, and otherwise only
 /// after the node that holds it has had time to restart.
 pub(super) const STALL_SHORT: Duration = Duration::from_secs(5);
-const STALL_LONG: Duration = Duration::from_secs(120);
+pub(super) const STALL_LONG: Duration = Duration::from_secs(120);
 
 /// What a node that is behind needs of the archives.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,6 +36,7 @@ pub(super) struct Peers {
     words: Vec<Word>,
     silent: usize,
     liars: usize,
+    quorum: usize,
 }
 
 #[derive(Clone)]
@@ -43,20 +44,37 @@ struct Word {
     held: Range<u64>,
     checked: u64,
     first_mark: Option<u64>,
+    is_serving: bool,
 }
 
 impl Peers {
     /// Asks all nodes but the one with this key.
     pub(super) async fn ask(roster: &Roster, own: Option<[u8; 32]>) -> Self {
-        let nodes = Vec::from_iter(roster.nodes().iter().filter(|it| Some(it.keys.key) != own).cloned());
-        let word = |RosterStatus { floor, log_size, checked, first_mark, .. }| Word {
+        Self::ask_these(roster, roster.nodes().iter(), own).await
+    }
+
+    /// The same for those that have left the roster, and may be running until they are released.
+    pub(super) async fn ask_leavers(roster: &Roster, own: Option<[u8; 32]>) -> Self {
+        let leavers = roster.directory().peers().iter().filter(|it| it.seat.is_none());
+        Self::ask_these(roster, leavers.map(|it| &it.record), own).await
+    }
+
+    async fn ask_these(
+        roster: &Roster,
+        nodes: impl Iterator<Item = &NodeRecord>,
+        own: Option<[u8; 32]>,
+    ) -> Self {
+        let nodes = Vec::from_iter(nodes.filter(|it| Some(it.keys.key) != own).cloned());
+        let word = |RosterStatus { floor, log_size, checked, first_mark, serving, .. }| Word {
             held: floor..log_size,
             checked,
             first_mark,
+            is_serving: serving,
         };
         let count = nodes.len();
         let words: Vec<_> = statuses(roster, nodes, path::ROSTER.into()).map(word).collect().await;
-        Self { silent: count - words.len(), words, liars: roster.params().faults() }
+        let params = roster.params();
+        Self { silent: count - words.len(), words, liars: params.faults(), quorum: params.quorum() }
     }
 
     /// Whether all that have answered may be liars.
@@ -75,6 +93,17 @@ impl Peers {
     pub(super) fn settled(&self) -> u64 {
         let lowest = self.words.iter().map(|it| it.held.start).min().filter(|_| self.silent == 0);
         self.checked().max(lowest.unwrap_or(0))
+    }
+
+    /// The first entry from `index` on that one of them may hold. A silent one may hold any, unless it `is_given_up`.
+    pub(super) fn first_held(&self, index: u64, is_given_up: bool) -> u64 {
+        let floors = self.words.iter().filter(|it| it.held.end > index).map(|it| it.held.start);
+        floors.chain((self.silent > 0 && !is_given_up).then_some(index)).min().unwrap_or(u64::MAX).max(index)
+    }
+
+    /// Whether the valley goes on without the node that asks.
+    pub(super) fn serve_as_quorum(&self) -> bool {
+        self.words.iter().filter(|it| it.is_serving).count() >= self.quorum
     }
 
     /// Whether a copy of these entries would be left if any f nodes lied or were emptied.
@@ -167,8 +196,9 @@ mod tests {
 
     /// The three peers of a node among four, each with its floor and what it has checked.
     fn peers(words: &[(u64, u64)]) -> Peers {
-        let word = |&(floor, checked)| Word { held: floor..END, checked, first_mark: Some(floor) };
-        Peers { words: words.iter().map(word).collect(), silent: 3 - words.len(), liars: 1 }
+        let word =
+            |&(floor, checked)| Word { held: floor..END, checked, first_mark: Some(floor), is_serving: true };
+        Peers { words: words.iter().map(word).collect(), silent: 3 - words.len(), liars: 1, quorum: 3 }
     }
 
     #[test]
@@ -188,6 +218,13 @@ mod tests {
         assert_eq!((last_copy.settled(), last_copy.keep(&(0..4096))), (0, false));
         assert!(peers(&[skipper, holder, holder]).keep(&(0..4096)));
         assert_eq!([2, 3].map(|count| peers(&vec![skipper; count]).settled()), [0, 4096]);
+    }
+
+    #[test]
+    fn a_silent_leaver_may_hold_anything_until_it_is_given_up() {
+        let leavers = peers(&[(4096, 0), (8192, 0)]);
+        assert_eq!([false, true].map(|it| leavers.first_held(512, it)), [512, 4096]);
+        assert_eq!([5000, END].map(|it| leavers.first_held(it, true)), [5000, u64::MAX]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use tracing::{info, warn};
 
 use super::keeper::Keeper;
 use super::looks::{Look, first_segments, holdings, nth_largest, shared_end};
-use super::peers::{self, Need, Peers, STALL_SHORT};
+use super::peers::{self, Need, Peers, STALL_LONG, STALL_SHORT};
 use super::unmarked::Replay;
 use super::{lock, snapshots};
 use crate::adoption;
@@ -32,6 +32,8 @@ pub(super) struct Skip {
     stall: Option<(u64, Instant)>,
     held_since: Option<Instant>,
     lacked_since: Option<Instant>,
+    /// Since when it has [waited](Self::waits_for) for an archive though the valley may need it.
+    needed_since: Option<Instant>,
     replay: Replay,
     /// What it is waiting for, at this look.
     pub(super) wait: Option<Wait>,
@@ -65,6 +67,15 @@ impl Skip {
         }
     }
 
+    /// Whether it waits for an archive, rather than pass over entries of which few nodes may have the last copies.
+    fn waits_for(&mut self, indices: Range<u64>, peers: &Peers) -> bool {
+        if indices.is_empty() || peers.keep(&indices) {
+            return false;
+        }
+        self.needed_since.take_if(|_| peers.offer(indices.start) && peers.serve_as_quorum());
+        self.needed_since.get_or_insert_with(Instant::now).elapsed() < STALL_LONG
+    }
+
     fn note_stall(&mut self, size: Option<u64>) -> Duration {
         self.stall = size.map(|size| self.stall.filter(|it| it.0 == size).unwrap_or((size, Instant::now())));
         let now = self.held_since.unwrap_or_else(Instant::now);
@@ -89,8 +100,14 @@ impl Keeper {
         let furthest =
             end.filter(|&end| end >= from && end > own).map(|end| (from.min(end - 1)..end, needed));
         let mut plans = Vec::from_iter(furthest);
+        let may_be_archived =
+            looks.iter().any(|it| it.holding.is_err() || it.covers(&(from..from.saturating_add(1))));
         for segment in first_segments(looks, from.max(own + 1)).into_iter().filter(|_| is_cut_off) {
             let start = from.clamp(segment.start, segment.end - 1);
+            // One archive's hole, or its lie, must not cost what another may yet let the node fetch.
+            if may_be_archived && self.skip.waits_for(from..start, peers) {
+                continue;
+            }
             // Peers that cannot be asked may need it to skip all that an archive has.
             let reaches =
                 holdings(looks).map(|it| it.reach(start)).filter(|&end| end > start && peers.are_unknown());

@@ -8,7 +8,8 @@ use tidewatch_protocol::PIECE_ENTRIES;
 use super::looks::Look;
 use super::peers::is_present;
 
-/// The snapshot at this size. If it has no mark, its states are [unproved](super::unmarked).
+/// The snapshot at this size. It lacks a mark only if no archive gives one, and its states are then
+/// [unproved](super::unmarked).
 ///
 /// An old seal does not prove its tree, since retired keys can make one. That takes a present seal, or `copies` archives.
 /// Nothing in it proves where the log's first mark is. Unless that is `known`, the mark itself must be shown.
@@ -20,6 +21,7 @@ pub(super) async fn proved(
     nodes_prove: impl AsyncFn(&Frontier) -> bool,
 ) -> Option<(Prefix, Snapshot)> {
     let (copies, mut trees) = (roster.file().retention.as_ref()?.copies_needed(), Vec::new());
+    let mut unmarked = None;
     for place in 0..looks.len() {
         let look = &mut looks[place];
         if !look
@@ -44,10 +46,13 @@ pub(super) async fn proved(
         if snapshot.state_after(&prefix.tree).is_ok()
             && (is_agreed || is_present(roster, &prefix.seal) || nodes_prove(&prefix.tree).await)
         {
-            return Some((prefix, snapshot));
+            if !snapshot.entries.is_empty() {
+                return Some((prefix, snapshot));
+            }
+            unmarked = Some((prefix, snapshot));
         }
     }
-    None
+    unmarked
 }
 
 async fn shows_first_mark(looks: &[Look], tree: &Frontier, index: u64) -> bool {

@@ -1,5 +1,6 @@
 //! Bringing a node's log as far towards a restore's end as an archive reaches.
 
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::output::{progress, warn};
 const CHECKPOINT_RUNS: usize = 256;
 
 pub(super) async fn from_archive(
-    store: &mut Store,
+    (store, folder): (&mut Store, &Path),
     (place, also): (&Place, Option<&Place>),
     roster: &Arc<Roster>,
     end: &End,
@@ -43,6 +44,8 @@ pub(super) async fn from_archive(
     };
     // To skip ahead would delete what the folder holds.
     if let Some((prefix, snapshot)) = start.filter(|_| store.frontier().size() == 0) {
+        // A disk that is left may have the last sound copy of what it skips.
+        tidewatch_node::owe_all_checks(folder)?;
         store.adopt(&prefix.tree, &Snapshot { first_mark: own.first_mark(), ..snapshot })?;
         warn(format!(
             "The node begins at index {}. Keep {place}, and serve it as one of the roster's archives, since the earlier entries are on no node.",

@@ -102,7 +102,8 @@ impl NodeArgs {
         survivors::check(&roster, head.size, ignored).await?;
         let (mut store, _) = folder::open(&node, disk)?;
         if let Some(place) = archive {
-            fill::from_archive(&mut store, (place, self.also.as_ref()), &roster, &end).await?;
+            fill::from_archive((&mut store, &node.config.data), (place, self.also.as_ref()), &roster, &end)
+                .await?;
         }
         let last = [transition.closing.order.clone(), transition.closing.mark.entry.clone()];
         let rest = rest_of_log(&store, &end, &node)?.map(|rest| [rest, &last].concat());
