@@ -8,9 +8,8 @@ use tidewatch_mqtt::link::{Answer, Event, Link, Message, Request, Welcome};
 use tokio::time::{Instant, sleep_until};
 
 use super::inbox::Stored;
-use super::liveness::Liveness;
+use super::liveness::{Liveness, PING_PERIOD};
 use super::{End, Session};
-use crate::arrival::is_too_long;
 use crate::{Notice, now_ms};
 
 /// The identifiers of requests. No more than one of each is ever unanswered.
@@ -30,6 +29,8 @@ pub(super) struct Connection<'a> {
     session: &'a mut Session,
     link: Link,
     liveness: Liveness,
+    /// When that needs its next ping, unless it waits for an answer.
+    ping_at: Option<Instant>,
     /// The topics that are yet to be left, and when that is given up. A message that fits two may come twice meanwhile.
     earlier: Vec<String>,
     leave_by: Option<Instant>,
@@ -78,6 +79,7 @@ impl<'a> Connection<'a> {
             session,
             link,
             liveness,
+            ping_at: Some(Instant::now() + PING_PERIOD),
             earlier: Vec::new(),
             leave_by: None,
             renewal: None,
@@ -95,7 +97,14 @@ impl<'a> Connection<'a> {
             tokio::select! {
                 biased;
                 _ = this.session.stop.changed(), if !this.is_stopping => this.is_stopping = true,
-                stored = this.session.inbox.stored() => this.on_stored(stored.ok_or(End::Stopped)?)?,
+                Some(()) = OptionFuture::from(this.ping_at.map(sleep_until)) => {
+                    this.ping_at = None;
+                    this.liveness.note_ping(now_ms());
+                    this.link.send(Request::Ping)?;
+                }
+                stored = this.session.inbox.stored(), if !this.liveness.holds_back => {
+                    this.on_stored(stored.ok_or(End::Stopped)?)?;
+                }
                 Some(()) = OptionFuture::from(this.leave_by.map(sleep_until)) => {
                     this.leave_by = None;
                     this.renew("does not let the earlier topic be left", Duration::ZERO);
@@ -199,11 +208,8 @@ impl<'a> Connection<'a> {
             {
                 self.subscribe()
             }
-            Stored::Message(id, since_ms) => {
-                // The broker sends only so many ahead, and has kept the rest waiting.
-                if is_too_long(since_ms, now_ms()) {
-                    self.liveness.lapse();
-                }
+            Stored::Message(id) => {
+                self.liveness.note_acknowledgement();
                 Ok(self.link.send(Request::Acknowledge(id))?)
             }
             Stored::Topics | Stored::Other => Ok(()),
@@ -211,7 +217,11 @@ impl<'a> Connection<'a> {
     }
 
     async fn on_event(&mut self, event: Event) -> Result<(), End> {
-        self.liveness.hear(now_ms());
+        if matches!(event, Event::Pong)
+            && let Some(pause) = self.liveness.hear_pong(now_ms(), self.session.inbox.noted.is_undated)
+        {
+            self.ping_at = Some(Instant::now() + pause);
+        }
         match event {
             // What comes after a stop stays at the broker, if that keeps it.
             Event::Message(message) if self.is_stopping && message.id.is_some() => {}
@@ -248,8 +258,8 @@ impl<'a> Connection<'a> {
         }
         self.is_probing &= self.is_stopping;
         self.is_unconfirmed |= message.id.is_some();
-        let taken =
-            self.session.inbox.take(&message, self.liveness.age_of(&message), self.is_version_5).await;
+        let age = self.liveness.hear(&message, now_ms());
+        let taken = self.session.inbox.take(&message, age, self.is_version_5).await;
         if taken.has_waited {
             self.liveness.lapse();
         }

@@ -10,7 +10,7 @@ use super::retention::Retention;
 use crate::arrival::{Age, Arrival};
 use crate::decode::{Dating, Decoder, Lost, Missing, Record, digest};
 use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
-use crate::{BadInput, Declaration, Notice, now_ms};
+use crate::{BadInput, Declaration, Notice};
 
 /// So many bytes of what is set aside weigh as much as a row.
 const ROW_BYTES: usize = 256;
@@ -39,8 +39,8 @@ struct Storing {
 /// What has reached the disk.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stored {
-    /// The message that has this identifier on the present connection, and came at this time.
-    Message(u16, u64),
+    /// The message that has this identifier on the present connection.
+    Message(u16),
     Topics,
     Other,
 }
@@ -94,11 +94,7 @@ impl Inbox {
         }
         let session = (self.noted != before).then(|| self.noted.bytes());
         let progress = Progress { decoder: Some(self.decoder.state()), session, ..Progress::default() };
-        self.store(
-            Message::new(rows, progress),
-            message.id.map_or(Stored::Other, |id| Stored::Message(id, now_ms())),
-        )
-        .await;
+        self.store(Message::new(rows, progress), message.id.map_or(Stored::Other, Stored::Message)).await;
         let question =
             if has_undated && !is_version_5 { self.retention.hear_live(topic, digest) } else { None };
         Taken { has_dated, has_waited, question }

@@ -217,7 +217,10 @@ impl Link {
 
     /// Queues a request.
     pub fn send(&mut self, request: Request) -> Result<(), LinkError> {
-        self.pings_unanswered += u32::from(request == Request::Ping);
+        if request == Request::Ping {
+            self.pings_unanswered += 1;
+            self.ping_at = Instant::now() + self.ping_period;
+        }
         match self.version {
             Version::V5 => v5::write(request, &mut self.unsent),
             Version::V311 => v311::write(request, &mut self.unsent),
@@ -259,10 +262,7 @@ impl Link {
                         self.unsent.clear();
                     }
                 }
-                () = sleep_until(self.ping_at) => {
-                    self.ping_at = Instant::now() + self.ping_period;
-                    self.send(Request::Ping)?;
-                }
+                () = sleep_until(self.ping_at) => self.send(Request::Ping)?,
                 read = self.reader.read_buf(self.frames.room()), if may_read => match read {
                     Ok(1..) => self.heard_at = Instant::now(),
                     Err(error) if !HANG_UPS.contains(&error.kind()) => return Err(error.into()),

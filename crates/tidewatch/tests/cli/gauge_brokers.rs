@@ -168,6 +168,21 @@ fn a_message_without_a_time_that_comes_again_is_set_aside_behind_a_gap() {
     }
 }
 
+/// Messages keep coming and are each stored at once, but the answers to the pings are behind them.
+#[test]
+fn a_message_without_a_time_at_the_end_of_a_steady_backlog_is_set_aside_behind_a_gap() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, (mut broker, _)) = (site.spawn(&command), Scripted::welcome(&listener, false));
+    for id in 1..=21 {
+        broker.publish(id, false, &timed(1));
+        thread::sleep(Duration::from_millis(500));
+    }
+    broker.publish(22, false, "9");
+    assert_eq!(logged(&site, 2), ["1", "gap 2-2"]);
+    gauge.wait_for("may have waited");
+}
+
 /// The spool is new, and the queue that of a lost one. This broker labels a message only when it sends it.
 #[test]
 fn no_part_of_a_queue_without_times_is_signed_whatever_its_labels_and_through_a_restart() {
