@@ -27,6 +27,9 @@ use crate::now_ms;
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
+/// A terminal or socket that counts so many bytes may have more behind them. A socket's room goes by its writes.
+const COUNTED_MIN: usize = 256;
+
 /// How often a lock is tried, since a gauge that has just been killed may still hold it, and the pause before each try.
 const LOCK_TRIES: (u32, Duration) = (20, Duration::from_millis(50));
 
@@ -125,11 +128,18 @@ impl Stream {
         open_now(Path::new(&format!("/proc/self/fd/{}", self.input.as_raw_fd())))
     }
 
-    /// Takes over the last gauge's watch. With none, a pipe's bytes are no older than the pipe, and others count from now.
+    /// Takes over the last gauge's watch. With none, a pipe's or pseudo-terminal's bytes are no older than it is, and
+    /// others count from now.
     pub(super) fn begin_watch(&mut self, watched_ms: impl FnOnce() -> Option<u64>) {
-        let pipe = || self.input.metadata().ok().filter(|it| it.file_type().is_fifo());
-        let made_ms =
-            || pipe().and_then(|it| u64::try_from(it.atime() * 1_000 + it.atime_nsec() / 1_000_000).ok());
+        let made_ms = || {
+            let about = self.input.metadata().ok()?;
+            let (seconds, nanoseconds) = match about.file_type().is_fifo() {
+                true => (about.atime(), about.atime_nsec()),
+                false if isatty(&self.input) && !self.is_port => (about.ctime(), about.ctime_nsec()),
+                false => return None,
+            };
+            u64::try_from(seconds * 1_000 + nanoseconds / 1_000_000).ok()
+        };
         self.watch =
             self.watch.or_else(|| Some(Watch::since(watched_ms().or_else(made_ms).unwrap_or_else(now_ms))));
     }
@@ -143,7 +153,8 @@ impl Stream {
     pub(super) fn look(&mut self) {
         let (now_ms, bytes) = (now_ms(), self.queued_bytes());
         // Long writes can leave half of each page empty.
-        let is_full = bytes > 0 && fcntl_getpipe_size(&self.input).is_ok_and(|size| bytes >= size / 2);
+        let is_full =
+            bytes > 0 && bytes >= fcntl_getpipe_size(&self.input).map_or(COUNTED_MIN, |size| size / 2);
         self.watch.iter_mut().for_each(|watch| watch.look(now_ms, bytes, is_full));
     }
 

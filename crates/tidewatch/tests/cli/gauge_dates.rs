@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 
-use crate::gauge_lines::last_reading;
+use crate::gauge_lines::{last_reading, serial_port};
 use crate::gauges::{GAUGE, listening, logged, restart_nodes, store_during_an_outage, timed, waiting};
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -77,6 +78,24 @@ fn a_row_that_comes_while_its_gauge_is_paused_is_set_aside_behind_a_gap() {
     gauge.wait_for("may have waited");
     gauge.type_line("3");
     assert_eq!(logged(&site, 3), ["1", "gap 2-2", "3"]);
+}
+
+/// A terminal counts only the first 4 KiB of what it holds.
+#[test]
+fn no_row_that_has_waited_in_a_pseudo_terminal_is_signed_at_a_first_start_or_behind_many_others() {
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
+    let path = fs::read_link(format!("/proc/self/fd/{}", port.as_raw_fd())).unwrap();
+    writeln!(logger, "level=9").unwrap();
+    sleep(TOO_LONG);
+    let mut gauge = site.spawn(&format!("{GAUGE} --port {}", path.display()));
+    gauge.wait_for("may have waited");
+    writeln!(logger, "level=2").unwrap();
+    gauge.wait_until_said("saved number 2 ");
+    pause(&gauge);
+    writeln!(logger, "{}{}", "level=9\n".repeat(700), timed(4)).unwrap();
+    sleep(TOO_LONG);
+    gauge.signal(Signal::CONT);
+    assert_eq!(logged(&site, 4), ["gap 1-1", "2", "gap 3-3", "4"]);
 }
 
 #[test]
