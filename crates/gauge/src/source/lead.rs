@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// So many reads in a row show a logger's habit. One upload, however long, shows none.
 const READS_MIN: u8 = 8;
 const NUMBER_BYTES_MAX: usize = 16;
+const DECIMALS_MAX: usize = 6;
 
 /// How the rows of pipes have begun.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,15 @@ impl Lead {
         let Some(shape) = numbers(rows).next().map(shape) else { return };
         let reads = if shape == self.shape { READS_MIN.min(self.reads + 1) } else { 1 };
         *self = Self { shape, reads: if numbers(rows).count() > READS_MIN.into() { 0 } else { reads } };
+    }
+
+    /// Whether a pipe's first row may be the decimals of a number, as only a second would show.
+    pub(super) fn needs_second(rows: &[u8]) -> bool {
+        let is_decimals = |first: &[u8]| {
+            let digits = first.strip_prefix(b".").unwrap_or(first);
+            (2..=DECIMALS_MAX).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit)
+        };
+        matches!(Vec::from_iter(numbers(rows).take(2))[..], [first] if is_decimals(first))
     }
 
     /// Whether the first of a pipe's rows looks like the end of one.

@@ -31,6 +31,8 @@ const READ_BYTES: (usize, usize) = (PAGE_READ_BYTES, 64 << 10);
 const STORE_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a silent stream is looked at, which shows that its next row has not waited.
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
+/// How long a pipe's first row waits for a second, if that might show it to be cut. Gauges report every 2 s by default.
+const SECOND_ROW_PATIENCE: Duration = Duration::from_secs(3);
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct Pump {
@@ -267,13 +269,26 @@ impl Pump {
         {
             self.reads.hold(std::mem::replace(&mut read, next));
         }
+        let (mut later, deadline) = (Vec::new(), Instant::now() + SECOND_ROW_PATIENCE);
+        while self.reads.needs_more_behind(&read) {
+            if later.is_empty() && !stream.is_ready() {
+                self.syncing = Some(tokio::spawn(blocking(self.intake.syncer())));
+            }
+            let Some(next) = self.read_behind(later.last().unwrap_or(&read), stream, deadline).await else {
+                break;
+            };
+            self.reads.foreseen.extend(&next.bytes);
+            later.push(next);
+        }
         if self.outlet.ahead() == 0 {
             self.busy_since = Instant::now();
         }
         self.is_synced = false;
         self.tell_dropped().await;
-        let length = read.bytes.len();
-        self.outlet.send(Delivery::Message(self.reads.decode(read, stream.watched_ms()))).await;
+        let length = later.last().unwrap_or(&read).bytes.len();
+        for read in std::iter::once(read).chain(later) {
+            self.outlet.send(Delivery::Message(self.reads.decode(read, stream.watched_ms()))).await;
+        }
         Ok(Some(length))
     }
 
@@ -282,7 +297,9 @@ impl Pump {
         if last.bytes.is_empty() || last.about.joint != Joint::Nothing {
             return None;
         }
-        timeout_at(deadline, stream.readable()).await.ok()?.ok()?;
+        if !stream.is_ready() {
+            self.outlet.unless_stopped(timeout_at(deadline, stream.readable())).await?.ok()?.ok()?;
+        }
         self.fill(stream, READ_BYTES.1, false, last.about.serial + 1).await?.ok()
     }
 

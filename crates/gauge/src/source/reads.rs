@@ -22,6 +22,8 @@ pub(super) struct Reads {
     is_overtaken: bool,
     /// The count of lines before the first of a new pipe or writer.
     first_line: Option<u64>,
+    /// What has come behind the next read.
+    pub(super) foreseen: Vec<u8>,
 }
 
 impl Reads {
@@ -35,6 +37,7 @@ impl Reads {
             has_hole: false,
             is_overtaken: false,
             first_line: None,
+            foreseen: Vec::new(),
         }
     }
 
@@ -64,6 +67,17 @@ impl Reads {
         self.current.as_ref().map_or(0, |(_, _, begun)| begun.len())
     }
 
+    /// Whether this read ends a new pipe's first row, which more than is foreseen might show to be cut.
+    pub(super) fn needs_more_behind(&self, read: &Read) -> bool {
+        let begun = match self.current.as_ref().filter(|it| it.0 == read.about.input) {
+            Some((_, lines, begun)) if lines.line.count == 0 => &begun[..],
+            None if !self.saved.cursors.contains_key(&read.about.input) => &[],
+            _ => return false,
+        };
+        read.bytes.iter().any(|byte| b"\r\n".contains(byte))
+            && Lead::needs_second(&[begun, &read.bytes, &self.foreseen].concat())
+    }
+
     /// Adds a read to the unfinished record, and leaves its decoding to the next read, which must follow at once.
     pub(super) fn hold(&mut self, read: Read) {
         self.current.as_mut().expect("a record has begun").2.extend(read.bytes);
@@ -83,6 +97,7 @@ impl Reads {
         watched_ms: Option<u64>,
     ) -> Message {
         let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
+        let foreseen = std::mem::take(&mut self.foreseen);
         lines.is_only_copy = true;
         lines.watched_ms = watched_ms.or(lines.watched_ms);
         if about.serial > self.saved.reads {
@@ -109,7 +124,7 @@ impl Reads {
             lines.line.doubt = Doubt::Headless;
         } else {
             let is_first = self.first_line == Some(lines.line.count);
-            if is_first && self.saved.lead.may_be_tail(&begun) {
+            if is_first && self.saved.lead.may_be_tail(&[&begun[..], &foreseen].concat()) {
                 lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
             }
             let length = lines.read(&begun, has_ended, about.arrival, &mut rows);

@@ -21,6 +21,28 @@ fn a_new_pipe_that_begins_within_a_row_of_a_steady_logger_has_that_row_set_aside
     }
 }
 
+#[test]
+fn the_decimals_with_which_a_pipe_begins_are_set_aside_though_the_next_row_comes_later() {
+    for (parts, expected) in [
+        (&["250\n", "1.251\n"][..], "1.251"),
+        (&["2", "50\r", "\n1.", "251\r\n"], "1.251"),
+        (&["250\n", "251\n"], "250 251"),
+    ] {
+        let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
+        let gauges_end = pipe.try_clone().unwrap();
+        std::thread::spawn(move || {
+            for part in parts {
+                logger.write_all(part.as_bytes()).unwrap();
+                while rustix::io::ioctl_fionread(&gauges_end).unwrap() > 0 {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+        });
+        rig.read_pipe(&pipe, usize::MAX);
+        assert_eq!(rig.heights(), expected);
+    }
+}
+
 /// `echo 250` gives the same bytes as a relay that starts within `1.250`. Any other form of row shows its beginning.
 #[test]
 fn a_bare_number_that_comes_alone_is_signed_and_no_half_of_a_value_behind_a_name_or_a_time_is() {
