@@ -93,7 +93,15 @@ impl From<OldCursor> for Cursor {
                 if lacks_newline {
                     line.doubt = Doubt::Rest;
                 }
-                Place::File(FilePlace { inode, start, position, hash, has_rows: is_spent, has_refused })
+                Place::File(FilePlace {
+                    inode,
+                    start,
+                    position,
+                    hash,
+                    has_rows: is_spent,
+                    has_refused,
+                    tail: 0,
+                })
             }
         };
         let begun = old.begun.map(|(length, time_ms, ..)| (length, Arrival { time_ms, age: Age::Live }));

@@ -51,6 +51,8 @@ pub(crate) struct FilePlace {
     pub(crate) has_rows: bool,
     /// Whether something in them was set aside, which another declaration may be able to read.
     pub(crate) has_refused: bool,
+    /// A digest of the last of them.
+    pub(crate) tail: u64,
 }
 
 impl Cursor {
@@ -81,6 +83,11 @@ impl FilePlace {
         self.position = self.position.saturating_sub(bytes.len() as u64);
         let undo = |hash: u64, &byte| hash.wrapping_mul(FNV_PRIME_INVERSE) ^ u64::from(byte);
         self.hash = bytes.iter().rfold(self.hash, undo);
+    }
+
+    /// Has it fit no file, since not all before it is read.
+    pub(super) fn void(&mut self) {
+        self.hash = 0;
     }
 
     /// Whether it lies behind more than a header, with which every file may begin.

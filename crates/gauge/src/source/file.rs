@@ -19,6 +19,8 @@ const READ_BYTES: usize = 4096;
 pub(super) const BATCH_ROWS: usize = 8192;
 /// So many of the first and the last bytes that were read are checked again with each read.
 const WINDOW_BYTES: u64 = 1024;
+/// By so many of the last, the place is found in a file whose beginning has changed.
+pub(super) const TAIL_BYTES: usize = 256;
 /// A run of so many zeros is a hole, as a power cut leaves, or a logger whose file was emptied under it.
 const HOLE_BYTES_MIN: usize = 4;
 
@@ -71,6 +73,20 @@ impl OpenFile {
             lines.line = line;
         }
         Self::at(file, place)
+    }
+
+    /// Goes on at a later place. It gives what lies between, and the count of newlines in that.
+    pub(super) fn leap_to(&mut self, position: u64) -> io::Result<(Self, u64)> {
+        let between = Self { end: position, ..Self::at(self.file.try_clone()?, self.place.clone())? };
+        let (mut place, mut newlines) = (self.place.clone(), 0);
+        scan(&self.file, place.position..position, |bytes| {
+            place.advance(bytes);
+            newlines += bytes.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        })?;
+        let mut later = Self::at(self.file.try_clone()?, place)?;
+        later.place.tail = tail_of(&later.windows[1]);
+        *self = Self { zeros: self.zeros.take(), ..later };
+        Ok((between, newlines))
     }
 
     /// Reads the whole records among these bytes only for their header and their counters.
@@ -182,18 +198,29 @@ impl OpenFile {
         first.extend(bytes.iter().take(WINDOW_BYTES as usize - first.len()));
         last.extend(&bytes[bytes.len().saturating_sub(WINDOW_BYTES as usize)..]);
         last.drain(..last.len().saturating_sub(WINDOW_BYTES as usize));
+        self.place.tail = tail_of(last);
     }
 }
 
 /// Whether the file has the very bytes that were read up to `place`.
 pub(super) fn begins_with(file: &File, place: &FilePlace) -> io::Result<bool> {
     let mut found = FilePlace { position: place.start, ..FilePlace::default() };
-    while let bytes @ [_, ..] =
-        &read_at(file, found.position, (place.position - found.position).min(1 << 16) as usize)?[..]
-    {
-        found.advance(bytes);
-    }
+    scan(file, place.start..place.position, |bytes| found.advance(bytes))?;
     Ok((found.position, found.hash) == (place.position, place.hash))
+}
+
+/// Gives as many of these bytes as the file has, in parts.
+fn scan(file: &File, mut rest: Range<u64>, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    while let bytes @ [_, ..] = &read_at(file, rest.start, (rest.end - rest.start).min(1 << 16) as usize)?[..]
+    {
+        rest.start += bytes.len() as u64;
+        take(bytes);
+    }
+    Ok(())
+}
+
+pub(super) fn tail_of(bytes: &[u8]) -> u64 {
+    crate::digest(&[&bytes[bytes.len().saturating_sub(TAIL_BYTES)..]])
 }
 
 /// Whether `file` begins with all of `copy`, as far as both ends of that show.

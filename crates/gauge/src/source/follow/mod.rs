@@ -4,6 +4,7 @@
 //! follower need not know what has happened to its files. **At any doubt it reads them again, oldest first.** Its place in
 //! one file, and the [trail] of those that it is done with, spare it that while the bytes are as they were.
 
+mod leap;
 mod listing;
 mod names;
 mod survey;
@@ -15,6 +16,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use self::leap::{Earlier, LastEnd};
 use self::listing::{in_resolved_folder, inode, modified};
 use self::trail::Trail;
 use super::Outlet;
@@ -50,6 +52,8 @@ pub(super) struct Follower {
     pub(super) patience: Duration,
     /// The file that it has left last, which its logger may not have let go of.
     left: Option<File>,
+    last_end: Option<LastEnd>,
+    earlier: Vec<Earlier>,
     seen: Seen,
     has_told_absence: bool,
     has_told_replacement: bool,
@@ -84,13 +88,6 @@ impl At {
             Self::Place(place) => place,
         }
     }
-
-    fn doubt(&mut self) {
-        *self = match std::mem::replace(self, Self::Place(FilePlace::default())) {
-            Self::File(open) => Self::Changed(open, Instant::now()),
-            other => other,
-        };
-    }
 }
 
 impl Follower {
@@ -111,6 +108,8 @@ impl Follower {
         let mut follower = Self {
             path,
             input,
+            last_end: LastEnd::at(&place, &lines),
+            earlier: Vec::new(),
             lines,
             at: At::Place(place),
             trail: Trail::of(known, saved),
@@ -182,7 +181,7 @@ impl Follower {
 
     /// False if there is nothing to do for now.
     pub(super) fn step(&mut self) -> io::Result<bool> {
-        self.read_on().inspect_err(|_| self.seen.surveyed = None)
+        Ok(self.read_on().inspect_err(|_| self.seen.surveyed = None)? || self.read_earlier())
     }
 
     fn read_on(&mut self) -> io::Result<bool> {
@@ -218,7 +217,7 @@ impl Follower {
         let has_changed = match open.next(&mut self.lines)? {
             Next::Rows(rows) => {
                 self.deliver(rows);
-                return Ok(true);
+                return self.leap().map(|()| true);
             }
             Next::Changed => true,
             Next::End => {
@@ -227,6 +226,7 @@ impl Follower {
                     let pause = TIME_STEP.max(Duration::from_secs(position) / RECHECK_BYTES_PER_S);
                     self.seen.recheck_at.get_or_insert(now + pause);
                     self.seen.end = Some((before, position, Some(now)));
+                    self.last_end = LastEnd::at(&open.place, &self.lines).or(self.last_end.take());
                 }
                 let is_written_within =
                     open.rest.is_empty() && last.is_some_and(|last| last.0 != before && last.1 == position);
@@ -235,10 +235,31 @@ impl Follower {
             }
         };
         if has_changed {
-            self.at.doubt();
-            self.seen = Seen::default();
+            self.doubt();
         }
         Ok(has_changed || self.take_last_row())
+    }
+
+    /// A file no longer has what was read.
+    fn doubt(&mut self) {
+        let place = self.sure_place();
+        self.at = match std::mem::replace(&mut self.at, At::Place(place.clone())) {
+            At::File(mut open) | At::Changed(mut open, _) => {
+                open.place = place;
+                At::Changed(open, Instant::now())
+            }
+            At::Place(_) => At::Place(place),
+        };
+        self.earlier.clear();
+        self.seen = Seen::default();
+    }
+
+    fn sure_place(&self) -> FilePlace {
+        let mut place = self.at.place().clone();
+        if !self.earlier.is_empty() {
+            place.void();
+        }
+        place
     }
 
     /// Takes a last row that is whole without its newline, once the file has rested. It is read again if the file grows.
@@ -262,9 +283,10 @@ impl Follower {
         self.seen.recheck_at = Some(Instant::now());
     }
 
-    fn deliver(&mut self, rows: Rows) {
+    fn deliver(&mut self, mut rows: Rows) {
+        rows.has_more |= !self.earlier.is_empty();
         self.has_told_absence = false;
-        let progress = self.lines.cursor(Place::File(self.at.place().clone())).progress(self.input);
+        let progress = self.lines.cursor(Place::File(self.sure_place())).progress(self.input);
         self.store(rows, progress);
     }
 

@@ -41,12 +41,16 @@ impl Follower {
             return Ok(open.is_none() && self.wait("it is not there"));
         };
         if let Some(open) = open.filter(|open| !listing.own.as_ref().is_some_and(|own| own.is(open))) {
+            let left = listing.rotated.iter().find(|file| file.is(&open));
+            if left.is_some() && !self.earlier.is_empty() {
+                self.seen.surveyed = None;
+                return Ok(false);
+            }
             // A rotation may write the new header itself, long before the logger lets go of the old file.
             if !self.has_moved_on(&queue)? || !self.leave(&next.open()?)? {
                 return Ok(false);
             }
             let mut trail = self.trail.clone();
-            let left = listing.rotated.iter().find(|file| file.is(&open));
             trail.done.get_or_insert_default().extend(left.map(Done::of));
             self.keep(trail);
         }
@@ -174,6 +178,7 @@ impl Follower {
             if is_lost && !std::mem::replace(&mut self.has_told_replacement, true) {
                 self.out.push(Delivery::Notice(Notice::Replaced(self.path.clone())));
             }
+            self.last_end.iter_mut().for_each(|last| last.searched = None);
             self.lines.begin();
             if is_headless {
                 self.lines.line.doubt = Doubt::Headless;

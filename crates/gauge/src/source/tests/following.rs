@@ -310,3 +310,69 @@ fn a_counter_loses_no_step_and_gains_no_gap_when_its_files_are_read_again() {
     }
     assert_eq!((rig.rain(), rig.skipped), ("3 5 7 9 11".into(), Vec::new()));
 }
+
+/// Rows of a level and a total of rain, which pass the length from which a follower leaps.
+fn long_table(header: &str, rows: std::ops::Range<u64>) -> String {
+    let rows = rows.map(|row| format!("{},{},{row}\n", 1_700_000_000 + row, row % 50));
+    format!("{header}\n{}", String::from_iter(rows))
+}
+
+impl Rig {
+    fn after_a_long_table() -> (Self, Follower) {
+        let mut rig = Self::new();
+        rig.declaration = "rain.counter = true".parse().unwrap();
+        rig.spool.rain = rig.declaration.rain();
+        rig.write("rows", &long_table("time,level,rain", 100_000..160_000));
+        let mut follower = rig.follower("rows");
+        rig.catch_up(&mut follower);
+        assert_eq!(rig.stored().len(), 119_999);
+        (rig, follower)
+    }
+
+    /// Far fewer than a long table takes.
+    fn take_a_few_steps(&mut self, follower: &mut Follower) -> String {
+        (0..8).for_each(|_| _ = follower.step().unwrap());
+        self.spool.take(&std::mem::take(&mut follower.out)).unwrap();
+        self.heights()
+    }
+}
+
+#[test]
+fn new_rows_do_not_wait_while_a_long_file_is_read_again_and_a_change_in_its_middle_is_stored_too() {
+    for event in ["none", "starts", "kill", "rename", "copy", "download"] {
+        let (mut rig, mut follower) = Rig::after_a_long_table();
+        let corrected = |rows| long_table("time,level,rain", rows).replace("1700150000,0,", "1700150000,77,");
+        rig.write("rows", &corrected(100_001..160_001));
+        if event == "starts" {
+            follower = rig.follower("rows");
+        }
+        assert_eq!(rig.take_a_few_steps(&mut follower), "0 rain=1", "{event}");
+        if event == "download" {
+            rig.write("next", &corrected(100_002..160_002));
+            fs::rename(rig.path("next"), rig.path("rows")).unwrap();
+        } else {
+            rig.append("rows", "1700160001,1,160001\n");
+        }
+        assert_eq!(rig.take_a_few_steps(&mut follower), "1 rain=1", "{event}");
+        match event {
+            "kill" => follower = rig.follower("rows"),
+            "rename" | "copy" => rig.rotate(event == "copy"),
+            _ => {}
+        }
+        rig.append("rows", "time,level,rain\n1700160002,2,160004\n");
+        rig.catch_up(&mut follower);
+        let mut stored = rig.stored();
+        stored.sort();
+        assert_eq!(stored, ["level=2", "level=77", "rain=3"], "{event}");
+        let mut idle = rig.follower("rows");
+        assert!((0..8).any(|_| !idle.step().unwrap()), "{event}: it is read again at the next start");
+    }
+}
+
+#[test]
+fn a_long_file_whose_header_has_changed_is_read_in_its_order() {
+    let (mut rig, mut follower) = Rig::after_a_long_table();
+    rig.write("rows", &long_table("time,flow,rain", 100_001..160_001));
+    let stored = rig.take_a_few_steps(&mut follower);
+    assert!(stored.starts_with("flow=1 flow=2 ") && !stored.contains("rain"), "{stored}");
+}
