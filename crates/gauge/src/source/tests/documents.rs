@@ -36,3 +36,12 @@ fn a_long_document_in_a_pipe_is_refused_once_through_kills() {
     rig.read_pipe(&pipe, usize::MAX);
     assert_eq!((rig.stored().len(), rig.skipped.len()), (2, 1));
 }
+
+#[test]
+fn a_growing_file_names_an_only_that_matches_nothing() {
+    let mut rig = Rig::new();
+    rig.declaration = "only.Site = 'wier'\ntime.from = 'T'\nlevel.from = 'L'".parse().unwrap();
+    rig.write("rows", "Site,T,L\nweir,1700000000,4.5\n");
+    rig.read(true);
+    assert!(rig.skipped.concat().contains("check `only`"));
+}

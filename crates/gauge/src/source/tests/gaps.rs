@@ -76,3 +76,40 @@ fn holes_and_further_amounts_are_found_among_rows_that_were_logged_long_ago() {
     rig.pipe(&(row(6_000) + &row(6_020)));
     assert_eq!(rig.rain(), "gap 1 gap 1");
 }
+
+#[test]
+fn a_missed_download_leaves_a_gap_in_a_file_and_in_a_pipe() {
+    for (downloads, expected) in [
+        (&[[1, 2], [2, 3], [6, 7], [8, 9]][..], "1 2 3 gap 6 7 8 9"),
+        (&[[1, 2], [2, 3], [2, 3], [6, 7]], "1 2 3 gap 6 7"),
+        (&[[1, 2], [1, 2], [3, 4]], "1 2 3 4"),
+        (&[[2, 1], [3, 2], [4, 3]], "2 1 3 4"),
+    ] {
+        for is_growing in [None, Some(false), Some(true)] {
+            let mut rig = Rig::new();
+            rig.declaration = "rain.period = '1s'".parse().unwrap();
+            for seconds in downloads {
+                let text = seconds.map(|it| format!("time=@{it},rain={it}\n")).concat();
+                rig.write("rows", &text);
+                match is_growing {
+                    Some(is_growing) => rig.read(is_growing),
+                    None => rig.pipe(&text),
+                }
+            }
+            assert_eq!(rig.rain(), expected, "{is_growing:?}");
+        }
+    }
+}
+
+#[test]
+fn a_power_cuts_zeros_among_rain_leave_one_gap_however_often_they_are_read() {
+    for next in [3, 5] {
+        let mut rig = Rig::new();
+        rig.declaration = "rain.period = '1s'".parse().unwrap();
+        for head in ["", "# A new download\n"] {
+            rig.write("rows", &format!("{head}time,rain\n@1,1\n@2,2\n{}@{next},7\n", "\0".repeat(40)));
+            rig.read(true);
+        }
+        assert_eq!(rig.rain(), "1 2 gap 7");
+    }
+}

@@ -199,8 +199,11 @@ fn the_bytes_of_format_3_stay_as_they_are() {
         message.progress =
             Progress { cursor, reads: Some(6), decoder: Some(vec![7]), session: Some(vec![8]), lead: None };
         let mut next = spool.state.clone();
-        message.rows.rows.drain(..).for_each(|row| next.push(rows::Stored(row)));
+        for row in message.rows.rows.drain(..) {
+            next.hot.rain.needs_gap(Ok(&row), Some(&row), false);
+            next.push(rows::Stored(row));
+        }
         spool.take_into(next, &[Delivery::Message(message)], SLACK_PAGES).unwrap();
     }
-    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [5_372_381_425_565_150_717; 2]);
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [10_953_040_957_945_540_844; 2]);
 }
