@@ -111,12 +111,13 @@ impl Gauge {
                 }
                 (_, Some(Err(Refused::NumberTaken(holder)))) if needs_new_number(&held, &holder.entry) => {
                     (self.flush)().await;
-                    match self.renumber(held.numbers()).await {
+                    match self.renumber(held.numbers(), holder.entry.clone()).await {
                         Err(error) if is_full(&error) => {
                             self.outcomes.push_front((held, Some(Err(Refused::NumberTaken(holder)))));
                             break;
                         }
-                        to => (self.tell)(Notice::Renumbered { from: *held.numbers().end(), to: to? }),
+                        Ok(Some(to)) => (self.tell)(Notice::Renumbered { from: *held.numbers().end(), to }),
+                        other => _ = other?,
                     }
                     continue;
                 }
@@ -133,13 +134,22 @@ impl Gauge {
         Ok(())
     }
 
-    async fn renumber(&mut self, numbers: RangeInclusive<u64>) -> std::io::Result<u64> {
+    /// `None` if the reading is given up, since the log may have its rain.
+    async fn renumber(
+        &mut self,
+        numbers: RangeInclusive<u64>,
+        holder: Entry,
+    ) -> std::io::Result<Option<u64>> {
         let number = *numbers.end();
         if number > self.spool.lock().counts().logged {
             let logged = self.ask_known_entry().await.flatten().map_or(0, |it| it.number()).max(number);
             self.with_spool(move |spool| spool.learn(logged)).await?;
         }
-        self.with_spool(|spool| spool.renumber(numbers.count() as u64)).await
+        let renumber = move |spool: &mut Spool| match spool.meet_holder(&holder)? {
+            true => Ok(None),
+            false => spool.renumber(numbers.count() as u64).map(Some),
+        };
+        self.with_spool(renumber).await
     }
 }
 

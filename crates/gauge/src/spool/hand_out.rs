@@ -161,6 +161,7 @@ impl Spool {
         for _ in held.numbers() {
             self.handed -= 1;
             let run = self.state.hot.queue.pop();
+            self.state.hot.first_steps.retain(|&row| row != run.row);
             if matches!(held, Held::Gap { loss: Loss::Unread, .. }) {
                 self.state.hot.queue.keep_unread(run);
             }

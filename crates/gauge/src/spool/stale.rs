@@ -6,13 +6,18 @@ use std::sync::LazyLock;
 use tidewatch_proof::{Entry, Kind};
 
 use super::Spool;
+use super::rows::Stored;
 use super::state::State;
-use crate::decode::{Row, Sample};
-use crate::delivery::Progress;
+use super::take::refuse;
+use crate::decode::{BadInput, Row, Sample};
+use crate::delivery::{Delivery, Message, Progress, Rows};
 use crate::{Notice, digest};
 
 const HAS_NO_TOTAL: Notice =
     Notice::Misleading("this spool is new, and does not know the counter's last total");
+
+/// Of the starts in one outage, the first is that of a copy.
+const FIRST_STEPS_MAX: usize = 8;
 
 /// An empty cursor under this name says that the counter's total may be old.
 static MARK: LazyLock<u64> = LazyLock::new(|| digest(&[b"a stale total"]));
@@ -37,27 +42,64 @@ impl Spool {
         }
         self.learn(number).map(|()| foreign.is_some() && given.is_some())
     }
+
+    /// Takes the `holder` of the first number that was handed out. A copy that has started in an outage learns only so
+    /// that it is one. It tells whether that row's step has given way to a gap, and so needs no new number.
+    pub(crate) fn meet_holder(&mut self, holder: &Entry) -> io::Result<bool> {
+        let mut next = self.state.clone();
+        let run = next.hot.queue.pop();
+        self.has_foreign_rain |= may_have_rain(holder) || next.hot.queue.logged > run.number;
+        if !self.has_foreign_rain || !next.hot.first_steps.contains(&run.row) {
+            return Ok(false);
+        }
+        let Some(Stored(mut row)) = next.rows_from(&self.mirror, run.row)?.into_iter().next() else {
+            return Ok(false);
+        };
+        let mut rows = Rows::default();
+        let notice = refuse(&next.take_rain(&mut row), BadInput::StaleTotal, &mut rows.kept);
+        if !row.sample.measurements.is_empty() {
+            next.push(Stored(row));
+        }
+        next.hot.given.take_back(run.number);
+        self.take_into(next, &[Delivery::Message(Message::new(rows, Progress::default()))], 0)?;
+        self.handed -= 1;
+        self.notices.push(notice);
+        Ok(true)
+    }
 }
 
 impl State {
+    /// Takes the row that is stored next.
+    pub(super) fn note_step(&mut self, row: &Row, is_first: bool) {
+        self.hot.first_steps.retain(|&row| self.hot.queue.needs(&(row..row + 1)));
+        if is_first && has_step(row) && self.hot.first_steps.len() < FIRST_STEPS_MAX {
+            self.hot.first_steps.push(self.hot.queue.unnumbered.end);
+        }
+    }
+
     /// Takes the rain out of a new row if the log may have it already, and leaves a gap for it.
     pub(super) fn take_stale_step(&mut self, row: &mut Row) -> Option<Sample> {
-        let (values, key) = (&mut row.sample.measurements, *MARK);
-        if !values.iter().any(|it| it.kind == Kind::RAIN)
-            || !self.cold.cursors.iter().chain(&self.hot.cursor).any(|it| it.0 == key)
+        if !row.sample.has_rain() || !self.cold.cursors.iter().chain(&self.hot.cursor).any(|it| it.0 == *MARK)
         {
             return None;
         }
         self.mark_total(false);
-        values.iter().find(|it| it.kind == Kind::RAIN && it.value != 0)?;
+        has_step(row).then(|| self.take_rain(row))
+    }
+
+    fn take_rain(&mut self, row: &mut Row) -> Sample {
         self.push_gap();
-        let measurements = values.extract_if(.., |it| it.kind == Kind::RAIN).collect();
-        Some(Sample { time_ms: row.sample.time_ms, measurements })
+        let measurements = row.sample.measurements.extract_if(.., |it| it.kind == Kind::RAIN).collect();
+        Sample { time_ms: row.sample.time_ms, measurements }
     }
 
     fn mark_total(&mut self, is_stale: bool) {
         self.advance(&Progress { cursor: Some((*MARK, is_stale.then(Vec::new))), ..Progress::default() });
     }
+}
+
+fn has_step(row: &Row) -> bool {
+    row.sample.measurements.iter().any(|it| it.kind == Kind::RAIN && it.value != 0)
 }
 
 fn may_have_rain(entry: &Entry) -> bool {

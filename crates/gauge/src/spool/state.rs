@@ -96,6 +96,8 @@ pub(super) struct Hot {
     /// The date of the last row that has the gauge's own time.
     pub(super) given_ms: u64,
     pub(super) old_records: OldRecords,
+    /// The waiting rows that have a counter's first step after a start.
+    pub(super) first_steps: Vec<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

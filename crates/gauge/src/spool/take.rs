@@ -59,7 +59,7 @@ impl Spool {
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
-        let (mut forgotten, mut suspects) = (None, Vec::new());
+        let (mut forgotten, mut suspects, mut has_stepped) = (None, Vec::new(), self.has_stepped);
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut notices);
             let Some(message) = delivery.message() else { continue };
@@ -84,12 +84,14 @@ impl Spool {
                 match verdict {
                     Verdict::New(row) if message.rows.are_imported => next.push_import(&row),
                     Verdict::New(mut row) => {
+                        let is_first = row.sample.has_rain() && !std::mem::replace(&mut has_stepped, true);
                         if let Some(step) = next.take_stale_step(&mut row) {
                             notices.push(refuse(&step, BadInput::StaleTotal, &mut refused));
                             if row.sample.measurements.is_empty() {
                                 continue;
                             }
                         }
+                        next.note_step(&row, is_first && self.rain.is_counter);
                         if !row.is_dated {
                             spread(&mut row, &mut next.hot.given_ms);
                         }
@@ -120,7 +122,7 @@ impl Spool {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;
         }
-        self.newest = newest;
+        (self.newest, self.has_stepped) = (newest, has_stepped);
         self.keep_refused(refused.len(), left_out);
         self.notices.extend(notices);
         self.tell_once(repeat, forgotten, has_imports);
@@ -222,7 +224,7 @@ impl State {
 }
 
 /// Adds the row to `kept` in the gauge's own form.
-fn refuse(sample: &Sample, why: BadInput, kept: &mut String) -> Notice {
+pub(super) fn refuse(sample: &Sample, why: BadInput, kept: &mut String) -> Notice {
     let time = sample.time();
     let values = String::from_iter(sample.measurements.iter().map(|value| format!(",{value}")));
     *kept += &format!("time={time:.3}{values}\n");

@@ -68,12 +68,44 @@ fn an_old_copy_of_a_spool_signs_no_row_of_a_file_under_a_second_date() {
 }
 
 #[test]
+fn an_old_copy_of_a_spool_that_starts_in_an_outage_doubles_no_counters_rain() {
+    for is_restarted in [false, true] {
+        let mut site = put_copy_back_after("rain=130\n");
+        site.nodes.fill_with(|| None);
+        let mut gauge = site.spawn(&counter());
+        gauge.type_line("rain=132,level=7");
+        gauge.wait_for("waiting on disk");
+        let gauge = Some(gauge).filter(|_| !is_restarted);
+        restart_nodes(&mut site);
+        let mut gauge = gauge.unwrap_or_else(|| site.spawn(&counter()));
+        assert_eq!(logged(&site, 4), ["1", "29", "gap 3-3", "7"]);
+        gauge.type_line("rain=135");
+        assert_eq!(logged(&site, 5)[4], "3");
+        assert!(site.read("spool/skipped").ends_with(",rain=31\n"));
+    }
+}
+
+#[test]
+fn an_outage_at_its_start_costs_a_counter_no_step_though_its_key_was_used_for_another_value() {
+    let mut site = Site::start();
+    site.run(&counter(), "rain=100\nrain=101\n");
+    site.run("submit --key sensors/0.key battery=12", "");
+    site.nodes.fill_with(|| None);
+    let mut gauge = site.spawn(&counter());
+    gauge.type_line("rain=103");
+    gauge.wait_for("waiting on disk");
+    restart_nodes(&mut site);
+    assert_eq!(logged(&site, 3), ["1", "12", "2"]);
+}
+
+/// The step's own number is free, so it is logged before the gauge has seen that an earlier one is taken.
+#[test]
 #[should_panic(expected = "rain is signed again")]
-fn known_issue_an_old_copy_of_a_spool_that_starts_in_an_outage_doubles_no_counters_rain() {
+fn known_issue_such_a_copy_doubles_no_rain_behind_more_other_rows_than_it_has_missed() {
     let mut site = put_copy_back_after("rain=130\n");
     site.nodes.fill_with(|| None);
     let mut gauge = site.spawn(&counter());
-    gauge.type_line("rain=132");
+    gauge.type_line("level=7\nrain=132");
     gauge.wait_for("waiting on disk");
     restart_nodes(&mut site);
     assert_ne!(logged(&site, 3)[2], "31", "rain is signed again");
