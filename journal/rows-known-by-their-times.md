@@ -33,7 +33,7 @@ A year of rows at one every 2 s is 15.8 million, in 268 MB. The spool remembers 
 | is replaced by a copy with one more row | 0.33 | 1 |
 | loses its first row and gains one, and so is read again | 66 | 1 |
 
-The new row waits for that last minute. To find the old place in a changed file would spare that, and is the kind of search that was just removed.
+At first the new row waited for that last minute. [The check](#what-an-independent-check-found) ended that for a followed file.
 
 Rows from before the spool's memory used to be named one by one and copied to `skipped`. For a file that is read again they are millions, and the file keeps them, so only the first is named.
 
@@ -76,9 +76,30 @@ The price is that files and named pipes need times, and that rows without times 
 - "The session is new" was read from the last connection alone. The gauge falls back to MQTT 3.1.1 only on its third connection, by which time the broker has a session, so the first live message was skipped. What counts is a session that has never had a topic.
 - The test of a paused gauge failed once, when a row that was written just after `SIGSTOP` was signed. A signal does not stop all threads at once, so the test now waits until it has.
 
+## What an independent check found
+
+Each case ran on four real nodes, before and after its fix.
+
+| Case | Before | After | Why it was missed |
+|---|---|---|---|
+| 21 undated messages a second, through a window of 20 at NATS and a round trip of 2 s | Signed as new when up to 33 s old | None over 5 s old, and gaps for the rest | Each wait was bounded, and their sum was not. Mosquitto 2.0.11 built no such queue, under either version |
+| Rows wait 13 s in a pseudo-terminal for a gauge's first start | Both signed as new | Skipped behind a gap | Only pipes were known to keep bytes for a reader that is yet to come |
+| 800 rows wait 13 s in one while the gauge is paused | 391 signed as new | None | A terminal counts only its first 4 KiB, so the rest seemed to come later |
+| A relay begins with `250`, and gives `1.251` 2 s later | 250 m signed | Skipped | The next row was looked for only in the same read |
+| A followed file of 1.5 million rows loses its first and gains one | The new row waits 9.8 s | 0.5 s | It was known |
+| An old copy of a counter's spool starts in an outage | 31 mm signed for 2 | A gap | It was known, and thought to need holding rows back |
+
+**Brokers.** A ping's answer shows an empty queue if the broker's window had room, but no broker tells its window. To demand that no message is on its way would refuse any quick stream over a slow link, and to assume a window of ten would miss brokers that are set to one. So the gauge takes the widest that it has seen, and holds its acknowledgements back for a second if that shows nothing. With half a second, its model refused an honest stream. Ten messages a second over a round trip of 0.6 s were all signed, 450 each at Mosquitto and NATS.
+
+**Long files.** To skip the parts that are unchanged would need proof that the decoder's state is the same in them. Reading the end first needs none, since everything is still read afterwards. The place is found by a digest of its last 256 bytes, and is used only if the rows before it decode alike under the old header and the new.
+
+**Old copies.** The step that may be stale is the first after a start, and the log shows that by refusing its number. Nothing has to be held back.
+
+The check also restored the pinned hash of the spool's format, which still holds, and the tests of gaps for missed downloads and for zeros, and of an `only` that matches nothing.
+
 ## What is left
 
-- `echo 250` and a relay that starts within `1.250` give the same bytes, as do a port's whole first number and the end of one. A pipe's is signed, and a port's is skipped. A name or a time in the row settles both.
+- `echo 250` and a relay that starts within `1.250` give the same bytes, as do a port's whole first number and the end of one. A port's is skipped. A pipe's is signed unless a next row within 3 s shows the cut, since a script that starts a gauge for each reading would otherwise lose every flood. A name or a time in the row settles both.
 - A correction that is taken back gives the same rows as an old download. To log it would have every new reading of a file with both values log them again.
 - With no room on the disk, a port's rows have only memory, and a reboot takes them. To send them unstored could sign one number twice.
-- An old copy of a spool that starts in an outage signs a counter's rain since the copy as one step. It learns that it is old only when that row is stored and numbered. To hold the step back would hold back every counter's first step in every outage.
+- An old copy of a spool that starts in an outage still signs a counter's stale step if that lies behind more rows than the copy has missed, since its number is then free.
