@@ -49,15 +49,9 @@ impl OpenFile {
     }
 
     pub(super) fn at(file: File, mut place: FilePlace) -> io::Result<Self> {
-        place.inode = file.metadata()?.ino();
-        Ok(Self {
-            windows: windows(&file, place.position)?,
-            file,
-            place,
-            end: u64::MAX,
-            rest: Vec::new(),
-            zeros: None,
-        })
+        let windows = windows(&file, place.position)?;
+        (place.inode, place.tail) = (file.metadata()?.ino(), tail_of(&windows[1]));
+        Ok(Self { windows, file, place, end: u64::MAX, rest: Vec::new(), zeros: None })
     }
 
     /// Has it leave zeros for its writer to fill in.
@@ -83,8 +77,7 @@ impl OpenFile {
             place.advance(bytes);
             newlines += bytes.iter().filter(|&&byte| byte == b'\n').count() as u64;
         })?;
-        let mut later = Self::at(self.file.try_clone()?, place)?;
-        later.place.tail = tail_of(&later.windows[1]);
+        let later = Self::at(self.file.try_clone()?, place)?;
         *self = Self { zeros: self.zeros.take(), ..later };
         Ok((between, newlines))
     }
