@@ -32,9 +32,11 @@ func (v *Valley) Start(processes ...int) {
 }
 
 func (v *Valley) start(p int, h *host) {
+	// An honest node stands back once it sees a vote under its key that it has not cast, so a twin is a drill's liar.
+	verb := kit.If(v.IsTwin(p) && !v.NodesAreEarlier.Load(), "drill-twin", "node")
 	// On full cores the nodes give way to the audit. Answers would otherwise wait in its own queues, and count as late.
 	// An untimed run judges no lateness, and there the nodes would only give way to other programs.
-	command := exec.Command("nice", "-n", kit.If(v.Untimed, "0", "10"), "nsenter", fmt.Sprint("--net=/run/netns/n", p), v.version(&v.NodesAreEarlier), "node", "--config", v.Home(p)+"/node.toml")
+	command := exec.Command("nice", "-n", kit.If(v.Untimed, "0", "10"), "nsenter", fmt.Sprint("--net=/run/netns/n", p), v.version(&v.NodesAreEarlier), verb, "--config", v.Home(p)+"/node.toml")
 	started := &process{Cmd: command, ended: make(chan struct{})}
 	if h.isTwinned.Load() || p >= v.Size && v.hosts[p-v.Size].isTwinned.Load() {
 		v.removeStamps(p) // A liar trusts its journal at every start.

@@ -48,7 +48,7 @@ impl Twin {
         let store = Store::create(MemoryDisk::new(), Owner::numbered(&setup.params, setup.me))
             .map_err(io::Error::other)?;
         let mut copy = Machine::start(setup, Box::new(store), Recovered::Sound(Vec::new()), now)?;
-        copy.act_as_twin();
+        copy.handle(now, Input::ActAsTwin);
         self.copies.push(Box::new(copy));
         Ok(())
     }

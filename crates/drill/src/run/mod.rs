@@ -23,6 +23,7 @@ mod router;
 mod sensor_thread;
 mod sensors;
 mod stamp;
+pub mod twin;
 mod witness;
 
 use std::ops::Range;

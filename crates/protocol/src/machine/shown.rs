@@ -17,11 +17,6 @@ pub(super) struct Shown {
 }
 
 impl Machine {
-    /// Has the node vote on, though it is shown votes under its key that it has not cast. That makes it a liar, as a drill needs.
-    pub fn act_as_twin(&mut self) {
-        self.rejoin.is_twin = true;
-    }
-
     pub(super) fn wants_seal_after(&self) -> Option<Round> {
         let remembers_all = !self.forks.shown.may_repeat_lost_rounds
             && !self.rejoin.restart().was_lost_after(self.cx.params.base());

@@ -10,6 +10,8 @@ use tidewatch_node::{Error, Node, Outdated, Parts, Program};
 /// How long a node that has stopped waits for its last messages to be written.
 const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 
+type Serve = fn(Node) -> Result<(), Error>;
+
 /// Run a node until it is stopped
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,8 +25,12 @@ pub(crate) struct Args {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
+        self.run_with(serve)
+    }
+
+    pub(super) fn run_with(self, serve: Serve) -> anyhow::Result<()> {
         let mut flush = Some(tidewatch_node::init_logging(self.json));
-        let outcome = self.run_logged(&mut flush);
+        let outcome = self.run_logged(serve, &mut flush);
         // Standard error may lead to the very disk that has hung, and a process that never ends is never restarted.
         let code = i32::from(outcome.is_err());
         _ = thread::Builder::new().spawn(move || {
@@ -35,7 +41,7 @@ impl Args {
     }
 
     /// `flush` is dropped before another program takes this one's place.
-    fn run_logged(self, flush: &mut Option<impl Sized>) -> anyhow::Result<()> {
+    fn run_logged(self, serve: Serve, flush: &mut Option<impl Sized>) -> anyhow::Result<()> {
         // Once an upgrade has replaced the file, the system no longer gives its path.
         let own_path = env::current_exe();
         let node = Node::load(&self.config)?;
