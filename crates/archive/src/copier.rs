@@ -12,7 +12,7 @@ use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
 
 use crate::tip::Tip;
-use crate::{Archive, Error, Result, Segment, pace};
+use crate::{Archive, Error, Result, Segment, lost, pace};
 
 /// A recent segment begins at a multiple of this, so that it replaces the small ones before it.
 const RECENT_STEP: u64 = 4096;
@@ -231,7 +231,7 @@ impl Copier {
         let roster = source.roster();
         let next = roster.transition(self.archive.roster().params().epoch);
         let is_undone = !roster.follows_from(self.archive.roster()) && roster.outranks(self.archive.roster());
-        if is_undone || next.is_some_and(|next| next.closing.mark.index <= self.tip.tree.size()) {
+        if is_undone || next.is_some_and(|next| lost::sure_size(next) < self.tip.tree.size()) {
             let (archive, kept_epoch) = (self.archive.under(roster), self.kept_epoch);
             archive.move_earlier_try().await?;
             *self = Self {
@@ -241,6 +241,7 @@ impl Copier {
         }
         if !self.is_clear {
             self.archive.move_lost_changes().await?;
+            self.leave_other_order(source).await?;
             let (_, lost) = self.archive.survey_end().await?;
             if !lost.is_empty() && !self.open.is_empty() {
                 self.store(source, self.before.size(), None).await?;
@@ -249,6 +250,33 @@ impl Copier {
                 self.archive.move_lost_segment(&indices).await?;
             }
             self.is_clear = true;
+        }
+        Ok(())
+    }
+
+    /// Goes back to where a restore began to guess, if the archive ends among those rounds and has them in another order.
+    /// Only the restored log can show that, since a change names no tree within a round.
+    async fn leave_other_order(&mut self, source: &impl Source) -> Result<()> {
+        let Some((sure, end)) = self.archive.doubtful_end().await? else { return Ok(()) };
+        let last = self.archive.segment_at(sure).await?;
+        let (sure, mut restored) = (last.tree_at(sure), last.tree_at(sure));
+        let entries = pages(source, sure.size()..end.size()).try_concat().await?;
+        entries.iter().for_each(|entry| restored.push(entry.leaf()));
+        source.prefix(&restored).await?;
+        if restored == end {
+            return Ok(());
+        }
+
+        // Under a retention, the nodes may lack what precedes the guesses in the segments that go.
+        let start = self.archive.whole_at(sure.size()).start;
+        let kept = self.archive.entries(start, &sure).map_ok(|(_, entries)| entries).try_concat().await?;
+        self.archive.move_segments_after(sure.size()).await?;
+        *self = Self { kept_epoch: self.kept_epoch, ..Self::resume(self.archive.clone()).await? };
+        let rest = self.tip.tree.size().checked_sub(start).and_then(|held| kept.get(held as usize..));
+        if let Some(rest) = rest.filter(|rest| !rest.is_empty()) {
+            self.tip.extend(rest);
+            self.open.extend_from_slice(rest);
+            self.store(source, start, None).await?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Change, Closing, Prefix, Roster, Transition, merkle};
 
 use crate::archive::change_name;
@@ -29,7 +30,7 @@ impl Archive {
         let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await?;
         let front = Header::parse(&front).map_err(Error::damaged(&name))?;
         let begins_before = |it: &&Transition| front.0.before.size() + 1 < it.closing.mark.index;
-        let Some(Transition { text, closing }) = front.0.cut_by(&roster).filter(begins_before) else {
+        let Some(end @ Transition { closing, .. }) = front.0.cut_by(&roster).filter(begins_before) else {
             return Ok(None);
         };
         let bytes = self.objects.read(&name).await?;
@@ -37,7 +38,7 @@ impl Archive {
         let mut segment = decode.await.expect("decoding does not panic").map_err(Error::damaged(&name))?;
         let Some(after) = before_order(&segment, closing) else {
             // Rounds that were ordered from a few journals may differ from those that this segment has.
-            let is_guessed = text.heads().next().is_some_and(|sure| sure.size + 1 < closing.mark.index);
+            let is_guessed = sure_size(end) + 1 < closing.mark.index;
             return if is_guessed { Ok(None) } else { Err(Error::Fork(name)) };
         };
         segment.entries.truncate((after.tree.size() - segment.header.before.size()) as usize);
@@ -77,7 +78,22 @@ impl Archive {
         let Some((epoch, own, _)) = self.first_other_change().await?.filter(is_earlier) else {
             return Ok(());
         };
-        let kept = own.closing.mark.index - 1;
+        self.move_segments_after(own.closing.mark.index - 1).await?;
+        self.move_changes_from(epoch).await
+    }
+
+    /// Where a restore began to guess, and the archive's own tree, if that ends later and has only a lost seal.
+    pub(crate) async fn doubtful_end(&self) -> Result<Option<(u64, Frontier)>> {
+        let Some(Prefix { tree, seal, .. }) = self.end().await? else { return Ok(None) };
+        let Err(tidewatch_proof::Error::PastClosing(epoch)) = seal.verify(self.roster()) else {
+            return Ok(None);
+        };
+        let sure = self.roster().transition(epoch).map(sure_size).filter(|&sure| sure < tree.size());
+        Ok(sure.map(|sure| (sure, tree)))
+    }
+
+    /// Moves aside each segment that reaches beyond so many entries, the last one first.
+    pub(crate) async fn move_segments_after(&self, kept: u64) -> Result<()> {
         let starts =
             (self.whole_at(kept).start..self.whole_size().await?).step_by(self.segment_entries() as usize);
         let mut lost = self.recent().await?;
@@ -90,7 +106,7 @@ impl Archive {
                 bytes => self.move_aside(&name, bytes?.into()).await?,
             }
         }
-        self.move_changes_from(epoch).await
+        Ok(())
     }
 
     /// Moves the lost changes aside.
@@ -131,6 +147,11 @@ impl Archive {
             .await
             .or_else(|error| if name.starts_with("recent/") { Ok(()) } else { Err(error) })
     }
+}
+
+/// The entries that every true log of an ended epoch has in common with the one that went on, before its closing.
+pub(crate) fn sure_size(end: &Transition) -> u64 {
+    end.text.heads().next().map_or(end.closing.mark.index - 1, |sure| sure.size)
 }
 
 /// That of a restore.
