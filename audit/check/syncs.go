@@ -63,6 +63,7 @@ func (j *judge) checkSyncs() {
 		disks[node] = j.readDisks(node, sought)
 		j.checkSealVotes(node, disks[node], firsts)
 	})
+	j.checkRestores(disks, firsts)
 	j.checkEchoVotes(disks, firsts)
 }
 
@@ -109,20 +110,44 @@ func (j *judge) checkSealVotes(node int, disks []contents, firsts []*event) {
 		wholeAt = append(wholeAt, j.bySize(disk.syncedAt))
 	}
 	for _, e := range firsts {
-		if !e.Answer.Seal.Names(node) {
+		if !e.Answer.Seal.Names(node) || j.closesRestore(e) {
 			continue
 		}
 		head, hasVote, hasEntries := e.Answer.Seal.Head, false, false
-		// A restore's closing is signed by stopped nodes, of which some fetch the log only afterwards.
-		if named := j.roster.OfRound(head.Round).Heads; len(named) > 0 && head.Round == named[len(named)-1].Round {
-			continue
-		}
 		for i, disk := range disks {
 			hasVote = hasVote || disk.syncedAt(head.Root) <= e.At
 			hasEntries = hasEntries || wholeAt[i][head.Size] <= e.At
 		}
 		j.expect(SealSynced, hasVote, e, "node %d signed round %d before it had synced that vote", node, head.Round)
 		j.expect(SealSynced, hasEntries, e, "node %d signed round %d before it had synced its entries", node, head.Round)
+	}
+}
+
+// closesRestore says whether an answer's seal is one that stopped nodes have signed, some of them without the log.
+func (j *judge) closesRestore(e *event) bool {
+	round := e.Answer.Seal.Head.Round
+	named := j.roster.OfRound(round).Heads
+	return len(named) > 0 && round == named[len(named)-1].Round
+}
+
+// checkRestores wants every entry under such a seal synced on a quorum's present disks before any client saw the seal.
+func (j *judge) checkRestores(disks [][]contents, firsts []*event) {
+	for _, e := range firsts {
+		if !j.closesRestore(e) {
+			continue
+		}
+		head, holders, emptied := e.Answer.Seal.Head, 0, make([]int, len(disks))
+		for _, spoil := range j.all(record.Spoil) {
+			if spoil.At <= e.At && spoil.Text == string(record.Empty) {
+				emptied[spoil.Process]++
+			}
+		}
+		for node, inTurn := range disks {
+			if j.bySize(inTurn[emptied[node]].syncedAt)[head.Size] <= e.At {
+				holders++
+			}
+		}
+		j.expect(SealSynced, holders >= j.Quorum(), e, "the restore in round %d was served while only %d nodes had synced its entries", head.Round, holders)
 	}
 }
 
