@@ -134,7 +134,7 @@ func (v *Valley) Restore(nodes []int) {
 	v.amend()
 	for _, node := range nodes {
 		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
-		kit.Sh("cd %s; '%s' restore node --config %s/stopped.toml %s %s > vote-%d.json", v.office(), v.Program, v.Home(node), archive, also, node)
+		kit.Sh("cd %s; %s '%s' restore node --config %s/stopped.toml %s %s > vote-%d.json", v.office(), clock, v.Program, v.Home(node), archive, also, node)
 	}
 	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
 	v.readRoster()

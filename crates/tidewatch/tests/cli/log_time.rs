@@ -263,3 +263,23 @@ fn a_folder_that_was_started_with_no_vote_and_set_aside_is_old() {
 fn a_folder_that_was_started_with_a_fast_clock_and_set_aside_is_old() {
     check_that_a_folder_which_was_set_aside_is_old(86_400);
 }
+
+#[test]
+fn no_node_votes_for_a_restore_that_a_fast_clock_has_dated() {
+    let (mut guided, ..) = crate::retention::Guided::with_history(|log| log.grow_to(10, 1..7));
+    let site = &mut guided.site;
+    site.run("archive copy --once north", "");
+    site.nodes[0] = None;
+    start_node_ahead(site, 0, 3_600);
+    site.nodes.fill_with(|| None);
+    let mut propose = site.command("restore propose north");
+    propose.env("LD_PRELOAD", site.path("clock.so")).env("AHEAD", site.path("clock"));
+    assert!(propose.output().unwrap().status.success());
+    site.run("roster sign --key holder-0.key --yes", "");
+    let refusal = site.fail("restore node --config node-1/node.toml", "");
+    assert!(refusal.contains("Set the clock that is wrong"), "{refusal}");
+
+    site.shell("rm change.toml");
+    site.restore(&["north"]);
+    site.run("verify", &site.submit(1, "level=1").to_string());
+}

@@ -89,3 +89,27 @@ fn a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
     let vote = site.output("restore node --config node-0/node.toml north", "");
     assert!(!vote.status.success(), "the date is used twice");
 }
+
+#[test]
+#[should_panic(expected = "a receipt of the first try verifies")]
+fn known_issue_a_restore_voids_an_earlier_try_that_was_dated_ahead_and_has_left_no_trace() {
+    let (site, ..) = Guided::archived(|log| log.grow_to(10, 1..7));
+    let mut guided = Guided::new(site);
+    let site = &mut guided.site;
+    site.shell("rm -r node-?/data");
+    let tomorrow = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24);
+    site.run(&format!("restore propose north --date {tomorrow}"), "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    for node in 0..4 {
+        let vote = site.run(&format!("restore node --config node-{node}/node.toml north"), "");
+        site.write(&format!("{node}.json"), &vote);
+    }
+    site.run("restore seal 0.json 1.json 2.json", "");
+    site.start_all();
+    let lost = site.submit(1, "level=0.1").to_string();
+    site.nodes.fill_with(|| None);
+    site.shell("rm change.toml; cp first.toml roster.toml");
+
+    guided.restore();
+    assert!(!guided.site.output("verify", &lost).status.success(), "a receipt of the first try verifies");
+}

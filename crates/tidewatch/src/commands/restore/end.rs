@@ -19,6 +19,8 @@ pub(super) struct End {
     pub(super) start: Snapshot,
     /// All that follows that mark.
     pub(super) tail: Vec<Entry>,
+    /// The restore's date, if it has only the word of the clock where it was proposed.
+    pub(super) clock: Option<u32>,
 }
 
 /// The tree at a snapshot's end.

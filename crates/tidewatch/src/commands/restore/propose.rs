@@ -20,8 +20,8 @@ use crate::commands::roster::change_file::ChangeFile;
 use crate::commands::roster::copy;
 use crate::output::{say, warn};
 
-/// How far log time may be ahead of a clock that is right.
-const LOG_TIME_AHEAD_S_MAX: u64 = 60;
+/// How far log time, or another machine's time, may be ahead of a clock that is right.
+const AHEAD_S_MAX: u64 = 60;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -86,7 +86,7 @@ impl Args {
         let nonces = Vec::from_iter(offers.iter().map(|(_, offer)| offer.nonce));
         let text = Change { restored_at: Some(date), ..Change::to(&roster) }.to_text()?;
         let mut file = ChangeFile::new(text.restoring(&heads, &nonces)?);
-        file.end = borsh::to_vec(&end)?;
+        file.end = borsh::to_vec(&End { clock: self.date.is_none().then_some(date), ..end })?;
         file.successor(&roster)?;
         // No later try may have this date.
         let rest_of_second = 1000 - Timestamp::now().subsec_millisecond().unsigned_abs();
@@ -249,7 +249,7 @@ impl Source {
         heads.dedup_by_key(|head| head.size);
         heads.push(Head { round: last + 1, size: restored.size(), root: restored.root() });
         let changes = roster.transitions().cloned().collect();
-        Ok((End { changes, start: self.start.clone(), tail: entries }, heads, lost))
+        Ok((End { changes, start: self.start.clone(), tail: entries, clock: None }, heads, lost))
     }
 }
 
@@ -314,7 +314,7 @@ fn date(roster: &Roster, given: Option<Timestamp>, logged: u64) -> anyhow::Resul
     let now = Timestamp::now().as_second();
     let wished = given.map_or(now, Timestamp::as_second);
     ensure!(
-        wished.saturating_add_unsigned(LOG_TIME_AHEAD_S_MAX) >= now,
+        wished.saturating_add_unsigned(AHEAD_S_MAX) >= now,
         "that date has passed by this machine's clock, so an earlier try may have had it: give `--date now`"
     );
     let date = u32::try_from(wished.max(now));
@@ -327,9 +327,22 @@ fn date(roster: &Roster, given: Option<Timestamp>, logged: u64) -> anyhow::Resul
          ahead, add the time that has passed since it was made, and give the result as `--date`"
     );
     ensure!(
-        given.is_some() || logged <= u64::from(date) + LOG_TIME_AHEAD_S_MAX,
+        given.is_some() || logged <= u64::from(date) + AHEAD_S_MAX,
         "this machine's clock says {own}, and the log reaches to {reached}: set the clock. If it is right, and the \
          nodes' clocks were ahead, give `--date now`"
     );
     Ok(date)
+}
+
+/// Fails if a date lies ahead by a voter's own clock. No later try could void the receipts of such a restore.
+pub(super) fn check_date(date: u32) -> anyhow::Result<()> {
+    let now = u64::try_from(Timestamp::now().as_second()).unwrap_or(0);
+    ensure!(
+        u64::from(date) <= now + AHEAD_S_MAX,
+        "the restore is dated {}, and this machine's clock says {}. Set the clock that is wrong. If that is the one where \
+         `tidewatch restore propose` ran, delete the change, and propose again",
+        timestamp(1000 * u64::from(date)),
+        timestamp(1000 * now)
+    );
+    Ok(())
 }

@@ -14,7 +14,7 @@ use tidewatch_store::Store;
 
 use super::end::{End, grown, tree_of};
 use super::folder::{self, Note};
-use super::{fill, survivors};
+use super::{fill, propose, survivors};
 use crate::commands::roster::change_file::ChangeFile;
 use crate::commands::roster::copy;
 use crate::output::{say, warn};
@@ -83,6 +83,7 @@ impl NodeArgs {
         let order =
             file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
         order.verify(&roster, Purpose::Enact)?;
+        end.clock.map_or(Ok(()), propose::check_date)?;
         let tree = end.tree();
         ensure!((tree.size(), tree.root()) == (head.size, head.root), "the change's `end` is damaged");
         let closing = end.closing(&roster, (head.round, &order), id, &node.secret)?;
