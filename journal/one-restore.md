@@ -63,7 +63,18 @@ The nodes were healthy 4, 6 and 10 s after their start, with 6,000, 29,000 and 5
 - An offer at first made an empty data folder for its nonce. A lost disk that turned up could then not be moved into place, so the nonce of a node with no folder waits beside it.
 - A running follower that goes back to a restored roster seemed harmless. But the lost change may have enrolled a gauge under an id that the restored valley gives to another, and a rule would then watch the wrong river. So it stays stale until it is started again.
 - We tried to have archives doubt every segment that ends within the guessed rounds. A true segment can end there too, in the middle of a round, and its archive would have had a hole.
-  So an archive that was left out, and ends within a wrongly guessed round, is not put right by its copier. It is stuck and says so.
+  Only the restored log can tell the two apart, so a copier whose archive ends there under a lost seal asks the nodes, and moves those segments aside if they differ.
+
+## What an independent check found
+
+| Find | Why it was missed | What changed |
+|---|---|---|
+| The audit's control showed no fork | Its twins had used trust. Without it they saw their originals' votes and stood back, and CI's short audit has no twins | Twins run as the hidden `drill-twin`, which a build without drills lacks |
+| One fast clock could date a restore ahead, and no later try voided its receipts | Only the holders saw the date | Each voter checks the date by its own clock, unless `--date` gave it |
+| A left-out archive that ended within a wrongly guessed round stopped its copier | It was known by reading, and had no test | See above |
+| The audit passed over a restore's closing in its check of synced seals | The closing's voters need not hold the log | It now wants the entries synced by a quorum before a client is served that seal |
+
+Having `verify` ask the nodes about every seal after a restore would also catch a try that `--date` has put ahead. It was not built, since every later receipt would then wait up to 20 s wherever the log needs a token.
 
 ## The price
 
