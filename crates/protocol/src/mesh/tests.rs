@@ -7,6 +7,7 @@ use tidewatch_proof::Valley;
 
 use super::*;
 use crate::link::Links;
+use crate::wire::frame::Frame;
 
 const HOP: Time = Time::from_millis(8);
 
