@@ -38,14 +38,10 @@ impl Mesh {
             _ => return Err(Rejected::Unauthentic),
         };
         let note = Note::deserialize(&mut payload).map_err(|_| Rejected::Malformed)?;
-        // Pongs use up this node's share of the relays. Replays, which only a first ping looks like, must not crowd out the rest.
-        let (is_ping, pause) = (matches!(note, Note::Ping { .. }), self.tick / 2);
-        if !is_ping || is_due(&mut self.contact(source).pong_at[usize::from(is_proved)], now, pause) {
-            if is_proved && is_ping && !payload.is_empty() {
-                self.neighbours.miss(source);
-            }
-            self.on_note(now, source, note, &frame.way_back(), keys);
+        if is_proved && matches!(note, Note::Ping { .. }) && !payload.is_empty() {
+            self.neighbours.miss(source);
         }
+        self.on_note(now, source, note, (&frame.way_back(), is_proved), keys);
         Ok(Some((source, payload)).filter(|_| !payload.is_empty()))
     }
 
@@ -65,7 +61,8 @@ impl Mesh {
         Ok(())
     }
 
-    /// If a relay has yet to say where this node's counters begin, it is asked that instead.
+    /// If a relay has yet to say where this node's counters begin, it is asked that instead. That is no trial, since
+    /// the way back of a pong is another's choice, who could have any relay blamed.
     pub(super) fn send_frame(
         &mut self,
         now: Time,
@@ -81,8 +78,9 @@ impl Mesh {
         if let Some(at) =
             relays.iter().position(|relay| self.contacts.get(relay).is_none_or(|it| it.used.is_none()))
         {
-            if self.contact(relays[at]).search_at <= now {
-                self.ask(now, relays[at], relays[..at].to_vec(), keys);
+            let (relay, pause) = (relays[at], self.tick * 2);
+            if is_due(&mut self.contact(relay).count_at, now, pause) {
+                self.send_note(now, relay, &relays[..at], &self.ping(now, relay), keys);
             }
             return;
         }

@@ -140,7 +140,7 @@ impl Mesh {
         };
         let relays = relays.clone();
         if trial.is_some() || now < *try_at {
-            self.send_frame(now, to, &relays, (&Note::Nothing, payload), keys);
+            self.send_frame(now, to, &relays, (&Note::NOTHING, payload), keys);
         } else if relays.iter().any(|&relay| self.is_leaving(relay)) {
             self.search.0 = true;
             self.try_route(now, to, self.cheapest(to).unwrap_or(relays), payload, keys);
@@ -161,7 +161,13 @@ impl Mesh {
         match payload {
             [RELAYED, ..] => Err(Rejected::Unauthentic),
             [DIRECT, note @ ..] => {
-                self.on_note(now, from, borsh::from_slice(note).map_err(|_| Rejected::Malformed)?, &[], keys);
+                self.on_note(
+                    now,
+                    from,
+                    borsh::from_slice(note).map_err(|_| Rejected::Malformed)?,
+                    (&[], false),
+                    keys,
+                );
                 Ok(false)
             }
             // The link may work one way only, or this may be a replay. So it takes a pong to give up a route.

@@ -2,7 +2,7 @@
 
 use tidewatch_proof::NodeId;
 
-use super::contact::is_due;
+use super::contact::{Novelty, is_due};
 use super::toll::resynchronised;
 use super::{Keyring, Mesh, Outgoing};
 use crate::Time;
@@ -19,45 +19,62 @@ impl Mesh {
     }
 
     pub(super) fn ping_directly(&mut self, now: Time, peer: NodeId) {
-        self.outgoing.push((peer, Outgoing::Payload(encode(&(DIRECT, self.ping(now, peer))))));
+        self.outgoing.push((peer, direct(&self.ping(now, peer))));
     }
 
-    /// `relays` lead back to the note's sender.
+    /// Sends a note by these relays, or directly if there are none.
+    pub(super) fn send_note(
+        &mut self,
+        now: Time,
+        to: NodeId,
+        relays: &[NodeId],
+        note: &Note,
+        keys: &dyn Keyring,
+    ) {
+        match relays {
+            [] => self.outgoing.push((to, direct(note))),
+            _ => self.send_frame(now, to, relays, (note, &[]), keys),
+        }
+    }
+
+    /// `relays` lead back to the note's sender. It `is_proved` if its frame had a new counter.
     pub(super) fn on_note(
         &mut self,
         now: Time,
         from: NodeId,
         note: Note,
-        relays: &[NodeId],
+        (relays, is_proved): (&[NodeId], bool),
         keys: &dyn Keyring,
     ) {
+        let (tick, way) = (self.tick, usize::from(!relays.is_empty()));
         match note {
-            Note::Nothing => {}
+            Note::Nothing(_) => {}
             Note::Ping { stamp, map } => {
                 if self.map.2 <= now {
                     let map = Map::new(self.neighbours.len(), |peer| self.neighbours.has(peer));
-                    self.map = (map.clone(), map.digest(), now + self.tick / 2);
+                    self.map = (map.clone(), map.digest(), now + tick / 2);
                 }
-                let (is_news, pause) = (map != self.map.1, self.tick);
+                let is_news = map != self.map.1;
                 let contact = self.contact(from);
-                let (counter, is_told) =
-                    (contact.counters.highest(), is_news && is_due(&mut contact.map_at, now, pause));
-                let pong = Note::Pong { stamp, counter, map: is_told.then(|| self.map.0.clone()) };
-                match relays {
-                    [] => self.outgoing.push((from, Outgoing::Payload(encode(&(DIRECT, pong))))),
-                    _ => self.send_frame(now, from, relays, (&pong, &[]), keys),
+                let novelty = contact.pings[way].take(stamp);
+                let ration = if is_proved { Novelty::Proved } else { novelty } as usize;
+                // Pongs use up this node's share of the relays.
+                if relays.is_empty() || is_due(&mut contact.pong_at[ration], now, tick / 2) {
+                    let is_told = is_news && is_due(&mut contact.map_at[ration], now, tick);
+                    let counter = contact.counters.highest();
+                    let pong = Note::Pong { stamp, counter, map: is_told.then(|| self.map.0.clone()) };
+                    self.send_note(now, from, relays, &pong, keys);
                 }
             }
             Note::Pong { stamp, counter, map } => {
                 let sent = Time::from_micros(stamp.wrapping_sub(self.stamp_offset));
-                let (stale, way) = (self.tick * 2 * TRIAL_TICKS, usize::from(!relays.is_empty()));
                 let contact = self.contact(from);
                 if sent > now || sent + PING_LIFE < now || Some(sent) <= contact.answered[way] {
                     return;
                 }
                 contact.answered[way] = Some(sent);
                 (contact.used, contact.misses) = (Some(resynchronised(contact.used, counter)), 0);
-                contact.search_at = now + stale;
+                contact.search_at = now + tick * 2 * TRIAL_TICKS;
                 if relays.is_empty() {
                     (contact.route, contact.trial) = (None, None);
                     self.neighbours.heard(from);
@@ -71,4 +88,8 @@ impl Mesh {
             }
         }
     }
+}
+
+fn direct(note: &Note) -> Outgoing {
+    Outgoing::Payload(encode(&(DIRECT, note)))
 }

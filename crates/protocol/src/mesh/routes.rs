@@ -40,7 +40,7 @@ impl Mesh {
     }
 
     /// Pings a peer by these relays, or directly if there are none.
-    pub(super) fn ask(&mut self, now: Time, peer: NodeId, relays: Vec<NodeId>, keys: &dyn Keyring) {
+    fn ask(&mut self, now: Time, peer: NodeId, relays: Vec<NodeId>, keys: &dyn Keyring) {
         self.contact(peer).search_at = now + self.tick * 2;
         if relays.is_empty() {
             self.ping_directly(now, peer);
@@ -67,7 +67,9 @@ impl Mesh {
 
     /// A peer has answered, through relays, the ping that was `sent` then.
     pub(super) fn on_answer(&mut self, now: Time, peer: NodeId, sent: Time) {
-        let (pause, is_missing, took) = (self.tick * TRIAL_TICKS, !self.neighbours.has(peer), now - sent);
+        // Relays see the pongs, and must not be able to tell from those when the next trial comes.
+        let pause = self.rng.random_range(Time::ZERO..self.tick * 2 * TRIAL_TICKS);
+        let (is_missing, took) = (!self.neighbours.has(peer), now - sent);
         let cheapest = self.cheapest(peer);
         let contact = self.contact(peer);
         // A longer way must be learned too, but slowly, since a relay may be dragging its feet.

@@ -7,12 +7,16 @@ use tidewatch_proof::Valley;
 
 use super::*;
 use crate::link::Links;
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Hop};
+use crate::wire::message::encode;
 
 const HOP: Time = Time::from_millis(8);
 
 /// What a relay does with another's frame: passes it on after this long, or drops it.
 type Conduct = fn(&[u8]) -> Option<Time>;
+
+/// The bytes of each payload in a valley that sends only one size.
+const FIXED_BYTES: usize = 300;
 
 struct Net {
     valley: Valley,
@@ -20,6 +24,7 @@ struct Net {
     is_linked: Box<dyn Fn(usize, usize) -> bool>,
     liars: BTreeMap<usize, Conduct>,
     loss: f64,
+    payload_bytes: Range<usize>,
     now: Time,
     flights: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     /// Every datagram since the last run began, with its sender and receiver.
@@ -39,6 +44,7 @@ impl Net {
             is_linked: Box::new(is_linked),
             liars: BTreeMap::new(),
             loss: 0.0,
+            payload_bytes: 3..600,
             now: Time::ZERO,
             flights: BTreeMap::new(),
             sent: Vec::new(),
@@ -120,7 +126,7 @@ impl Net {
             for &(from, to) in pairs.iter().filter(|(from, to)| (from * 7 + to) % 25 == turn) {
                 let Some((mesh, links)) = &mut self.nodes[from] else { continue };
                 let mut payload = vec![0, from as u8, to as u8];
-                payload.resize(self.rng.random_range(3..600), 0);
+                payload.resize(self.rng.random_range(self.payload_bytes.clone()), 0);
                 if !mesh.relay(self.now, id(to), &payload, links) {
                     self.transmit(from, to, Outgoing::Payload(payload));
                 }
@@ -147,11 +153,28 @@ impl Net {
             now,
             id(*to),
             &Vec::from_iter(relays.iter().map(|&it| id(it))),
-            (&Note::Nothing, &payload),
+            (&Note::NOTHING, &payload),
             links,
         );
         let Some((_, Outgoing::Frame(frame))) = mesh.outgoing.pop() else { panic!("it lacks a counter") };
         frame
+    }
+
+    /// A frame with a note as it reaches the route's last node, where it has no true code. The route may hold any numbers.
+    fn forge(&mut self, route: &[usize], note: &Note) -> Vec<u8> {
+        let (from, to, mut datagram) = (route[0], route[route.len() - 1], Vec::new());
+        self.nodes[from].as_ref().unwrap().1.wrap(id(to), &encode(&(RELAYED, note)), &mut datagram);
+        let hops = Vec::from_iter(route[1..].iter().map(|&it| Hop { node: id(it), counter: 0, code: 0 }));
+        Frame { source: id(from), next: hops.len() - 1, hops, datagram: &datagram }.write()
+    }
+
+    /// Runs while a node gets these datagrams every 2 ms, before all others. Returns the worst share of the next second.
+    fn run_under(&mut self, (to, datagrams): (usize, &[Vec<u8>]), ms: u64) -> f64 {
+        for at in (0..(ms + 1000) / 2).map(|it| self.now + Time::from_millis(2 * it)) {
+            self.flights.extend((0..).zip(datagrams).map(|(key, it)| ((at, key), (to, it.clone()))));
+        }
+        self.run(ms);
+        self.run(1000)
     }
 }
 
@@ -325,4 +348,111 @@ fn routes_leave_the_nodes_that_a_staged_change_removes() {
     let now = net.now;
     let routes = Vec::from_iter(net.mesh(0).routes(now));
     assert!(routes.len() == 4 && routes.iter().all(|(_, relays)| !relays.contains(&id(3))), "{routes:?}");
+}
+
+/// Before a pong has told a node its counter, its pings look like replays.
+#[test]
+fn replayed_pings_do_not_keep_a_restarted_node_from_its_routes() {
+    let mut net = Net::line(4, 1, 1);
+    let mut replays = Vec::new();
+    for _ in 0..3 {
+        net.run(3000);
+        let now = net.now;
+        let ping = net.mesh(0).ping(now, id(2));
+        replays.push(net.forge(&[0, 1, 2], &ping));
+        net.start(0);
+    }
+    let share = net.run_under((2, &replays), 2000);
+    assert!(share > 0.9, "{share}");
+}
+
+#[test]
+fn a_replayed_ping_does_not_keep_a_map_from_its_sender() {
+    let mut net = Net::line(4, 1, 1);
+    net.mesh(0).ping_directly(Time::ZERO, id(1));
+    net.step(0);
+    let (.., replay) = net.sent.pop().unwrap();
+    net.run(3000);
+    net.start(0);
+    let share = net.run_under((1, &[replay]), 2000);
+    assert!(share > 0.9, "{share}");
+}
+
+/// The liar's pings name a way back through a correct relay and a dead node.
+#[test]
+fn a_liar_cannot_have_a_correct_relay_blamed_by_the_routes_of_its_pings() {
+    let mut net = Net::new(7, 1, |a, b| {
+        [(0, 1), (0, 2), (1, 3), (2, 4), (3, 4), (3, 5)].contains(&(a.min(b), a.max(b)))
+    });
+    net.nodes[6] = None;
+    net.liars.insert(1, |_| None);
+    for stamp in 0..200 {
+        let ping = net.forge(&[1, 6, 2, 0], &Note::Ping { stamp, map: 0 });
+        net.deliver(0, &ping).unwrap();
+        let mesh = net.mesh(0);
+        let trial = mesh.contacts.get(&id(6)).and_then(|it| it.trial.as_ref());
+        assert!(trial.is_none(), "the trial's miss would count against {:?}", trial.map(|it| &it.relays));
+        net.run(50);
+    }
+    assert!(net.run(2000) > 0.9);
+}
+
+#[test]
+fn a_relay_cannot_tell_a_trial_by_its_length() {
+    let mut net = Net::new(4, 1, |a, b| a == 1 || b == 1);
+    net.payload_bytes = FIXED_BYTES..FIXED_BYTES + 1;
+    net.run(5000);
+    let lengths = net.frames().map(|(.., frame)| frame.len()).filter(|&length| length > FIXED_BYTES);
+    assert_eq!(BTreeSet::from_iter(lengths).len(), 1);
+}
+
+/// A relay sees the pongs, and could otherwise pass only what comes a fixed time after each.
+#[test]
+fn a_relay_cannot_tell_a_trial_by_its_time() {
+    let (mut net, mut began) = (Net::line(4, 1, 1), BTreeSet::new());
+    net.run(3000);
+    for _ in 0..3000 {
+        net.run(10);
+        began.extend(net.mesh(0).contact(id(2)).trial.as_ref().map(|it| it.began));
+    }
+    let mut gaps = BTreeMap::<_, usize>::new();
+    began.iter().zip(began.iter().skip(1)).for_each(|(&a, &b)| *gaps.entry(b - a).or_default() += 1);
+    assert!(began.len() > 40 && gaps.values().all(|&count| count < began.len() / 5), "{gaps:?}");
+}
+
+#[test]
+fn odd_notes_and_routes_cause_no_panic_while_the_directory_grows_and_shrinks() {
+    let mut net = Net::new(9, 1, |a, b| a.abs_diff(b) <= 2 && b < 9);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (first, others) = (net.valley.roster.directory().clone(), Valley::new([2; 32], 12, 1).unwrap());
+    net.liars.insert(4, |_| Some(Time::ZERO));
+    for _ in 0..3000 {
+        let (to, now) = ([2, 3, 5, 6][rng.random_range(0..4)], net.now);
+        if rng.random_bool(0.02) {
+            let mut directory = Directory::clone(&first);
+            directory.expect(&others.roster.nodes()[rng.random_range(0..4)..rng.random_range(4..12)]);
+            let directory = if rng.random() { directory.into() } else { first.clone() };
+            let (mesh, links) = net.nodes[to].as_mut().unwrap();
+            links.set_directory(directory.clone());
+            mesh.set_directory(directory);
+        }
+        let Note::Ping { stamp, .. } = net.mesh(to).ping(now, id(4)) else { unreachable!() };
+        let stamp = [stamp, stamp.wrapping_add(1), 0, u64::MAX, rng.random()][rng.random_range(0..5)];
+        let counter = [0, u64::MAX, rng.random()][rng.random_range(0..3)];
+        let bits = Vec::<u8>::from_iter((0..[0, 1, 3, 1000][rng.random_range(0..4)]).map(|_| rng.random()));
+        let map = borsh::from_slice(&encode(&([0, 1, u16::MAX][rng.random_range(0..3)], bits))).ok();
+        let note =
+            if rng.random() { Note::Pong { stamp, counter, map } } else { Note::Ping { stamp, map: 1 } };
+        let relays = (0..rng.random_range(1..5))
+            .map(|_| [rng.random_range(0..22), 65_535][usize::from(rng.random_bool(0.05))]);
+        let route = Vec::from_iter([4].into_iter().chain(relays).chain([to]));
+        let frame = net.forge(&route, &note);
+        _ = net.deliver(to, &frame);
+        net.transmit(4, to, Outgoing::Payload(encode(&(DIRECT, note))));
+        net.run(4);
+        let mesh = net.mesh(to);
+        assert!(mesh.contacts.len() <= mesh.neighbours.len() && mesh.trials.len() < 100);
+    }
+    let share = net.run(3000);
+    assert!(share > 0.9, "{share}");
 }

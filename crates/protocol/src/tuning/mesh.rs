@@ -13,7 +13,7 @@ pub(crate) const UNANSWERED_TO_MISS: u8 = 9;
 /// The pause between two pings that get no answer doubles, up to so many ticks.
 pub(crate) const PING_TICKS_MAX: u32 = 32;
 
-/// A route that has answered is tried again after so many ticks, and a peer's map is stale after twice as many.
+/// A route that has answered is tried again after so many ticks on average, and a peer's map is stale after twice as many.
 pub(crate) const TRIAL_TICKS: u32 = 5;
 /// A route has missed if it takes this much longer than twice the quickest answer from its peer.
 pub(crate) const TRIAL_SLACK: Time = Time::from_millis(100);

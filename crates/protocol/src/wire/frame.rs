@@ -25,7 +25,7 @@ pub const FRAME_BYTES_MAX: usize = HEAD_BYTES
     + envelope::OVERHEAD_BYTES
     + PAYLOAD_BYTES_MAX;
 
-/// The most that goes before the engine's payload in a frame's datagram.
+/// What goes before the engine's payload in a frame's datagram.
 pub(crate) const PING_BYTES: usize = 14;
 
 /// A map covers so many numbers of the directory, which are its last. That is twice the largest roster.
@@ -58,7 +58,8 @@ pub fn frame_source(frame: &[u8]) -> Option<NodeId> {
 /// What one node says to another about the way between them.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Note {
-    Nothing,
+    /// It is as long as a ping, so that no relay can tell which frames are trials.
+    Nothing([u8; PING_BYTES - 2]),
     /// It asks for a pong by the way that it came.
     Ping {
         stamp: u64,
@@ -72,6 +73,10 @@ pub(crate) enum Note {
         /// The sender's map, if the ping had another.
         map: Option<Map>,
     },
+}
+
+impl Note {
+    pub(crate) const NOTHING: Self = Self::Nothing([0; _]);
 }
 
 /// The peers that a node says it hears directly: a bit for each number from `8 × skipped_bytes` on.
