@@ -92,6 +92,8 @@ impl Paths {
             peers.map(|(key, listed)| known.get(&(key, listed)).copied().unwrap_or(Path::new(key, listed))),
         );
         self.moves.clear();
+        // Their numbers may now be another's, or nobody's.
+        self.notes.clear();
         self.greet_at.clear();
     }
 
@@ -338,6 +340,15 @@ mod tests {
             play(&mut paths, ms..ms + 2_000, &[], |_| None);
             assert_eq!(paths.address(PEER), at(port));
         }
+    }
+
+    #[test]
+    fn no_note_is_left_for_a_peer_that_the_directory_has_dropped() {
+        let mut paths = paths(1);
+        paths.set_peers([([0; 32], at(LISTED)), ([9; 32], at(9))].into_iter());
+        paths.note(NodeId(1), at(9), ECHO, GREETING);
+        paths.set_peers([([0; 32], at(LISTED))].into_iter());
+        assert_eq!(paths.step(Time::ZERO), []);
     }
 
     #[test]

@@ -388,7 +388,7 @@ impl<P: FnMut(&Progress)> Application<P> {
                     let named = unheard.iter().filter_map(|id| Some(places.get(id.index())?.1.to_string()));
                     let named = Vec::from_iter(named.take(NAMED_MAX)).join(", ");
                     format!(
-                        "it hears no datagram from {named}: check the `udp` addresses at both ends, and the firewalls"
+                        "it hears no datagram from {named}: check the `udp` addresses at both ends, the firewalls, and that no relay between them leaves or moves"
                     )
                 }
                 Ok(status) if status.serving && status.damaged_pieces > 0 => { "it is mending its log, or has yet to check what it has skipped in the archives: see its status".into() }

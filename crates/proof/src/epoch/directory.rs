@@ -11,6 +11,8 @@ pub struct Directory {
     peers: Vec<Peer>,
     /// The number of each node of the present roster.
     seated: Vec<NodeId>,
+    /// The same for the first change that is expected.
+    next_seated: Option<Vec<NodeId>>,
     founders: usize,
     staged: HashMap<Hash, Vec<(NodeId, SocketAddr)>>,
 }
@@ -48,9 +50,9 @@ impl Directory {
 
     /// Adds the nodes of a change that is not yet in force. Their numbers hold only in this copy.
     pub fn expect(&mut self, nodes: &[NodeRecord]) {
-        for number in self.enter(nodes) {
-            self.peers[number.index()].is_awaited = true;
-        }
+        let numbers = self.enter(nodes);
+        numbers.iter().for_each(|number| self.peers[number.index()].is_awaited = true);
+        self.next_seated.get_or_insert(numbers);
     }
 
     /// The same, and notes where that change has each node. Two changes may differ on that.
@@ -78,6 +80,11 @@ impl Directory {
     /// The number of each node of the present roster.
     pub fn seated(&self) -> &[NodeId] {
         &self.seated
+    }
+
+    /// The number of each node of the first change that was [expected](Self::expect), or else of the present roster.
+    pub fn next_seated(&self) -> &[NodeId] {
+        self.next_seated.as_ref().unwrap_or(&self.seated)
     }
 
     /// The number of the node that has these keys.

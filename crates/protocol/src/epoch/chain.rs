@@ -83,7 +83,7 @@ impl Chain {
             |staging: &tidewatch_proof::Staging| staging.permit.number() == u64::from(roster.params().epoch);
         let staged = stagings.map(|staging| staging.filter(is_open)?.verify(&roster).ok().map(Arc::new));
         Ok(Self {
-            directory: directory(&roster, &staged),
+            directory: directory(&roster, &staged, STAGING_SLOTS - 1),
             roster,
             staged,
             unsaved: VecDeque::new(),
@@ -270,19 +270,19 @@ impl Chain {
 
     /// Notes that the disk is free.
     pub(super) fn end_save(&mut self) -> Option<Saved> {
-        let saved = match self.saving.take()? {
+        let (saved, newest) = match self.saving.take()? {
             Saving::Staged(slot, staged) => {
                 self.staged[slot] = Some(staged);
-                Saved::Staged
+                (Saved::Staged, slot)
             }
             Saving::Roster(next) => {
                 self.end = None;
                 self.staged = Default::default();
                 self.unsaved.clear();
-                Saved::After(std::mem::replace(&mut self.roster, next.into()))
+                (Saved::After(std::mem::replace(&mut self.roster, next.into())), 0)
             }
         };
-        self.directory = directory(&self.roster, &self.staged);
+        self.directory = directory(&self.roster, &self.staged, newest);
         Some(saved)
     }
 
@@ -305,9 +305,12 @@ impl Chain {
     }
 }
 
-fn directory(roster: &Roster, staged: &[Option<Arc<Staged>>]) -> Arc<Directory> {
+/// The change in the `newest` slot comes first. Relays know its newcomers by their numbers, and those newcomers have not
+/// seen the changes that were given up before.
+fn directory(roster: &Roster, staged: &[Option<Arc<Staged>>], newest: usize) -> Arc<Directory> {
     let mut directory = roster.directory().clone();
-    for staged in staged.iter().flatten() {
+    let (later, earlier) = staged.split_at(newest + 1);
+    for staged in earlier.iter().chain(later).rev().flatten() {
         Arc::make_mut(&mut directory).stage(&staged.successor);
     }
     directory

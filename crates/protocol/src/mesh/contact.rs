@@ -17,8 +17,10 @@ pub(super) struct Contact {
     pub(super) count_at: Time,
     pub(super) counters: Counters,
     pub(super) carried: Rate,
-    /// The relays that have last answered for it, unless it has since been out of reach.
+    /// The relays that its payloads go through, unless it is out of reach. After a miss they are untried.
     pub(super) route: Option<Vec<NodeId>>,
+    /// When the last trial began that it has answered, and the relays of that.
+    pub(super) served: Option<(Time, Vec<NodeId>)>,
     pub(super) trial: Option<Trial>,
     pub(super) misses: u32,
     /// When its route is next tried, and when a search may next ping it.
@@ -73,6 +75,7 @@ impl Contact {
             counters: Counters::new(random),
             carried: Rate::default(),
             route: None,
+            served: None,
             trial: None,
             misses: 0,
             try_at: Time::ZERO,

@@ -54,7 +54,8 @@ pub struct Mesh {
     /// Its number in the directory. A node that has none yet can only speak directly.
     me: Option<NodeId>,
     directory: Arc<Directory>,
-    has_staged: bool,
+    /// The peers that have a seat in the newest change that is staged, or else in the roster.
+    staying: BTreeSet<NodeId>,
     tick: Time,
     neighbours: Neighbours,
     contacts: BTreeMap<NodeId, Contact>,
@@ -84,7 +85,7 @@ impl Mesh {
             key: keys.key,
             me: None,
             directory: Arc::default(),
-            has_staged: false,
+            staying: BTreeSet::new(),
             tick: TICK_MIN,
             neighbours: Neighbours::default(),
             contacts: BTreeMap::new(),
@@ -113,6 +114,7 @@ impl Mesh {
             self.contacts.split_off(&first);
             for contact in self.contacts.values_mut() {
                 contact.route.take_if(|relays| relays.iter().any(|&relay| relay >= first));
+                contact.served.take_if(|(_, relays)| relays.iter().any(|&relay| relay >= first));
                 contact.trial.take_if(|trial| trial.relays.iter().any(|&relay| relay >= first));
             }
             self.chart.forget_from(first);
@@ -121,7 +123,7 @@ impl Mesh {
         }
         self.neighbours.resize(kept, directory.peers().len());
         self.me = directory.iter().find(|(_, peer)| peer.record.keys.key == self.key).map(|(me, _)| me);
-        self.has_staged = directory.peers().iter().any(|peer| peer.is_awaited);
+        self.staying = directory.next_seated().iter().copied().collect();
         self.tick = TICK_MIN.max(TICK_PER_NODE * directory.seated().len() as u32);
         self.directory = directory;
     }

@@ -1,5 +1,8 @@
 //! Finding routes, trying them, and keeping those that answer.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
 use rand::Rng;
 use tidewatch_proof::NodeId;
 
@@ -12,11 +15,28 @@ use crate::tuning::{MISSES_MAX, PING_TICKS_MAX, SEARCH_WIDTH, TRIAL_SLACK, TRIAL
 impl Mesh {
     /// Each peer that this node reaches only through relays, with those. Only routes that have lately answered count.
     pub fn routes(&self, now: Time) -> impl Iterator<Item = (NodeId, &[NodeId])> {
-        let lately = self
-            .contacts
-            .iter()
-            .filter(move |(_, it)| it.answered[1].is_some_and(|at| now <= at + self.tick * PING_TICKS_MAX));
-        lately.filter_map(|(&peer, contact)| Some((peer, contact.route.as_deref()?)))
+        self.contacts.iter().filter(|(_, it)| it.route.is_some()).filter_map(move |(&peer, contact)| {
+            let (at, relays) = contact.served.as_ref()?;
+            (now <= *at + self.tick * PING_TICKS_MAX).then_some((peer, &relays[..]))
+        })
+    }
+
+    /// The peers whose [routes](Self::routes) would still work under a roster that has these nodes at these addresses.
+    ///
+    /// Every relay must stay. A new address may be false, and a node that has one is found only by those that it can
+    /// reach. So a node that moves must not be next to another, or to a newcomer.
+    pub fn relayed_under(&self, now: Time, nodes: &[(NodeId, SocketAddr)]) -> BTreeSet<NodeId> {
+        let nodes = BTreeMap::from_iter(nodes.iter().copied());
+        let is_new = |node: NodeId| self.directory.peers()[node.index()].seat.is_none();
+        let moves =
+            |node: NodeId| !is_new(node) && self.directory.peers()[node.index()].record.udp != nodes[&node];
+        let would_work = |&(peer, relays): &(NodeId, &[NodeId])| {
+            let way = Vec::from_iter(self.me.iter().chain(relays).chain([&peer]).copied());
+            let is_doubtful = |a, b| moves(a) && (moves(b) || is_new(b));
+            way.iter().all(|node| nodes.contains_key(node))
+                && !way.windows(2).any(|link| is_doubtful(link[0], link[1]) || is_doubtful(link[1], link[0]))
+        };
+        self.routes(now).filter(would_work).map(|(peer, _)| peer).collect()
     }
 
     /// Draws the tree anew, and pings those in it that have been silent for longest, with the missing first.
@@ -80,7 +100,7 @@ impl Mesh {
             contact.route = trial.as_ref().map(|it| it.relays.clone()).or(contact.route.take()).or(cheapest);
         }
         if let Some(trial) = trial {
-            contact.try_at = now + pause;
+            (contact.try_at, contact.served) = (now + pause, Some((sent, trial.relays.clone())));
             self.chart.learn(&trial.relays, peer, false, now);
         }
         if is_missing {
@@ -114,9 +134,7 @@ impl Mesh {
         Standing { is_neighbour, is_in_reach, is_leaving: self.is_leaving(peer) }
     }
 
-    /// Whether a peer has left the roster, or has no seat in any of the changes that are staged.
     pub(super) fn is_leaving(&self, peer: NodeId) -> bool {
-        let peer = &self.directory.peers()[peer.index()];
-        !peer.is_awaited && (self.has_staged || peer.seat.is_none())
+        !self.staying.contains(&peer)
     }
 }

@@ -168,6 +168,15 @@ impl Net {
         Frame { source: id(from), next: hops.len() - 1, hops, datagram: &datagram }.write()
     }
 
+    /// The peers that a node would still reach through relays, once some have gone and some have moved.
+    fn relayed_under(&mut self, node: usize, gone: &[usize], moved: &[usize]) -> Vec<usize> {
+        let (now, nodes) = (self.now, self.valley.roster.nodes().iter().enumerate());
+        let places = Vec::from_iter(nodes.filter(|(at, _)| !gone.contains(at)).map(|(at, record)| {
+            (id(at), if moved.contains(&at) { ([10, 0, 0, 1], at as u16).into() } else { record.udp })
+        }));
+        self.mesh(node).relayed_under(now, &places).iter().map(|peer| peer.index()).collect()
+    }
+
     /// Runs while a node gets these datagrams every 2 ms, before all others. Returns the worst share of the next second.
     fn run_under(&mut self, (to, datagrams): (usize, &[Vec<u8>]), ms: u64) -> f64 {
         for at in (0..(ms + 1000) / 2).map(|it| self.now + Time::from_millis(2 * it)) {
@@ -455,4 +464,44 @@ fn odd_notes_and_routes_cause_no_panic_while_the_directory_grows_and_shrinks() {
     }
     let share = net.run(3000);
     assert!(share > 0.9, "{share}");
+}
+
+/// A directory has the newest change first.
+#[test]
+fn routes_leave_a_node_that_only_the_newest_change_removes() {
+    let mut net = Net::new(8, 1, |a, b| [1, 7].contains(&a.abs_diff(b)));
+    net.run(3000);
+    let mut directory = Directory::clone(net.valley.roster.directory());
+    for gone in [1, 6] {
+        let mut nodes = net.valley.roster.nodes().to_vec();
+        nodes.remove(gone);
+        directory.expect(&nodes);
+    }
+    (0..8).for_each(|node| net.mesh(node).set_directory(directory.clone().into()));
+    net.run(3000);
+    assert_eq!(net.relayed_under(0, &[1], &[]), [2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn no_route_counts_for_a_change_that_removes_a_relay_or_moves_two_side_by_side() {
+    let mut net = Net::line(7, 1, 1);
+    net.run(3000);
+    assert_eq!(net.relayed_under(0, &[3], &[]), [2]);
+    assert_eq!(net.relayed_under(0, &[], &[2, 4]), [2, 3, 4, 5, 6]);
+    assert_eq!(net.relayed_under(0, &[], &[3, 4]), [2, 3]);
+}
+
+/// The maps show a way round the node that leaves, but nothing passes there.
+#[test]
+fn a_route_counts_for_a_change_only_once_it_has_answered() {
+    let mut net = Net::new(4, 1, |a, b| a.abs_diff(b) != 2);
+    net.liars.insert(3, |_| None);
+    net.run(3000);
+    let mut directory = Directory::clone(net.valley.roster.directory());
+    directory.expect(&[0, 2, 3].map(|node| net.valley.roster.nodes()[node].clone()));
+    (0..4).for_each(|node| net.mesh(node).set_directory(directory.clone().into()));
+    for _ in 0..100 {
+        net.run(50);
+        assert_eq!(net.relayed_under(0, &[1], &[]), [0; 0]);
+    }
 }

@@ -2,6 +2,7 @@
 
 use tidewatch_node::{Config, free_addresses};
 
+use crate::changes::{check_everywhere, pilot, prepare_newcomer};
 use crate::harness::Site;
 
 /// The fourth node is down, so each of the two needs the other's answer to start.
@@ -17,4 +18,29 @@ fn two_nodes_behind_carrier_nat_reach_each_other() {
     site.submit(0, "level=1.5");
     (0..2).for_each(|node| _ = site.wait_for_status(node, |it| it.counts.relayed_peers == 1));
     assert!(site.wait_for_status(2, |_| true).counts.forwarded_bytes > 0);
+}
+
+/// The two newcomers reach each other only through relays, which also hold a change that the newcomers have never seen.
+#[test]
+fn newcomers_behind_carrier_nat_join_after_a_change_that_was_given_up() {
+    let mut site = pilot();
+    let absent = prepare_newcomer(&mut site);
+    site.run(&format!("roster add node-{absent}.toml"), "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.fail("roster apply --timeout 3s", "");
+    std::fs::remove_file(site.path("change.toml")).unwrap();
+
+    let mut parts = String::new();
+    for _ in 0..2 {
+        let id = prepare_newcomer(&mut site);
+        site.start_node(id);
+        site.node(id.into()).wait_for("has started");
+        let outside = free_addresses(1).unwrap()[0];
+        parts += &site.read(&format!("node-{id}.toml")).replace("udp = ", &format!("udp = '{outside}' #"));
+    }
+    site.write("parts.toml", &parts);
+    site.run("roster add parts.toml", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.run("roster apply --spare 2", "");
+    check_everywhere(&site, &[site.submit(0, "level=1")]);
 }
