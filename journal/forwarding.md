@@ -69,3 +69,26 @@ The ends of a chain of 31 did not find each other in 12 s. A search ran only for
 
 Two holes were found on paper. A relay could unpack a frame and deliver its datagram as a direct one, so that two nodes would believe in a link that the liar controls. Payloads in frames are now marked.
 And a liar could spend a correct node's share of the relays by pinging it, so pongs through relays are rationed.
+
+## What an independent check found
+
+Real nodes ran behind nftables as chains, rings, stars and one-way links, through rests of minutes, wiped disks, blackouts, a restore, missed changes and a rolling upgrade. All of that held.
+Replacing every link of a chain of seven at once cost 5.7 s, once. The faults were in changes of the roster, and in what replays and one liar can do.
+
+| Fault | Why it was missed | Cure |
+|---|---|---|
+| Two neighbours in a chain got mistyped addresses in one change, and the valley stopped for good | `apply` left movers out of the count of voters, but not out of the routes | A route does not count if a mover is next to another, or to a newcomer |
+| A route counted for a change as soon as it was chosen, on the strength of another route's answer | One field held both the route in use and the one that had answered | They are two fields |
+| After a refused change, a different one was refused too. The old change's newcomer had the new one's number at every relay, and its leavers still counted as staying | No test staged two different changes | The newest change is numbered first, and alone says who leaves |
+| One recorded ping, replayed, kept a restarted node from every route: 0% arrived | The test of a flood counted the pongs, and did not ask whether the true sender got one | A node remembers the newest stamp of each of a peer's last 32 starts. Older pings have their own ration of pongs and maps |
+| A liar could have any relay blamed, by naming it and a dead node as the way back of a ping | Asking a relay for its counter was a trial | It is a plain ping |
+| A trial was 12 bytes longer than other frames, and came exactly half a second after a pong | The drill's swallower looks only at whether a frame is small | All frames carry those 12 bytes, and the pause is random |
+| A greeting that was queued in the turn in which the directory shrank had a number past its end | It takes two rival changes within one turn. It was found by reading | The queue is emptied |
+
+Refusing every route through a mover would have been simpler, but then the middle of a chain could never get a new address. Dropping old pings outright would have been simpler too, but two starts whose random stamps
+happened to lie close would then have cut a node off until its next restart.
+
+Three things remain. The first frame after a long silence is usually a trial, which a relay can guess. Whoever has recorded more than 32 starts of one node can crowd its first pings again.
+And a direct link is never tried while something comes over it, since that would cost every valley traffic.
+
+The margin still does not count relays. The maps are refreshed only while a peer is missing, so an answer drawn from them could be hours old, in either direction.
