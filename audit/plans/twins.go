@@ -8,7 +8,19 @@ import (
 
 // control breaks the fault bound, to show that the twins can fork a log and that the judge would see it.
 func (r *Run) control() {
-	r.stage("control: f+1 twins, split", free, 8000, func() { r.Clone(r.victims(r.f + 1)...); r.SetWeather(weather{Side: r.victims(r.f), Cut: true}) })
+	r.stage("control: f+1 twins, split", free, 8000, func() {
+		// A starting node gives up its journal if it is shown a vote that it lacks. So the originals rest until their twins
+		// have sealed rounds of their own.
+		originals := r.victims(r.f + 1)
+		split := weather{Side: r.victims(r.f, originals...), Cut: true}
+		r.Pause(originals...)
+		r.SetWeather(split)
+		twins := r.ClonePaused(originals...)
+		r.SetWeather(split)
+		r.ready(twins...)
+		kit.Sleep(4000)
+		r.Wake(originals...)
+	})
 	r.stage("control: both sides restarted", free, 5000, func() { r.Restart(r.Running()...) })
 }
 

@@ -17,8 +17,12 @@ import (
 // snapshot copies a process's disk as a volume snapshot would.
 func (v *Valley) snapshot(p int, to string) {
 	v.Pause(p)
-	kit.Sh(`sleep 0.01; rm -rf %[2]s; [ ! -d %[1]s/data ] || cp -a %[1]s/data %[2]s`, v.Home(p), to)
+	v.copyPaused(p, to)
 	v.Wake(p)
+}
+
+func (v *Valley) copyPaused(p int, to string) {
+	kit.Sh(`sleep 0.01; rm -rf %[2]s; [ ! -d %[1]s/data ] || cp -a %[1]s/data %[2]s`, v.Home(p), to)
 }
 
 // KeepOld makes the copies that are put back as old disks.

@@ -128,16 +128,30 @@ func (v *Valley) signal(kind record.Kind, signal syscall.Signal, processes []int
 	}
 }
 
-// Clone makes liars, without a restart, so that an author stays in office.
+// Clone makes liars, without a restart, so that an author stays in office. A twin that is shown a vote which the other
+// has cast since the copy keeps out of the open rounds, and lies only in later ones.
 func (v *Valley) Clone(nodes ...int) {
 	for _, node := range nodes {
-		twin := v.Size + node
-		v.Note(record.Twin, "", node)
-		v.snapshot(node, v.Home(twin)+"/data")
-		kit.Sh(`cp -a %s/node.key %s`, v.Home(node), v.Home(twin))
-		v.hosts[node].isTwinned.Store(true)
-		v.Start(twin)
+		v.Start(v.prepareTwin(node, v.snapshot))
 	}
+}
+
+// ClonePaused makes twins of paused nodes, which thus have all their votes, and returns their processes.
+func (v *Valley) ClonePaused(nodes ...int) (twins []int) {
+	for _, node := range nodes {
+		twins = append(twins, v.prepareTwin(node, v.copyPaused))
+	}
+	v.Start(twins...)
+	return twins
+}
+
+func (v *Valley) prepareTwin(node int, copyDisk func(int, string)) int {
+	twin := v.Size + node
+	v.Note(record.Twin, "", node)
+	copyDisk(node, v.Home(twin)+"/data")
+	kit.Sh(`cp -a %s/node.key %s`, v.Home(node), v.Home(twin))
+	v.hosts[node].isTwinned.Store(true)
+	return twin
 }
 
 // IsRunning is true of a paused process too.
