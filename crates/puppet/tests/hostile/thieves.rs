@@ -67,9 +67,11 @@ fn offer(v: &mut Valley, _: &mut Band, loot: Vec<Entry>) {
 
 #[test]
 fn stolen_keys_keep_to_their_allowances_beside_a_lying_author() {
-    let (most, ousted, liar) = steal((Params::PROTOCOL, 1), true, write);
-    assert!((200..=500).contains(&most), "they have logged {most} readings each");
-    assert_eq!(ousted, [liar]);
+    for protocol in [1, Params::PROTOCOL] {
+        let (most, ousted, liar) = steal((protocol, 1), true, write);
+        assert!((200..=500).contains(&most), "they have logged {most} readings each");
+        assert_eq!(ousted, [liar]);
+    }
 }
 
 #[test]
@@ -77,13 +79,6 @@ fn a_liars_offers_neither_pass_the_allowances_nor_cost_correct_authors_their_lan
     let (most, ousted, _) = steal((Params::PROTOCOL, 1), false, offer);
     assert!((200..=280).contains(&most), "they have logged {most} readings each");
     assert_eq!(ousted, []);
-}
-
-/// A correct author of an earlier release would look the same.
-#[test]
-fn under_protocol_1_no_author_is_ousted_for_what_it_carries() {
-    let (most, ousted, _) = steal((1, 1), true, write);
-    assert!(most > 500 && ousted.is_empty(), "{most}, {ousted:?}");
 }
 
 /// Nodes cannot agree on what a gauge has saved up, so they stop it only once it is days ahead.
