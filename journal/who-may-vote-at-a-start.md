@@ -32,11 +32,23 @@ It costs a minute after a blackout from which some node does not return, if no q
 |--:|--:|--:|
 | 4 | 2.1 to 2.2 | 60.1 to 61.2 |
 | 16 | 2.2 to 2.6 | 60.5 to 62.5 |
-| 61 | not run | 60.9 to 67.5 |
+| 61 | not run | 60 to 62, in 36 seeds |
 
-We had expected 65 s at most. Restarted processes took 2.6 to 3.2 s in four of the last row's seeds, so a long stall costs some seconds of its own. We did not trace that.
+We first had up to 67.5 s in the last row, and guessed that a long stall costs some seconds of its own. A second look found such figures only in the drill's *longest stall*, which is the longest span in which under a tenth of the readings are saved. That span reaches back before a minute's outage by up to 7 s: cuts at 3, 5 and 20 s gave 65.7, 67.7 and 69.6 s, while the first receipts came 60 to 62 s after the return each time.
+In 571 seeds of the swarm, with half or all of the power cuts and roll-backs as reboots, no promise broke, and no stall lasted over 63.4 s. A change of the roster can bring a second minute, if it needs a rebooted newcomer while a node is down.
 
 **What is left.** In one history three of four machines return from a blackout, and the fourth has drowned. In the other, two of the three are images, and the fourth, which saved a reading with them, is away for over a minute. The three hold the same bytes and hear the same messages. Either they never go on without the fourth, or they fork in the second history. The same holds with no wait at all if every machine is an image.
+
+## An epoch's end got round the wait
+
+An independent check put two machines of four back to before a change of the roster, beside a node that had slept through it. The three showed each other a low height. The fourth node came back within the minute, told them of the closing, and died. Each took that low height for proof that it had seen all its own later votes, skipped its fence in the new epoch, and voted at once. The log forked in 10 of 30 simulated runs, and in none of 30 without the change.
+
+It was missed because only certificates were searched for forgotten votes, and a peer in a later epoch sends the closing as a letter. The model of the edge has no old disks, and the swarm never puts back more than f.
+
+| Option | Verdict |
+|---|---|
+| A rebooted node skips no fence | It only puts the fork off by a minute |
+| **Search the closing's seal for a forgotten vote, like any certificate** | Chosen: four lines, and no fork in the same runs. The quorum that answered shares f + 1 nodes with the closing's signers, so all but the liars among those give their journals up |
 
 ## Dead links
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use tidewatch_proof::{
-    Change, Closing, Entry, NodeId, NodePublic, NodeRecord, Purpose, Roster, Round, Staged, Staging,
+    Change, Closing, Entry, NodeId, NodePublic, NodeRecord, Purpose, Roster, Round, Signers, Staged, Staging,
     Successor, Transition, Valley,
 };
 
@@ -27,12 +27,18 @@ const CLOSED_IN: Round = 4;
 
 #[test]
 fn every_execution_of_a_founder_across_an_edge_is_safe() {
-    search(&Story::new(false));
+    assert!(search(&Story::new(false).without_its_vote()), "the executions have become too shallow");
+}
+
+/// The closing has its vote, which its journal never holds, as when its machine has been put back.
+#[test]
+fn every_execution_of_a_founder_that_has_forgotten_the_closing_is_safe_and_keeps_its_fence() {
+    assert!(!search(&Story::new(false)));
 }
 
 #[test]
 fn every_execution_of_a_newcomer_across_an_edge_is_safe() {
-    search(&Story::new(true));
+    assert!(search(&Story::new(true)), "the executions have become too shallow");
 }
 
 /// Datagrams may be waiting before its first step.
@@ -101,7 +107,8 @@ struct Files(Arc<Mutex<(Changes, Option<Changes>)>>);
 
 struct Trusting;
 
-fn search(story: &Story) {
+/// Returns whether the node has skipped its fence in any execution.
+fn search(story: &Story) -> bool {
     let (mut seen, mut queue) = (BTreeSet::new(), VecDeque::from([Vec::new()]));
     let (mut has_skipped_fence, mut has_come_back) = (false, false);
     while let Some(path) = queue.pop_front() {
@@ -118,14 +125,15 @@ fn search(story: &Story) {
         queue.extend(STEPS.map(|step| [&path[..], &[step]].concat()));
     }
     println!("{} states", seen.len());
-    assert!(has_skipped_fence && has_come_back, "the executions have become too shallow");
+    assert!(has_come_back, "the executions have become too shallow");
+    has_skipped_fence
 }
 
 /// A restored node starts in the epoch that the restore has ended, and followers of the lost log have later seals of that.
 #[test]
 fn a_node_takes_no_clients_seal_in_an_epoch_that_it_knows_to_have_ended() {
     for has_ended in [false, true] {
-        let story = Story::new(false);
+        let story = Story::new(false).without_its_vote();
         let mut member = story.start(&Disk::default(), &Files::default(), (0, Time::ZERO));
         if has_ended {
             member.handle(Time::ZERO, Input::Follow(story.transition.clone()));
@@ -151,6 +159,12 @@ impl Story {
         let staged =
             Arc::new(Staged { staging: Staging { text: transition.text.clone(), permit }, successor });
         Self { first, public, staged, transition, log }
+    }
+
+    /// The first founder has no part in the closing's seal. The model checks no signature.
+    fn without_its_vote(mut self) -> Self {
+        Arc::make_mut(&mut self.transition).closing.mark.seal.signers = Signers::of(4, (1..4).map(NodeId));
+        self
     }
 
     /// Stagings are left out, since checking one takes a pairing, and a node that has lost it is only given it again.

@@ -155,9 +155,7 @@ impl Machine {
         }
         if self.shows_forgotten_vote(&aggregate) {
             Certificate::verify(aggregate.clone(), &self.cx.params, &*self.cx.keys)?;
-            self.rejoin.disown(&mut self.cx, self.dag.sealed());
-            self.safety.set_fence(self.rejoin.fence());
-            self.safety.forget(Round::MAX);
+            self.disown();
         }
         if self.dag.is_news(&aggregate.statement) {
             self.learn(from, Certificate::verify(aggregate, &self.cx.params, &*self.cx.keys)?);
@@ -167,6 +165,13 @@ impl Machine {
             self.on_fork(own, rival);
         }
         Ok(())
+    }
+
+    /// Gives up a journal that has been shown to be old.
+    pub(super) fn disown(&mut self) {
+        self.rejoin.disown(&mut self.cx, self.dag.sealed());
+        self.safety.set_fence(self.rejoin.fence());
+        self.safety.forget(Round::MAX);
     }
 
     /// Whether an aggregate claims a vote of this node's that its journal should hold and does not.

@@ -164,6 +164,10 @@ impl Machine {
     pub(crate) fn conclude(&mut self, now: Time, seal: &Seal) -> io::Result<bool> {
         self.cx.now = now;
         if self.life != Life::Stopped {
+            // Peers in a later epoch send no certificate of this one, so only the closing can show an old journal.
+            if self.shows_forgotten_vote(&seal.clone().into()) {
+                self.disown();
+            }
             self.order()?;
             if seal.head.round > self.ledger.applied() {
                 self.ledger.apply(&mut *self.storage, std::iter::once(seal))?;

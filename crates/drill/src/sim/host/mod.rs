@@ -84,6 +84,8 @@ pub(super) struct Host {
     /// How far its wall clock is ahead.
     skew_s: f64,
     is_disk_full: bool,
+    /// Whether the machine has been rebooted since its node last got past its fence. Only a test sets it.
+    pub(super) is_rebooted: bool,
     /// The writes that the disk had refused before the node's last start or step.
     old_refusals: u64,
     process: Option<Process>,
@@ -156,6 +158,7 @@ impl Host {
             is_paused: false,
             skew_s: 0.0,
             is_disk_full: false,
+            is_rebooted: false,
             old_refusals: 0,
             process: None,
             doom: None,
@@ -273,8 +276,9 @@ impl Host {
         );
         line.act = self.liar.map(|liar| liar.act).filter(|_| self.cue.has_begun());
         if let Err(error) = process.step(&mut line, &mut self.sync) {
-            self.fail(now, &error, post);
+            return self.fail(now, &error, post);
         }
+        self.is_rebooted = self.is_rebooted && !process.engine.view(now).has_passed_fence;
     }
 
     /// Starts the node on whatever its disk holds.
@@ -415,7 +419,10 @@ impl Host {
             entropy: self.rng.random(),
         };
         let entropy = identity.entropy;
-        let member = Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?;
+        let mut member = Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?;
+        if self.is_rebooted {
+            member.handle(now, tidewatch_protocol::Input::Rebooted);
+        }
         let (standing, engine) = (member.standing(), Box::new(member));
         self.mesh = Mesh::new(&self.public, standing.directory.clone(), entropy);
         Ok(Process::new(engine, log, [journal, checkpointer, preparer, changer], standing, now))

@@ -104,6 +104,37 @@ fn a_node_that_is_wiped_just_after_an_edge_crosses_again_as_a_lost_node() {
     assert_eq!((status.phase, world.checker.violations()), (tidewatch_protocol::Phase::Asking, 0));
 }
 
+/// So many nodes are put back to before an edge, and start beside one that slept through it. A node that knows better
+/// tells them of the edge within the minute, and dies so soon after its return.
+fn put_back_before_an_edge(seed: u64, told_s: f64) -> World {
+    let text = format!(
+        "load = {{ sensors = 8, period_ms = 200 }}
+        event = [
+            {{ at = 1, do = 'kill', nodes = 'reach:0.75-1', for = 6 }},
+            {{ at = 2, do = 'enrol', nodes = 'reach:0-0.25' }},
+            {{ at = 6, do = 'roll-back', age = 4.5, nodes = 'reach:0-0.5', for = 1 }},
+            {{ at = 6, do = 'kill', nodes = 'reach:0.5-0.75', for = 6 }},
+            {{ at = {}, do = 'kill', nodes = 'reach:0.5-0.75' }},
+        ]",
+        12.0 + told_s
+    );
+    let mut world = World::new(&Scenario { seed, ..scenario(4, 90, &text) }, &Options::default()).unwrap();
+    while world.load_time() < Duration::from_millis(6_500) && world.advance() {}
+    world.sites[..2].iter_mut().for_each(|site| site.host.is_rebooted = true);
+    while world.load_time() < Duration::from_secs(89) && world.advance() {}
+    world
+}
+
+/// They took each other's height for proof that no later epoch had begun, and voted there at once.
+#[test]
+fn machines_that_are_put_back_to_before_an_edge_do_not_fork_the_log_once_they_are_told_of_it() {
+    for (seed, told_s) in (1..=3).flat_map(|seed| [0.1, 0.2, 0.3].map(|told_s| (seed, told_s))) {
+        let world = put_back_before_an_edge(seed, told_s);
+        assert!(!world.checker.has_seen_fork(), "seed {seed}, after {told_s} s");
+        assert!(world.sites[0].host.status(world.now).unwrap().journal_lost);
+    }
+}
+
 /// The whole valley loses power, just as one node reaches each of its writes and syncs around an edge in turn.
 #[test]
 fn power_cuts_at_every_write_and_sync_of_an_edge_lose_nothing() {

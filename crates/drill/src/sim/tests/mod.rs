@@ -199,6 +199,25 @@ fn power_cuts_at_every_write_and_sync_lose_nothing() {
     });
 }
 
+#[test]
+fn a_bare_quorum_of_rebooted_machines_saves_readings_again_after_60_to_65_s() {
+    let rest = "
+        load = { sensors = 16 }
+        network = { loss = 0.1 }
+        event = [{ at = 2, do = 'kill', nodes = 'reach:0.68-1' }, { at = 2, do = 'power-cut', nodes = 'all', for = 2 }]";
+    for seed in 1..=3 {
+        let mut world =
+            World::new(&Scenario { seed, ..scenario(16, 70, rest) }, &Options::default()).unwrap();
+        let mut unsaved_at = |seconds: f64| {
+            while world.load_time().as_secs_f64() < seconds && world.advance() {}
+            world.sites.iter_mut().for_each(|site| site.host.is_rebooted |= !site.host.is_running());
+            world.checker.unsaved()
+        };
+        let [_, before, after] = [3.0, 4.0 + 59.9, 4.0 + 65.0].map(&mut unsaved_at);
+        assert!(before > 400 && after < 16, "seed {seed}: {before} readings wait, and then {after}");
+    }
+}
+
 /// Cuts every node's power and starts it again, with the first doomed after `next_cut` operations.
 fn black_out(world: &mut World, next_cut: Option<u64>) {
     let (now, at) = (world.now, world.load_time());
