@@ -98,7 +98,7 @@ impl Gauge {
             return None;
         }
         if !self.high.admits(&it, &self.order) {
-            self.low.take_copy(terms, &it, &self.high);
+            self.low.take_copy(terms, &it, &self.high, &self.order);
             return None;
         }
         if !it.is_copy && !it.is_late {

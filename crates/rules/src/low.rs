@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::high::High;
-use crate::order::Row;
+use crate::order::{Order, Row};
 use crate::terms::Terms;
 use crate::window::{Sample, Series};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, WRONG_MS_MAX};
@@ -16,6 +16,8 @@ use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, WRONG_MS_MAX};
 pub(crate) struct Low {
     /// The last new reading that had a date of its own.
     newest: Option<Row>,
+    /// The delay of the last such reading of an earlier log time.
+    earlier_delay_ms: i64,
     /// The latest date of its flood. Earlier readings may be a backlog.
     crest: i64,
     /// The log time of the last reading that was dated over a minute from that.
@@ -26,8 +28,20 @@ pub(crate) struct Low {
     /// The log time since which it has had fallen.
     fell: Option<i64>,
     proof: Proof,
-    /// The proof as it was before the copies that have come since the newest reading.
-    before_copies: Option<Proof>,
+    overlap: Option<Overlap>,
+}
+
+/// The last copies, while they may yet turn out to be the mere overlap of two uploads.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+struct Overlap {
+    /// The proof as it would be without them.
+    proof: Proof,
+    /// The date of the newest reading before them, and how soon its upload or the one before was logged.
+    after: i64,
+    delay_ms: i64,
+    /// The date of the last, and whether its run of copies has come as far as that reading with none left out.
+    last: i64,
+    is_joined: bool,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -83,13 +97,23 @@ impl Low {
 
     /// Takes word that it must be down again, and not merely below the threshold, to be low.
     pub(crate) fn unsettle(&mut self) {
-        (self.proof.is_low, self.before_copies) = (false, None);
+        (self.proof.is_low, self.overlap) = (false, None);
     }
 
     /// Takes a reading that does not count as new.
-    pub(crate) fn take_copy(&mut self, terms: Terms<'_>, it: &Row, high: &High) {
-        if terms.on_time_ms().is_some() {
-            self.before_copies.get_or_insert_with(|| self.proof.clone());
+    pub(crate) fn take_copy(&mut self, terms: Terms<'_>, it: &Row, high: &High, order: &Order) {
+        if let Some((newest, on_time_ms)) = self.newest.zip(terms.on_time_ms()) {
+            let (after, delay_ms) = (newest.date(), newest.delay_ms().min(self.earlier_delay_ms));
+            let (date, is_next_to) = (it.date(), |other: i64| (other - it.date()).abs() <= on_time_ms);
+            let earlier = self.overlap.take().filter(|it| it.after == after);
+            let goes_on = |it: &Overlap| is_next_to(it.last) || order.are_neighbours(it.last, date);
+            let (proof, is_joined) = match earlier {
+                Some(earlier) if goes_on(&earlier) => (earlier.proof, earlier.is_joined),
+                Some(earlier) if earlier.is_joined => (earlier.proof, false),
+                _ => (self.proof.clone(), false),
+            };
+            let is_joined = is_joined || is_next_to(after);
+            self.overlap = Some(Overlap { proof, after, delay_ms, last: date, is_joined });
         }
         self.allow_for(terms, it, high);
     }
@@ -97,11 +121,15 @@ impl Low {
     /// Takes a new reading, which `high` has taken. Returns whether it shows the gauge low.
     pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, is_high: bool, high: &High) -> bool {
         let (rule, date, before) = (terms.rule, it.date(), self.newest.unwrap_or(*it));
-        let (step, before_copies) = (date - before.date(), self.before_copies.take());
-        // A gauge makes one row in a period. If none is missing, the copies were just that.
+        let step = date - before.date();
+        // A gauge makes one row in a period. If none is missing, by their dates or by log time, the copies were just that.
         let is_next = step > 0 && Some(step) <= terms.on_time_ms() && !it.is_copy && !before.is_copy;
-        if let Some(proof) = before_copies.filter(|_| is_next) {
-            self.proof = proof;
+        self.overlap.take_if(|overlap| !(is_next && overlap.is_joined));
+        let has_caught_up = |overlap: &mut Overlap| {
+            it.delay_ms() - overlap.delay_ms <= terms.on_time_ms().unwrap_or(0).max(LAG_MS)
+        };
+        if let Some(overlap) = self.overlap.take_if(has_caught_up) {
+            self.proof = overlap.proof;
         }
         if !it.is_timely() {
             self.untimely = it.logged;
@@ -124,17 +152,21 @@ impl Low {
         if let Some(value) = it.earlier.filter(|_| step == 0 && rule.take == Take::Sum && !terms.is_tip(it)) {
             self.allow_for(terms, &Row { sample: Sample { value, ..it.sample }, ..*it }, high);
         }
-        let most = self.most(terms, it.sample, it.logged, high).max(figure);
-        self.proof.is_low &= !is_high && most <= rule.above;
-        let is_down = |figure| !is_high && figure <= rule.clear();
-        let has_fallen =
-            self.fall.take(rule, date, is_down(figure) && date > self.crest) && self.fall.whole < Some(date);
+        let is_down = !is_high && figure <= rule.clear() && date > self.crest;
+        let has_fallen = self.fall.take(rule, date, is_down) && self.fall.whole < Some(date);
         self.fell = self.fell.or(Some(it.logged).filter(|_| !shares_date)).filter(|_| has_fallen);
         // A clock that was ahead in the flood has been set right if its readings keep coming on time.
         let is_after = date > self.crest || it.logged - self.untimely > terms.limit_ms() + SLACK_MS;
-        let is_served = !it.is_late
-            && date >= self.proof.whole_from
-            && self.proof.spell.take(rule, date, is_down(most) && date >= self.proof.down_from);
+        let serve = |proof: &mut Proof| {
+            let most = proof.most(terms, it.sample, it.logged, high).max(figure);
+            proof.is_low &= !is_high && most <= rule.above;
+            let is_down = !is_high && most <= rule.clear() && date >= proof.down_from;
+            !it.is_late && date >= proof.whole_from && proof.spell.take(rule, date, is_down)
+        };
+        let is_served = serve(&mut self.proof);
+        if let Some(overlap) = &mut self.overlap {
+            serve(&mut overlap.proof);
+        }
         // One that stays wrong must not keep back the all-clear for ever. It is never fresh, so it opens no gate.
         let has_lasted = |since| it.logged - since > rule.window_ms + rule.hold_ms + terms.limit_ms();
         let is_low = !shares_date
@@ -149,6 +181,9 @@ impl Low {
     fn follow(&mut self, terms: Terms<'_>, it: &Row, before: &Row) {
         let step = it.date() - before.date();
         self.newest = Some(*it);
+        if it.logged > before.logged {
+            self.earlier_delay_ms = before.delay_ms();
+        }
         self.long_steps = if step > terms.step_ms_max() { self.long_steps.saturating_add(1) } else { 0 };
         // A gauge that is always too slow to be low must still tell one flood from the next.
         if step < 0 || (it.is_late, it.is_ahead) != (before.is_late, before.is_ahead) || self.long_steps == 1
@@ -178,20 +213,22 @@ impl Low {
                 .forget_before(it.logged - rule.window_ms - terms.limit_ms().min(8 * rule.window_ms));
         }
         let top = if rule.take == Take::Latest { value } else { value.max(newest.value) };
-        let most = self.most(terms, Sample { value: top, ..newest }, it.logged, high);
+        let most = self.proof.most(terms, Sample { value: top, ..newest }, it.logged, high);
         self.proof.is_low &= most <= rule.above;
         if most > rule.clear() {
             (self.proof.spell.down, self.proof.down_from) = (None, it.logged + LAG_MS + 1);
         }
     }
+}
 
+impl Proof {
     /// The highest that the figure can be, with this reading for the newest.
     fn most(&self, terms: Terms<'_>, newest: Sample, logged: i64, high: &High) -> Millionths {
         let placed = high.placed(newest);
         let window = high.as_they_came.window(terms, placed);
         let (start, last) = (window.reaches(), Sample { at: i64::MAX, ..newest });
         let since = newest.at.min(logged) - (placed.at - start) - LAG_MS;
-        let others = self.proof.others.tail(terms, since, last);
+        let others = self.others.tail(terms, since, last);
         if others.is_empty() {
             return window.figure();
         }

@@ -44,9 +44,14 @@ impl Row {
         !(self.is_copy || self.is_ahead || self.is_late)
     }
 
+    /// How long after its date it was logged.
+    pub(crate) fn delay_ms(&self) -> i64 {
+        self.logged - self.date()
+    }
+
     /// Whether it is dated at about its log time.
     pub(crate) fn is_timely(&self) -> bool {
-        (self.date() - self.logged).abs() <= SLACK_MS
+        self.delay_ms().abs() <= SLACK_MS
     }
 
     /// Whether the gauge's clock and log time have both moved on since another, and by as much.
@@ -61,6 +66,13 @@ impl Order {
     pub(crate) fn values_at(&self, date: i64) -> impl Iterator<Item = i64> {
         let count = if date <= self.latest { self.recent.len() } else { 0 };
         self.recent.range(..count).rev().filter(move |it| it.0 == date).map(|it| it.1)
+    }
+
+    /// Whether it remembers no reading between two dates, either by date or as they came.
+    pub(crate) fn are_neighbours(&self, first: i64, next: i64) -> bool {
+        let dates = || self.recent.iter().map(|it| it.0);
+        !dates().any(|it| first.min(next) < it && it < first.max(next))
+            || dates().zip(dates().skip(1)).any(|pair| pair == (first, next))
     }
 
     /// Takes the next reading, and remembers `room` of them.

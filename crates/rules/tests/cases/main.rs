@@ -6,6 +6,7 @@ mod defaults;
 mod imports;
 mod log;
 mod log_time;
+mod overlaps;
 mod periods;
 mod plain;
 mod repeats;
