@@ -14,6 +14,8 @@ use crate::{Take, Vote, WRONG_MS_MAX};
 /// for that of a late reading and one on either side of it.
 const WINDOWS: usize = 1 << 12;
 const SHARE_MAX: usize = 4;
+/// A step of ten years is that of a clock which has lost its power, and begun again at 1970 or 2000.
+const RESET_MS_MIN: i64 = 3_652 * 24 * 3_600_000;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct High {
@@ -27,6 +29,8 @@ pub(crate) struct High {
     tips: u32,
     in_a_row: u32,
     went_back: bool,
+    /// Whether the last was logged one period after the one before it.
+    was_due: bool,
     /// A correction that has come since.
     correction: Option<Row>,
     pub(crate) follows_gap: bool,
@@ -105,7 +109,9 @@ impl High {
             return None;
         }
         self.shift -= skipped;
-        if self.is_history(terms, it, &before) {
+        // Rows that each come when one is due are the gauge's next, whatever their dates.
+        let is_due = terms.is_one_period(it.logged - before.logged);
+        if !(std::mem::replace(&mut self.was_due, is_due) && is_due) && self.is_history(terms, it, &before) {
             (self.as_they_came, self.shift) = Default::default();
         }
         if step != 0 {
@@ -121,7 +127,8 @@ impl High {
         let (rule, step) = (terms.rule, it.date() - before.date());
         // A level from hours ago may be the top of a rise, but the river has not risen from it.
         let is_return = rule.take == Take::Rise && step > rule.window_ms.max(terms.patience_ms());
-        step < 0 && self.went_back || it.is_late != before.is_late && (step.abs() > WRONG_MS_MAX || is_return)
+        let is_far = (step.abs() > WRONG_MS_MAX || is_return) && step.abs() < RESET_MS_MIN;
+        step < 0 && self.went_back || it.is_late != before.is_late && is_far
     }
 
     /// Tests each window that the reading is in, but for later ones that were high without it.

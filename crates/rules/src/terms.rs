@@ -3,7 +3,7 @@
 use tidewatch_proof::SensorRecord;
 
 use crate::order::Row;
-use crate::{Rule, Take};
+use crate::{Rule, SLACK_MS, Take};
 
 /// What a gauge may take beyond its periods, for its reading to be logged and for the time to be proved.
 const GRACE_MS: i64 = 30_000;
@@ -45,6 +45,11 @@ impl Terms<'_> {
     pub(crate) fn on_time_ms(self) -> Option<i64> {
         let default = self.rule.silent_after_ms.is_none().then_some(DEFAULT_PERIOD_MS);
         self.period_ms.or(default).map(|ms| ms + ms / 2)
+    }
+
+    /// Whether a step of log time is that from one row to the next. Log time is too coarse to show so for a fast gauge.
+    pub(crate) fn is_one_period(self, elapsed_ms: i64) -> bool {
+        self.period_ms.is_some_and(|ms| (elapsed_ms - ms).abs() <= SLACK_MS.min(ms / 4))
     }
 
     /// Whether rain under the date of the row just before is more rain. If the gauge keeps to a period, another value is a correction.

@@ -400,3 +400,16 @@ fn one_wild_date_in_a_flood_holds_no_alert_of_a_clock_that_keeps_local_time() {
     log.at_minute(44).minutes(&[(365 * DAY_MINUTES, 4.0)]);
     assert_eq!(log.live(60, &every_two_minutes(106..160, |_| 1.0)).replace('.', ""), "o");
 }
+
+#[test]
+fn a_flood_has_its_alert_though_the_clock_loses_decades_in_it_or_gets_them_back() {
+    const NOW: u64 = 10_000 * DAY_MINUTES;
+    for (keys, [before, after]) in [(SUM, [20.0, 15.0]), (RISE, [1.0, 2.0])] {
+        for dates in [[NOW + 1, 2], [1, NOW + 2]] {
+            let mut log = Log::new(keys);
+            log.live(0, &[(NOW, if keys == SUM { 0.0 } else { before })]);
+            log.at_minute(NOW + 1).minutes(&[(dates[0], before)]);
+            assert_eq!(log.at_minute(NOW + 2).minutes(&[(dates[1], after)]), "!", "{keys}, {dates:?}");
+        }
+    }
+}

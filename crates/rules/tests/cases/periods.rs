@@ -263,3 +263,22 @@ fn a_backlog_of_long_bursts_that_drains_slowly_has_its_all_clear() {
     }
     assert_eq!(story.replace('.', ""), "!o");
 }
+
+#[test]
+fn a_misdated_level_that_comes_when_a_row_is_due_is_the_foot_of_a_rise_but_one_between_two_rows_is_not() {
+    for (logged, next, story) in [(2_010, 2_020, "..!"), (2_005, 2_010, "..."), (2_000, 2_010, "...")] {
+        let mut log = Log::with_period(10, &RISE.replace("15m", "10m"));
+        let marks = log.live(0, &[(2_000, 4.2)]) + &log.at_minute(logged).minutes(&[(1_700, 0.9)]);
+        assert_eq!(marks + &log.live(0, &[(next, 4.2)]), story, "at minute {logged}");
+    }
+}
+
+#[test]
+fn a_clock_that_is_reset_by_years_in_a_downpour_or_a_rise_hides_neither() {
+    const NOW: u64 = 1_000 * DAY_MINUTES;
+    for (keys, [before, after]) in [(SUM, [20.0, 15.0]), (RISE, [1.0, 2.0])] {
+        let mut log = Log::with_period(10, keys);
+        log.live(0, &[(NOW, if keys == SUM { 0.0 } else { before }), (NOW + 10, before)]);
+        assert_eq!(log.at_minute(NOW + 20).minutes(&[(5, after)]), "!", "{keys}");
+    }
+}
