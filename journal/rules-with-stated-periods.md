@@ -35,7 +35,7 @@ Those worlds have uneven steps and a `silent_after`. So we added worlds whose ga
 | Calm answers that are `alert` | 6.7% | 2.9% |
 | False alerts | 10,382 | 5,777 |
 
-So here the new engine misses slightly more. Neither misses any under a right clock. Wild dates make 65 of the 85, and 59 of the 76. Clocks that are set right make 13 to 5, probably since their rows fall on known dates and pass for corrections.
+So here the new engine misses slightly more. Neither misses any under a right clock. Wild dates make 65 of the 85, and 59 of the 76. Clocks that are set right make 13 to 5. *What a second look found* closes that gap.
 
 `examples/cost.rs`, on one core of a busy machine with the optimised dev profile, two runs each in turn:
 
@@ -90,6 +90,32 @@ A row with the same value is discounted only if it is the window's only further 
 - A row of another kind in the same upload took back a gauge's fall.
 - A follower that read the log again after the upgrade would have raised old floods of gauges with no period, which had fallen but had no all-clear.
 
+## What a second look found
+
+A second model was written from the manual, in seconds, with periods of 2 s to an hour, packs, lost rows, imports, overlaps, and clocks that are reset, stuck or drifting. Its values stay the same for long spells, as a river's do.
+
+**A `clear` in a flood.** A clock that goes back by two periods in steady rain gives two new rows the dates and values of the last two. They passed for an overlap once the next date came, so 40 mm were `clear` under a threshold of 30. We had argued that this takes an extra reading, but it takes none: log time shows that two periods are missing. The first search drew each value afresh, so two in a row were seldom alike.
+Now a second proof is kept without the copies, and takes over only once a row is logged as promptly as before. A simple test of the first new row would not do, since that is late in every upload of many rows.
+A lone copy of an old cloudburst was forgiven too, where the old engine had said `unknown`. Now only an unbroken run up to the newest reading is. Together these cost one point of calm answers that are `clear` in the first search, and two in the second.
+
+**The missed floods were not corrections, as we had guessed.** Of 122 on the seeds 0 to 999, 87 were rises from a level with a wild date, which we had left out for fear of backfills. A stated period tells the two apart: a backfill comes between two rows, and a misdated row comes when one is due. Going by that, with the changes above, left 45, where the old engine missed 112, for 2% more false alerts.
+
+That does nothing for a fast gauge or one that uploads in packs, and the second search still missed 54 floods under a clock that is reset to 2000, to the old engine's 39. Joining rows however late they are left 17, but made a rise of one old sample that was sent again. Joining them only across ten years or more left 3.
+
+| Seeds that were not tuned on | Old engine | Before these changes | Now |
+|---|--:|--:|--:|
+| Missed, the 18,000 worlds above | 76 | 85 | 35 |
+| Missed, 30,000 more with periods, from 91,000,000 | 103 | 116 | 52 |
+| Their answers of `unknown` in a flood | 2,409 | 3,813 | **2,848** |
+| Their calm answers that are `clear` | 37.6% | 60.9% | 60.0% |
+| Their false alerts | 17,381 | 9,857 | 10,033 |
+| Missed, 36,000 uneven worlds, from 92,000,000 | 220 | 88 | 88 |
+| Missed, 30,000 worlds of the second search | 209 | 322 | 207 |
+| Those with a `clear` in a flood, under a right clock | 45 | 0 | 0 |
+| The same, under any clock | 213 | 183 | 172 |
+
+The old engine was given no imports. The first search had no `clear` in a flood. All 172 of the second have periods of a minute or less, and those that we traced have dates that are out by under a minute, which log time cannot show. Under a clock that runs 5% fast the new engine does worse than the old, with 124 such worlds to 68, and 159 missed floods to 116.
+
 ## Size
 
-The crate's source went from 3,106 lines to 2,542: about 1,450 went and 890 came. The follower and `verify` lost 57 more, with the earlier versions of the rules. We had guessed that 1,300 would go. Bounded memory, the second test and the defences above are the difference.
+The crate's source went from 3,106 lines to 2,542: about 1,450 went and 890 came. The follower and `verify` lost 57 more, with the earlier versions of the rules. We had guessed that 1,300 would go. Bounded memory, the second test and the defences above are the difference. The second look added 61.
