@@ -17,7 +17,7 @@ pub(crate) struct Low {
     /// The last new reading that had a date of its own.
     newest: Option<Row>,
     /// The delay of the last such reading of an earlier log time.
-    earlier_delay_ms: i64,
+    earlier_delay_ms: Option<i64>,
     /// The latest date of its flood. Earlier readings may be a backlog.
     crest: i64,
     /// The log time of the last reading that was dated over a minute from that.
@@ -38,7 +38,7 @@ struct Overlap {
     proof: Proof,
     /// The date of the newest reading before them, and how soon its upload or the one before was logged.
     after: i64,
-    delay_ms: i64,
+    delay_ms: Option<i64>,
     /// The date of the last, and whether its run of copies has come as far as that reading with none left out.
     last: i64,
     is_joined: bool,
@@ -103,7 +103,8 @@ impl Low {
     /// Takes a reading that does not count as new.
     pub(crate) fn take_copy(&mut self, terms: Terms<'_>, it: &Row, high: &High, order: &Order) {
         if let Some((newest, on_time_ms)) = self.newest.zip(terms.on_time_ms()) {
-            let (after, delay_ms) = (newest.date(), newest.delay_ms().min(self.earlier_delay_ms));
+            let after = newest.date();
+            let delay_ms = newest.delay_ms().into_iter().chain(self.earlier_delay_ms).min();
             let (date, is_next_to) = (it.date(), |other: i64| (other - it.date()).abs() <= on_time_ms);
             let earlier = self.overlap.take().filter(|it| it.after == after);
             let goes_on = |it: &Overlap| is_next_to(it.last) || order.are_neighbours(it.last, date);
@@ -126,7 +127,8 @@ impl Low {
         let is_next = step > 0 && Some(step) <= terms.on_time_ms() && !it.is_copy && !before.is_copy;
         self.overlap.take_if(|overlap| !(is_next && overlap.is_joined));
         let has_caught_up = |overlap: &mut Overlap| {
-            it.delay_ms() - overlap.delay_ms <= terms.on_time_ms().unwrap_or(0).max(LAG_MS)
+            let most = terms.on_time_ms().unwrap_or(0).max(LAG_MS);
+            it.delay_ms().zip(overlap.delay_ms).is_none_or(|(now, then)| now - then <= most)
         };
         if let Some(overlap) = self.overlap.take_if(has_caught_up) {
             self.proof = overlap.proof;

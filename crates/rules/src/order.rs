@@ -14,6 +14,7 @@ pub(crate) struct Row {
     pub(crate) sample: Sample,
     /// Its log time. If it has none, the latest date so far stands in.
     pub(crate) logged: i64,
+    pub(crate) has_log_time: bool,
     /// The value of the last reading before it that had its date.
     pub(crate) earlier: Option<i64>,
     /// An earlier reading has its date and value.
@@ -44,14 +45,14 @@ impl Row {
         !(self.is_copy || self.is_ahead || self.is_late)
     }
 
-    /// How long after its date it was logged.
-    pub(crate) fn delay_ms(&self) -> i64 {
-        self.logged - self.date()
+    /// How long after its date it was logged, if it has a log time.
+    pub(crate) fn delay_ms(&self) -> Option<i64> {
+        self.has_log_time.then(|| self.logged - self.date())
     }
 
     /// Whether it is dated at about its log time.
     pub(crate) fn is_timely(&self) -> bool {
-        self.delay_ms().abs() <= SLACK_MS
+        (self.date() - self.logged).abs() <= SLACK_MS
     }
 
     /// Whether the gauge's clock and log time have both moved on since another, and by as much.
@@ -77,12 +78,21 @@ impl Order {
 
     /// Takes the next reading, and remembers `room` of them.
     pub(crate) fn take(&mut self, sample: Sample, logged: Option<i64>, room: usize) -> Row {
+        let has_log_time = logged.is_some();
         let (date, logged) = (sample.at, logged.unwrap_or(sample.at.max(self.present)));
         let earlier = self.values_at(date).next();
         let is_copy = self.values_at(date).any(|value| value == sample.value);
         let follows_others = self.recent.back().is_some_and(|last| last.0 != date);
         let is_late = date < self.present || date == self.present && follows_others;
-        let row = Row { sample, logged, earlier, is_copy, is_ahead: date > logged + SLACK_MS, is_late };
+        let row = Row {
+            sample,
+            logged,
+            has_log_time,
+            earlier,
+            is_copy,
+            is_ahead: date > logged + SLACK_MS,
+            is_late,
+        };
         if row.is_in_order() {
             self.present = date;
         }

@@ -1,6 +1,6 @@
 //! Which copies a stated period shows to be the mere overlap of two uploads.
 
-use tidewatch_proof::SensorId;
+use tidewatch_proof::{LogTime, SensorId};
 use tidewatch_rules::Answer;
 
 use crate::log::*;
@@ -81,4 +81,17 @@ fn a_whole_history_is_an_overlap_though_it_has_a_hole_and_a_wild_date() {
         log.at_minute(history[count - 1].0).minutes(&upload);
     }
     assert_eq!(log.answer(), Answer::Clear);
+}
+
+#[test]
+fn a_backlog_that_is_sent_again_has_its_all_clear_though_it_came_at_once_or_before_the_log_had_a_time() {
+    for has_time in [true, false] {
+        let mut log = Log::with_period(10, &format!("{LEVEL}; hold = '30m'"));
+        let level = |minute| if minute == 90 { 4.0 } else { 1.0 };
+        let logged = if has_time { log.time(60 * DAY_MINUTES) } else { LogTime::NONE };
+        for (minute, level) in rows(0, 100, level) {
+            log.append(logged, &reading(0, 60 * minute, &format!("level={level}")));
+        }
+        assert_eq!(log.at_minute(DAY_MINUTES + 1).minutes(&rows(0, 200, level)).find('o'), Some(13));
+    }
 }
