@@ -96,6 +96,7 @@ A second model was written from the manual, in seconds, with periods of 2 s to a
 
 **A `clear` in a flood.** A clock that goes back by two periods in steady rain gives two new rows the dates and values of the last two. They passed for an overlap once the next date came, so 40 mm were `clear` under a threshold of 30. We had argued that this takes an extra reading, but it takes none: log time shows that two periods are missing. The first search drew each value afresh, so two in a row were seldom alike.
 Now a second proof is kept without the copies, and takes over only once a row is logged as promptly as before. A simple test of the first new row would not do, since that is late in every upload of many rows.
+Our first version took a gauge's first upload for a prompt one, so a backlog that was sent again had no all-clear. Neither search has such a backlog, and a test of real followers showed it.
 A lone copy of an old cloudburst was forgiven too, where the old engine had said `unknown`. Now only an unbroken run up to the newest reading is. Together these cost one point of calm answers that are `clear` in the first search, and two in the second.
 
 **The missed floods were not corrections, as we had guessed.** Of 122 on the seeds 0 to 999, 87 were rises from a level with a wild date, which we had left out for fear of backfills. A stated period tells the two apart: a backfill comes between two rows, and a misdated row comes when one is due. Going by that, with the changes above, left 45, where the old engine missed 112, for 2% more false alerts.
@@ -118,4 +119,4 @@ The old engine was given no imports. The first search had no `clear` in a flood.
 
 ## Size
 
-The crate's source went from 3,106 lines to 2,542: about 1,450 went and 890 came. The follower and `verify` lost 57 more, with the earlier versions of the rules. We had guessed that 1,300 would go. Bounded memory, the second test and the defences above are the difference. The second look added 61.
+The crate's source went from 3,106 lines to 2,542: about 1,450 went and 890 came. The follower and `verify` lost 57 more, with the earlier versions of the rules. We had guessed that 1,300 would go. Bounded memory, the second test and the defences above are the difference. The second look added 73.
