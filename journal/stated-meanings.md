@@ -43,6 +43,20 @@ Two values of one time are signed as well as named, since a flood under dates th
 
 The 14 examples were saved again in 473 ways, as editors and spreadsheets do. None was misread in silence.
 
+## What a second look found
+
+About 90 further inputs showed that each defence knew only the form that had prompted it, since its tests varied names and never the format.
+
+| Signed in silence | Now |
+|---|---|
+| A mark as a field's text, in a table, or on one list of a document | One module knows marks for all of them. `test` counts only under names such as `status`, since many devices have that name |
+| A unit at the end of a description, or on a line of JSON before the rows | Both are checked. Prose with a number before the unit is a remark |
+| Two stations under one wildcard | A kind keeps to its first topic. Comparing whole topics was tried first, and would refuse one station's `weir/a` and `weir/b`, so a last part that a wildcard chose may differ |
+| A daily total that was sent again after its reset, which turned 7 mm into an alert on four nodes | It is skipped once. If it was true, the next total has its rain |
+| Totals of 6 mm before and after a reset, at which a gate on 10 mm said `clear` | A gap, as for a total over 200 mm and for a long silence with no period |
+
+That added about 300 lines.
+
 ## What it cost
 
 We expected the decoder to shrink, and it grew. With [the periods of rain](periods-of-rain.md), it went from 5,709 lines to about 6,380. The guesses were small, some 250 lines by estimate, and the checks of documents, series and counters are new. What the contract saved is in the sources, which no longer infer losses.

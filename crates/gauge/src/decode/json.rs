@@ -10,12 +10,12 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
-use super::json_members::{check_names, members};
+use super::json_members::check_names;
 use super::json_rows::{Found, RowPath, items};
 use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Pass, json_broken, json_words, senml};
+use super::{BadInput, Pass, json_broken, json_head, json_words, marks, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
@@ -53,18 +53,20 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
             Vec::from_iter(rows.unwrap_or(vec![document]).into_iter().map(Found::whole))
         }
     };
-    let head = if declaration.rows.is_some() { members(document) } else { Vec::new() };
-    if let Some((mark, _)) = head.iter().find(|(name, value)| value.get() == "true" && is_trial(name)) {
-        return pass
-            .refuse(BadInput::Form(format!("the whole document is marked as {}", quoted(mark))), text);
+    if declaration.rows.is_none()
+        && let [Found { row, .. }] = &rows[..]
+    {
+        json_head::note_units(pass, row);
     }
+    name_marked_part(pass, &rows, text);
     let mut dated = Vec::new();
-    for Found { name, row, around, list } in &rows {
+    for Found { name, row, around, list, .. } in rows.iter().filter(|it| it.mark.is_none()) {
         match cells(declaration, name.as_deref(), row, around) {
             Ok(all) => {
                 // What is kept of a row must be short, and have its time.
                 let is_whole = all.len() == 1 && !declaration.fields.iter().any(|it| it.from.is_row_name());
-                for cells in all {
+                for mut cells in all {
+                    json_head::lend_units(pass, &mut cells);
                     let texts = || Vec::from_iter(cells.iter().map(|cell| &*cell.text)).join(" ");
                     let origin = if is_whole { Origin::Other(row) } else { Origin::Made(texts().into()) };
                     dated.extend(pass.date(cells, origin).map(|row| (*list, row)));
@@ -85,6 +87,16 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
         } else {
             pass.measure(&row, pass.record.now_ms);
         }
+    }
+}
+
+fn name_marked_part(pass: &mut Pass<'_>, rows: &[Found<'_>], text: &str) {
+    if let Some(mark) = rows.iter().find_map(|it| it.mark.as_deref()) {
+        let why = format!(
+            "some rows are in a part that is marked as {}: leave it out of `rows`, or name that mark in a filter there",
+            quoted(mark)
+        );
+        pass.refuse(BadInput::Form(why), text);
     }
 }
 
@@ -113,10 +125,7 @@ fn cells(
     let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
     check_names(text, &|name| is_read(declaration, &row, name))?;
     if let Some(mark) = mark_of_trial(declaration, &row) {
-        return Err(format!(
-            "it is marked as {}: pass such rows over with `unless`, or take them with `only`",
-            quoted(mark)
-        ));
+        return Err(marks::refusal(mark));
     }
     if declaration.fields.is_empty() {
         own_cells(declaration, &row, around).map(|cells| vec![cells])
@@ -128,18 +137,10 @@ fn cells(
 /// The member by which a row, or an object on the way to a value, says that it is no measurement. One that the
 /// declaration reads is the owner's to judge.
 fn mark_of_trial<'a>(declaration: &Declaration, row: &'a Value) -> Option<&'a str> {
-    let is_mark = |name: &str, value: &Value| {
-        is_trial(name) && ["true", "1", "yes"].contains(&value.to_string().to_lowercase().trim_matches('"'))
-    };
     row.as_object()?.iter().find_map(|(name, value)| match value {
         Value::Object(_) if is_read(declaration, &Value::Null, name) => mark_of_trial(declaration, value),
-        _ => (is_mark(name, value) && !is_read(declaration, &Value::Null, name)).then_some(&**name),
+        _ => (marks::is_marking(name, value) && !is_read(declaration, &Value::Null, name)).then_some(&**name),
     })
-}
-
-fn is_trial(name: &str) -> bool {
-    ["simulated", "test", "forecast"]
-        .contains(&name.to_lowercase().trim_start_matches("is").trim_start_matches('_'))
 }
 
 /// Whether a member of this name is on the way to some field, or may be its unit.

@@ -9,9 +9,9 @@ use serde_json::{Value, from_str};
 use serde_json_path::{JsonPath, LocatedNode, PathElement};
 
 use super::declaration::Path;
-use super::digest;
 use super::json_members::{check_names, members};
 use super::unit_field::{self, Stated};
+use super::{digest, marks};
 use crate::encode;
 
 /// A longer member beside the rows is data, and not a description of them.
@@ -61,11 +61,13 @@ pub(super) struct Found<'a> {
     pub(super) around: Rc<[Vec<Stated>]>,
     /// What tells the list that it is in from the document's other lists.
     pub(super) list: u64,
+    /// The name of a member around it that says that it is no measurement.
+    pub(super) mark: Option<Rc<str>>,
 }
 
 impl<'a> Found<'a> {
     pub(super) fn whole(row: &'a RawValue) -> Self {
-        Self { name: None, row: Cow::Borrowed(row), around: Rc::default(), list: 0 }
+        Self { name: None, row: Cow::Borrowed(row), around: Rc::default(), list: 0, mark: None }
     }
 }
 
@@ -77,24 +79,35 @@ impl RowPath {
 
     /// `None` if the document lacks the place for rows. A list that is empty is no fault.
     pub(super) fn find<'a>(&self, document: &'a RawValue) -> serde_json::Result<Option<Vec<Found<'a>>>> {
-        let (mut found, mut has_list) = (vec![(None, document, Rc::default(), 0)], false);
+        let (mut found, mut has_list) = (vec![(None, document, Around::default(), 0)], false);
         let found: Vec<_> = match self {
             Self::Plain(steps) => {
                 for step in steps {
                     let is_all = matches!(step, Step::All);
                     has_list |= is_all && found.iter().any(|it| items(it.1).is_some_and(|it| it.is_empty()));
                     found = Vec::from_iter((0..).zip(found).flat_map(|(nth, (_, value, around, list))| {
-                        let (around, list) = (step.add_units(value, around), if is_all { nth } else { list });
-                        step.take(value).into_iter().map(move |(name, row)| (name, row, around.clone(), list))
+                        let (around, list) = (step.add_head(value, around), if is_all { nth } else { list });
+                        step.take(value).into_iter().map(move |(name, row)| {
+                            let chosen = name.as_deref().filter(|name| is_all && marks::is_word(name));
+                            let around = (around.0.clone(), around.1.clone().or(chosen.map(Rc::from)));
+                            (name, row, around, list)
+                        })
                     }));
                 }
-                let own = |(name, row, around, list)| Found { name, row: Cow::Borrowed(row), around, list };
+                let own = |(name, row, (around, mark), list)| Found {
+                    name,
+                    row: Cow::Borrowed(row),
+                    around,
+                    list,
+                    mark,
+                };
                 found.into_iter().map(own).collect()
             }
             Self::Other(path) => {
                 let tree: Value = from_str(document.get())?;
                 check_names(document, &|_| true).map_err(<serde_json::Error as serde::de::Error>::custom)?;
-                let mut last = (Vec::new(), Rc::<[_]>::default());
+                let (mut last, mut mark, written) =
+                    ((Vec::new(), Rc::<[_]>::default()), None, path.to_string());
                 let own = |node: LocatedNode<'_>| {
                     let way = Vec::from_iter(node.location().iter());
                     let name = way.last().and_then(|last| last.as_name()).map(String::from);
@@ -103,12 +116,13 @@ impl RowPath {
                     let list = text(&way[..way.iter().rposition(|step| step.is_index()).unwrap_or(0)]);
                     // The items of one array have the same around them.
                     if name.is_some() || last.0 != list || list.is_empty() {
+                        mark = mark_along(&tree, &way, &written);
                         let around = unit_field::along(&tree, way.into_iter(), true).into_iter();
                         last.1 = around.filter(|units| !units.is_empty()).collect();
                         last.0 = if name.is_some() { Vec::new() } else { list.clone() };
                     }
                     let (row, list) = (Cow::Owned(to_raw_value(node.node())?), digest(&[&encode(&list)]));
-                    Ok(Found { name, row, around: last.1.clone(), list })
+                    Ok(Found { name, row, around: last.1.clone(), list, mark: mark.clone() })
                 };
                 path.query_located(&tree).into_iter().map(own).collect::<serde_json::Result<_>>()?
             }
@@ -117,16 +131,41 @@ impl RowPath {
     }
 }
 
+/// The units and the mark in the objects around a row.
+type Around = (Rc<[Vec<Stated>]>, Option<Rc<str>>);
+
+/// The member of an object that marks all the rows under it. One that the `path` names is the owner's to judge.
+fn mark_in(object: &Value, path: &str) -> Option<Rc<str>> {
+    let mut members = object.as_object().filter(|it| it.len() <= unit_field::MEMBERS_MAX)?.iter();
+    // Beside rows, a number under `forecast` is more likely a level.
+    let is_mark =
+        |name, value: &Value| !value.is_number() && marks::is_marking(name, value) && !path.contains(name);
+    members.find(|(name, value)| is_mark(name, value)).map(|(name, _)| name.as_str().into())
+}
+
+fn mark_along(mut node: &Value, way: &[&PathElement<'_>], path: &str) -> Option<Rc<str>> {
+    way.iter().find_map(|step| {
+        let chosen = step.as_name().filter(|name| marks::is_word(name) && !path.contains(name));
+        let mark = mark_in(node, path).or(chosen.map(Rc::from));
+        node = match step {
+            PathElement::Index(place) => &node[*place],
+            PathElement::Name(name) => &node[*name],
+        };
+        mark
+    })
+}
+
 impl Step {
-    /// Adds the units that stand beside the member to which it leads.
-    fn add_units(&self, value: &RawValue, around: Rc<[Vec<Stated>]>) -> Rc<[Vec<Stated>]> {
-        let Self::Name(name) = self else { return around };
+    /// Adds what stands beside the member to which it leads.
+    fn add_head(&self, value: &RawValue, (around, mark): Around) -> Around {
+        let Self::Name(name) = self else { return (around, mark) };
         let short = members(value)
             .into_iter()
             .filter(|(own, it)| own != name && it.get().len() <= DESCRIPTION_BYTES_MAX);
         let object = short.filter_map(|(name, it)| Some((name, from_str::<Value>(it.get()).ok()?))).collect();
         let units = unit_field::beside(&object, name, true);
-        if units.is_empty() { around } else { around.iter().cloned().chain([units]).collect() }
+        let around = if units.is_empty() { around } else { around.iter().cloned().chain([units]).collect() };
+        (around, mark.or_else(|| mark_in(&object, "")))
     }
 
     fn take<'a>(&self, value: &'a RawValue) -> Vec<(Option<String>, &'a RawValue)> {

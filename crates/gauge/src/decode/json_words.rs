@@ -4,7 +4,8 @@
 use std::borrow::Cow;
 use std::io::{self, Read};
 
-const WORDS: [&str; 6] = ["nan", "inf", "infinity", "ovf", "none", "undefined"];
+const WORDS: [&str; 12] =
+    ["nan", "nanf", "inf", "infinity", "ovf", "none", "undefined", "null", "nil", "na", "n/a", "err"];
 
 /// The text with those words in quotes.
 pub(super) fn in_quotes(text: &str) -> Cow<'_, str> {
@@ -28,13 +29,17 @@ pub(super) fn as_numbers(bytes: &[u8]) -> impl Read {
 fn is_word(token: &[u8], may_go_on: bool) -> bool {
     let token = token.strip_prefix(b"-").or(token.strip_prefix(b"+")).unwrap_or(token);
     let length = |word: &str| if may_go_on { token.len().min(word.len()) } else { word.len() };
-    WORDS.iter().any(|word| word.as_bytes()[..length(word)].eq_ignore_ascii_case(token))
+    // C libraries write `nan(ind)` and `1.#QNAN`.
+    token.get(..4).is_some_and(|head| head.eq_ignore_ascii_case(b"nan("))
+        || token.starts_with(b"1.#")
+        || token != b"null"
+            && WORDS.iter().any(|word| word.as_bytes()[..length(word)].eq_ignore_ascii_case(token))
 }
 
 /// Strings, runs of letters and digits, and single bytes.
 fn tokens(mut rest: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
-        let is_plain = |byte: &&u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+        let is_plain = |byte: &&u8| byte.is_ascii_alphanumeric() || b"+-.#()/".contains(byte);
         let length = if *rest.first()? == b'"' {
             let mut is_escaped = true;
             let is_end = |&byte: &u8| {

@@ -9,10 +9,12 @@ mod frame;
 mod handover;
 mod json;
 mod json_broken;
+mod json_head;
 mod json_members;
 mod json_rows;
 mod json_words;
 mod labelled;
+mod marks;
 mod only;
 mod outcome;
 mod oversize;
@@ -146,6 +148,9 @@ impl Decoder {
         }
         if self.declaration.has_counter() {
             self.mind_instrument();
+        }
+        if self.subscription != 0 && self.state.added.topics.0 != self.subscription {
+            self.state.added.topics = (self.subscription, Default::default());
         }
         let decoded = Decoded::default();
         let mut pass = Pass {

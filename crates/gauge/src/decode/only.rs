@@ -2,6 +2,7 @@
 //! rows together.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Role, Test};
@@ -93,6 +94,26 @@ impl Pass<'_> {
         }
         let why = format!("{} is another series than before: choose one with `only`", quoted(&name));
         Err(BadInput::Form(why))
+    }
+
+    /// Refuses a kind from a second topic, since a wildcard may match another station's, unless `series` tells them apart.
+    pub(super) fn check_topic(&mut self, kind: Kind) -> Result<(), String> {
+        let (subscription, topics) = &mut self.state.added.topics;
+        let has_series = self.declaration.conditions.iter().any(|it| it.test == Test::Series);
+        let is_checked = *subscription != 0 && !has_series && kind.name().is_some();
+        let Some(topic) = self.record.topic.filter(|_| is_checked) else { return Ok(()) };
+        // One station may have several topics that differ in their last part. Only one of them can have its totals.
+        let is_open = self.record.is_topic_open && !self.declaration.rule(kind).counter;
+        let station = if is_open { topic.rsplit_once('/').map_or("", |it| it.0) } else { topic };
+        let own = digest(&[station.as_bytes()]) as u32;
+        if *topics.entry(kind).or_insert(own) == own {
+            return Ok(());
+        }
+        Err(format!(
+            "it has come from another topic before, so {} may be another station's: narrow the gauge's topic, or \
+             declare `{kind}.topic` or `series`",
+            quoted(topic)
+        ))
     }
 
     /// Notes a row that is passed over as one of another series.

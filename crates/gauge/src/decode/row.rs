@@ -75,7 +75,8 @@ impl Pass<'_> {
         if !is_wanted || had_values && values.is_empty() {
             return None;
         }
-        match self.check_series(&others).and_then(|()| self.time_ms(&others).map_err(BadInput::Time)) {
+        let series = if had_values { self.check_series(&others) } else { Ok(()) };
+        match series.and_then(|()| self.time_ms(&others).map_err(BadInput::Time)) {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
                 values.shrink_to_fit();
@@ -191,6 +192,7 @@ impl Pass<'_> {
         }
         had_known.extend(has_known.then_some(((kind, 0), declared)));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
+        self.check_topic(kind)?;
         let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {

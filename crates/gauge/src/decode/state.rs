@@ -20,7 +20,7 @@ use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1664;
+pub const STATE_BYTES_MAX: usize = 1792;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -81,6 +81,12 @@ pub(super) struct Added {
     pub(super) histories: BTreeMap<Kind, History>,
     /// A hash of what the first row had in the fields of `series`.
     pub(super) series: Option<u32>,
+    /// The header's columns that are like each of the names in `marks::TELLING`, one bit for each.
+    pub(super) telling_columns: [u64; 2],
+    /// A hash of the filter that is subscribed to, and one of the topic from which each kind has come under it.
+    pub(super) topics: (u32, BTreeMap<Kind, u32>),
+    /// The units that a line of JSON has stated for the rows behind it.
+    pub(super) head_units: BTreeMap<Kind, String>,
 }
 
 impl State {
@@ -120,6 +126,7 @@ impl State {
         self.added.section = Section::default();
         self.added.titles.begin_input();
         self.added.broken = None;
+        self.added.head_units.clear();
         self.added.matches.begin();
         self.added.commands = Commands::default();
         self.exchange = Exchange::default();

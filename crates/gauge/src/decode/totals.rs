@@ -58,6 +58,13 @@ impl Pass<'_> {
             return Ok(None);
         };
         let (last_ms, last) = counter.last_row();
+        let falls_by_design = rule.wraps_at.is_some() || matches!(rule.resets, Resets::Daily(_));
+        // A message from just before a fall may be sent again, under a new time. If it is true, the next has its rain.
+        let is_echo = falls_by_design
+            && kind == Kind::RAIN
+            && added.rain_pause.is_some_and(|[(_, before), newest]| {
+                newest == (last_ms, last) && last < before && value == before
+            });
         // The state of an earlier release does not say what its counters have been.
         added.histories.entry(kind).or_insert(History { rising_since_ms: last_ms, peak: Decimal::MAX });
         match time_ms {
@@ -70,6 +77,9 @@ impl Pass<'_> {
         let added = &mut self.state.added;
         let step = match code.filter(|_| !counter.is_just_below(value)) {
             Some(code) => Err(failure_code(code)),
+            None if is_echo => {
+                Err(format!("its total is {value} again, as before it fell, so it may be an old message"))
+            }
             None => {
                 if is_reset {
                     counter.reset();
@@ -152,13 +162,20 @@ impl Pass<'_> {
         let (Total { kind, value, .. }, rule) = (total, self.declaration.rule(total.kind));
         let could_be_new = rule.converted(kind, value).is_some_and(|mm| mm <= STORM_MM.into());
         let has_risen = value > last && !last.is_zero();
-        if value.is_zero() || value == last || !could_be_new {
-            return false;
-        }
-        let since_ms = if has_risen { last_ms.saturating_sub(LATE_RESET_MS) } else { last_ms };
+        let since_ms =
+            if value >= last && !last.is_zero() { last_ms.saturating_sub(LATE_RESET_MS) } else { last_ms };
         match &rule.resets {
             Resets::Never | Resets::AtRestart => false,
-            Resets::Unstated => has_risen && (since_ms / HOUR_MS + 1) * HOUR_MS < at_ms,
+            Resets::Unstated => has_risen && could_be_new && (since_ms / HOUR_MS + 1) * HOUR_MS < at_ms,
+            // With no period to show a hole, an hour of silence before the reset is one.
+            Resets::Daily(_) if value.is_zero() => {
+                self.declaration.rain().period_ms.is_none()
+                    && self.is_reset_due(kind, last_ms + HOUR_MS..at_ms + 1)
+            }
+            // The same total well after the reset is new rain, unless the reset has failed.
+            Resets::Daily(_) if value == last => {
+                self.is_reset_due(kind, since_ms..at_ms.saturating_sub(LATE_RESET_MS))
+            }
             Resets::Daily(_) => self.is_reset_due(kind, since_ms..at_ms),
         }
     }

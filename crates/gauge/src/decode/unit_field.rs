@@ -11,7 +11,7 @@ use super::declaration::Declaration;
 use super::unit::{Unit, stated_in};
 
 /// An object with more members is a list of rows by another name.
-const MEMBERS_MAX: usize = 64;
+pub(super) const MEMBERS_MAX: usize = 64;
 /// How far below an object a unit is looked for, as in `variable.unit.code`.
 const DEPTH_MAX: usize = 6;
 
@@ -141,7 +141,9 @@ fn gather(object: &Value, own: &str, way: Way<'_>, units: &mut Vec<Stated>) {
         for (nth, item) in list.map_or(std::slice::from_ref(value), Vec::as_slice).iter().enumerate() {
             let place = list.map(|items| (nth, items.len())).or(way.place);
             let text = item.as_str().filter(|_| is_sure || list.is_none());
-            let found = text.map_or(Vec::new(), |text| units_in(text, is_sure));
+            let mut found = text.map_or(Vec::new(), |text| units_in(text, is_sure));
+            let described = text.and_then(|text| in_description(name, text));
+            found.extend(described.filter(|_| found.is_empty() && !members.keys().any(|it| says_unit(it))));
             for &unit in &found {
                 let texts = members.values().filter_map(Value::as_str).filter(|_| way.depth > 0);
                 let labels = texts.chain([way.holder]).filter(|it| !it.is_empty() && found.len() == 1);
@@ -179,6 +181,18 @@ fn units_in(text: &str, is_in_place: bool) -> Vec<Unit> {
     let bare = text.rsplit([':', '#']).next().unwrap_or(text);
     let first = || Unit::leading(bare, Kind::LEVEL).filter(|it| it.0 == 1.into() && !bare.contains(" per "));
     Vec::from_iter(unit_in(bare, true).or_else(|| Some(first().filter(|_| bare.len() > 1)?.1)))
+}
+
+/// The unit with which the description of a series ends, as in `Gage height, feet` or `Water level (cm)`.
+fn in_description(name: &str, text: &str) -> Option<Unit> {
+    let (what, last) = text.trim_end_matches([')', ']', '.']).rsplit_once([' ', '(', '['])?;
+    let unit = unit_in(last, false)?;
+    let has = |text: &str, words: &[&str]| words.iter().any(|word| text.to_lowercase().contains(word));
+    // A number makes it a remark, as in `The stage of a flood is 12 ft`.
+    let is_stated = has(name, &["descr", "variable", "parameter", "title", "label"])
+        && has(what, &["height", "stage", "level", "rain", "precip", "discharge", "flow"])
+        && !what.trim_end().ends_with(|it: char| it.is_ascii_digit());
+    is_stated.then_some(unit)
 }
 
 /// The unit in a field's name, as in `level_ft` or `Stage (ft)`.

@@ -21,7 +21,11 @@ pub(super) fn number(text: &str) -> Option<Decimal> {
 
 /// What loggers write for an instrument that did not answer.
 pub(super) fn is_nan(text: &str) -> bool {
-    text.trim_start_matches(['-', '+']).eq_ignore_ascii_case("nan")
+    let word = text.trim_start_matches(['-', '+']);
+    let word = word.strip_suffix(')').and_then(|it| it.split_once('(')).map_or(word, |(name, _)| name);
+    ["nan", "1.#ind", "1.#qnan", "1.#snan"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(word.trim_end_matches('0')))
 }
 
 /// Swaps commas and points if the decimal mark is a comma. The `1.234` of such a file is then no number, as it must

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use tidewatch_proof::Measurement;
+use tidewatch_proof::{Kind, Measurement};
 
 use super::mirror::Mirror;
 use super::rows::{Leaf, Span, Stored, paged};
@@ -28,6 +28,8 @@ pub(crate) struct Known {
     values: BTreeMap<u64, BTreeSet<Key>>,
     /// The times of the rain among those rows and near them.
     rain: BTreeSet<u64>,
+    /// Those at which it is not 0.
+    wet: BTreeSet<u64>,
     /// The times of those rows that bring rain, and the earliest time of any row that was stored before them.
     coming_rain: BTreeSet<u64>,
     first_ms: Option<u64>,
@@ -122,6 +124,10 @@ impl Known {
         self.rain.range(times).next().is_some()
     }
 
+    pub(super) fn is_wet(&self, times: RangeInclusive<u64>) -> bool {
+        self.wet.range(times).any(|time| self.rain.contains(time))
+    }
+
     pub(super) fn will_have_rain(&self, times: Range<u64>) -> bool {
         self.rain.range(times.clone()).chain(self.coming_rain.range(times)).next().is_some()
     }
@@ -146,6 +152,7 @@ impl Known {
             && let Some((time, _)) = self.values.pop_first()
         {
             self.rain.remove(&time);
+            self.wet.remove(&time);
         }
     }
 
@@ -158,6 +165,8 @@ impl Known {
             stored.extend(sample.measurements.iter().map(key));
         }
         self.rain.extend(sample.has_rain().then_some(sample.time_ms));
+        let is_wet = sample.measurements.iter().any(|it| it.kind == Kind::RAIN && it.value != 0);
+        self.wet.extend(is_wet.then_some(sample.time_ms));
     }
 }
 

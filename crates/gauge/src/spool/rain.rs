@@ -62,7 +62,9 @@ impl Rain {
         {
             let rain = Vec::from_iter(row.sample.measurements.extract_if(.., |it| it.kind == Kind::RAIN));
             // It is a repeat that has got a new time, or true rain that no sum may lack.
-            if rain.iter().any(|it| it.value != 0) {
+            // A 0 beside rain shows that the rain may have been that repeat.
+            let near = time_ms.saturating_sub(period_ms / 2)..=time_ms + period_ms / 2;
+            if rain.iter().any(|it| it.value != 0) || row.is_dated && known.is_wet(near) {
                 judged.has_gap = self.lose(row.is_dated.then_some(time_ms));
                 let why = BadInput::FurtherAmount(SignedDuration::from_millis(period_ms as i64));
                 judged.further = Some((Sample { time_ms, measurements: rain }, why));

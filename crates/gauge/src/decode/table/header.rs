@@ -8,7 +8,7 @@ use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::unit::{Unit, stated_in};
 use crate::decode::value::{is_nan, number};
-use crate::decode::{BadInput, Pass, digest};
+use crate::decode::{BadInput, Pass, digest, marks};
 
 /// What loggers print for a failed value, and nobody names a column.
 const FAILURES: [&str; 12] =
@@ -100,6 +100,12 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     table.stage = Stage::UnderNames;
     pass.state.added.titles.begin_table();
     pass.state.added.wider_comment = 0;
+    let (names, mut telling) = (split(line, separator), [0; 2]);
+    for (place, name) in (0..u64::BITS).zip(&names) {
+        let names = marks::TELLING.map(|it| marks::telling(name) == Some(it));
+        telling.iter_mut().zip(names).for_each(|(bits, is_so)| *bits |= u64::from(is_so) << place);
+    }
+    pass.state.added.telling_columns = telling;
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {

@@ -20,7 +20,7 @@ use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, ONE_OF_A_KIND, Origin};
 use super::unit::Unit;
 use super::value::number;
-use super::{BadInput, Pass, digest, unit_field};
+use super::{BadInput, Pass, digest, marks, unit_field};
 
 /// So many tables of one file have their widths remembered.
 const TABLES_MAX: usize = 4;
@@ -161,9 +161,23 @@ fn read_row(
         });
         Cell { unit: column.unit.as_deref(), unit_field, has_decimal_comma, ..Cell::new(column.role, text) }
     });
-    let row = row.collect();
+    let row = Vec::from_iter(row);
+    if let Some(place) = place_of_mark(pass, &columns, cells).filter(|_| pass.is_wanted(None, &row)) {
+        return Err(marks::refusal(&format!("column {}", place + 1)));
+    }
     pass.take_row(row, origin);
     Ok(())
+}
+
+/// The cell that says that its row is no measurement. One that the declaration reads is the owner's to judge.
+fn place_of_mark(pass: &Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> Option<usize> {
+    let has_header = matches!(pass.state.table.header, Header::Read(_));
+    let name = |place: usize| {
+        let mut names = marks::TELLING.into_iter().zip(pass.state.added.telling_columns);
+        names.find(|(_, bits)| has_header && place < 64 && bits >> place & 1 == 1).map_or("", |it| it.0)
+    };
+    let is_read = |place| columns.read.iter().any(|column| usize::from(column.place) == place);
+    (0..cells.len()).find(|&place| marks::is_mark(name(place), &cells[place]) && !is_read(place))
 }
 
 /// Where no header gives the width, the row before does. A logger that lost its power within a row's last value

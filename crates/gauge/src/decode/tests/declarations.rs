@@ -92,7 +92,8 @@ fn the_fullest_state_is_within_its_limit() {
     }
     // Each counter may yet have a doubted total, and each kind an instrument. A table may add 16 columns of its time, a
     // zone, 18 bytes of its own, each counter's doubt, the units of its titles, and its series.
-    let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5;
+    // Then come its columns with marks, and a topic and a unit for each kind that has a name.
+    let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5 + 16 + (8 + 6 * 5) + (4 + 6 * 11);
     assert!(decoder.state().len() + 4 * 17 + 16 * 5 + added <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
 

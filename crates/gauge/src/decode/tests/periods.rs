@@ -7,7 +7,7 @@ use super::*;
 use crate::spool::Known;
 
 const START_S: u64 = 1_799_900_000;
-const AMOUNTS: &str = "rain.period = '10m'";
+pub(super) const AMOUNTS: &str = "rain.period = '10m'";
 
 /// What is signed of lines that come at these times, with `gap` for a gap, and what is said.
 fn signed(declaration: &str, lines: impl IntoIterator<Item = (u64, String)>) -> (String, Vec<String>) {
@@ -32,7 +32,7 @@ fn signed(declaration: &str, lines: impl IntoIterator<Item = (u64, String)>) -> 
 }
 
 /// Of rows such as `20=0.4`, which has that rain in the twentieth minute.
-fn dated(declaration: &str, rows: &str) -> (String, Vec<String>) {
+pub(super) fn dated(declaration: &str, rows: &str) -> (String, Vec<String>) {
     let line = |row: &str| {
         let (minute, rain) = row.split_once('=').unwrap();
         (NOW_MS, format!("time={},rain={rain}\n", START_S + 60 * minute.parse::<u64>().unwrap()))
