@@ -41,3 +41,24 @@ The test draws 500 loggers with eight uploads each, with any pace, reset, order 
 A stated import also neither uses nor changes the live input's cursor and counter, and signs no gap for its holes. A gap would have made the gate `unknown`.
 
 With the tests that stand beside them, 430 lines of source came and 50 went.
+
+## What an independent check found
+
+Six files were given to real gauges, each beside a low river. Five came out wrong.
+
+| The gauge gets | Before | After |
+|---|---|---|
+| A spare logger's bench rows of last year, and then its flood under the year 2000 | **flood hidden** | alert |
+| 30,000 rows under a reset clock, newest first, of which the first is a flood | **flood hidden** | alert |
+| The present row with a good date, and then the outage's rows under a reset clock | **flood hidden** | alert |
+| An old flood in rows of 16 values | false alert | none |
+| An old flood of 30,000 rows, newest first | false alert | none |
+| A stated import | none | none |
+
+The drawn loggers had missed these because each of them fitted its room, so the choice of *which* rows stay live was never put to the test. That choice went by the latest date in the last batch.
+It now goes by the rows' order: each run of dates has its own newest end, whichever way the run goes. In a file that goes oldest first, the rows that are yet to be read are reckoned from its bytes, and under half of them count.
+
+The one fact was also too strong. A logger's unsigned rows need not be younger than its last signed one, so the room now includes its longest recent silence. A reboot counts as a silence of unknown length, since a board without a battery wakes at the time at which it stopped.
+The price is a few more live rows at an import's end, and no unstated imports for a day or two after a reboot. We kept the false alert as the cheaper mistake.
+
+A pipe or a broker does not tell whether more is coming, so each read's last rows stay live. To hold them back would delay a reset logger's flood by the same wait.

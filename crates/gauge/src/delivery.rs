@@ -50,8 +50,8 @@ pub(crate) struct Rows {
     pub(crate) has_waited: bool,
     /// Whether their input keeps them.
     pub(crate) are_of_file: bool,
-    /// Whether that file has more behind them.
-    pub(crate) has_more: bool,
+    /// About how many rows that file has behind them, and 0 only at its end.
+    pub(crate) to_come: u64,
     /// Whether they are said to be old records.
     pub(crate) are_imported: bool,
 }

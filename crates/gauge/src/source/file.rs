@@ -116,7 +116,12 @@ impl OpenFile {
             if length > 0 {
                 self.rest = bytes.split_off(length);
                 self.advance(&bytes, &rows);
-                rows.has_more = self.rest.len() + length >= wanted && self.has_bytes_to_come()?;
+                if self.rest.len() + length >= wanted
+                    && let Some(end) = self.end_of_bytes_to_come()?
+                {
+                    let to_come = (end - self.place.position).saturating_mul(rows.rows.len() as u64);
+                    rows.to_come = (to_come / length as u64).max(1);
+                }
                 return Ok(Next::Rows(rows));
             } else if bytes.len() < wanted {
                 self.rest = bytes;
@@ -145,8 +150,12 @@ impl OpenFile {
 
     /// Whether it has anything but zeros that the last read did not take.
     pub(super) fn has_bytes_to_come(&self) -> io::Result<bool> {
+        Ok(self.end_of_bytes_to_come()?.is_some())
+    }
+
+    fn end_of_bytes_to_come(&self) -> io::Result<Option<u64>> {
         let end = self.place.position + self.rest.len() as u64;
-        Ok(super::zeros::end_of_bytes(&self.file, end..self.file.metadata()?.len())?.is_some())
+        super::zeros::end_of_bytes(&self.file, end..self.file.metadata()?.len())
     }
 
     /// What comes of the bytes behind its last newline, if it ends there. The cursor stays before them, since they may grow.

@@ -1,32 +1,48 @@
 //! Old records that are given without the word that they are an import.
 //!
 //! Dates far before those already signed are an import's, or those of a logger whose clock was reset, and whose flood must
-//! alert. But such a logger has made all its new rows since the last one that was signed, so they fit into the time that has
-//! passed since then. A row that is followed by more than would fit was made before that one, and is no news of the river.
+//! alert. But such a logger has made all its new rows since the last one that was signed, or in an outage just before that,
+//! so they fit into that time. A row that is followed by more than would fit is older, and is no news of the river.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::Reading;
 
-use super::rows::Stored;
 use crate::decode::Sample;
 
+const DAY_S: u32 = 86_400;
 /// A backlog that comes newest first has rows before those already signed too, and rules may need days of them.
 const FAR_BACK_MS: u64 = 7 * 24 * 3_600_000;
 /// What the logger's clock and the gauge's may have differed by.
 const SLACK_MS: u64 = 60_000;
+/// A longer step between dates is taken for a clock's leap, and never for a logger's pace.
+const PACE_MAX_MS: u64 = 25 * 3_600_000;
+/// The length of a silence through which the gauge's own clock may have stood still.
+const UNKNOWN_S: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct OldRecords {
-    /// When each kind's newest row was made: at its date, or when it was stored if that was sooner.
-    made_ms: BTreeMap<u8, u64>,
-    /// The same among the rows of the present upload. They count from its end, since its clock may have been ahead at first.
+    /// Each kind may have a logger of its own.
+    loggers: BTreeMap<u8, Logger>,
+    /// A digest of the run of the kernel in which the last row came.
+    boot: u64,
+    /// When each kind's newest row of the present upload was made. They count from its end, since its clock may have been
+    /// ahead at first.
     #[borsh(skip)]
     uploaded_ms: BTreeMap<u8, u64>,
-    /// What the rows that are dated far back have spanned so far, in a file that has more to come.
+    /// The last date that is far back, and what its run has spanned, in a file that has more to come.
     #[borsh(skip)]
-    spanned_ms: u64,
+    run: Option<(u64, u64)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Logger {
+    /// When its newest row was made: at its date, or when it was stored if that was sooner.
+    made_s: u32,
+    /// When its last upload ended.
+    heard_s: u32,
+    /// Its longest silence on each of the last two days on which it was heard. Their rows may still be to come.
+    silences_s: [u32; 2],
 }
 
 /// A new row that is dated far back.
@@ -34,60 +50,94 @@ pub(super) struct Suspect {
     /// Its place among the rows that are being stored.
     place: usize,
     time_ms: u64,
-    /// The longest that a logger can have run since it made the last row that was signed.
+    /// The longest that a logger can have run without its rows being signed.
     room_ms: u64,
 }
 
 impl OldRecords {
     /// Takes a new row, which is to be stored at this place.
-    pub(super) fn note(&mut self, sample: &Sample, place: usize, now_ms: u64) -> Option<Suspect> {
+    pub(super) fn note(&mut self, sample: &Sample, place: usize, now_ms: u64, boot: u64) -> Option<Suspect> {
+        if std::mem::replace(&mut self.boot, boot) != boot {
+            self.loggers.values_mut().for_each(|it| it.silences_s[0] = UNKNOWN_S);
+        }
         let (time_ms, kinds) = (sample.time_ms, || sample.measurements.iter().map(|it| it.kind.0));
-        // Each kind may have a logger of its own. A kind that the gauge has never had shows nothing.
-        let made_ms = kinds().filter_map(|kind| self.made_ms.get(&kind)).min().copied();
         for kind in kinds() {
             let newest = self.uploaded_ms.entry(kind).or_default();
             *newest = time_ms.min(now_ms).max(*newest);
         }
-        let made_ms = made_ms.filter(|made_ms| time_ms.saturating_add(FAR_BACK_MS) < *made_ms)?;
-        Some(Suspect { place, time_ms, room_ms: now_ms.checked_sub(made_ms)? + SLACK_MS })
+        // A kind that the gauge has never had shows nothing.
+        let loggers = || kinds().filter_map(|kind| self.loggers.get(&kind));
+        let made_ms = 1_000 * u64::from(loggers().map(|it| it.made_s).min()?);
+        let silence_ms = 1_000 * u64::from(loggers().flat_map(|it| it.silences_s).max()?);
+        let room_ms = now_ms.checked_sub(made_ms)? + silence_ms + SLACK_MS;
+        (time_ms.saturating_add(FAR_BACK_MS) < made_ms).then_some(Suspect { place, time_ms, room_ms })
     }
 
-    /// Makes imports of those of these rows that cannot be new, and tells whether there were any.
-    pub(super) fn mark(&mut self, suspects: &[Suspect], rows: &mut [Stored], has_more: bool) -> bool {
-        let ages = least_ages(suspects.iter().map(|it| it.time_ms));
-        let spanned_ms = self.spanned_ms + ages.values().next().unwrap_or(&0);
-        self.spanned_ms = if has_more { spanned_ms } else { 0 };
-        while !has_more && let Some((kind, uploaded_ms)) = self.uploaded_ms.pop_first() {
-            let made_ms = self.made_ms.entry(kind).or_default();
-            *made_ms = uploaded_ms.max(*made_ms);
+    /// The places of those of these rows that cannot be new, in a file with about so many rows to come.
+    pub(super) fn choose(&mut self, suspects: &[Suspect], rows_to_come: u64, now_ms: u64) -> Vec<usize> {
+        let ages = self.least_ages(suspects, rows_to_come);
+        if rows_to_come == 0 {
+            self.end_upload(now_ms);
         }
-        let mut has_marked = false;
-        for Suspect { place, time_ms, room_ms } in suspects {
-            // Only a file's last rows can be of the present, once it is known to be too long.
-            let age_ms = if has_more { spanned_ms } else { ages[time_ms] };
-            let values = &mut rows[*place].0.sample.measurements;
-            if age_ms > *room_ms && values.len() < Reading::MEASUREMENTS_MAX {
-                values.push(Reading::IMPORT);
-                has_marked = true;
+        suspects
+            .iter()
+            .zip(ages)
+            .filter(|(it, age_ms)| *age_ms > it.room_ms)
+            .map(|(it, _)| it.place)
+            .collect()
+    }
+
+    fn end_upload(&mut self, now_ms: u64) {
+        let seconds = |ms: u64| u32::try_from(ms / 1_000).unwrap_or(u32::MAX);
+        let heard_s = seconds(now_ms);
+        self.run = None;
+        for (kind, uploaded_ms) in std::mem::take(&mut self.uploaded_ms) {
+            let it = self.loggers.entry(kind).or_insert(Logger { made_s: 0, heard_s, silences_s: [0; 2] });
+            let silence_s = heard_s.checked_sub(it.heard_s).unwrap_or(UNKNOWN_S);
+            let ([last_s, before_s], is_same_day) = (it.silences_s, it.heard_s / DAY_S == heard_s / DAY_S);
+            let silences_s =
+                if is_same_day { [last_s.max(silence_s), before_s] } else { [silence_s, last_s] };
+            *it = Logger { made_s: it.made_s.max(seconds(uploaded_ms)), heard_s, silences_s };
+        }
+    }
+
+    /// How long the logger ran on after each row, at the least. Rows come in runs, oldest or newest first. Where the dates
+    /// turn, a clock was set or another series begins, so each run's newest row may be of the present. A clock that is set
+    /// takes no time over its leap, so no step counts for more than the median, and a lone one for nothing.
+    fn least_ages(&mut self, suspects: &[Suspect], rows_to_come: u64) -> Vec<u64> {
+        let Some(first) = suspects.first() else { return Vec::new() };
+        let (before, mut spanned_ms) = self.run.unwrap_or((first.time_ms, 0));
+        let dates = || suspects.iter().map(|it| it.time_ms);
+        let pairs = || [before].into_iter().chain(dates()).zip(dates());
+        let is_newest_first = pairs().map(|(date, next)| date.cmp(&next) as i64).sum::<i64>() > 0;
+        let step = |(date, next): (u64, u64)| match is_newest_first {
+            true => date.checked_sub(next),
+            false => next.checked_sub(date),
+        };
+        let mut steps = Vec::from_iter(pairs().filter_map(step).filter(|ms| (1..=PACE_MAX_MS).contains(ms)));
+        let last_step = steps.last().copied().unwrap_or(0);
+        steps.sort_unstable();
+        let usual = if steps.len() < 2 { 0 } else { steps[(steps.len() - 1) / 2] };
+
+        let mut runs = vec![Vec::new()];
+        for step in pairs().map(step) {
+            spanned_ms = step.map_or(0, |ms| spanned_ms + ms.min(usual));
+            runs.extend(step.is_none().then(Vec::new));
+            runs.last_mut().expect("there is a run").push(spanned_ms);
+        }
+        self.run = suspects.last().map(|last| (last.time_ms, spanned_ms));
+        if !is_newest_first {
+            // The rows to come are only reckoned from their bytes, so under half of them count.
+            let dates_to_come =
+                rows_to_come.saturating_sub(1).saturating_mul(steps.len() as u64) / suspects.len() as u64;
+            let mut to_come_ms = dates_to_come.saturating_mul(usual.min(last_step)) / 2;
+            for run in runs.iter_mut().rev() {
+                let (span_ms, more_ms) = (run.last().copied().unwrap_or(0), std::mem::take(&mut to_come_ms));
+                run.iter_mut().for_each(|ms| *ms = (span_ms - *ms + more_ms).min(span_ms));
             }
         }
-        has_marked
+        runs.concat()
     }
-}
-
-/// How long before the last of these dates each was, at the least. A clock that is set takes no time over its leap, so no
-/// step counts for more than the median, and a lone one for nothing.
-fn least_ages(dates: impl Iterator<Item = u64>) -> BTreeMap<u64, u64> {
-    let mut ages = BTreeMap::from_iter(dates.map(|date| (date, 0)));
-    let mut steps = Vec::from_iter(ages.keys().zip(ages.keys().skip(1)).map(|(date, next)| next - date));
-    steps.sort_unstable();
-    let usual = if steps.len() < 2 { 0 } else { steps[(steps.len() - 1) / 2] };
-    let mut later = None;
-    for (&date, age) in ages.iter_mut().rev() {
-        *age = later.map_or(0, |(next, its_age): (u64, u64)| its_age + usual.min(next - date));
-        later = Some((date, *age));
-    }
-    ages
 }
 
 #[cfg(test)]
@@ -96,27 +146,35 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::decode::Row;
 
     const NOW_MS: u64 = 1_800_000_000_000;
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
     const STEP_MS: u64 = 900_000;
 
     /// Stores rows of this kind with these dates, and tells which become imports.
-    fn store(old: &mut OldRecords, kind: &str, dates: &[u64], now_ms: u64, has_more: bool) -> Vec<bool> {
+    fn store(old: &mut OldRecords, kind: &str, dates: &[u64], now_ms: u64, to_come: usize) -> Vec<bool> {
         let sample = |&time_ms| Sample { time_ms, measurements: vec![format!("{kind}=1").parse().unwrap()] };
-        let mut rows =
-            Vec::from_iter(dates.iter().map(|it| Stored(Row { sample: sample(it), is_dated: true })));
-        let suspects = rows.iter().enumerate().filter_map(|(at, row)| old.note(&row.0.sample, at, now_ms));
+        let suspects =
+            dates.iter().enumerate().filter_map(|(at, date)| old.note(&sample(date), at, now_ms, 0));
         let suspects = Vec::from_iter(suspects);
-        old.mark(&suspects, &mut rows, has_more);
-        rows.iter().map(|row| row.0.sample.measurements.contains(&Reading::IMPORT)).collect()
+        let places = old.choose(&suspects, to_come as u64, now_ms);
+        (0..dates.len()).map(|place| places.contains(&place)).collect()
+    }
+
+    /// The same for a file of levels, in batches of this size.
+    fn give(old: &mut OldRecords, dates: &[u64], now_ms: u64, batch: usize) -> Vec<bool> {
+        let to_come = (1..).map(|count| dates.len().saturating_sub(count * batch));
+        dates
+            .chunks(batch)
+            .zip(to_come)
+            .flat_map(|(it, rest)| store(old, "level", it, now_ms, rest))
+            .collect()
     }
 
     /// A gauge that signed a level so long ago.
     fn after(silence_ms: u64) -> OldRecords {
         let mut old = OldRecords::default();
-        store(&mut old, "level", &[NOW_MS - silence_ms], NOW_MS - silence_ms, false);
+        store(&mut old, "level", &[NOW_MS - silence_ms], NOW_MS - silence_ms, 0);
         old
     }
 
@@ -127,20 +185,73 @@ mod tests {
     #[test]
     fn all_of_last_years_rows_are_imports_but_those_that_could_have_been_made_since() {
         let mut dates = steps(NOW_MS - YEAR_MS, 5);
-        assert_eq!(store(&mut after(0), "level", &dates, NOW_MS, false), [true, true, true, true, false]);
+        assert_eq!(store(&mut after(0), "level", &dates, NOW_MS, 0), [true, true, true, true, false]);
         assert_eq!(
-            store(&mut after(2 * STEP_MS), "level", &dates, NOW_MS, false),
+            store(&mut after(2 * STEP_MS), "level", &dates, NOW_MS, 0),
             [true, true, false, false, false]
         );
         dates.reverse();
-        assert_eq!(store(&mut after(0), "level", &dates, NOW_MS, false), [false, true, true, true, true]);
+        assert_eq!(store(&mut after(0), "level", &dates, NOW_MS, 0), [false, true, true, true, true]);
     }
 
     #[test]
-    fn a_long_file_has_no_live_row_where_its_batches_end() {
-        let (mut old, dates) = (after(5 * STEP_MS), steps(NOW_MS - YEAR_MS, 12));
-        let counts = dates.chunks(4).map(|dates| store(&mut old, "level", dates, NOW_MS, true));
-        assert!(counts.eq([[false; 4], [true; 4], [true; 4]]));
+    fn a_long_file_has_live_rows_at_its_newest_end_and_nowhere_else_wherever_its_batches_end() {
+        for (batch, is_newest_first) in (7..60).flat_map(|batch| [(batch, false), (batch, true)]) {
+            let mut dates = steps(NOW_MS - YEAR_MS, 57);
+            if is_newest_first {
+                dates.reverse();
+            }
+            let mut marks = give(&mut after(5 * STEP_MS), &dates, NOW_MS, batch);
+            if !is_newest_first {
+                marks.reverse();
+            }
+            assert!(!marks[..6].contains(&true) && !marks[13..].contains(&false), "{batch}: {marks:?}");
+        }
+    }
+
+    #[test]
+    fn the_present_rows_of_a_spare_logger_are_live_though_its_rows_from_the_bench_have_later_dates() {
+        let dates = [steps(NOW_MS - YEAR_MS, 40), steps(NOW_MS - 20 * YEAR_MS, 4)].concat();
+        for batch in 1..50 {
+            assert_eq!(give(&mut after(4 * STEP_MS), &dates, NOW_MS, batch)[40..], [false; 4], "{batch}");
+        }
+    }
+
+    /// The link's return has set the logger's clock, and the present row goes first. Or the clock was ahead until its reset.
+    #[test]
+    fn the_backlog_of_an_outage_is_live_though_a_row_with_a_good_date_has_come_before_it() {
+        for first_ms in [NOW_MS, NOW_MS + YEAR_MS] {
+            let mut old = after(24 * STEP_MS);
+            give(&mut old, &[first_ms], NOW_MS, 1);
+            assert_eq!(give(&mut old, &steps(YEAR_MS, 24), NOW_MS + 1_000, 99), [false; 24]);
+        }
+    }
+
+    #[test]
+    fn no_row_is_an_import_after_a_reboot_until_the_logger_has_been_heard_on_two_further_days() {
+        let mut old = OldRecords { boot: 1, ..after(0) };
+        for quarter in 0..200 {
+            let now_ms = NOW_MS + quarter * STEP_MS;
+            give(&mut old, &[now_ms], now_ms, 1);
+            let has_imports = give(&mut old.clone(), &steps(YEAR_MS, 99), now_ms, 99).contains(&true);
+            let days = now_ms / 86_400_000 - NOW_MS / 86_400_000;
+            assert_eq!(has_imports, days >= 2, "{quarter}");
+        }
+    }
+
+    #[test]
+    fn no_row_of_a_clock_that_gives_nonsense_is_an_import() {
+        let mut random = StdRng::seed_from_u64(0);
+        let dates = Vec::from_iter((0..99).map(|_| random.random_range(0..NOW_MS)));
+        assert!(!give(&mut after(0), &dates, NOW_MS, 99).contains(&true));
+    }
+
+    #[test]
+    #[should_panic(expected = "a row amid the record is live")]
+    fn known_issue_an_unstated_import_through_a_pipe_or_a_broker_has_no_live_row_where_its_reads_end() {
+        let (mut old, dates) = (after(0), steps(NOW_MS - YEAR_MS, 30));
+        let marks = Vec::from_iter(dates.chunks(10).flat_map(|it| store(&mut old, "level", it, NOW_MS, 0)));
+        assert_eq!(marks[..29], [true; 29], "a row amid the record is live");
     }
 
     #[test]
@@ -149,7 +260,7 @@ mod tests {
         for (kind, dates, now_ms) in
             [("level", &recent, NOW_MS), ("rain", &old, NOW_MS), ("level", &old, NOW_MS - 1)]
         {
-            assert!(!store(&mut after(0), kind, dates, now_ms, false).contains(&true), "{kind} at {now_ms}");
+            assert!(!store(&mut after(0), kind, dates, now_ms, 0).contains(&true), "{kind} at {now_ms}");
         }
     }
 
@@ -175,11 +286,8 @@ mod tests {
                 if random.random_bool(0.3) {
                     dates.reverse();
                 }
-                let mut batches = dates.chunks(random.random_range(1..300)).peekable();
-                while let Some(dates) = batches.next() {
-                    let marks = store(&mut old, "level", dates, now_ms, batches.peek().is_some());
-                    assert!(!marks.contains(&true), "seed {seed}, upload {upload}");
-                }
+                let marks = give(&mut old, &dates, now_ms, random.random_range(1..300));
+                assert!(!marks.contains(&true), "seed {seed}, upload {upload}");
             }
         }
     }

@@ -10,11 +10,13 @@ use tidewatch_proof::Reading;
 use super::dated::{self, Known, Verdict};
 use super::mirror::Mirror;
 use super::misdated::spread;
+use super::old_records::Suspect;
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
 use crate::decode::{BadInput, Row, Sample};
 use crate::delivery::{Delivery, Progress, Saved};
+use crate::source::{boot, input_id};
 use crate::{Notice, now_ms};
 
 /// The most rows that wait: 46 days at one every 2 s.
@@ -60,6 +62,7 @@ impl Spool {
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
         let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
         let (mut forgotten, mut suspects, mut has_stepped) = (None, Vec::new(), self.has_stepped);
+        let boot = input_id(boot());
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut notices);
             let Some(message) = delivery.message() else { continue };
@@ -82,7 +85,7 @@ impl Spool {
                 notices.extend(judged.notices);
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
-                    Verdict::New(row) if message.rows.are_imported => next.push_import(&row),
+                    Verdict::New(row) if message.rows.are_imported => next.push_import(row),
                     Verdict::New(mut row) => {
                         let is_first = row.sample.has_rain() && !std::mem::replace(&mut has_stepped, true);
                         if let Some(step) = next.take_stale_step(&mut row) {
@@ -96,7 +99,8 @@ impl Spool {
                             spread(&mut row, &mut next.hot.given_ms);
                         }
                         newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
-                        suspects.extend(next.hot.old_records.note(&row.sample, next.hot.tail.len(), now_ms));
+                        let place = next.hot.tail.len();
+                        suspects.extend(next.hot.old_records.note(&row.sample, place, now_ms, boot));
                         next.push(Stored(row));
                         next.note_ahead(newest, now_ms);
                     }
@@ -111,9 +115,7 @@ impl Spool {
                 }
             }
         }
-        let has_more = deliveries.iter().rev().find_map(Delivery::message).map(|it| it.rows.has_more);
-        let has_imports =
-            has_more.is_some_and(|it| next.hot.old_records.mark(&suspects, &mut next.hot.tail, it));
+        let has_imports = next.find_imports(&suspects, deliveries, now_ms);
         let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
         if self.signing_of(&next.hot.queue) == Signing::Alone {
             next.hot.queue.number(NUMBERED_MAX);
@@ -182,11 +184,29 @@ impl State {
         needs_gap
     }
 
+    fn push_import(&mut self, row: Row) {
+        self.push(Stored(row));
+        self.make_import(self.hot.tail.len() - 1);
+    }
+
+    /// Makes imports of those of these rows that cannot be new, and tells whether there were any.
+    fn find_imports(&mut self, suspects: &[Suspect], deliveries: &[Delivery], now_ms: u64) -> bool {
+        let Some(last) = deliveries.iter().rev().find_map(Delivery::message) else { return false };
+        let places = self.hot.old_records.choose(suspects, last.rows.to_come, now_ms);
+        places.iter().for_each(|&place| self.make_import(place));
+        !places.is_empty()
+    }
+
     /// Its word takes the place of one value, so a full row becomes two.
-    fn push_import(&mut self, row: &Row) {
-        for values in row.sample.measurements.chunks(Reading::MEASUREMENTS_MAX - 1) {
-            let sample = Sample { measurements: [values, &[Reading::IMPORT]].concat(), ..row.sample };
-            self.push(Stored(Row { sample, ..*row }));
+    fn make_import(&mut self, place: usize) {
+        let Row { sample, is_dated } = &mut self.hot.tail[place].0;
+        let rest =
+            sample.measurements.split_off(sample.measurements.len().min(Reading::MEASUREMENTS_MAX - 1));
+        sample.measurements.push(Reading::IMPORT);
+        if !rest.is_empty() {
+            let sample = Sample { measurements: [rest, vec![Reading::IMPORT]].concat(), ..*sample };
+            let row = Row { sample, is_dated: *is_dated };
+            self.push(Stored(row));
         }
     }
 

@@ -93,3 +93,32 @@ fn an_import_leaves_the_live_counter_alone_and_signs_no_gap() {
     let expected = ["rain=1", "import=", "rain=2", "import=", "rain=3", "rain=4"];
     assert_eq!(Vec::from_iter(values), expected);
 }
+
+#[test]
+fn a_flood_among_the_newest_rows_of_a_spare_logger_alerts_though_its_bench_rows_have_later_dates() {
+    let (site, _follower) = low_river();
+    let bench = (0..9).map(|row| format!("{},0.0\n", 1_700_000_000 + 900 * row));
+    site.write(
+        "spare.csv",
+        &format!("time,level\n{}946684800,3.3\n946684802,3.4\n", String::from_iter(bench)),
+    );
+    site.run(&format!("{GAUGE} spare.csv"), "");
+    wait_for_answer(&site, GATE, ALERT, "");
+}
+
+#[test]
+fn last_years_flood_raises_no_alert_in_rows_that_have_no_room_for_the_word() {
+    let (site, _follower) = low_river();
+    let names = String::from_iter((100..115).map(|kind| format!(",kind{kind}")));
+    let row = |(row, level)| format!("{},{level}{}\n", 1_700_000_000 + 900 * row, ",7".repeat(15));
+    site.write(
+        "wide.csv",
+        &format!("time,level{names}\n{}", String::from_iter((0..).zip([3, 4, 3, 1]).map(row))),
+    );
+    site.run(&format!("{GAUGE} wide.csv"), "");
+    assert_eq!(imports(&site), [&[false; 4][..], &[true; 3], &[false], &[true; 3]].concat());
+    assert_eq!(changes(&site), 0);
+    assert_eq!(site.run("tail --from 0 --once --format csv", "").matches(",kind1").count(), 60);
+    site.write("again.csv", &site.read("wide.csv"));
+    assert!(site.run(&format!("{GAUGE} again.csv"), "").is_empty(), "its rows are known again");
+}

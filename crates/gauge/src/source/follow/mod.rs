@@ -284,7 +284,7 @@ impl Follower {
     }
 
     fn deliver(&mut self, mut rows: Rows) {
-        rows.has_more |= !self.earlier.is_empty();
+        rows.to_come = rows.to_come.max(u64::from(!self.earlier.is_empty()));
         self.has_told_absence = false;
         let progress = self.lines.cursor(Place::File(self.sure_place())).progress(self.input);
         self.store(rows, progress);
