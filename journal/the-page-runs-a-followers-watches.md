@@ -52,3 +52,11 @@ Each moment now gives its first, last, least and greatest readings, under their 
 ## Size
 
 The old runs and the search for lead-ups had 324 lines, and their successor has about 370. We had hoped to save 330 lines, which only the state file would have done.
+
+## What an independent check found
+
+The same watches did not give the same answers after an edit. A gate's bookmark keeps a drowned gauge high when its threshold is raised, and the page began the rule afresh, so it said `unknown` beside a closed gate. The test had asserted that very answer, since it never restarted its follower under the edit.
+The node now keeps each rule's high gauges in `rules.high`, which it writes when they change. The cache could not serve, since it is up to ten minutes old and is read only for rules that are unchanged.
+A first form held the gauges' evidence in memory too. The test with 400 sums then lost a rise, and passed again once only a digest was held.
+
+A wrong guess: we blamed the node's peak on the copy of all watches that is made for the cache. With 4,000 gauges, 480,000 entries, a level and a rise, an idle node peaked at 116 MB with that copy and 117 MB without it, in three runs each, so the copy stays. The node had 36 MB before the first look, so these rules add about 80 MB to whatever else it needs.

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 use serde_json::{Value, json};
 use tidewatch_proof::SensorId;
 
-use crate::harness::{Site, eventually};
+use crate::harness::{Program, Site, eventually};
 use crate::retention::Guided;
 
 const DAY_S: u64 = 86_400;
@@ -61,14 +61,53 @@ fn the_page_gives_a_gates_answers_about_old_floods_after_a_first_look_a_restart_
         assert!(site.path("node-0/data/rules.cache").exists());
     }
     site.write("rules.toml", &RULES.replace("above = 3", "above = 4"));
-    assert_eq!(on_the_page(site), json!([["unknown", []], ["alert", [7]]]));
+    assert_eq!(on_the_page(site), json!([["alert", [0]], ["alert", [7]]]));
 
     site.node(0).stop();
-    site.write("node-0/data/rules.cache", "rot");
+    ["cache", "high"].iter().for_each(|it| site.write(&format!("node-0/data/rules.{it}"), "rot"));
     site.write("rules.toml", RULES);
     site.start_node(0);
     site.wait_until_serving();
     assert_eq!(on_the_page(site), json!([["alert", [0]], ["alert", [7]]]));
+}
+
+#[test]
+fn after_each_edit_the_page_has_the_high_gauges_of_a_gate_though_its_node_is_killed_meanwhile() {
+    let mut site = Site::start();
+    let rule = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nsilent_after = '20m'";
+    site.write("rules.toml", &format!("{rule}\nabove = 3"));
+    restart_with_rules(&mut site);
+    // One gauge drowns in the flood, one sends a failure code, and one stays between the old threshold and the new.
+    for (gauge, level) in [(0, 4.8), (1, 99.0), (2, 3.5)] {
+        site.submit(gauge, &format!("level={level}"));
+    }
+    let mut follower = None;
+    for (keys, is_killed, high) in [
+        ("above = 3", false, json!([0, 1, 2])),
+        ("above = 5\nclear = 4", false, json!([0, 1])),
+        ("above = 6\nclear = 4", true, json!([0, 1])),
+        ("above = 6\nclear = 4\nvalid = [0, 12]", true, json!([0])),
+        ("above = 6\nclear = 5", false, json!([1])),
+    ] {
+        follower.iter_mut().for_each(Program::stop);
+        site.nodes[0].take_if(|_| is_killed);
+        site.write("rules.toml", &format!("{rule}\n{keys}"));
+        if is_killed {
+            site.start_node(0);
+            site.wait_until_serving();
+        }
+        _ = std::fs::remove_file(site.path("state"));
+        follower = Some(site.spawn("follow --rules rules.toml --bookmark kept --state state"));
+        let at_the_gate = || {
+            let state: Value = std::fs::read_to_string(site.path("state")).ok()?.parse().ok()?;
+            Some(Value::from_iter(state["rules"]["r"]["high"].as_object()?.values().cloned()))
+        };
+        let both = || [at_the_gate().unwrap_or_default(), on_the_page(&site)[0][1].take()];
+        eventually(
+            || format!("{high} under {keys}: {:?}", both()),
+            || (both() == [high.clone(), high.clone()]).then_some(()),
+        );
+    }
 }
 
 #[test]

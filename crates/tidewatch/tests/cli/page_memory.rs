@@ -40,6 +40,13 @@ fn river_under(count: usize) -> (Value, Guided) {
 fn rules_that_may_outgrow_the_memory_limit_keep_an_old_flood() {
     let (river, _) = river_under(16);
     assert_eq!(river["rules"][0]["high"], json!([0, 7]));
+    assert_eq!(river["rules"][0]["answer"], "alert");
+}
+
+#[test]
+fn rules_that_fit_the_memory_limit_read_back_with_no_fault() {
+    let (river, _) = river_under(2);
+    assert_eq!((&river["fault"], &river["rules"][0]["high"]), (&Value::Null, &json!([0, 7])));
 }
 
 #[test]

@@ -18,6 +18,7 @@ use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watc
 use tidewatch_store::newest::Newest;
 use tidewatch_store::{ReadError, Reader};
 
+use super::floods::Floods;
 use crate::{Config, heap};
 
 /// How far from the log's end a rule begins, and how many times further back each further run does.
@@ -56,6 +57,11 @@ pub(super) struct Lookout {
     back: Option<Run>,
     /// The rules that older entries may still tell more, each with the index from which it was last run.
     shallow: BTreeMap<String, u64>,
+    floods: Floods,
+    /// Whether the head has yet to take over those floods, which it does once it has caught up.
+    is_heir: bool,
+    /// The rules that have a gauge high on that word alone. Older entries may show it low.
+    heirs: BTreeSet<String>,
     kept_at: Option<Instant>,
     outgrown_at: Option<Instant>,
 }
@@ -87,6 +93,9 @@ impl Setting {
 impl Lookout {
     pub(super) fn new(setting: Setting, log: Reader) -> Self {
         Self {
+            floods: Floods::at(setting.cache.with_extension("high")),
+            is_heir: false,
+            heirs: BTreeSet::new(),
             setting,
             log,
             text: None,
@@ -114,7 +123,9 @@ impl Lookout {
             run.watches.iter_mut().for_each(|(_, watch)| watch.follow(roster));
         }
         let has_caught_up = self.head.step(&self.log, size, &self.setting);
-        if has_caught_up != Ok(true) {
+        if has_caught_up == Ok(true) {
+            self.keep_floods();
+        } else {
             self.fault.get_or_insert("The rules are behind the log, or cannot read it.".into());
         }
         if self.outgrown_at.is_some() {
@@ -128,7 +139,9 @@ impl Lookout {
     /// the archives.
     pub(super) fn read_back(&mut self, newest: Option<&Newest>, now_ms: u64) -> bool {
         let end = self.head.dater.end();
-        if let Some(back) = &mut self.back {
+        if self.is_heir {
+            return false;
+        } else if let Some(back) = &mut self.back {
             match back.step(&self.log, end, &self.setting) {
                 Ok(true) => self.take_back(),
                 Err(_) if back.dater.end() < self.log.floor() => self.begin_back_anew(),
@@ -210,8 +223,15 @@ impl Lookout {
         }
         let behind = Vec::from_iter(cached.into_iter().map(|watch| (cache.next, watch)));
         self.back = (!behind.is_empty()).then(|| Run::new(cache.next, behind));
-        (self.text, self.status, self.outgrown_at) = (Some(text), status, None);
+        (self.text, self.status, self.outgrown_at, self.is_heir) = (Some(text), status, None, true);
         Ok(())
+    }
+
+    fn keep_floods(&mut self) {
+        if std::mem::take(&mut self.is_heir) {
+            self.heirs = self.floods.hand_to(self.head.watches.iter_mut().map(|(_, it)| it), &self.log);
+        }
+        self.floods.keep(self.head.watches.iter().map(|(_, watch)| watch));
     }
 
     /// Ties a cache to its log, which a restore may have replaced.
@@ -248,7 +268,7 @@ impl Lookout {
             }
             let watch = &mut self.head.watches[place].1;
             let from = self.shallow[&watch.rule().name];
-            if from > 0 && watch.state(now).why.is_some() {
+            if from > 0 && (watch.state(now).why.is_some() || self.heirs.contains(&watch.rule().name)) {
                 if from > floor {
                     rules.push(watch.rule().clone());
                     reached = reached.min(from);

@@ -2,6 +2,7 @@
 //!
 //! Nothing runs until somebody first asks. The `surveyor` then works on a thread of its own.
 
+mod floods;
 mod gauges;
 mod hydrograph;
 mod lookout;
