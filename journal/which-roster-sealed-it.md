@@ -32,3 +32,9 @@ A receipt that only a later roster could bear out also ended the check of its fi
 `follow`, `tail` and `receipt` asked no second node at all, so a forger needed only the one address. They now wait up to 2 s for the first of three others. To ask a quorum would take hundreds of requests in a large valley, which a thin link cannot spare.
 
 In all, 195 lines of source came and 65 went.
+
+## What an independent check found
+
+`history`, `submit`, gauges and Python still asked only their own node. A second real valley under the first roster, at one of the four addresses, is now the tests' forger, and all of them ask around.
+Python first did so before its first call of any kind. A test of liars in a row showed that they could then hold an entry up for 2 s, so `submit` now sends first, and sends again if the roster has moved. A gauge asks once for each process, after its first proof, so an outage costs it no further requests.
+We did not wait for two answers of the three. With a third of the nodes hung, a quarter of all starts would take 2 s, where now one in 27 does. So a forger who answers first at a second address is still believed.

@@ -148,6 +148,7 @@ def test_a_slow_log_gets_few_copies_and_all_marked(roster, vectors, answers):
     request = client._request
     client._request = lambda node, path, *rest: asked.append((node, path)) or request(node, path, *rest)
     client.submit(Entry.from_hex(true["entry"]))
+    asked = [(node, path) for node, path in asked if path != "/v1/roster"]
     assert all(("age_ms" in path) == (node != 0) for node, path in asked)
     assert len({node for node, _ in asked}) <= 1 + 11 and client.node == 0
 
@@ -156,7 +157,9 @@ def test_a_censor_that_hands_over_true_receipts_is_left(roster, vectors, answers
     """The entry is saved only once a helper has it. The censor is then first with the receipt."""
     true, copied, client = vectors["receipts"][0], Event(), Client(roster, node=0)
 
-    def request(node, path, body, hear):
+    def request(node, path, body=None, hear=None):
+        if path == "/v1/roster":
+            return {"epoch": 1}
         hear(0.01, False)
         if node != 0:
             time.sleep(0.2)
@@ -210,7 +213,7 @@ def test_a_last_number_for_another_nonce_is_not_believed_though_all_give_it(rost
 
 def test_no_nonce_is_used_twice(roster):
     client, paths = Client(roster, timeout=0.5), []
-    client._request = lambda _, path: paths.append(path)
+    client._request = lambda _, path: {} if path == "/v1/roster" else paths.append(path)
     for attempt in 2 * [lambda: client.last_number(0), client.update_roster]:
         with pytest.raises(TimeoutError):
             attempt()

@@ -272,7 +272,7 @@ impl Gauge {
     /// The last entry that was saved before the question, by a proof that no liar can feign.
     fn ask_last_entry(&self) -> impl Future<Output = Result<Last, ReadError>> + use<> {
         let (reader, sensor) = (self.reader.clone(), self.sensor);
-        async move { Ok(reader.last(sensor).await?.map(|receipt| receipt.entry)) }
+        async move { Ok(reader.last_at_start(sensor).await?.map(|receipt| receipt.entry)) }
     }
 
     /// The last entry that some node can show, if the nodes answer in good time.

@@ -7,7 +7,7 @@ mod plan;
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewatch_proof::{Evidence, Head, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
+use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
 
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
@@ -91,7 +91,8 @@ impl Reader {
             |it: &Receipt| self.roster().params().epoch == epoch || self.seals.seal(&it.seal).is_some();
         let stands = match (&first, fresh) {
             (Ok((all, _)), Some(fresh)) => {
-                all.iter().flat_map(History::receipts).all(holds) && self.are_of_one_log(all, fresh).await
+                let heads = all.iter().flat_map(History::receipts).map(|it| it.seal.head).collect();
+                all.iter().flat_map(History::receipts).all(holds) && self.are_of_log(heads, fresh).await
             }
             _ => fresh.is_none(),
         };
@@ -110,13 +111,6 @@ impl Reader {
         }
         let changes = self.roster().transitions().cloned().collect();
         Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
-    }
-
-    /// Whether any node proves each of their seals to be of the log that has this head.
-    async fn are_of_one_log(&self, histories: &[History], fresh: Head) -> bool {
-        let heads = BTreeSet::from_iter(histories.iter().flat_map(History::receipts).map(|it| it.seal.head));
-        let tie = |head| self.survey(Needs::Any(PATIENCE), move |node| self.tie(node, head, fresh));
-        stream::iter(heads).map(tie).buffer_unordered(PROOFS_AT_ONCE).all(async |tie| tie.is_ok()).await
     }
 
     async fn known_histories(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewatch_proof::{Hash, NodeId, Roster};
+use tidewatch_proof::{Hash, NodeId, Receipt, Roster, SensorId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +19,7 @@ pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
 pub(crate) use self::tracker::{Named, Tracker};
-use crate::{Http, Reader};
+use crate::{Http, ReadError, Reader};
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
 const ASKED_AT_ONCE: usize = 16;
@@ -84,6 +84,15 @@ impl Reader {
         // Every answer has the roster brought up to the epoch that it names.
         let asks = FuturesUnordered::from_iter(others.map(|node| self.http.roster_status(node)));
         _ = timeout(AROUND_TIME_MAX, asks.any(|answer| ready(answer.is_ok()))).await;
+    }
+
+    /// The same as [`Reader::last`], for a sensor's start. A sensor drops what it has a receipt for, so this
+    /// also [asks around](Self::ask_around), once for all clones, and only when the link is known to work.
+    pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
+        let epoch = self.roster().params().epoch;
+        let last = self.last(sensor).await?;
+        self.asked_around.get_or_init(|| self.ask_around()).await;
+        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
     }
 }
 

@@ -73,7 +73,20 @@ impl Site {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
         });
-        let (valley, folder) = (valley.expect("a sound valley"), TempDir::new().expect("a folder"));
+        Self::of(valley.expect("a sound valley"))
+    }
+
+    /// With the same keys and first roster at other addresses, and no node running.
+    pub(crate) fn twin(&self) -> Self {
+        let addresses = free_addresses(self.nodes.len()).expect("free ports");
+        let at = |node: NodeId| (addresses[node.index()], format!("http://{}", addresses[node.index()]));
+        let mut valley = self.valley.clone();
+        valley.roster = valley.roster.with_addresses(at);
+        Self::of(valley)
+    }
+
+    fn of(valley: Valley) -> Self {
+        let (nodes, folder) = (valley.nodes.len(), TempDir::new().expect("a folder"));
         Layout::new(folder.path()).write_valley(&valley).expect("room on the disk");
         let site = Self { valley, nodes: (0..nodes).map(|_| None).collect(), folder };
         site.write("rules.toml", include_str!("../../../../examples/rules.toml"));

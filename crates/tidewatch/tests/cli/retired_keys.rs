@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tidewatch_archive::MadeUpLog;
 use tidewatch_proof::SensorId;
+use tidewatch_proof::secret_file;
 
 use crate::changes::{enact, pilot, prepare_newcomer};
 use crate::harness::{Site, eventually};
@@ -212,4 +214,55 @@ fn a_verifier_that_reaches_no_node_says_that_its_roster_is_not_shown_to_be_curre
     forge(&site);
     assert!(site.run("verify forged.json", "").contains("roster 1, which is not shown to be current"));
     assert!(site.run("verify --json forged.json", "").contains(r#""is_current":false"#));
+}
+
+/// A valley that has changed its nodes, and a forger who runs another under the first roster. The site's `old.toml` is that
+/// first roster, with so many of its addresses leading to the forger.
+fn beside_a_forger(addresses: usize) -> [Site; 2] {
+    let mut site = Site::laid_out();
+    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
+    secret_file::create(&site.path("holder-0.key"), &site.valley.holders[0].seed()).expect("room");
+    site.write("roster.toml", &site.valley.roster.to_toml());
+    let (mut forger, mut old) = (site.twin(), site.read("roster.toml"));
+    for node in 0..addresses {
+        let [own, other] = [&site, &forger].map(|it| format!("http://{}\"", it.address(node)));
+        old = old.replace(&own, &other);
+    }
+    site.write("old.toml", &old);
+    site.start_all();
+    forger.start_all();
+    forger.submit(0, "level=0.111");
+    site.submit(0, "level=9.999");
+    site.write("nodes.toml", &site.read("roster.toml"));
+    let id = prepare_newcomer(&mut site);
+    site.start_node(id);
+    enact(&site, &format!("add node-{id}.toml"));
+    let has_changed = |node| site.get(node, "/v1/roster")["epoch"] == 2;
+    eventually(|| "all nodes to have changed".into(), || (0..4).all(has_changed).then_some(()));
+    [site, forger]
+}
+
+#[test]
+fn no_history_gauge_or_submission_with_an_old_roster_is_taken_in_by_a_forger_at_one_address() {
+    let [site, _forger] = beside_a_forger(1);
+    let old = site.read("old.toml");
+    let run = |words, input| {
+        site.write("old.toml", &old);
+        site.run(&format!("{words} --roster old.toml --node 0"), input)
+    };
+    let history = run("history 0", "");
+    assert!(history.contains("9.999") && !history.contains("0.111"), "{history}");
+    run("submit --key sensors/3.key level=3.333", "");
+    run("gauge --key sensors/4.key --spool spool", "level=4.444\n");
+    let log = site.run("tail --from 0 --once", "");
+    assert!(log.contains("3.333") && log.contains("4.444"), "{log}");
+}
+
+#[test]
+#[should_panic(expected = "the forgery is believed")]
+fn known_issue_a_reader_with_an_old_roster_takes_no_forgery_from_two_addresses_that_answer_first() {
+    let [site, _forger] = beside_a_forger(2);
+    site.nodes.iter().flatten().for_each(|node| node.signal(Signal::STOP));
+    let history = site.output("history 0 --roster old.toml --node 0", "");
+    assert!(!String::from_utf8_lossy(&history.stdout).contains("0.111"), "the forgery is believed");
 }
