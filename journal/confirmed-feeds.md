@@ -46,3 +46,10 @@ Pages are now tied to the head that the follower holds. A consistency proof for 
 A wrong guess: we also handed that head to the light follower that reads the past for the rules. It cannot hold an update against a head beyond it, so that showed nothing, and it failed a test whose nodes serve updates and no pages.
 
 With the tests that stand beside them, 544 lines of source came and 140 went.
+
+## What an independent check found
+
+No row was lost of 2,400, through ten stops and kills of three followers, two kills of a node, a loader that failed or died in a fifth of its runs, a pipe whose reader left, and rotations.
+
+A light follower's reading of the past and a document's receipts were the last reads that any valid seal could pass. Each update of the past now needs a consistency proof into the held head. A document's seals need one too, which costs a round trip unless they are of that very head.
+We did not make a document wait for that proof for good. In an outage the nodes that are left may have the flood and lack the follower's head, and a warning matters more than its receipts. So it goes out after 3 s at most.

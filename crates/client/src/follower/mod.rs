@@ -136,7 +136,7 @@ impl Follower {
         self.feed.look(|it| it.held.head())
     }
 
-    /// A reader of the very log that it holds. A follower of the whole log that is made from that holds the same.
+    /// A reader of the very log that it holds. A follower that is made from that reads no other log.
     pub fn tied_reader(&self) -> Reader {
         self.held().map_or_else(|| self.reader.clone(), |head| self.reader.tied_to(head))
     }

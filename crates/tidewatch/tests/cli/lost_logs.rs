@@ -2,16 +2,21 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use axum::extract::Query;
 use serde_json::{Value, json};
 use tidewatch_client::api::{LogQuery, Page};
-use tidewatch_client::{Http, Reader, SealCache};
-use tidewatch_proof::{Entry, NodeId, Roster, SensorId, merkle};
+use tidewatch_client::{Event, FollowOptions, Follower, Http, Reader, SealCache};
+use tidewatch_proof::{Entry, NodeId, Receipt, Roster, SensorId, merkle};
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
+use crate::alerts::file_of;
 use crate::forks::{back_up, restore};
-use crate::harness::{Site, eventually};
+use crate::harness::{PATIENCE, Site, eventually};
+use crate::liar::{Liars, Lie};
 use crate::stand_ins::{Truth, stand_in};
 
 type Kept = Arc<Mutex<HashMap<String, Value>>>;
@@ -133,4 +138,45 @@ fn a_page_of_a_lost_log_is_not_spliced_onto_the_present_one() {
     });
     let said = site.run("tail --once --from 0 --roster stand-ins.toml --node 0", "");
     assert!(said.contains("level=9.9") && !said.contains("level=0.5"), "{said}");
+}
+
+#[test]
+fn a_document_has_no_receipt_of_a_lost_log() {
+    let site = Site::start();
+    site.submit(0, "level=2.6");
+    let liar = Liars::start(&site, 1, Lie::KeepsALostLog);
+    let mut follower = site.spawn("follow --roster lying.toml --node 0 --rules rules.toml --alerts alerts");
+    let file = file_of(&follower.wait_for("ALERT")).to_owned();
+    assert!(site.run(&format!("verify --rules rules.toml {file}"), "").contains("level=2.6"));
+    assert!(liar.receipts.load(Ordering::Relaxed) > 0);
+}
+
+#[test]
+fn a_light_follower_that_reads_the_past_again_takes_none_of_a_lost_log() {
+    let site = Site::start();
+    let mut lost = site.twin();
+    lost.start_all();
+    lost.submit(0, "level=1");
+    let receipt: Receipt = serde_json::from_value(site.submit(0, "level=9")).expect("a receipt");
+    let leads = |node: NodeId| (if node.0 == 0 { &lost } else { &site }).address(node.index());
+    let roster = site.valley.roster.clone().with_addresses(|it| (leads(it), format!("http://{}", leads(it))));
+    let roster = Arc::new(roster);
+    let first = async {
+        let reader = Reader::new(Http::new(roster.clone()), SealCache::new(roster).into(), NodeId(0));
+        let options = FollowOptions { from: Some(0), ..FollowOptions::default() };
+        let follower = Follower::light(reader.tied_to(receipt.seal.head), options, &[SensorId(0)].into());
+        let mut follower = follower.knowing_size(receipt.seal.head.size);
+        loop {
+            let entries = match follower.next().await {
+                Event::Entries { entries, .. } => entries,
+                Event::Extract(it) => it.entries.into_iter().map(|it| it.entry).collect(),
+                _ => continue,
+            };
+            if let Some(entry) = entries.into_iter().find(Entry::is_of_sensor) {
+                return entry;
+            }
+        }
+    };
+    let first = Runtime::new().unwrap().block_on(async { timeout(PATIENCE, first).await }).unwrap();
+    assert_eq!(first.payload_bytes(), receipt.entry.payload_bytes());
 }

@@ -9,6 +9,7 @@ use tidewatch_proof::{Cursor, Head, NodeId, SensorId, Steps};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Ask, Light, Reply, Want};
+use crate::api::Updated;
 use crate::follower::view::{Failures, Standing};
 use crate::{Event, FollowOptions, Http, HttpError, Reader};
 
@@ -30,6 +31,19 @@ impl Ask {
             Want::Update(ref query) => http.update(self.to, query).await.map(Reply::Update),
             Want::Page(from, limit) => http.page(self.to, from, limit).await.map(Reply::Page),
         }
+    }
+
+    /// The same, but entries must be of the log that the reader is tied to, if any.
+    async fn send_tied(&self, reader: &Reader) -> Result<Reply, HttpError> {
+        let reply = self.send(&reader.http).await?;
+        match &reply {
+            Reply::Update(Updated::Update(update)) => reader.tie_to_anchor(self.to, update.seal.head).await?,
+            Reply::Page(page) if !page.entries.is_empty() => {
+                reader.tie_to_anchor(self.to, page.seal.head).await?
+            }
+            _ => {}
+        }
+        Ok(reply)
     }
 }
 
@@ -106,9 +120,9 @@ impl Driver {
     fn poll(&mut self) -> Option<Event> {
         let (asks, event) = self.light.poll(self.started.elapsed(), &mut rand::rng());
         for ask in asks {
-            let (http, is_read) = (self.reader.http.clone(), ask.is_read());
+            let (reader, is_read) = (self.reader.clone(), ask.is_read());
             let exchange = async move {
-                let reply = ask.send(&http).await;
+                let reply = ask.send_tied(&reader).await;
                 (ask, reply)
             };
             if is_read {
