@@ -72,6 +72,7 @@ The nodes were healthy 4, 6 and 10 s after their start, with 6,000, 29,000 and 5
 | The audit's control showed no fork | Its twins had used trust. Without it they saw their originals' votes and stood back, and CI's short audit has no twins | Twins run as the hidden `drill-twin`, which a build without drills lacks |
 | One fast clock could date a restore ahead, and no later try voided its receipts | Only the holders saw the date | Each voter checks the date by its own clock, unless `--date` gave it |
 | A left-out archive that ended within a wrongly guessed round stopped its copier | It was known by reading, and had no test | See above |
+| A cut in an empty node's vote lost its offer, so the holders had to sign again | No test cut a step short | The offer holds while the new folder is blank |
 | The audit passed over a restore's closing in its check of synced seals | The closing's voters need not hold the log | It now wants the entries synced by a quorum before a client is served that seal |
 
 Having `verify` ask the nodes about every seal after a restore would also catch a try that `--date` has put ahead. It was not built, since every later receipt would then wait up to 20 s wherever the log needs a token.

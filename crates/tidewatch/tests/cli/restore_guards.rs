@@ -262,3 +262,16 @@ fn a_restore_counts_what_a_survivor_has_only_in_its_journal() {
         serde_json::json!(flood.entry)
     );
 }
+
+#[test]
+fn an_empty_node_can_vote_after_a_power_cut_in_its_vote_unless_a_disk_has_turned_up() {
+    let mut site = pilot();
+    site.submit(1, "level=1");
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r node-0/data node-1/data; mv node-2/data found");
+    site.run("restore propose", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.shell("mkdir node-0/data node-1/data; touch node-1/data/restore.part; mv found node-2/data");
+    (0..2).for_each(|node| _ = site.run(&format!("restore node -c node-{node}/node.toml"), ""));
+    assert!(site.fail("restore node -c node-2/node.toml", "").contains("present offer"));
+}

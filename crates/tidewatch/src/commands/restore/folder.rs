@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,9 +26,17 @@ pub(super) enum Note {
 }
 
 impl Note {
-    /// An offer makes no data folder, since the lost one may yet be put in its place.
+    /// An offer makes no data folder, since the lost one may yet be put in its place. Its note holds until there is a
+    /// folder with more than a draft of that note, which is all that a vote that was cut short may have left.
     fn path(node: &Node) -> PathBuf {
-        if node.config.data.is_dir() { node.config.data.join("restore") } else { Self::beside(node) }
+        let is_blank =
+            |mut files: fs::ReadDir| files.all(|it| it.is_ok_and(|it| it.file_name() == "restore.part"));
+        let waits = Self::beside(node).exists() && fs::read_dir(&node.config.data).is_ok_and(is_blank);
+        if node.config.data.is_dir() && !waits { Self::within(node) } else { Self::beside(node) }
+    }
+
+    fn within(node: &Node) -> PathBuf {
+        node.config.data.join("restore")
     }
 
     fn beside(node: &Node) -> PathBuf {
@@ -37,9 +45,9 @@ impl Note {
 
     /// Locks a node's data folder, which it makes if need be, and returns the note.
     pub(super) fn lock(node: &Node) -> anyhow::Result<(FolderDisk, Option<Self>)> {
-        let (note, is_new) = (Self::read(node)?, !node.config.data.is_dir());
+        let (note, is_new) = (Self::read(node)?, Self::path(node) == Self::beside(node));
         let disk = node.disk()?;
-        note.iter().filter(|_| is_new).try_for_each(|note| note.write(node))?;
+        note.iter().filter(|_| is_new).try_for_each(|note| note.write_to(&Self::within(node)))?;
         // There is seldom one.
         _ = fs::remove_file(Self::beside(node));
         Ok((disk, note))
@@ -57,8 +65,12 @@ impl Note {
     }
 
     pub(super) fn write(&self, node: &Node) -> anyhow::Result<()> {
-        let (path, body) = (Self::path(node), borsh::to_vec(self)?);
-        tidewatch_disk::durable::replace(&path, &[&body[..], blake3::hash(&body).as_bytes()].concat())
+        self.write_to(&Self::path(node))
+    }
+
+    fn write_to(&self, path: &Path) -> anyhow::Result<()> {
+        let body = borsh::to_vec(self)?;
+        tidewatch_disk::durable::replace(path, &[&body[..], blake3::hash(&body).as_bytes()].concat())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }
