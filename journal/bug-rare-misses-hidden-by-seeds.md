@@ -26,3 +26,16 @@ An independent review had listed four tests that were declared mended on fewer s
 `far-ouster` missed by 4 ms in one seed just before the second sync, so it is lucky too.
 
 Of three limits on a gauge's requests that had been raised, one is met again. The other two are expected failures, at 24 nodes against 19 and 162 requests against 138.
+
+## The ceiling was fitted to its seeds too
+
+Forwarding adds a few pings, which dealt the seeds anew. Seed 11 of `pause-then-death` then took 3.31 s, where the ceiling allowed one miss in 31 seeds, of up to 3.1 s.
+On round trips of 300 ms a paused node counts as missing, so a real harm was plausible. These are the p99s of seeds 1 to 150, in milliseconds:
+
+| | Mean | Median | Nine in ten | Worst | Over 3 s |
+|---|--:|--:|--:|--:|--:|
+| Without forwarding | 2,531 | 2,494 | 2,733 | 3,418 | 4 |
+| With it | 2,521 | 2,499 | 2,689 | 3,442 | 3 |
+
+So nothing had become slower, and the old ceiling was one that the old program kept only in its own 31 seeds. The test now has 155 seeds, among them those 31. It allows the same share of misses, and also bounds the mean at 2,570 ms.
+It is looser in one respect: all misses but one must be within 3.5 s, and that one within 7 s, as for the other ceilings.
