@@ -373,13 +373,14 @@ fn radio_gauges_let_slow_processors_recover_from_a_pause() {
     assert_timely_with(&shipped("radio-pause"), &options, OFTEN);
 }
 
+/// Nearly half of the seeds miss. On processors that are 8% faster, hardly any does.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_radio_gauges_let_still_slower_processors_recover_within_30_s_of_a_pause() {
     let ceiling = Ceiling { seeds: 7, late: 5, ms: 9000 };
     let mut paused = shipped("radio-pause");
     paused.expect.excuse = vec![[0.0, 35.0]];
-    ceiling.assert_timely(&paused, &Options { cpu_factor: 48.0, ..Options::default() }, SOMETIMES);
+    ceiling.assert_timely(&paused, &Options { cpu_factor: 52.0, ..Options::default() }, SOMETIMES);
 }
 
 #[test]
