@@ -38,7 +38,7 @@ On round trips of 300 ms a paused node counts as missing, so a real harm was pla
 | With it | 2,521 | 2,499 | 2,689 | 3,442 | 3 |
 
 So nothing had become slower, and the old ceiling was one that the old program kept only in its own 31 seeds. The test now has 155 seeds, among them those 31. It allows the same share of misses, and also bounds the mean at 2,570 ms.
-It is looser in one respect: all misses but one must be within 3.5 s, and that one within 7 s, as for the other ceilings.
+It is looser in one respect: a miss may take 3.5 s and not 3.1, which the old program did not keep either. A second reader had it hold every miss to that.
 
 The new deal also took the last miss out of the 127 seeds of an expected failure, that of radio gauges on processors 48 times slower after a pause. The fault is still there. In seeds 1 to 7, with and without forwarding,
 one and none miss at 49 times, none at 50, and two and four at 52. So that test now runs at 52, under the same ceiling.

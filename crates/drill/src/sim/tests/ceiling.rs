@@ -29,7 +29,7 @@ impl Ceiling {
         }
     }
 
-    pub(super) fn hold(self, mut misses: Vec<u32>) {
+    fn hold(self, mut misses: Vec<u32>) {
         misses.sort_unstable_by(|a, b| b.cmp(a));
         let is_within = misses.iter().zip([2 * self.ms, self.ms]).all(|(&took, most)| took <= most);
         println!("these are the misses, in milliseconds: {misses:?}");
