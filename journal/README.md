@@ -53,6 +53,7 @@ These replace many of the entries under [Bugs](#bugs).
 
 | Entry | Question |
 |---|---|
+| [ending-the-guesses](ending-the-guesses.md) | What became of 73 known losses and wrong answers, and why did the source not shrink? |
 | [rows-known-by-their-times](rows-known-by-their-times.md) | How does a gauge know which rows are new, and how old those without times are? |
 | [stated-meanings](stated-meanings.md) | Why is no value judged by its neighbours, and how are test rows and second series kept out? |
 | [periods-of-rain](periods-of-rain.md) | How is lost and doubled rain found, and what does a counter do at resets? |
@@ -68,6 +69,7 @@ These replace many of the entries under [Bugs](#bugs).
 | [stamps-without-a-clock](stamps-without-a-clock.md) | How does a node know the folder that last voted? |
 | [expiry-by-the-peers-clocks](expiry-by-the-peers-clocks.md) | Whose clock decides that an order has expired? |
 | [archives-begin-anywhere](archives-begin-anywhere.md) | What may a node do without, when archives have holes? |
+| [bug-last-copies-passed-for-checked](bug-last-copies-passed-for-checked.md) | How could the last copy of a stretch still go unchecked? |
 | [revocation-lists](revocation-lists.md) | What should a node do when a list is stale, forged or missing? |
 | [what-buckets-take-and-cost](what-buckets-take-and-cost.md) | Which buckets can hold an archive, and what does checking one cost? |
 | [drawn-copies](drawn-copies.md) | How does a radio gauge beat 16 liars with 15 copies? |
