@@ -10,7 +10,7 @@ use crate::wire::message::encode;
 use crate::{Rejected, Time};
 
 impl Mesh {
-    /// Takes a [frame](is_frame) from anyone. Returns its source and its payload, if it has one for this node's engine.
+    /// Takes a [frame](super::is_frame) from anyone. Returns its source and its payload, if it has one for this node's engine.
     pub fn receive_frame<'a>(
         &mut self,
         now: Time,
