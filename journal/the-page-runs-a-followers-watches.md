@@ -60,3 +60,8 @@ The node now keeps each rule's high gauges in `rules.high`, which it writes when
 A first form held the gauges' evidence in memory too. The test with 400 sums then lost a rise, and passed again once only a digest was held.
 
 A wrong guess: we blamed the node's peak on the copy of all watches that is made for the cache. With 4,000 gauges, 480,000 entries, a level and a rise, an idle node peaked at 116 MB with that copy and 117 MB without it, in three runs each, so the copy stays. The node had 36 MB before the first look, so these rules add about 80 MB to whatever else it needs.
+
+## Which windows give way
+
+When memory ran short, every window was emptied, so 399 sums over six hours also blinded a rise over 15 minutes. Whether the rise could alert afterwards depended on where the last shortage fell.
+Its test passed on idle cores, and failed six times of six on busy ones. The longest windows are now emptied first, and shorter ones only if that is not enough.

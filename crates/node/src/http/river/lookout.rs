@@ -323,7 +323,7 @@ impl Lookout {
         }
     }
 
-    /// Windows are what takes memory, so they are emptied when it is short.
+    /// Windows are what takes memory, so they are emptied when it is short: the longest first, and no more than need be.
     fn give_way(&mut self, size: u64) {
         self.outgrown_at.take_if(|then| then.elapsed() > SHORT_FOR);
         if self.setting.is_short() {
@@ -331,7 +331,10 @@ impl Lookout {
             if let Some(back) = &mut self.back {
                 back.watches.retain(|(_, watch)| watch.rule().window_ms == 0);
             }
-            self.begin_anew(size, |rule| rule.window_ms > 0);
+            let mut windows = BTreeSet::from_iter(self.rules().map(|rule| rule.window_ms));
+            while let Some(longest @ 1..) = windows.pop_last().filter(|_| self.setting.is_short()) {
+                self.begin_anew(size, |rule| rule.window_ms == longest);
+            }
         }
     }
 }
