@@ -20,8 +20,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::access::{Access, Visitor};
 use super::socket::Socket;
+use crate::service::access::{Access, Visitor};
 
 /// How long a connection may go on starting new work before others get their turn.
 pub(super) const TURN: Duration = Duration::from_micros(250);
@@ -38,9 +38,9 @@ type Request = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// What one listener serves, and to whom.
 #[derive(Clone)]
-pub(super) struct Door {
-    pub(super) router: Router,
-    pub(super) access: Arc<Access>,
+pub(crate) struct Door {
+    pub(crate) router: Router,
+    pub(crate) access: Arc<Access>,
 }
 
 /// The times that a connection's socket and its requests share.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use super::client::ConnectionId;
+use crate::service::client::ConnectionId;
 
 /// What one connection holds of whatever is short.
 pub(super) struct Holding {

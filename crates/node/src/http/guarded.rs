@@ -8,10 +8,10 @@ use axum::Router;
 use tidewatch_net::FileError;
 use tokio::net::TcpListener;
 
-use super::access::Access;
 use super::connection::Door;
 use super::server::{self, Scope};
 use crate::node::fit_to_descriptors;
+use crate::service::access::Access;
 use crate::{Limits, Tls, allow_all_descriptors};
 
 /// A client that has taken no byte for this long is closed. An archive may need three minutes to read a segment.

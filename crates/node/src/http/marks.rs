@@ -8,10 +8,10 @@ use axum::extract::{Path, State};
 use tidewatch_client::api::{Problem, path};
 use tidewatch_proof::{Receipt, SensorId, StateProof, TimeProof};
 
-use super::Api;
-use super::failure::{Answer, NoQuery};
 use super::read::Otherwise;
-use super::recency::Recency;
+use crate::failure::{Answer, NoQuery};
+use crate::service::Api;
+use crate::service::recency::Recency;
 
 /// The receipt of the newest mark
 #[utoipa::path(get, path = path::NEWEST_MARK, tag = "read", responses(

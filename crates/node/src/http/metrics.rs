@@ -15,10 +15,11 @@ use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use tidewatch_client::api::Problem;
 
-use super::failure::{Failure, NoQuery};
-use super::recency::Recency;
-use super::{Api, NodeStatus};
 use crate::Condition;
+use crate::failure::{Failure, NoQuery};
+use crate::service::Api;
+use crate::service::recency::Recency;
+use crate::service::status::NodeStatus;
 
 pub(super) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -12,7 +12,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
 
-use super::{Api, river};
+use super::river;
+use crate::service::Api;
 
 /// The page itself, for the path `/`.
 pub const INDEX: &str = include_str!("../../page/index.html");
@@ -72,7 +73,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .route("/", get(async || file("index.html", INDEX)))
         .route("/page/valley.json", get(valley))
         .route("/page/river.json", get(river::overview))
-        .route("/page/hydrograph.json", get(river::hydrograph))
+        .route("/page/hydrograph.json", get(super::hydrograph::hydrograph))
 }
 
 async fn valley(State(api): State<Arc<Api>>) -> Response {

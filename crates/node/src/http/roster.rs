@@ -1,7 +1,6 @@
 //! The routes by which the roster is followed and changed. A node need not be serving to tell what it has.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::Json;
@@ -21,18 +20,16 @@ use tidewatch_protocol::{Input, PIECE_ENTRIES, Refusal, Standing};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::Api;
-use super::failure::{Answer, Failure, NoQuery};
-use super::recency::Recency;
 use super::submit::read_body;
 use crate::bridge::{Request, STUCK_AFTER};
+use crate::failure::{Answer, Failure, NoQuery};
 use crate::keys::Handed;
+use crate::service::Api;
+use crate::service::recency::Recency;
 use crate::{Program, heap};
 
 /// JSON doubles a text's quotes, tabs and line ends.
 const CHANGE_BYTES_MAX: usize = 2 * ChangeText::BYTES_MAX + BODY_BYTES_MAX;
-/// How long an answer waits for a change to reach the disk.
-const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
 /// So all nodes together look at one stray peer a second, and no peer can keep one of them for longer than this.
 const STRAY_PAUSE_PER_NODE: Duration = Duration::from_secs(1);
 const STRAY_TIME_MAX: Duration = Duration::from_secs(60);
@@ -210,30 +207,6 @@ pub(super) async fn order(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -
 }
 
 impl Api {
-    pub(super) fn roster_status(&self) -> RosterStatus {
-        let place = self.bridge.place();
-        let Standing { roster, staged, is_prepared, .. } = &place.standing;
-        RosterStatus {
-            epoch: roster.params().epoch,
-            roster: roster.hash(),
-            uncovered: self.comparison.own.filter(|_| roster.params().epoch == 1),
-            key: place.key,
-            node: place.seat(),
-            staged: staged.clone(),
-            serving: self.bridge.is_serving(),
-            prepared: *is_prepared,
-            log_size: self.log.size(),
-            ordered_size: self.bridge.ordered_size.load(SeqCst),
-            floor: self.log.floor(),
-            checked: self.archives.checked(),
-            first_mark: Some(self.log.first_mark()).filter(|&index| index < u64::MAX),
-            prefix: None,
-            damaged_pieces: self.log.health().damaged_pieces + self.archives.unchecked_pieces(),
-            prospect: None,
-            quorum: None,
-        }
-    }
-
     /// Reads a body, and checks it against the roster where the pairings hold up no other client.
     pub(super) async fn checked<T: DeserializeOwned, U: Send + 'static>(
         self: &Arc<Self>,
@@ -253,23 +226,10 @@ impl Api {
         })
         .await
     }
-
-    pub(super) async fn hand_over(
-        &self,
-        input: Input,
-        is_done: impl Fn(&Standing) -> bool,
-    ) -> Answer<RosterStatus> {
-        let mut places = self.bridge.place.subscribe();
-        let handed = timeout(SAVE_TIME_MAX, self.bridge.ask(|reply| Request::Handle(input, reply))).await;
-        handed.ok().flatten().ok_or_else(Failure::busy)?;
-        // The answer tells how far it has come.
-        let _ = timeout(SAVE_TIME_MAX, places.wait_for(|place| is_done(&place.standing))).await;
-        Ok(Json(self.roster_status()))
-    }
 }
 
 /// Warns if the node could not ask its peers what they hold. Otherwise that would come to light only once it has lost its disk.
-pub(super) async fn check_peers_certificates(api: Arc<Api>) {
+pub(crate) async fn check_peers_certificates(api: Arc<Api>) {
     loop {
         let (roster, own) = (api.roster(), api.bridge.place().key);
         let peers = roster.nodes().iter().filter(|it| it.keys.key != own && it.http.starts_with("https://"));
@@ -293,7 +253,7 @@ pub(super) async fn check_peers_certificates(api: Arc<Api>) {
 
 /// Looks now and then at one peer that is not heard. If the nodes have changed since its roster, it may know none of them.
 /// A node that does not serve looks too, since its quorum may need that peer.
-pub(super) async fn fetch_strays(api: Arc<Api>) {
+pub(crate) async fn fetch_strays(api: Arc<Api>) {
     loop {
         sleep(STRAY_PAUSE_PER_NODE * api.roster().params().nodes as u32).await;
         let roster = api.roster();

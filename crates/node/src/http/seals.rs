@@ -1,19 +1,16 @@
-//! Seals that only somebody outside the valley still has.
+//! The request that shows a node a seal.
 
-use std::sync::Arc;
-
+use crate::failure::{Answer, Failure, NoQuery};
+use crate::http::submit::read_body;
+use crate::service::Api;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use std::sync::Arc;
 use tidewatch_client::api::{BODY_BYTES_MAX, Problem, RosterStatus, path};
-use tidewatch_proof::{Roster, Round, Seal};
+use tidewatch_proof::{Roster, Seal};
 use tidewatch_protocol::Input;
-
-use super::Api;
-use super::failure::{Answer, Failure, NoQuery};
-use super::submit::read_body;
-use crate::bridge::Bridge;
 
 /// Show the node a seal
 ///
@@ -37,16 +34,4 @@ pub(super) async fn show_seal(State(api): State<Arc<Api>>, _: NoQuery, body: Bod
     let check = |roster: &Roster, seal: Seal| seal.verify(roster).map(|()| Box::new(seal));
     let seal = api.checked(bytes.into(), BODY_BYTES_MAX, check).await?;
     api.hand_over(Input::Seal(seal), |_| true).await
-}
-
-impl Api {
-    /// Anyone may show a seal, and thousands of gauges may show the same, so only news costs a pairing.
-    pub(super) fn is_news(&self, seal: &Seal) -> bool {
-        self.bridge.wants_seal_after().is_some_and(|round| seal.head.round > round)
-    }
-}
-
-/// The round after which clients are asked for a seal. They are not while one of a lost log may still be running.
-pub(super) fn asked_after(bridge: &Bridge) -> Option<Round> {
-    bridge.wants_seal_after().filter(|_| !bridge.place().standing.roster.may_repeat_lost_rounds())
 }

@@ -44,7 +44,7 @@ pub(super) trait Layer: Duplex {
 }
 
 /// Sets the options that accepted sockets inherit.
-pub(super) fn prepare(listener: &TcpListener) -> io::Result<()> {
+pub(crate) fn prepare(listener: &TcpListener) -> io::Result<()> {
     let listener = SockRef::from(listener);
     // Without it an answer can wait 40 ms for an acknowledgement.
     listener.set_tcp_nodelay(true)?;

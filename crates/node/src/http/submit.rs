@@ -17,10 +17,11 @@ use tidewatch_client::api::{
 use tidewatch_proof::Entry;
 use tokio::time::timeout;
 
-use super::client::CLIENT;
-use super::failure::{Failure, NoQuery, with_status};
-use super::run::{Run, Terms};
-use super::{Api, lines, streamed};
+use super::{lines, streamed};
+use crate::failure::{Failure, NoQuery, with_status};
+use crate::service::Api;
+use crate::service::client::CLIENT;
+use crate::service::run::{Run, Terms};
 
 /// Submit entries, and wait for their receipts
 ///

@@ -6,8 +6,8 @@ use tidewatch_client::api::{SENSOR_ENTRIES_MAX, Side};
 use tidewatch_proof::{Point, Run, SensorId, Stretch, TimeSpan};
 use tidewatch_store::ReadError;
 
-use crate::http::Api;
-use crate::http::failure::Failure;
+use crate::failure::Failure;
+use crate::service::Api;
 
 impl Api {
     /// The first of a sensor's entries in a span, from an index below the floor on, with none left out.

@@ -1,7 +1,6 @@
 //! One sensor's history: its entries, the past states that prove them, and its readings in a span.
 
 mod archived;
-mod pace;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,11 +20,10 @@ use tidewatch_proof::{Dated, Payload, Point, Run, SensorId, StateProof, Stretch,
 use tidewatch_store::{ReadError, Reader};
 use tokio::time::Instant;
 
-pub(super) use self::pace::Pace;
-use super::Api;
-use super::failure::{Answer, Failure};
 use super::read::Otherwise;
-use super::recency::Recency;
+use crate::failure::{Answer, Failure};
+use crate::service::Api;
+use crate::service::recency::Recency;
 
 /// A page begins no further step after this, or once it has so many readings.
 const PAGE_TIME: Duration = Duration::from_millis(500);

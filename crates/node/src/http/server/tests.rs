@@ -1,6 +1,7 @@
 //! The order of turns, with conversations that only count them.
 
 use std::future::poll_fn;
+use std::sync::atomic::AtomicU64;
 use std::task::Poll;
 
 use tokio::sync::mpsc::UnboundedReceiver;

@@ -1,0 +1,12 @@
+//! What a node keeps of the log. `docs/archives.md` has the rules.
+//!
+//! Its [keeper] checks what the archives hold, and by that drops old entries, or [skips](skipper) to a snapshot.
+//! None of this is on the protocol's thread.
+
+mod arrears;
+mod keeper;
+mod mend;
+mod skipper;
+
+pub use self::arrears::owe_all_checks;
+pub(crate) use self::keeper::keep;
