@@ -1,702 +1,28 @@
 # The design journal
 
-Each entry tells of one decision: the problem, the options with their numbers, and what we got wrong. An entry is true of the commits
-that it names. Where it differs from [the specification](../docs/protocol.md), the specification is right.
+The journal says why Tidewatch is as it is. An entry is true of the commits that it names. Where it differs from [the specification](../docs/protocol.md), the specification is right.
 [The glossary](../docs/glossary.md) explains the words.
+
+| Folder | Holds |
+|---|---|
+| [decisions](decisions/README.md) | one entry for each key decision: the problem, the options with their numbers, and the wrong guesses. An entry that a later one has replaced says so |
+| [reports](reports/README.md) | reviews, independent checks and figures |
+| [bugs](bugs/README.md) | how each bug showed, its cause, what was tried, and what the fix cost |
+
+## Ten entries to read first
+
+| Entry | Question |
+|---|---|
+| [choice-of-design](decisions/choice-of-design.md) | Which of three designs, and what was wrong with its first draft? |
+| [overlay](decisions/overlay.md) | How does gossip get past liars without judging anyone? |
+| [splits](decisions/splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
+| [complaints](decisions/complaints.md) | What cured that? |
+| [slots-or-lottery](decisions/slots-or-lottery.md) | Would a secret lottery in every round beat standing authors? |
+| [forwarding](decisions/forwarding.md) | How do nodes reach peers that they cannot hear, past relays that lie? |
+| [freshness](decisions/freshness.md) | How does one node's answer prove that a view is new? |
+| [rules-with-stated-periods](decisions/rules-with-stated-periods.md) | How does a rule know that readings are missing? |
+| [one-restore](decisions/one-restore.md) | How does a valley go on after it has lost more journals than it can spare? |
+| [honest-bench](decisions/honest-bench.md) | Why did the simulator pass a drill that real nodes failed? |
 
 Language models wrote the code and these entries, and made every review and check that they tell of. A *reader* is a model that had not written what it read, and no person has reviewed the work.
 A trial *by hand* is one that a model made command by command, outside the tests.
-
-For the main story, read [the choice of design](choice-of-design.md), [the cascade](splits.md) that 1,000 real nodes fell into,
-and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at the end.
-
-## The design
-
-| Entry | Question |
-|---|---|
-| [research](research.md) | Had anyone done this, and where did similar systems break? |
-| [choice-of-design](choice-of-design.md) | Which of three designs, and what was wrong with its first draft? |
-| [baseline](baseline.md) | What did the first whole version measure? |
-| [lanes-and-samples](lanes-and-samples.md) | How many lanes, how many levels of gathering, and how do vertices spread? |
-| [sealing-on-foresight](sealing-on-foresight.md) | Can a round do with two certificates, not three? |
-| [overlay](overlay.md) | How does gossip get past liars without judging anyone, and which old rules could go? |
-| [slots-or-lottery](slots-or-lottery.md) | Would a secret lottery in every round beat standing authors, and where does the wait go under liars? |
-| [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
-| [laggards](laggards.md) | Why did a node that fell behind on a narrow link never come back, and what brings it back now? |
-| [runs-of-datagrams](runs-of-datagrams.md) | Why were long and jittery links slower than in 0.1.0, and which proofs of a rate count? |
-| [fetch-at-full-rate](fetch-at-full-rate.md) | How much of its link does a fetch use, and why did the nodes of one busy machine take 14 s to catch up? |
-| [spare-work](spare-work.md) | Which work does an overloaded node leave out, and which cures for a flood did not help? |
-| [bytes-in-trouble](bytes-in-trouble.md) | Where did the bytes go on full links and in a flood, and which were needless? |
-| [floods-and-false-verdicts](floods-and-false-verdicts.md) | How does a gauge tell a slow valley from a lying node, and what else made work in a flood and on thin links? |
-| [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
-| [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
-| [packs](packs.md) | How does ten minutes' backlog drain in seconds, and why is a pack no longer than a reading? |
-| [marks](marks.md) | How are the time and the sensors' states sealed without a new head, and what does that cost? |
-| [light-followers](light-followers.md) | How does a gate follow three gauges on 20 kbit/s, and still raise the same alerts? |
-| [epochs](epochs.md) | How do gauges and nodes change while the log goes on, and how long does it pause? |
-| [archives](archives.md) | How is history kept elsewhere, when may a node delete it, and how is a lost valley rebuilt without a fork? |
-| [rosters-in-the-large](rosters-in-the-large.md) | Do changes hold when a valley grows, spans machines or meets its retired keys? |
-| [changing-the-protocol](changing-the-protocol.md) | How does a later release take over without a valley being stopped by hand? |
-| [edge-review](edge-review.md) | Can marks or a change of the roster be made to fork the log, lose a reading or mislead a client? |
-| [checkpoint-spacing](checkpoint-spacing.md) | How often should a node write every sensor's state, and what does a restart then cost? |
-| [opening-old-journals](opening-old-journals.md) | How does a round that an old release left open get finished by a new one? |
-| [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
-| [ten-jobs](ten-jobs.md) | Can a flood authority's jobs be done from the manual alone? Two models tried |
-| [history](history.md) | How is one gauge's night proved whole, without reading the log or adding an index? |
-| [unsealed-alerts](unsealed-alerts.md) | How does a siren that is cut off hear of a flood that nothing can save? |
-| [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
-| [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
-
-## Stating what used to be guessed
-
-These replace many of the entries under [Bugs](#bugs).
-
-| Entry | Question |
-|---|---|
-| [ending-the-guesses](ending-the-guesses.md) | What became of 73 known losses and wrong answers, and why did the source not shrink? |
-| [rows-known-by-their-times](rows-known-by-their-times.md) | How does a gauge know which rows are new, and how old those without times are? |
-| [stated-meanings](stated-meanings.md) | Why is no value judged by its neighbours, and how are test rows and second series kept out? |
-| [periods-of-rain](periods-of-rain.md) | How is lost and doubled rain found, and what does a counter do at resets? |
-| [rules-with-stated-periods](rules-with-stated-periods.md) | How does a rule know that readings are missing, and what does it make of a doubtful date? |
-| [gauges-are-judged-by-stated-periods](gauges-are-judged-by-stated-periods.md) | How does the list of gauges know a period? |
-| [the-page-runs-a-followers-watches](the-page-runs-a-followers-watches.md) | Where does the page get its answers, and why not from a state file? |
-| [imports](imports.md) | How does an old record say that it is one, and what if nobody says so? |
-| [confirmed-feeds](confirmed-feeds.md) | What may a bookmark pass? |
-| [light-proofs-are-tied](light-proofs-are-tied.md) | How does a light follower know that a proof is of its own log? |
-| [which-roster-sealed-it](which-roster-sealed-it.md) | What can `verify` say about the roster? |
-| [one-restore](one-restore.md) | How does a valley go on after it has lost more journals than it can spare? |
-| [who-may-vote-at-a-start](who-may-vote-at-a-start.md) | When may a starting node vote, after a reboot and behind dead links? |
-| [stamps-without-a-clock](stamps-without-a-clock.md) | How does a node know the folder that last voted? |
-| [expiry-by-the-peers-clocks](expiry-by-the-peers-clocks.md) | Whose clock decides that an order has expired? |
-| [archives-begin-anywhere](archives-begin-anywhere.md) | What may a node do without, when archives have holes? |
-| [bug-last-copies-passed-for-checked](bug-last-copies-passed-for-checked.md) | How could the last copy of a stretch still go unchecked? |
-| [revocation-lists](revocation-lists.md) | What should a node do when a list is stale, forged or missing? |
-| [what-buckets-take-and-cost](what-buckets-take-and-cost.md) | Which buckets can hold an archive, and what does checking one cost? |
-| [drawn-copies](drawn-copies.md) | How does a radio gauge beat 16 liars with 15 copies? |
-
-## The mesh
-
-| Entry | Question |
-|---|---|
-| [shared-links-in-drills](shared-links-in-drills.md) | How does a drill show a link that many nodes share, and does the kernel agree? |
-| [forwarding](forwarding.md) | How do nodes reach peers that they cannot hear, past relays that lie? |
-
-## Waiting, and giving up
-
-In the order of their writing: the later ones revise the earlier.
-
-| Entry | Question |
-|---|---|
-| [timers](timers.md) | How do nodes choose their waits, and keep in step without clocks? |
-| [thin-links](thin-links.md) | Why did a valley on cellular links collapse? |
-| [collapse-on-full-machines](collapse-on-full-machines.md) | Why did a valley on full machines never recover? |
-| [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
-| [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
-| [regrouping](regrouping.md) | Why did a restarted quorum wait for its fence, its laggards and its backlog, and how should a fetch choose its peers? |
-| [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
-| [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
-| [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
-| [tickets-and-timeouts](tickets-and-timeouts.md) | How does an eviction become cheap, and who follows a dismissed author? It replaces most timers of the entries above. |
-| [late-tickets](late-tickets.md) | Why did half a second's outage stall the log for two, and what did random scenarios find? |
-| [hamlet](hamlet.md) | What did a valley of four on radio modems still wait for? |
-| [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
-| [bad-authors](bad-authors.md) | How do censors lose their lanes sooner, and which timers for authors can go? |
-| [dismissals-at-full-size](dismissals-at-full-size.md) | Where does the time go when authors fail among 1,000 real nodes? |
-| [bare-quorum-at-full-size](bare-quorum-at-full-size.md) | What does a quorum wait for once a third of 1,000 nodes are dead or lying? |
-| [known-misses-at-1-0](known-misses-at-1-0.md) | Which small valleys still miss the 3 s, how often, and by how much? |
-
-## Clients and backlogs
-
-| Entry | Question |
-|---|---|
-| [sending-policy](sending-policy.md) | When does a sensor send again, and to whom? |
-| [slow-log-or-bad-node](slow-log-or-bad-node.md) | How does it tell a slow log from a node that sits on its reading? |
-| [slowest-readings](slowest-readings.md) | Why did a few readings wait 10 s in a log that never stalled for 2? |
-| [hedged-requests](hedged-requests.md) | How does a gauge lose little to a node that lies, with fewer rules? |
-| [throughput](throughput.md) | How many readings a second can two cores log, and how does that compare with Simplex and CometBFT? |
-| [large-vertices](large-vertices.md) | What if nodes' files differ on the allowances, and what do liars gain by the vertices that those permit? |
-| [writing-once](writing-once.md) | How can the journal do without its second copy, and still notice rot? |
-| [the-door](the-door.md) | How does a valley that is offered too much go on logging all that it can? |
-| [overload](overload.md) | What still lowers the log's rate under overload: a cold start, full links, shares, or the size of vertices? |
-| [one-proof-for-many-readings](one-proof-for-many-readings.md) | How can firmware settle many readings at once, and never a wrong one? |
-| [firmware-follows-rosters](firmware-follows-rosters.md) | How does a microcontroller follow changes of the roster? |
-| [radio-gauges](radio-gauges.md) | How does a microcontroller get a receipt over a link that loses a fifth of its packets? |
-| [receipt-storm](receipt-storm.md) | Why did a backlog bury the nodes in requests for receipts? |
-| [old-receipts](old-receipts.md) | How do thousands of gauges get receipts from the disk at once? |
-| [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
-| [declared-input](declared-input.md) | How does a gauge read what real loggers write, and sign nothing that it has guessed? |
-| [mqtt-sessions](mqtt-sessions.md) | What does a gauge do about bridges, lost sessions, old brokers and topics that cannot be left? |
-| [many-gauges](many-gauges.md) | How does one process serve a thousand gauges? |
-| [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
-| [losing-a-row](losing-a-row.md) | What still made a gauge lose, change or double a row, and when is a loss signed as a gap? |
-| [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? |
-| [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
-| [freshness](freshness.md) | How does one node's answer prove that a view is new, and what does that cost a resting valley? |
-| [fresh-on-a-lost-log](fresh-on-a-lost-log.md) | Why did a gate say clear in a flood after a restore, and what ties a proof to the log that a follower holds? |
-| [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
-| [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
-| [rules-on-log-time](rules-on-log-time.md) | What do rules make of late, doubled and misdated readings once the log has time, and what must a follower store? |
-| [breaking-the-gate](breaking-the-gate.md) | How could a gate still be told wrong, and what tells one flood from the next while the all-clear waits? |
-| [wary-rules](wary-rules.md) | Which floods did only 0.1.0 alert in, what did a third attack on the gate find, and how does an export reach a far broker? |
-| [gate-state](gate-state.md) | How is a gate never told that all is well in a flood, and how does a follower keep up on a thin link? |
-| [whole-answers](whole-answers.md) | How is no answer cut short in silence, and no secret printed in an error? |
-
-## The node and its costs
-
-| Entry | Question |
-|---|---|
-| [node-runtime](node-runtime.md) | Which threads does a node have, and how does it bear slow clients? |
-| [storage](storage.md) | How are votes and entries laid out on disk, and a torn write told from rot? |
-| [slow-disks](slow-disks.md) | Why did a node with a slow disk fall ever further behind, and what must wait for a sync? |
-| [syncs-before-votes](syncs-before-votes.md) | Why did a vote wait for five or six syncs, where one would do? |
-| [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
-| [own-signature-code](own-signature-code.md) | Is our own signature code worth keeping, and can it cost less? |
-| [cpu](cpu.md) | Where does the rest of the processor's time go? |
-| [around-the-protocol](around-the-protocol.md) | What do the kernel, the allocator and the store cost, and why did a drill's gauges jam while the valley was well? |
-| [bytes](bytes.md) | What does a node send in flood, and how was a sixth taken off it? |
-| [memory](memory.md) | What keeps a node under 128 MB? |
-| [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
-| [tls](tls.md) | How do clients get through TLS, tokens, proxies, dead name servers and NATs, and at what cost? |
-| [nodes-behind-nats](nodes-behind-nats.md) | How is a node found again after its address changes? |
-| [encrypted-datagrams](encrypted-datagrams.md) | Can datagrams be encrypted for under 3% of a node's processor time? |
-| [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
-| [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
-| [the-river-on-the-page](the-river-on-the-page.md) | Who runs the rules for the page, and what does a node pay for it? |
-| [margin-and-rosters](margin-and-rosters.md) | How many nodes can really be spared, and how does a wrong roster show itself? |
-
-## Testing
-
-| Entry | Question |
-|---|---|
-| [real-drills](real-drills.md) | How are real faults put on 1,000 processes across machines? |
-| [simulator](simulator.md) | How does a run on many threads replay exactly? |
-| [honest-bench](honest-bench.md) | Where was the bench too kind, and why did the simulator pass a drill that real nodes failed? |
-| [full-machines](full-machines.md) | What does the overlay cost on real nodes, and what happens when the processors are full? |
-| [liars](liars.md) | How are liars written so that they try to win? |
-| [model-checker](model-checker.md) | How can every execution of four real nodes be tried in half a minute, and what did the checker miss at first? |
-| [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
-| [last-hunts-of-1-0](last-hunts-of-1-0.md) | What did the last planted bugs, fuzzers and swarm find, and are the loosened tests strict again? |
-| [attack-review](attack-review.md) | What did models find by reading as attackers? Which tests were changed, and are they as strict? |
-| [gossip-review](gossip-review.md) | What can liars do to the overlay and the congestion controller? |
-| [worst-liars](worst-liars.md) | Which strategy does most harm now that authors are elected, and which ones failed? |
-| [gate-review](gate-review.md) | What did a second attack on followers, alerts and commands find, and are the changed tests as strict? |
-| [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
-| [outside-check](outside-check.md) | What did the second black-box checker find, run by run? |
-| [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
-| [first-check-of-1-0](first-check-of-1-0.md) | Which promises held in the first independent check of 1.0, and which broke? |
-| [last-checks-of-1-0](last-checks-of-1-0.md) | What did the search for faults before 1.0 find, and which promises held on the final program? |
-| [figures-of-1-0](figures-of-1-0.md) | How does 1.0 stand on 1,000 real nodes, and why can a bare quorum still stall? |
-| [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
-| [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
-| [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |
-| [leaner-nodes](leaner-nodes.md) | How can a node at the usual load be quicker, cheaper and smaller? |
-| [pairing-in-lanes](pairing-in-lanes.md) | Should certificates be checked by our own vector code? |
-| [slowing-down](slowing-down.md) | How should a valley that is short of processor time slow down? |
-| [earlier-figures](earlier-figures.md) | What did 0.1.0 and its predecessors measure? |
-| [marks-at-full-size](marks-at-full-size.md) | What do marks, log time, nonces and epochs cost together, on 100 and on 1,000 real nodes? |
-| [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
-| [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |
-| [comparing-with-simplex](comparing-with-simplex.md) | How was Commonware's Simplex tuned, and where does it beat us? |
-| [short-manual](short-manual.md) | How did the manual lose two fifths of its words, and where did their facts go? |
-
-## Bugs
-
-Reviews of commit `01c2cc0` found most of these, and the attempts to break their fixes found the rest. Each file tells how a bug showed, its cause, what was tried, its test and what the fix cost.
-Ids that share a row are one bug, found more than once. What is left of a bug is among [the known issues](../docs/known-issues.md), or is a limit that the manual states.
-
-### Gauges and the firmware
-
-| Id | Bug | Status |
-|---|---|---|
-| [G1](bug-g1-rewinding-node.md) | One lying node held a firmware gauge for ever | fixed |
-| [G2](bug-g2-dawdling-node.md) | One lying node made a firmware gauge's delay grow without bound | fixed |
-| [G3](bug-g3-rain-header.md) | The word "Rain" in an ignored column cost every later row | fixed |
-| [G4](bug-g4-rows-lost-with-neighbours.md) | Good rows were dropped with their neighbours | fixed |
-| [G5](bug-g5-half-a-line.md) | Half a line was signed as a value | fixed, but for input that looks alike |
-| [G6, K2](bug-g6-k2-mqtt-twice.md) | MQTT messages were logged twice, by the hundred | fixed, but for input that looks alike |
-| [G7](bug-g7-full-disk.md) | A backlog that filled the disk was never handed in | partly fixed |
-| [G8, K1](bug-g8-k1-gap-receipt.md) | A liar used a gap's receipt to have a saved reading signed again | fixed |
-| [G9](bug-g9-oversize-messages.md) | After some oversize messages the gauge heard nothing more | fixed |
-| [G10](bug-g10-dollar-topics.md) | Messages on topics that start with `$` were acknowledged and thrown away | fixed |
-| [G11](bug-g11-clean-stop.md) | A clean stop lost lines that had been read, and exited with 0 | fixed |
-| [G12](bug-g12-signed-again-twice.md) | A reading that was signed again could be logged twice | fixed |
-| [G13](bug-g13-gauge-memory.md) | One liar took a waiting gauge to 280 MB | fixed |
-| [G14](bug-g14-unread-output.md) | A gauge whose output was not read stopped, and ignored SIGTERM | fixed |
-| [G15](bug-g15-unknown-header.md) | Rows under an unknown header were signed under the old columns | fixed, but for input that looks alike |
-| [G16](bug-g16-c-example-input.md) | The C example signed what was no level | fixed |
-| [G17](bug-g17-lost-spool.md) | Firmware whose spool was lost dropped its readings | partly fixed |
-| [G18](bug-g18-bad-sector.md) | One bad sector stopped the gauge at every start, and waiting rows were dated late | partly fixed |
-| [G19](bug-g19-earlier-topic.md) | After a change of topic, MQTT messages were logged twice | partly fixed |
-| [G31](bug-g31-liar-and-interval.md) | With a `receipt_interval`, one liar held a gauge's readings for that interval | partly fixed |
-| [G32](bug-g32-slow-radio-links.md) | Radio gauges on slow links missed the 3 s | partly fixed |
-| [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge was slow to find a live node | fixed |
-| [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
-| [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
-| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | fixed by [the new spool](one-store-one-commit.md) |
-| [G36](bug-g36-unread-reserve.md) | A read that fails at a start has the rows of the reserve wiped | fixed by [the new spool](one-store-one-commit.md) |
-| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | fixed by [the new spool](one-store-one-commit.md) |
-| [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | fixed by [the new spool](one-store-one-commit.md) |
-| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | fixed by [the new spool](one-store-one-commit.md) |
-| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | fixed by [the new spool](one-store-one-commit.md) |
-| [O11](bug-o11-file-logged-twice.md) | A gauge logs a whole file twice, after a torn bookmark or a `chmod` | fixed |
-| [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | fixed |
-| [K4](bug-k4-covered-readings.md) | The firmware called a reading saved that was not in the log | fixed |
-
-### Gates, followers and the page
-
-| Id | Bug | Status |
-|---|---|---|
-| [A1](bug-a1-late-seals.md) | One liar kept a gate `clear` for a minute after a flood was saved | fixed |
-| [A2](bug-a2-export-on-a-thin-link.md) | An export that catches up chokes a thin link | fixed |
-| [A3, A7, K3](bug-a3-a7-k3-history-sent-again.md) | History that is sent again gives `clear`, or an all-clear, in a flood | [redesigned](rules-on-log-time.md) |
-| [A4](bug-a4-liar-streams-empty-pages.md) | One lying node stops the follower's state | fixed |
-| [A5](bug-a5-state-waits-at-the-broker.md) | Over MQTT the state waits for exports and documents | fixed |
-| [A6](bug-a6-follower-exits-on-a-full-disk.md) | The follower exits at the alert if its disk is full | fixed |
-| [A8](bug-a8-readings-logged-twice.md) | A reading that is logged twice raises a false alert | [redesigned](rules-on-log-time.md) |
-| [A9](bug-a9-second-flood-has-no-alert.md) | With `agree`, a second flood gets no alert document | fixed |
-| [A10](bug-a10-page-forgets-a-level.md) | The page forgets a flooded gauge whose newest entry has no level | fixed |
-| [A11](bug-a11-clocks-export-and-python.md) | Clocks that are ahead, an unsynced export, and Python's `follow` | fixed |
-| [A12](bug-a12-followers-with-one-secret.md) | Followers with one secret can speak for each other | [redesigned](rules-on-log-time.md) |
-| [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | [redesigned](rules-on-log-time.md) |
-| [O17](bug-o17-true-alert-after-an-upgrade.md) | `verify` calls a true alert false, if its follower was upgraded shortly before | [redesigned](rules-on-log-time.md) |
-| [O12](bug-o12-inexact-exports.md) | JSON and SenML exports are off in the last digits of extreme values | fixed |
-| [O8](bug-o8-false-rise-after-old-samples.md) | A falling river raised an alert for a rise | fixed |
-
-### Nodes, their disks and their answers
-
-| Id | Bug | Status |
-|---|---|---|
-| [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
-| [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
-| [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
-| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | fixed, but for the fault model |
-| [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | fixed |
-| [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | fixed |
-| [N2](bug-n2-watchdog-drift.md) | Under systemd, a node closed its gauges' connections after some weeks | fixed |
-| [N3](bug-n3-lost-volume.md) | A lost volume was mended at one piece in 2 s, with no receipts meanwhile | fixed |
-| [N4](bug-n4-hung-disk.md) | On a hung disk a node stayed healthy, never stopped and grew | fixed |
-| [N5](bug-n5-coap-crowd.md) | A stranger with no key kept CoAP gauges out | partly fixed |
-| [N6, O2](bug-n6-o2-coap-before-catch-up.md) | Over CoAP, a node told a sensor's last number before it had caught up | fixed |
-| [N8](bug-n8-failed-reads.md) | One failed read at the start destroyed a sound journal | fixed |
-| [N9](bug-n9-hidden-hoard.md) | A client could hide the memory that it held, and gauges were closed in its place | fixed |
-| [N10](bug-n10-old-receipts-behind-strangers.md) | Strangers' reads held up gauges' old receipts and last numbers | fixed |
-| [N11](bug-n11-gaps-in-the-heap.md) | A stranger took a node past 128 MB | fixed |
-| [N12](bug-n12-many-volumes.md) | A long log that had lost both checkpoints could never start | fixed |
-| [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | fixed |
-| [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed; the rest is in the fault model |
-| [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
-| [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | fixed |
-| [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | fixed |
-| [O1, N7](bug-o1-n7-coap-words.md) | Over CoAP, a dropped reading or a forgery was said to be in the log | fixed |
-| [O3](bug-o3-hung-reads.md) | One hung read froze a node's whole API | fixed |
-| [S3, M1](bug-s3-m1-healthy-too-soon.md) | A node was `healthy` while it still counted as lost, or before it could vote | fixed |
-
-### Restarts and liars
-
-| Id | Bug | Status |
-|---|---|---|
-| [H1](bug-h1-paused-node-will-not-catch-up.md) | A paused node refused to catch up for longer than it was paused | fixed |
-| [H2](bug-h2-liars-in-office-fill-memory.md) | Liars in office took a node to 300 MB | fixed |
-| [H3](bug-h3-stolen-keys-and-a-slow-sync.md) | Stolen sensor keys turned a disk's pause into an exit | fixed |
-| [H4](bug-h4-requests-hold-up-the-protocol.md) | Two datagrams from each liar stopped a node's protocol thread for 6.5 s | fixed |
-| [H5](bug-h5-sums-fill-memory.md) | Liars took a node of 1,000 to 158 MB with sums of votes | fixed |
-| [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks faster than the documents said | partly fixed |
-| [K5, H6, R1](bug-k5-h6-r1-rounds-pile-up.md) | One liar and one dead node piled up rounds | fixed |
-| [K9](bug-k9-rival-seal.md) | A node dropped its saved reading for a rival log's, in silence | fixed, but for the fault model |
-| [R2](bug-r2-dismissals-pile-up.md) | A liar that keeps having the authors dismissed piles up rounds | partly fixed |
-| [R3](bug-r3-slow-repair-after-a-blackout.md) | After a blackout, a node that missed full vertices was served at a trickle | fixed |
-| [S1](bug-s1-recovered-node-lost-again.md) | A wiped node that had recovered was lost again after a blackout | fixed |
-| [S2](bug-s2-stale-measure-of-voting.md) | After a slow spell, one node sank every election for ever | fixed |
-| [S4](bug-s4-old-disk-votes-twice.md) | A node with an old disk votes twice | partly fixed; the rest is in the fault model |
-| [S5](bug-s5-checkpoint-outlives-its-seal.md) | A checkpoint in the middle of a fetch could outlive the seal that the fetch was for | fixed |
-| [S6](bug-s6-way-out-of-lost-journals.md) | The way out of lost journals can hang, or fork the log | partly fixed; the rest is in the fault model |
-
-### The 3 s promise
-
-| Id | Bug | Status |
-|---|---|---|
-| [T1](bug-t1-jitter.md) | Jitter was taken for a queue, and waits grew without end | fixed |
-| [T2](bug-t2-far-nodes.md) | A few far nodes turned one author's restart into 5 to 40 s without a seal | partly fixed |
-| [T3](bug-t3-links-turn-slow.md) | When every link turned slow, correct authors were dismissed | partly fixed |
-| [T4](bug-t4-needed-laggard.md) | A quorum that needs a node which is still fetching seals nothing | open |
-| [T5](bug-t5-long-round-trips.md) | On long round trips, a change of author took more than 3 s | partly fixed |
-| [T6](bug-t6-ambush.md) | Liars that hold every lane, or play for time, delay readings | partly fixed |
-| [T7](bug-t7-aimed-attacks.md) | An attacker who strikes each new author delays every reading | open |
-| [T8](bug-t8-backlogs-on-thin-links.md) | On links that the load nearly fills, a backlog outlasts its cause | partly fixed |
-| [T9](bug-t9-liars-oust-authors.md) | Where the quorum needs a far node, liars can get correct authors dismissed | partly fixed |
-| [T10](bug-t10-radio-modems.md) | A few nodes on radio modems miss now and then when one is away | partly fixed |
-| [T11](bug-t11-slow-quorum.md) | A quorum that needs a slow disk takes five of its syncs | partly fixed |
-| [T12](bug-t12-too-few-cores.md) | On too few cores, a burst or a surge takes more than 3 s | open |
-| [T13](bug-t13-largest-backlogs.md) | Five seeds of the swarm do not drain their backlogs in time | partly fixed |
-| [T14](bug-t14-slow-radio-gauges.md) | Radio gauges missed 3 s on slow links and after an outage | fixed |
-| [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
-| [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
-| [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
-| [T18](bug-t18-retries-after-a-stall.md) | After a stall, gauges' retries keep a valley late that has little processor time to spare | partly fixed |
-| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | fixed |
-| [O19](bug-o19-short-slow-spell.md) | A short spell of slow links can leave the sending rate low | open |
-| [O20](bug-o20-sudden-satellite.md) | A small valley is late when all its links turn very slow at once | open |
-| [O21](bug-o21-refusals-after-a-pause.md) | A node that wakes from a pause can say for a moment that it is catching up | fixed |
-| [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
-| [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | partly fixed |
-| [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
-| [U4, O6](bug-u4-o6-gauges-told-of-a-stall.md) | A gauge that was told of a stall asked one node at a time, ever later | fixed by [the door](the-door.md) |
-
-### Commands, tests and other limits
-
-| Id | Bug | Status |
-|---|---|---|
-| [C1](bug-c1-counted-twice.md) | `audit` and `sim --add` counted a copy twice, and a swarm ignored `--html` | fixed |
-| [C2](bug-c2-large-limit.md) | A very large `limit` was refused | fixed |
-| [C3](bug-c3-newcomers-closed.md) | Strangers with thousands of addresses can have a new connection closed | partly fixed |
-| [C4](bug-c4-far-candidate-test.md) | The test of a candidate that is far from the quorum could not fail for its bug | fixed |
-| [C5](bug-c5-starving-liars.md) | `starve` and `padding` were dismissed before they did harm, and liars that are not miss the 3 s | partly fixed |
-| [M2](bug-m2-shim-delivers-early.md) | The drills' shim delivered datagrams early, and its test failed now and then | fixed |
-
-### Found after `197bc41e`
-
-- [An independent record of up to 130 nodes](an-independent-record.md)
-- [A gauge's 32 nearest nodes can withhold an unsaved alert](bug-32-liars-hide-an-unsaved-flood.md)
-- [The failure code 999 was signed under any conversion](bug-999-under-any-conversion.md)
-- [An alert stood for as long as its gauge's clock had been set back](bug-alert-stands-after-a-clock-is-set-back.md)
-- [No document is filed while the folder of alerts is away](bug-alerts-folder-is-not-made-again.md)
-- [An all-clear went out in a flood, while the gate said `unknown`](bug-all-clear-in-a-flood.md)
-- [Low readings that are all held back until their wrong dates give `clear`](bug-all-readings-held-until-their-dates.md)
-- [Each restart gave a thief another day's allowance](bug-allowances-renewed-by-a-restart.md)
-- [An old, low level was shown in place of a flood](bug-an-old-level-replaces-a-flood.md)
-- [`apply` exited with 1 for a change that was in force](bug-apply-again-exits-with-1.md)
-- [`apply` confirmed a revocation that a restore had undone](bug-apply-confirms-an-undone-change.md)
-- [`apply` denied a change that was in force, and failed one that came into force later](bug-apply-misreports.md)
-- [`apply` released nodes whose history the newcomers had not checked](bug-apply-releases-before-the-check.md)
-- [`apply` never succeeded where all nodes had `[operators]`](bug-apply-under-an-operators-listener.md)
-- [An archive that reached past a restore could not be opened](bug-archive-reaches-past-a-restore.md)
-- [An archive passed 128 MB under mixed crowds](bug-archive-under-mixed-crowds.md)
-- [An archive's checks read the page cache](bug-archives-read-the-cache.md)
-- [`audit` passed an edited receipt, and `export` an emptied archive](bug-audit-and-export-pass-too-much.md)
-- [`audit` failed a sound node that dropped history meanwhile](bug-audit-fails-a-node-that-drops.md)
-- [The audit's nodes starved beside other tests](bug-audits-nodes-starve.md)
-- [Old rows in an awaited copy were dated by its making](bug-awaited-copy-dated-by-its-making.md)
-- [A flood waited behind a backlog that was throttled for its dates](bug-backlog-throttled-by-its-dates.md)
-- [One unreadable sector stopped a node at every start](bug-bad-sector-stops-a-node.md)
-- [A node that had failed could not end while its standard error was blocked](bug-blocked-last-message.md)
-- [The end of a broken document was signed as a row](bug-broken-document-passes-for-rows.md)
-- [A broker can drop an alert for a siren that is behind](bug-broker-drops-a-sirens-alert.md)
-- [A broker's crash doubled or lost rain, and its full queue lost rain, with no gap](bug-broker-goes-back-or-overflows.md)
-- [A broker's crash, or its second use of an identifier, lost rain with no gap](bug-brokers-silent-losses.md)
-- [Taking out `silent_after = "20m"` was not seen as an edit](bug-cache-outlives-an-edit-of-silent-after.md)
-- [`10M` was ten months](bug-capital-m-is-months.md)
-- [A change of topic could lose a message, behind a gap](bug-change-of-topic-discards-a-session.md)
-- [A signed change of the roster never expired](bug-changes-never-expire.md)
-- [Links that turned long, or recovered, passed for slow authors and queues](bug-changing-links-pass-for-faults.md)
-- [Three files of the gauge's tests had come to ask less](bug-checks-of-the-gauge-asked-less.md)
-- [`clear` is slow at a light follower beside a flapping gauge](bug-clear-is-slow-beside-a-flapping-gauge.md)
-- [A gate said `clear` while its agreement's alert had no all-clear](bug-clear-while-an-agreement-stands.md)
-- [Nodes that were put back forked the log beside clients that knew better](bug-clients-seals-were-not-heard.md)
-- [A clock that goes wrong in an outage raises no unsaved alert](bug-clock-goes-wrong-in-an-outage.md)
-- [Holes that are close together pass for a habit](bug-close-holes-pass-for-bursts.md)
-- [CoAP gave strangers a private log's readings](bug-coap-gives-a-private-log-away.md)
-- [On long links, CoAP never refused a wrong key for good](bug-coap-never-refuses-on-long-links.md)
-- [After a stall, a busy node closed its gauges' connections half served](bug-connections-closed-half-served.md)
-- [An archive of another log said that it was level](bug-copier-of-another-log-says-level.md)
-- [A copy from a stopped node left out the changes of the roster](bug-copy-from-a-disk-lacks-changes.md)
-- [Corrected rain was added to the old value](bug-corrected-rain-is-added-up.md)
-- [The total after a corrected one was signed whole](bug-corrected-total-passes-for-a-reset.md)
-- [A correction that is taken back is not logged](bug-correction-that-is-taken-back.md)
-- [A counter's rain was signed again after another input had filled a hole](bug-counter-doubled-after-a-backfill.md)
-- [A change of a counter's unit was signed as rain](bug-counter-outlasts-its-unit.md)
-- [A new instrument's total was counted from the old one's](bug-counter-outlives-its-instrument.md)
-- [A counter's failure code or glitch was signed as a cloudburst](bug-counter-signs-false-rain.md)
-- [A counter's rain from a long silence raises a false alert](bug-counters-drizzle-passes-for-a-cloudburst.md)
-- [A crash and an edit left an alert with no end](bug-crash-and-edit-orphan-an-alert.md)
-- [A node that was cut off denied an epoch's end over CoAP](bug-cut-off-node-denies-an-epochs-end.md)
-- [A download that broke off behind a dry row had half a value signed](bug-cut-row-behind-a-zero.md)
-- [A file's last value was signed though it had lost whole digits](bug-cut-whole-number.md)
-- [One damaged segment in one of two archives shut out every empty node](bug-damaged-archive-shuts-out-empty-nodes.md)
-- [The way out of lost journals dropped readings that a disk still held](bug-damaged-journal-drops-readings.md)
-- [Dead authors were waited for too long](bug-dead-authors-waited-for.md)
-- [A gauge whose probe had never worked was listed as on time](bug-dead-probe-is-on-time.md)
-- [An index such as `41.07` is lost on a program that rounds it](bug-decimal-index.md)
-- [A node that was far behind stood still while it caught up](bug-declines-use-up-a-fetchs-share.md)
-- [Deleted last rows cost as many new ones](bug-deleted-rows-cost-new-ones.md)
-- [A node forgot in a cut that a peer's first roster differed](bug-differing-roster-is-forgotten.md)
-- [A backlog that is out of order has no all-clears](bug-disorderly-backlog-has-no-all-clear.md)
-- [In an upgraded valley, an empty node could not rejoin once history was dropped](bug-drop-before-the-first-mark.md)
-- [A gauge that drowned before its third reading stayed `clear` for 20 minutes](bug-drowned-before-its-pace.md)
-- [Drowned gauges stayed `clear` for 20 minutes](bug-drowned-gauges-stay-clear.md)
-- [A level that was dated early ended a hold too soon](bug-early-level-ends-a-hold.md)
-- [An edit of a rule forgot a gauge that had drowned while high](bug-edit-forgets-a-drowned-gauge.md)
-- [An edit of `valid` turned a drowned gauge's `alert` into `unknown`](bug-edit-of-valid-forgets-a-true-crest.md)
-- [After an edit, a flood had no document](bug-edit-revives-an-identifier.md)
-- [`verify` passed a late alert that was edited to have expired](bug-edited-expiry-passes-offline.md)
-- [Rows without times were logged again after an edit, or a download that was slow or broke off](bug-edits-and-broken-downloads-double-rows.md)
-- [An empty node could take hours to vote](bug-empty-node-checks-for-hours.md)
-- [A file of equal tips got a gap at each rotation or download, and dated tips were doubled](bug-equal-tips-get-needless-gaps.md)
-- [Equal tips of a bucket were logged as one, in silence](bug-equal-tips-logged-as-one.md)
-- [An expired change could still come into force](bug-expired-change-comes-into-force.md)
-- [The metric of a certificate's expiry overlooked its chain](bug-expiry-of-an-intermediate.md)
-- [An export lost an entry after a full disk](bug-export-after-half-a-line.md)
-- [A full disk or an unread pipe stopped a gate's state](bug-export-stops-the-state.md)
-- [Two reads that failed at a start were taken for missing data](bug-failed-reads-cost-a-journal.md)
-- [Faults added up in a spool through a long outage](bug-faults-add-up-in-a-waiting-spool.md)
-- [A file that was given again had its rows doubled, or gave nothing to a new declaration](bug-file-given-again.md)
-- [A file in another encoding vanished without a word](bug-file-in-another-encoding-vanishes.md)
-- [Rain was lost or doubled in silence where two histories of a file look alike](bug-files-that-look-alike-left-no-gap.md)
-- [Firmware told no node of a flood that began during an outage](bug-firmware-hides-a-flood-in-an-outage.md)
-- [Firmware that knew better let the log fork](bug-firmware-shows-no-seal.md)
-- [`verify` leaves some documents of 0.1.0 `UNVERIFIED`](bug-first-releases-documents-unverified.md)
-- [The first row of a slow rain gauge with no period counts whole](bug-first-row-counts-whole.md)
-- [The first tip that was taken for a repeat left no gap](bug-first-twin-left-no-gap.md)
-- [Five liars held a radio gauge's readings for a whole interval](bug-five-liars-hold-an-interval.md)
-- [A download's fixed end hid its new rows](bug-fixed-ends-hide-new-rows.md)
-- [A logger that began to append `HIGH` lost a flood's first two values](bug-flag-costs-a-floods-first-values.md)
-- [Some floods give `unknown` and no alert](bug-flood-gives-only-unknown.md)
-- [A flood that takes an old one's very place gives `clear`](bug-flood-in-an-old-ones-place.md)
-- [A flood from many addresses shrank the share of followers](bug-floods-shrink-readers-share.md)
-- [A folder that was started with a fast clock outranks later ones](bug-folder-with-a-fast-clock-outranks-later-ones.md)
-- [A follower kept quiet about a refused login, and an export that fell behind](bug-followers-silent-trouble.md)
-- [Following a file lost or doubled rows in nine ways](bug-following-loses-and-doubles-rows.md)
-- [A forged copy is called `waiting` while the log is slow](bug-forged-copy-is-called-waiting.md)
-- [Forgeries kept a valley from resting, and were answered late](bug-forgeries-end-every-rest.md)
-- [A fork was reported as a disk that cannot be written](bug-fork-blamed-on-the-disk.md)
-- [Four liars could withhold an unsaved alert](bug-four-liars-hide-an-unsaved-flood.md)
-- [A fresh row was dated early if its file or its pipe's writer was absent at the start](bug-fresh-row-dated-early.md)
-- [A follower was fresh under a roster that was not the log's](bug-fresh-under-another-roster.md)
-- [A broker's full queue left no gap if it was short, or if the gauge was restarted](bug-full-queue-unseen.md)
-- [A gauge whose spool had filled its quota could stop for good](bug-full-spool-that-never-drains.md)
-- [A gap in a drowned gauge's last window keeps its rise off the page](bug-gap-hides-a-rise-from-the-page.md)
-- [A gate over MQTT said `clear` after it was paused with its follower](bug-gate-paused-with-its-follower.md)
-- [Each gate could say `clear` to the others](bug-gate-speaks-for-its-follower.md)
-- [`tail --sensor` refused a gauge that was newer than its roster's file](bug-gauge-newer-than-the-roster-file.md)
-- [A gauge stalled after a restore, for a minute or for good](bug-gauge-stalls-after-a-restore.md)
-- [On a private log, a gauge with no token waited for ever if all its input was saved already](bug-gauge-without-a-token-never-ends.md)
-- [A growing file hid a mistyped `only`](bug-growing-file-ends-in-silence.md)
-- [Half a row was signed at the start of a pipe, or joined to the next writer's](bug-half-rows-in-pipes.md)
-- [The demo's test of a hangup failed under `nohup`](bug-hangup-test-under-nohup.md)
-- [A low reading that was held back until its wrong date gave `clear`](bug-held-back-low-reading.md)
-- [A history said "none left out" of readings that it had not searched for](bug-history-claims-too-much.md)
-- [Nodes dropped history on samples, and took a snapshot on one archive's word](bug-history-dropped-on-samples.md)
-- [A history that was continued at a node that was cut off ended too soon](bug-history-ends-at-a-stale-node.md)
-- ["Verified, with none left out" left readings and gaps out](bug-history-leaves-entries-out.md)
-- [Readings that were missing from uploads left a window `clear`](bug-holes-in-uploads-vouch-for-each-other.md)
-- [One hung archive held up every old receipt](bug-hung-archive-holds-receipts.md)
-- [One hung node dropped a relay under a long `--stale-after`](bug-hung-node-holds-a-patient-follower.md)
-- [One gauge's hung disk stopped the other gauges of its process](bug-hung-spool-stops-other-gauges.md)
-- [Retained messages were dropped if a broker stopped speaking MQTT 5 as its gauge was upgraded](bug-inherited-session-drops-retained-messages.md)
-- [A sum stayed high by a value that an edit had made invalid](bug-invalid-sum-stays-high.md)
-- [A value that an edit had made invalid kept its gauge high](bug-invalid-value-stays-high-through-an-edit.md)
-- [The JSON line behind a power cut's zeros was lost](bug-json-behind-zeros.md)
-- [Of two JSON members of one name, the first was lost](bug-json-members-of-one-name.md)
-- [Any junk on a node's port blocked the way out of lost journals](bug-junk-blocks-the-way-out.md)
-- [Under `keep_repeats`, a kill in one download had the next one's tips doubled](bug-kill-in-a-download-doubles-tips.md)
-- [An archive that lagged behind a change of nodes could restore nothing](bug-lagging-archive-restores-nothing.md)
-- [A whole file's last row is refused if it ends in a whole number and no newline](bug-last-whole-number-is-refused.md)
-- [A node that was behind refused saved readings for good](bug-lasting-refusals-under-an-old-roster.md)
-- [Under protocol 2, an earlier release's alert for a late reading is `UNVERIFIED`](bug-late-alert-unverified-under-protocol-2.md)
-- [A misdated backlog was throttled if it came long after the nodes' start](bug-late-backlog-after-a-restart.md)
-- [A late copy of a block made a true reading a forgery](bug-late-block-makes-a-forgery.md)
-- [A gauge of a config never started if its key came late](bug-late-mount-loses-a-gauge.md)
-- [A storm long after a counter's fall was taken for its return](bug-late-return-of-a-counter.md)
-- [A node that had missed a change of the roster fetched one piece at a time](bug-learner-takes-loss-for-a-queue.md)
-- [A node that was being removed said `waiting` before the wait was over](bug-leaver-says-waiting-at-once.md)
-- [A level behind over 512 other readings in the archives is not shown](bug-level-deep-in-the-archives.md)
-- [A liar kept a follower fresh on a lost log](bug-liar-feeds-a-lost-log.md)
-- [One liar could keep a light follower stale](bug-liar-keeps-a-light-follower-stale.md)
-- [A liar beside a dead node leaves true receipts `UNVERIFIED`](bug-liar-leaves-receipts-unverified.md)
-- [With a liar's help, stolen gauge keys passed their allowances without end](bug-liars-bring-thieves-past-the-doors.md)
-- [Liars and laggards could set log time back while every clock was right](bug-liars-set-log-time-back.md)
-- [A liar could keep a light follower fresh on a lost log, by skipping marks](bug-light-follower-skips-its-proofs.md)
-- [A light follower could not get past a long import in a large valley](bug-light-follower-stuck-at-an-import.md)
-- [Liars can set log time back under protocol 1](bug-log-time-under-protocol-1.md)
-- [`--logged-by` listed a reading that was measured later](bug-logged-by-claims-too-much.md)
-- [A node called an entry `waiting` that its log had already shown](bug-logged-entry-is-called-waiting.md)
-- [A long period let a hole in a flood pass for a whole hold](bug-long-period-excuses-a-hole.md)
-- [A follower that has lost its cache can give a flood its own identifier](bug-lost-cache-gives-another-identifier.md)
-- [A follower that had lost its cache lacked the alert that the others had](bug-lost-cache-skips-an-alert.md)
-- [A follower spliced a lost log onto the present one](bug-lost-log-spliced-under-the-held-head.md)
-- [Liars can keep a light follower fresh on a log that was lost within 20 s](bug-lost-log-within-20-s.md)
-- [A liar could pass a lost log's history or last number off as current](bug-lost-logs-history-passes-as-current.md)
-- [Four ways to lose rain left no gap](bug-lost-rain-left-no-gap.md)
-- [Lost receipts verified after a restore](bug-lost-receipts-verify-after-a-restore.md)
-- [Rows that a restore had lost stayed lost, if their numbers were used again or their spool was old](bug-lost-rows-hidden-after-a-restore.md)
-- [A seal that one way out gave up stopped the next](bug-lost-seal-stops-a-second-way-out.md)
-- [A lost spool dropped a counter's step with no gap](bug-lost-spool-drops-a-step.md)
-- [A daily total lost its rain at the reset, with no gap](bug-lost-total-hides-a-reset.md)
-- [The page's rules, and abandoned requests, took memory past a node's limit](bug-memory-beside-the-limit.md)
-- [A node's memory in an overload, and under very large allowances](bug-memory-in-an-overload.md)
-- [A labelled value that a message had cut short was signed](bug-message-cuts-a-labelled-value.md)
-- [One misdated total hid the rain that followed it](bug-misdated-total-hides-rain.md)
-- [A missed download left no gap under `--file` or on standard input](bug-missed-download-in-a-plain-file.md)
-- [A known miss could grow without failing any test](bug-misses-without-ceilings.md)
-- [Missing readings left a window whole](bug-missing-readings-leave-a-window-whole.md)
-- [Mistyped addresses passed `apply`, and stopped the valley](bug-mistyped-addresses-stop-the-valley.md)
-- [A mistyped `only` dropped every row, and a garbled label its rain](bug-mistyped-only.md)
-- [A roster that mixed IPv4 and IPv6 passed its check](bug-mixed-address-families.md)
-- [An MQTT gauge dropped rows after it fell back to 3.1.1](bug-mqtt-fallback-drops-rows.md)
-- [A name made alerts ill-formed](bug-name-breaks-alert-xml.md)
-- [A followed named pipe that was made anew was never read](bug-named-pipe-made-anew.md)
-- [Two named rows that had run together were signed as one](bug-named-rows-run-together.md)
-- [A new copier could say that its archive was damaged](bug-new-change-taken-for-damage.md)
-- [After a start with a fast clock, a new folder counted as old](bug-new-folder-old-after-a-fast-clock.md)
-- [`verify` called a new gauge's true receipt false](bug-new-gauges-receipt-called-false.md)
-- [New rain was taken for an old upload](bug-new-rain-taken-for-history.md)
-- [A new spool dated its broker's old queue as fresh](bug-new-spool-dates-an-old-queue-now.md)
-- [Where an earlier release had dropped the history of 0.1.0, an empty node waited for weeks](bug-no-snapshot-has-a-mark.md)
-- [A dropped backlog had no proofs of time](bug-no-time-proof-in-a-dropped-backlog.md)
-- [A valley that knew of a lost reading could never go on without an archive](bug-no-way-on-without-an-archive.md)
-- [A node ended at a snapshot if its program had been replaced](bug-node-ends-once-its-program-is-replaced.md)
-- [With TLS as the guide set it up, nodes could not show a peer the changes that it had missed](bug-nodes-lack-their-peers-ca.md)
-- [A lying node could use its readers' tokens at other nodes](bug-nodes-learn-tokens.md)
-- [A node refused readings as `not_ready` just after it had shown a current log](bug-not-ready-after-a-proof.md)
-- [Rain that was null, or lay under a power cut's zeros, left no gap](bug-null-rain-left-no-gap.md)
-- [Three habits of the storage library broke archives](bug-object-store-defaults.md)
-- [An old disk that knew a lost change made its node panic](bug-old-disk-with-a-lost-change.md)
-- [Firmware of earlier releases tells no node of a flood in an outage](bug-old-firmware-hides-a-flood.md)
-- [Two old folders of four forked the log, with no liar](bug-old-folders-fork-the-log.md)
-- [A crashed broker's old queue was logged twice, if the gauge had been restarted too](bug-old-queue-doubled-after-a-restart.md)
-- [Requests for old receipts held up the scan that they waited for](bug-old-receipts-starve-the-scanner.md)
-- [A spool of an earlier release took a restore for harmless](bug-old-spool-misses-a-restore.md)
-- [An old copy of a spool logs a file's rows without times again](bug-old-spool-reads-a-file-again.md)
-- [An old copy of a spool signed all its counter's rain since the copy as one step](bug-old-spool-signs-a-counters-rain-again.md)
-- [A node that was catching up asked a dead author for the log](bug-old-tickets-pass-for-life.md)
-- [After a pause, one node took every lane](bug-one-node-takes-every-lane.md)
-- [`only` took the rows of another station](bug-only-takes-another-station.md)
-- [Rows of rain put a station on time whose probe had never worked](bug-other-rows-hide-a-dead-probe.md)
-- [Whoever overheard a tag could spend its gauge's allowance](bug-overheard-tag.md)
-- [Overlapping messages had rain signed twice as the clocks went back](bug-overlapping-messages-in-the-repeated-hour.md)
-- [A gauge with `--pack` stopped saving soon after a restore](bug-packing-gauge-stops-after-a-restore.md)
-- [A page that was opened late said `unknown` for a drowned gauge's rise](bug-page-forgets-a-drowned-gauges-rise.md)
-- [The page forgets a rise that began just before what it reads](bug-page-forgets-a-rise-across-its-start.md)
-- [The page forgets a rise that is only in the archives](bug-page-forgets-an-archived-rise.md)
-- [With 4,000 gauges the page showed `unknown` for an alert](bug-page-outgrows-its-memory.md)
-- [The page answered 503 while many rules read the log](bug-page-waits-for-a-whole-page-of-entries.md)
-- [A file that a link had passed was not read until the logger's next row](bug-passed-file-waits-for-the-next-row.md)
-- [Totals with no newer time lost their rain at a reset](bug-passed-over-totals-and-a-reset.md)
-- [Rain at QoS 0 that a broker dropped while its gauge was paused left no gap](bug-pause-at-qos-0-left-no-gap.md)
-- [A node that was paused or cut off while its peers were replaced never came back](bug-paused-sleeper-is-never-shown-the-changes.md)
-- [A pressure was signed as a level](bug-pressure-signed-as-a-level.md)
-- [A Python client let nodes forget its own receipt](bug-python-was-no-witness.md)
-- [A liar could keep Python's `watch` fresh on a lost log](bug-python-watcher-fresh-on-a-lost-log.md)
-- [Races in the harness made sound tests fail now and then](bug-races-in-the-test-harness.md)
-- [Rain that follows a gap no longer counts whole toward an alert](bug-rain-after-a-gap-is-spread.md)
-- [Rain between two files, or in a download that runs backwards, was lost with no gap](bug-rain-between-files-left-no-gap.md)
-- [Rain from before a window raised false alerts](bug-rain-from-before-the-window.md)
-- [A `range` that was meant to narrow let a failure code pass](bug-range-admits-failure-codes.md)
-- [A station whose levels are hours apart among other rows is `silent`](bug-rare-levels-look-silent.md)
-- [Two tests of time passed only because their seeds were lucky](bug-rare-misses-hidden-by-seeds.md)
-- [Rationing dropped the all-clear of an alert that had gone out](bug-rationed-all-clear.md)
-- [A node could forget the seal of a receipt that it had given](bug-receipt-before-its-seal-is-synced.md)
-- [CoAP denied a recent mark after a restart](bug-recent-mark-is-denied-after-a-restart.md)
-- [Damage to a recent segment went unseen until the restore](bug-recent-segments-rot-unseen.md)
-- [A document that the broker refused was forgotten at a restart](bug-refused-document-is-forgotten.md)
-- [A document that was refused once was never sent again](bug-refused-documents.md)
-- [Firmware that got a new key while readings waited logged nothing more](bug-rekeyed-firmware-logs-nothing.md)
-- [A rekeyed gauge was left out of its config until the next start](bug-rekeyed-gauge-left-out-of-a-config.md)
-- [Renaming a gauge stopped followers, and made true alerts false](bug-rename-stops-rules.md)
-- [A repeated row was signed an hour later as the clocks went back](bug-repeat-in-the-repeated-hour.md)
-- [A node that had lost its disk a few times never caught up again](bug-repeated-catch-up-stops.md)
-- [Datagrams can be replayed, and read by whoever steals a key later](bug-replayed-datagrams.md)
-- [A line of a broken JSON document was signed as a row](bug-rest-of-a-broken-document.md)
-- [A restore dropped saved readings that its archive held](bug-restore-drops-half-a-round.md)
-- [A restore from a backup skipped history that no listed archive held](bug-restore-from-a-backup-skips-history.md)
-- [A restore overlooked a running node that held more](bug-restore-overlooks-a-running-node.md)
-- [A restore voided readings that its second archive held](bug-restore-passes-over-a-longer-archive.md)
-- [`restore propose` refused a right clock](bug-restore-refuses-a-right-clock.md)
-- [A restore whose change replaced every restored node never started](bug-restore-that-replaces-every-node.md)
-- [Retired nodes' keys could forge what `verify` passed](bug-retired-keys-forge-evidence.md)
-- [Revoked certificates still read](bug-revoked-certificates-still-read.md)
-- [A revoked gauge raised an alert of silence](bug-revoked-gauge-is-silent.md)
-- [Root's `tail` took a roster from its service](bug-roster-loses-its-owner.md)
-- [Rosters that differed were one network](bug-rosters-that-differ-are-one-network.md)
-- [Rot in an archive's first roster passes the audit](bug-rot-in-an-archives-first-roster.md)
-- [Rot that only the archives could mend stayed](bug-rot-not-mended-from-archives.md)
-- [One rotten byte on the last disk left nothing to restore](bug-rot-on-the-last-disk.md)
-- [Two kinds of rot in an archive showed only at the restore](bug-rot-that-no-archive-checked.md)
-- [A whole file was lost in silence if its rotated name had no known form](bug-rotated-names-of-no-known-form.md)
-- [The end of a row that a rotation had cut was signed](bug-rotation-moves-the-cells.md)
-- [A copier that had restarted did not mend a rotten change of the roster](bug-rotten-change-and-a-restart.md)
-- [One flipped bit in an archive spread to all later segments, and shut out every empty node](bug-rotten-first-mark-spreads.md)
-- [Synced votes could vanish from a journal that passed for sound](bug-rotten-last-batch.md)
-- [A row that a script wrote to a named pipe in two openings was set aside](bug-row-in-two-openings.md)
-- [An old row without a time was dated by a later line, or by its pipe's opening](bug-rows-dated-by-a-later-line.md)
-- [A low row from a clock that was ahead passed for a new one, once it had waited until its date](bug-rows-held-until-their-date.md)
-- [Two rows that had run together were signed in a file of several tables](bug-rows-of-two-tables-run-together.md)
-- [Rows that a restore lost were passed over when they were given again](bug-rows-that-a-restore-lost.md)
-- [An old row passed for a new one if it had waited in a pipe, at a broker or in a rotated file](bug-rows-that-waited-unwatched.md)
-- [CoAP called saved entries forgeries](bug-saved-entry-is-a-forgery-over-coap.md)
-- [The scripted nodes gave no consistency proofs](bug-scripted-nodes-give-no-consistency-proof.md)
-- [The scrub read the page cache, and never saw rot](bug-scrub-reads-the-cache.md)
-- [A retried SDI-12 reply turned a battery's volts into the level](bug-sdi12-retry-moves-values.md)
-- [An agreement can have two alerts with no all-clear between](bug-second-alert-without-an-all-clear.md)
-- [A second level took the place of a first that had failed](bug-second-level-takes-the-firsts-place.md)
-- [A wiped valley could begin anew on the same roster](bug-second-log-on-one-roster.md)
-- [A second try at a restore, from a longer archive, shuts out the first try's archive](bug-second-try-from-a-longer-archive.md)
-- [A second flood that was not saved had no document](bug-second-unsaved-flood.md)
-- [A trusted node denied a true seal once its fence was lifted](bug-serving-trusted-node-denies-a-seal.md)
-- [Several corrected rows of rain, or one that is far down, raise a false alert](bug-several-corrections-raise-an-alert.md)
-- [A short outage of the valley raised alerts of silence](bug-short-outage-is-silence.md)
-- [An alert of silence was late in a resting valley](bug-silence-is-late-at-rest.md)
-- [A node that started empty only sampled the history that it skipped](bug-skipped-history-was-sampled.md)
-- [Rows were skipped as titles after a rotation by copy](bug-skipped-lines-were-rows.md)
-- [After the guide's recipe for skipped rows, rain was signed as a level](bug-skipped-rows-recipe-wipes-the-header.md)
-- [A quorum never resumed if it needed a node that had slept through a change](bug-sleeper-is-not-told-after-a-blackout.md)
-- [A gauge that reports every half hour never ended an alert](bug-slow-gauge-never-ends-an-alert.md)
-- [A slow gauge was refused after a restart, though it kept to its allowance](bug-slow-gauge-refused-after-a-start.md)
-- [A node never caught up from peers whose disks were slow to read](bug-slow-reads-starve-a-fetch.md)
-- [A liar could slow every document](bug-slow-receipts-delay-documents.md)
-- [A small glitch of a counter was signed as rain](bug-small-glitch-is-rain.md)
-- [One stray echo stalled a bare quorum for seconds](bug-split-echoes-stall-a-bare-quorum.md)
-- [A gauge refused its own spool after a restore had undone its enrolment](bug-spool-refused-under-a-new-id.md)
-- [A node that had not caught up said 404 for a change that was in force](bug-stale-node-denies-a-change.md)
-- [A node that was behind refused a rekeyed gauge's question for good](bug-stale-node-refuses-a-signed-question.md)
-- [A start that never reached the broker let a lost spool's queue pass for fresh](bug-start-without-broker-hides-an-old-queue.md)
-- [CoAP gave a sensor's state before its seal was synced](bug-state-before-its-seal-is-synced.md)
-- [A state file said `clear` after its machine was paused](bug-state-file-after-a-pause.md)
-- [A change of all nodes stranded a running archive, and a newcomer that was down](bug-stranded-by-a-change-of-nodes.md)
-- [A stranger with no token filled an archive's memory](bug-strangers-fill-an-archives-memory.md)
-- [`submit` denied readings that were saved, and Python rounded a value](bug-submit-denies-a-saved-reading.md)
-- [A test's logger counted up to a failure code on a slow machine](bug-test-logger-counts-to-a-failure-code.md)
-- [The tests' broker dropped a part of a backlog](bug-tests-broker-drops-a-backlog.md)
-- [Six tests rested on the order of a program's two outputs](bug-tests-rest-on-the-order-of-two-outputs.md)
-- [A time's own zone was ignored, and `115` was 11:05](bug-times-own-zone-ignored.md)
-- [A bucket's tips made its station `silent`](bug-tips-make-a-level-silent.md)
-- [Thirty rows of rain made a station `silent`](bug-tips-make-a-station-silent.md)
-- [`verify` called a follower's own all-clear false after an edit](bug-true-all-clear-is-called-false.md)
-- [True alerts of the last release had become `UNVERIFIED`](bug-true-late-alerts-unverified.md)
-- [A true leap to 999 mm is skipped in spite of its `range`](bug-true-leap-to-a-code-is-skipped.md)
-- [Trusted nodes forked from an archive whose copier was stopped](bug-trust-forks-from-a-stopped-archive.md)
-- [The way out of lost journals forked from what the archives held](bug-trust-forks-from-an-archive.md)
-- [A `trust_lost_journal` that was left in a config hid the next loss](bug-trust-left-in-a-config.md)
-- [Trusted nodes forked from an archive whose disk was not mounted](bug-trust-takes-an-empty-archive-for-consent.md)
-- [The way out of lost journals forked the log if a node's roster was old](bug-trust-under-an-old-roster.md)
-- [Of two CAs with one name, only the first let its clients read](bug-two-cas-of-one-name.md)
-- [Two gauges took each other's rows from one named pipe](bug-two-gauges-share-a-pipe.md)
-- [Two tries at a restore could have one date, and both tries' receipts verified](bug-two-restores-with-one-date.md)
-- [A row with two units was signed in the last](bug-two-units-of-one-name.md)
-- [After a restore by an earlier release, lost receipts still verified](bug-undated-restores.md)
-- [Feet, psi and per cent were signed as metres](bug-units-that-were-not-checked.md)
-- [Rows under an unknown word were read by the header before it](bug-unknown-header-of-one-word.md)
-- [An unknown unit passed for the declared one](bug-unknown-unit-under-a-declared-one.md)
-- [An export lost an entry at a kill, if the follower might not read its file](bug-unreadable-export-loses-an-entry.md)
-- [First rosters of an earlier release could differ unseen](bug-unsalted-rosters-differ-unseen.md)
-- [A gate with `--unsealed` said `alert` with the river low](bug-unsaved-alert-for-a-past-flood.md)
-- [An unsaved alert outlived its threshold](bug-unsaved-alert-outlives-an-edit.md)
-- [`verify` passed a forgery if the next roster was slow to fetch](bug-verify-gives-up-on-a-slow-roster.md)
-- [`verify` called a true unsaved alert false, and passed an edited expiry](bug-verify-on-retired-keys-and-expiries.md)
-- [With an old roster, `verify` passed what retired keys had forged](bug-verify-trusts-an-old-roster.md)
-- [An edit of a rule reworded the documents that waited](bug-waiting-document-is-reworded.md)
-- [Rain without times that has waited raises a false alert](bug-waiting-rain-is-all-of-one-minute.md)
-- [An old row without a time passed for the present level](bug-waiting-rows-dated-late.md)
-- [The way out of lost journals never ended if an archive was gone too](bug-way-out-with-a-lost-archive.md)
-- [Clients that knew better let the log fork](bug-witnesses-too-late-or-forgetful.md)
-- [A word on a topic of rain left no gap](bug-word-on-a-rain-topic.md)
-- [A gauge with a wrong clock raised no unsaved alert](bug-wrong-clock-raises-no-unsaved-alert.md)
-- [Two wrong dates kept a dead gauge `on_time`](bug-wrong-dates-keep-a-dead-gauge-on-time.md)
-- [Two wrong dates kept a drowned gauge `clear`](bug-wrong-dates-teach-a-pace.md)
-- [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
-- [What all the fixes since `197bc41e` cost](cost-of-all-the-fixes.md)
-- [What the second sync and its neighbours cost](cost-of-the-first-fixes.md)
-- [What the second batch of fixes costs](cost-of-the-second-fixes.md)
-- [What the third batch of fixes costs](cost-of-the-third-fixes.md)
-- [Tests of the protocol that had been loosened](loosened-tests-of-the-protocol.md)
-- [Three cures for late readings were held back for a fault that was not theirs](three-cures-on-trial.md)
-- [Three unexplained events, tried again](three-unexplained-events.md)

@@ -80,7 +80,7 @@ func (r *Run) everMoreTwins() {
 	r.stage("f twins, calm", timely, 3000, func() { r.SetWeather(weather{Side: r.victims(r.f)}) })
 }
 
-// known has the faults behind the bugs that journal/independent-check.md lists.
+// known has the faults behind the bugs that journal/reports/independent-check.md lists.
 func (r *Run) known() {
 	var hit []int
 	r.stage("calm, disks copied", timely, 4000, func() { r.KeepOld(r.all...) })

@@ -159,7 +159,7 @@ impl Gauge {
 
     /// Has it sign what has waited as packs. That drains a backlog about ten times sooner, but is off by default: a pack's
     /// readings share an index, so a program that drops repeats by an integer index would lose them. Turn it on once every
-    /// reader of the log knows of packs. See `journal/packs.md`.
+    /// reader of the log knows of packs. See `journal/decisions/packs.md`.
     pub fn pack_backlogs(&self) {
         let (pacer, started) = (self.pacer.clone(), self.started);
         self.spool.lock().signing = Box::new(move |rows| pacer.lock().signing(started.elapsed(), rows));

@@ -11,7 +11,7 @@ use tidewatch_net::silence::Silence;
 use tokio::time::{Instant, timeout_at};
 
 /// Time for TCP to send a segment three times more. With less, a far link that loses a few packets has live connections
-/// ended, and drops the relay more often than with no watchdog. See `journal/tls.md`.
+/// ended, and drops the relay more often than with no watchdog. See `journal/decisions/tls.md`.
 const PATIENCE_ROUND_TRIPS: u32 = 12;
 
 /// Watches a connection that publishes at QoS 1. Its messages should be alike in size: a large one that follows a

@@ -40,7 +40,7 @@ pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for S {}
 
-#[expect(deprecated, reason = "it lacks post-quantum key exchange, which journal/tls.md weighs")]
+#[expect(deprecated, reason = "it lacks post-quantum key exchange, which journal/decisions/tls.md weighs")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

@@ -68,7 +68,7 @@ pub struct Tls {
     /// Those CAs' lists of revoked certificates.
     pub client_crl: Option<PathBuf>,
     /// Serves plain HTTP at the same port too, so that no client is cut off while a valley moves to TLS. It is off
-    /// since it hides a client that has not moved. See `journal/tls.md`.
+    /// since it hides a client that has not moved. See `journal/decisions/tls.md`.
     #[serde(default)]
     pub allow_plain: bool,
 }

@@ -1,7 +1,7 @@
 //! Charges a node for its signatures and datagrams what they cost on a real core.
 //!
 //! The prices were measured on one EPYC core. Hashing, coding and bookkeeping are not charged. A reading in
-//! a batch has since become twice as cheap, but its old price makes up for some of that: see `journal/cpu.md`.
+//! a batch has since become twice as cheap, but its old price makes up for some of that: see `journal/decisions/cpu.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

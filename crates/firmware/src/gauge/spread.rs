@@ -60,7 +60,7 @@ impl Spread {
 impl<K: Keys, S: Spool> Gauge<K, S> {
     /// Hands each reading to at most so many further nodes, which cost 130 bytes each, or more with loss. One more liar than that, in a
     /// row of the list, can then keep readings out of the log for a whole `receipt_interval`. So lower it only where bytes
-    /// are dear and no gate depends on the gauge. See `journal/one-proof-for-many-readings.md`.
+    /// are dear and no gate depends on the gauge. See `journal/decisions/one-proof-for-many-readings.md`.
     pub fn limit_copies(&mut self, copies: u8) {
         self.spread.copies_max = Some(copies.into());
     }

@@ -10,7 +10,7 @@
 //! 4. `toll`: a relay passes on only what a node of the roster has made for it, once, and up to that node's share.
 //!    It skips as much of the route as it can, so a liar cannot send a frame the long way round.
 //!
-//! Nothing here bears on safety. The design, and what was tried, are in `journal/forwarding.md`.
+//! Nothing here bears on safety. The design, and what was tried, are in `journal/decisions/forwarding.md`.
 
 mod chart;
 mod contact;
