@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use coap_lite::{CoapOption, MessageClass, Packet, RequestType, ResponseType};
 use tidewatch_firmware::{self as firmware, Edition, KeyStore, Settled, SoftwareKeys, Spool, VoteKey};
-use tidewatch_node::coap::{Gate, Verdict};
+use tidewatch_node::coap::{Endpoint, Verdict};
 use tidewatch_proof::{Entry, NodeId, Receipt, Roster, StateProof, Tagger};
 use tidewatch_protocol::Log;
 use tidewatch_store::{MemoryDisk, Owner, Reader, Store};
@@ -29,22 +29,22 @@ static READER: LazyLock<Reader> = LazyLock::new(|| {
 static EDITIONS: LazyLock<Vec<(Edition, Vec<VoteKey>)>> =
     LazyLock::new(|| vec![edition(&LOG.valley.roster.first()), edition(&LOG.valley.roster)]);
 
-fn new_gate() -> Gate {
-    let mut gate = Gate::new(READER.clone(), [1; 32]);
-    gate.set_roster(LOG.valley.roster.clone().into());
-    gate
+fn new_endpoint() -> Endpoint {
+    let mut endpoint = Endpoint::new(READER.clone(), [1; 32]);
+    endpoint.set_roster(LOG.valley.roster.clone().into());
+    endpoint
 }
 
-/// It only names the sender, since a gate has no socket.
+/// It only names the sender, since an endpoint has no socket.
 fn peer() -> SocketAddr {
     SocketAddr::from(([192, 0, 2, 1], 1))
 }
 
 /// Datagrams, each with whether its sender has proved its address. One that has not gets no more than it sent.
 pub(crate) fn coap(mut script: &[u8]) -> bool {
-    let (mut gate, now) = (new_gate(), Duration::ZERO);
-    gate.take_tags(Tagger::new(LOG.valley.roster.clone().into(), [2; 32]));
-    let challenge = gate.admit(now, peer(), &request("r", LOG.entries[1].bytes())).err().flatten();
+    let (mut endpoint, now) = (new_endpoint(), Duration::ZERO);
+    endpoint.take_tags(Tagger::new(LOG.valley.roster.clone().into(), [2; 32]));
+    let challenge = endpoint.admit(now, peer(), &request("r", LOG.entries[1].bytes())).err().flatten();
     let echo = challenge.and_then(|it| Packet::from_bytes(&it).ok()?.get_first_option(ECHO).cloned());
     let (echo, mut is_served) = (echo.expect("a receipt takes a challenge"), false);
     let steps = std::iter::from_fn(|| <(bool, Vec<u8>)>::deserialize(&mut script).ok());
@@ -53,10 +53,10 @@ pub(crate) fn coap(mut script: &[u8]) -> bool {
             packet.add_option(ECHO, echo.clone());
             datagram = packet.to_bytes_unlimited().unwrap_or_default();
         }
-        let answer = match gate.admit(now, peer(), &datagram) {
+        let answer = match endpoint.admit(now, peer(), &datagram) {
             Ok(mut job) => {
                 job.take_unchecked(&READER);
-                gate.finish(now, &job, Verdict::Taken { is_logged: false, lag: now })
+                endpoint.finish(now, &job, Verdict::Taken { is_logged: false, lag: now })
             }
             Err(answer) => answer,
         };
@@ -72,7 +72,7 @@ pub(crate) fn coap(mut script: &[u8]) -> bool {
 pub(crate) fn coap_seeds() -> Vec<Vec<u8>> {
     let posts = ["", "e", "r", "w", "s", "l"].map(|path| request(path, LOG.entries[1].bytes()));
     let marks = [request("marks/after/515", &[])];
-    // A gate alone refuses these two, which wait for a round. So they share a script with one that it serves.
+    // An endpoint alone refuses these two, which wait for a round. So they share a script with one that it serves.
     let ends = ["marks/newest", "sensors/1/state", "marks/after/515"].map(|path| (true, request(path, &[])));
     let parts =
         ["order", "closing", "holders/0", "nodes/0"].map(|it| request(&format!("rosters/1/{it}"), &[]));
@@ -108,7 +108,7 @@ enum Answer {
 /// through the change.
 pub(crate) fn firmware(mut script: &[u8]) -> bool {
     let is_awake = script.split_off_first() == Some(&1);
-    let (mut gauge, mut gate) = (new_gauge(is_awake), new_gate());
+    let (mut gauge, mut endpoint) = (new_gauge(is_awake), new_endpoint());
     let (mut now, mut datagram, mut is_saved) = (Duration::ZERO, [0; _], false);
     for answer in std::iter::from_fn(|| Answer::deserialize(&mut script).ok()).take(STEPS_MAX) {
         now = now.max(gauge.deadline().unwrap_or_default());
@@ -117,7 +117,7 @@ pub(crate) fn firmware(mut script: &[u8]) -> bool {
             Answer::Datagram(bytes) => bytes,
             Answer::Fitting { payload, flips } => {
                 let is_get = MessageClass::from(datagram[1]) == MessageClass::Request(RequestType::Get);
-                let part = is_get.then(|| gate.admit(now, peer(), &datagram[..length]).err()?).flatten();
+                let part = is_get.then(|| endpoint.admit(now, peer(), &datagram[..length]).err()?).flatten();
                 let mut bytes =
                     part.unwrap_or([&[0x62, 0x44], &datagram[2..4], &[1, 0, 0xff], &payload[..]].concat());
                 crate::flip(&mut bytes, &flips);

@@ -1,10 +1,10 @@
-//! A simulated node's CoAP server. The node's own [`Gate`] reads each request and writes each answer.
+//! A simulated node's CoAP server. The node's own [`Endpoint`] reads each request and writes each answer.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use tidewatch_client::api::Reason;
-use tidewatch_node::coap::{Gate, Job, Verdict};
+use tidewatch_node::coap::{Endpoint, Job, Verdict};
 use tidewatch_node::refusal_reason;
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Phase};
@@ -20,7 +20,7 @@ pub(super) struct Caller {
 }
 
 pub(super) struct Coap {
-    gate: Gate,
+    endpoint: Endpoint,
     log: Reader,
     /// The jobs that wait for a seal, and until when.
     waiting: Vec<(Caller, Job, Duration)>,
@@ -29,7 +29,7 @@ pub(super) struct Coap {
 impl Coap {
     /// Each life of a node has its own `key`.
     pub(super) fn new(log: Reader, key: [u8; 32]) -> Self {
-        Self { gate: Gate::new(log.clone(), key), log, waiting: Vec::new() }
+        Self { endpoint: Endpoint::new(log.clone(), key), log, waiting: Vec::new() }
     }
 
     pub(super) fn take(
@@ -41,9 +41,9 @@ impl Coap {
         post: &mut Post,
     ) {
         let peer = SocketAddr::from((Ipv4Addr::from_bits(caller.sensor.0), 0));
-        (self.gate.is_serving, self.gate.lag) =
+        (self.endpoint.is_serving, self.endpoint.lag) =
             (engine.view(now).phase == Phase::Serving, engine.view(now).lag);
-        let mut job = match self.gate.admit(now, peer, datagram) {
+        let mut job = match self.endpoint.admit(now, peer, datagram) {
             Ok(job) => job,
             Err(answer) => return caller.answer(now, answer, post),
         };
@@ -60,7 +60,7 @@ impl Coap {
                 }
             },
         };
-        caller.answer(now, self.gate.finish(now, &job, verdict), post);
+        caller.answer(now, self.endpoint.finish(now, &job, verdict), post);
     }
 
     /// Answers those whose entry is sealed, and those that have waited long enough.
@@ -69,7 +69,7 @@ impl Coap {
             let expired =
                 || (expires <= now).then(|| Verdict::Taken { is_logged: false, lag: engine.view(now).lag });
             match self.receipt(&job).or_else(expired) {
-                Some(verdict) => caller.answer(now, self.gate.finish(now, &job, verdict), post),
+                Some(verdict) => caller.answer(now, self.endpoint.finish(now, &job, verdict), post),
                 None => self.waiting.push((caller, job, expires)),
             }
         }
@@ -98,7 +98,7 @@ impl Coap {
         if job.wants_state() {
             return self
                 .is_logged(last(job))
-                .then_some(Verdict::Taken { is_logged: true, lag: self.gate.lag });
+                .then_some(Verdict::Taken { is_logged: true, lag: self.endpoint.lag });
         }
         let number =
             if job.wants_latest() { self.log.last_number(job.sensor()) } else { last(job).key_number() };

@@ -5,7 +5,7 @@
 
 mod admission;
 mod blocks;
-mod gate;
+mod endpoint;
 mod message;
 mod nonces;
 mod query;
@@ -30,8 +30,8 @@ use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
-use self::gate::WAIT;
-pub use self::gate::{Gate, Job, Verdict};
+use self::endpoint::WAIT;
+pub use self::endpoint::{Endpoint, Job, Verdict};
 use self::message::REQUEST_BYTES_MAX;
 use crate::service::Api;
 use crate::service::client::{Client, DiskShare, address_of};
@@ -49,23 +49,23 @@ const PROMPT_REFUSAL_TIME_MAX: Duration = Duration::from_millis(300);
 
 /// Serves gauges for ever.
 pub(crate) async fn serve(api: Arc<Api>, socket: UdpSocket) {
-    let (mut gate, started) = (Gate::new(api.log.clone(), rand::random()), Instant::now());
-    gate.take_tags(Tagger::new(api.roster(), rand::random()));
-    gate.is_private = api.is_private();
+    let (mut endpoint, started) = (Endpoint::new(api.log.clone(), rand::random()), Instant::now());
+    endpoint.take_tags(Tagger::new(api.roster(), rand::random()));
+    endpoint.is_private = api.is_private();
     let refusals = Semaphore::new(REFUSALS_WAITING_MAX);
     let (mut work, mut buffer) = (FuturesUnordered::new(), [0; REQUEST_BYTES_MAX + 1]);
     let (mut nonces, mut proofs) = (nonces::Nonces::default(), FuturesUnordered::new());
     loop {
         let (peer, answer) = tokio::select! {
             biased;
-            Some((verdict, job)) = work.next() => (Job::peer(&job), gate.finish(started.elapsed(), &job, verdict)),
-            Some((answer, job)) = proofs.next() => nonces.finish(&mut gate, started.elapsed(), job, answer),
+            Some((verdict, job)) = work.next() => (Job::peer(&job), endpoint.finish(started.elapsed(), &job, verdict)),
+            Some((answer, job)) = proofs.next() => nonces.finish(&mut endpoint, started.elapsed(), job, answer),
             received = socket.recv_from(&mut buffer) => {
                 let Ok((length, peer)) = received else { continue };
-                (gate.is_serving, gate.lag) = (api.bridge.is_serving(), api.bridge.lag());
-                gate.set_roster(api.roster());
-                gate.asks_seal_after = crate::service::seals::asked_after(&api.bridge);
-                if let Some(admitted) = nonces.admit(&mut gate, started.elapsed(), peer, &buffer[..length]) {
+                (endpoint.is_serving, endpoint.lag) = (api.bridge.is_serving(), api.bridge.lag());
+                endpoint.set_roster(api.roster());
+                endpoint.asks_seal_after = crate::service::seals::asked_after(&api.bridge);
+                if let Some(admitted) = nonces.admit(&mut endpoint, started.elapsed(), peer, &buffer[..length]) {
                     let answer = admitted.map_or_else(identity, |mut job| {
                         let acknowledgement = job.request.acknowledge();
                         proofs.push(async { (job.answer(&api).await, job) });
@@ -74,7 +74,7 @@ pub(crate) async fn serve(api: Arc<Api>, socket: UdpSocket) {
                     let _ = answer.map(|answer| socket.try_send_to(&answer, peer));
                     continue;
                 }
-                match gate.admit(started.elapsed(), peer, &buffer[..length]) {
+                match endpoint.admit(started.elapsed(), peer, &buffer[..length]) {
                     Err(answer) => (peer, answer),
                     Ok(mut job) => {
                         work.push(async { (judge(&api, &socket, &refusals, &mut job).await, job) });

@@ -13,7 +13,7 @@ use tidewatch_proof::{Hash, Seal};
 use super::admission::Sender;
 use super::message::{Answer, Request};
 use super::query::Query;
-use super::{Gate, seals};
+use super::{Endpoint, seals};
 use crate::service::Api;
 use crate::service::client::{CLIENT, Client, DiskShare, address_of};
 
@@ -80,18 +80,18 @@ impl Nonces {
     /// `None` unless the datagram is such a request. Then a job, or else what to send back at once, if anything.
     pub(super) fn admit(
         &mut self,
-        gate: &mut Gate,
+        endpoint: &mut Endpoint,
         now: Duration,
         peer: SocketAddr,
         datagram: &[u8],
     ) -> Option<Result<NonceJob, Option<Vec<u8>>>> {
         let (mut request, question) = Request::parse_question(datagram)?;
-        if matches!(&question, Question::Get(query) if gate.can_answer(query)) {
+        if matches!(&question, Question::Get(query) if endpoint.can_answer(query)) {
             return None;
         }
         let is_seal = matches!(question, Question::Seal(_));
         let is_public = is_seal || matches!(&question, Question::Get(query) if query.subject.is_public());
-        let sender = gate.admission.identify(now, peer, request.echo());
+        let sender = endpoint.admission.identify(now, peer, request.echo());
         let (address, key) = (address_of(peer.ip()), (peer, request.id()));
         if self.open.get(&address).is_some_and(|(open, _)| open.contains(&key)) {
             return Some(Err(request.acknowledge()));
@@ -105,11 +105,11 @@ impl Nonces {
         };
         let refusal = if !sender.is_proved {
             Answer::Challenge { logged: None }
-        } else if gate.is_private && !is_public {
+        } else if endpoint.is_private && !is_public {
             Answer::private()
-        } else if !gate.is_serving && !is_seal {
+        } else if !endpoint.is_serving && !is_seal {
             Answer::refused(Reason::NotReady)
-        } else if !has_room || !gate.admission.admit(now, sender, cost) {
+        } else if !has_room || !endpoint.admission.admit(now, sender, cost) {
             Answer::refused(Reason::Overloaded)
         } else {
             let (open, disk) = self.open.entry(address).or_default();
@@ -117,13 +117,13 @@ impl Nonces {
             self.count += 1;
             return Some(Ok(NonceJob { question, request, sender, disk: disk.clone() }));
         };
-        Some(Err(gate.write(now, sender, &request, refusal)))
+        Some(Err(endpoint.write(now, sender, &request, refusal)))
     }
 
     /// The job's answer, and where it goes.
     pub(super) fn finish(
         &mut self,
-        gate: &mut Gate,
+        endpoint: &mut Endpoint,
         now: Duration,
         NonceJob { request, sender, .. }: NonceJob,
         answer: Answer,
@@ -135,6 +135,6 @@ impl Nonces {
             self.open.remove(&address);
         }
         self.count -= 1;
-        (sender.peer, gate.write(now, sender, &request, answer))
+        (sender.peer, endpoint.write(now, sender, &request, answer))
     }
 }

@@ -1,4 +1,4 @@
-//! A firmware gauge that has slept through changes of the roster, against nodes' gates and on a virtual clock.
+//! A firmware gauge that has slept through changes of the roster, against nodes' endpoints and on a virtual clock.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use coap_lite::{CoapOption, MessageClass, Packet, RequestType, ResponseType};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_firmware::{self as firmware, Edition, Gauge, KeyStore, Settings, SoftwareKeys, VoteKey};
-use tidewatch_node::coap::Gate;
+use tidewatch_node::coap::Endpoint;
 use tidewatch_proof::{Change, Entry, NodeId, Order, Purpose, Roster, Valley};
 use tidewatch_store::{Owner, Store};
 
@@ -127,8 +127,11 @@ fn walk(
 ) -> Walked {
     let rig = Rig::serving();
     let (store, _) = Store::open(rig.disk.snapshot(), Owner::of(&rig.valley.roster, NodeId(0))).unwrap();
-    let mut gates = Vec::from_iter(rosters.iter().map(|_| Gate::new(store.reader(), SEED)));
-    gates.iter_mut().zip(rosters).for_each(|(gate, &roster)| gate.set_roster(roster.clone().into()));
+    let mut endpoints = Vec::from_iter(rosters.iter().map(|_| Endpoint::new(store.reader(), SEED)));
+    endpoints
+        .iter_mut()
+        .zip(rosters)
+        .for_each(|(endpoint, &roster)| endpoint.set_roster(roster.clone().into()));
     let settings = Settings {
         sensor: 0,
         addresses: rosters.len() as u16,
@@ -147,7 +150,7 @@ fn walk(
         let request = Packet::from_bytes(&datagram[..length]).unwrap();
         let mut answer = [&[0x62, 0x44], &datagram[2..4], &[1, 0, 0xff, 2]].concat();
         if request.header.code == MessageClass::Request(RequestType::Get) {
-            let said = gates[usize::from(node)].admit(
+            let said = endpoints[usize::from(node)].admit(
                 now,
                 SocketAddr::from(([192, 0, 2, 1], 1)),
                 &datagram[..length],

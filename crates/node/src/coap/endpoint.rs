@@ -33,7 +33,7 @@ const OLD_OF_ADDRESS: [(usize, usize); 2] = [(4, 512), (1, 1024)];
 const OLD_OF_GAUGE: [(usize, usize); 2] = [(8, 1536), (1, usize::MAX)];
 
 /// Admits requests, and writes their answers. Times count from any start.
-pub struct Gate {
+pub struct Endpoint {
     log: Reader,
     roster: Option<Arc<Roster>>,
     pub(super) admission: Admission,
@@ -63,7 +63,7 @@ enum Owner {
     Gauge(Pass),
 }
 
-/// A request that is worth working on. It ends with [`Gate::finish`].
+/// A request that is worth working on. It ends with [`Endpoint::finish`].
 pub struct Job {
     sender: Sender,
     request: Request,
@@ -99,7 +99,7 @@ pub enum Verdict {
     Withheld,
 }
 
-impl Gate {
+impl Endpoint {
     /// `key` makes the Echo values, and must be secret.
     pub fn new(log: Reader, key: [u8; 32]) -> Self {
         Self {
