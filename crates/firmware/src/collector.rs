@@ -11,7 +11,7 @@ use crate::retry::{SEAL_WAIT, TRIES_TRUSTED};
 const ASKS_MAX: usize = 8;
 /// A node is left once it has needed this many more repeats than it has given receipts. Otherwise it could give each at
 /// the last moment, and so fewer than the gauge needs. At 20% loss each way, a receipt takes 0.56 repeats.
-const ARREARS_MAX: u32 = 64;
+const OWED_MAX: u32 = 64;
 /// How often the time for a disk may double. It is then over the 5 s after which a node gives its disk up.
 const STALLS_MAX: u32 = 3;
 /// What a receipt takes on the link, in a valley of 1,000 nodes.
@@ -24,7 +24,7 @@ pub(crate) struct Collector {
     cut: usize,
     /// What the link alone calls for. The cut goes below it only while the node's disk holds answers up.
     link_cut: u8,
-    arrears: u32,
+    owed: u32,
     /// A repeat that is to be sent once more. Readings are settled in order, so all later ones wait for this receipt.
     double: Option<Ask>,
     /// The last number that an earlier node owed in vain. Those may have to come from a busy disk, and get more time.
@@ -137,8 +137,8 @@ impl Collector {
         let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.repeat_at <= now) else {
             return Ok(None);
         };
-        self.arrears += 1;
-        if now >= ask.leave_at || self.arrears > ARREARS_MAX {
+        self.owed += 1;
+        if now >= ask.leave_at || self.owed > OWED_MAX {
             return Err(Overdue);
         }
         (ask.due, ask.repeat_at) = (None, ask.leave_at.min(now + answer_wait));
@@ -152,7 +152,7 @@ impl Collector {
         let Some(done) = self.asks.iter_mut().find_map(|ask| ask.take_if(|ask| ask.number == number)) else {
             return;
         };
-        self.arrears = self.arrears.saturating_sub(1);
+        self.owed = self.owed.saturating_sub(1);
         match done.due {
             Some(due) if now > due => self.cut = (self.cut + 1).min(ASKS_MAX - 1),
             Some(_) => {
@@ -162,7 +162,7 @@ impl Collector {
             None => {}
         }
         if self.has_slow_disk() {
-            // A receipt that was lost takes the disk's time again. The arrears still limit what a liar gains.
+            // A receipt that was lost takes the disk's time again. The count of those owed still limits what a liar gains.
             let leave_at = now + answer_wait * TRIES_TRUSTED + self.disk_wait();
             self.asks.iter_mut().flatten().for_each(|ask| ask.leave_at = ask.leave_at.max(leave_at));
         }

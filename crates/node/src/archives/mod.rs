@@ -46,7 +46,7 @@ pub(crate) struct Archives {
     pub(crate) statuses: Mutex<Vec<ArchiveStatus>>,
     /// Sentences on its skip, and on what that has left to do.
     pub(crate) progress: Mutex<Vec<String>>,
-    /// Where its arrears begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
+    /// Where its unchecked entries begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
     pub(crate) unchecked_from: AtomicU64,
 }
 

@@ -17,9 +17,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::arrears::Arrears;
 use super::mend::mend;
 use super::skipper::{Skip, Wait};
+use super::unchecked::Unchecked;
 use crate::archives::checks::Check;
 use crate::archives::looks::{Look, holdings, nth_largest, shared_end};
 use crate::archives::peers::{Peers, STALL_LONG};
@@ -38,21 +38,21 @@ const DROP_SHARE: u64 = 64;
 
 pub(super) struct Keeper {
     pub(super) api: Arc<Api>,
-    pub(super) arrears: Arrears,
+    pub(super) unchecked: Unchecked,
     pub(super) skip: Skip,
     /// The entries of the logs that it has set [aside].
     asides: Vec<Range<u64>>,
     lots: RandomState,
-    /// When a node last said that it holds the first entry in arrears, or else when this one started.
+    /// When a node last said that it holds the first unchecked entry, or else when this one started.
     offered_at: Instant,
 }
 
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
 pub(crate) async fn keep(api: Arc<Api>) {
-    let (arrears, folder) = (Arrears::load(&api.data).await, api.data.clone());
+    let (unchecked, folder) = (Unchecked::load(&api.data).await, api.data.clone());
     let asides = spawn_blocking(move || aside::list(&folder)).await.into_iter().flatten().flatten().collect();
     let (lots, offered_at) = (RandomState::new(), Instant::now());
-    let mut keeper = Keeper { api, arrears, skip: Skip::default(), asides, lots, offered_at };
+    let mut keeper = Keeper { api, unchecked, skip: Skip::default(), asides, lots, offered_at };
     keeper.report_waits();
     loop {
         let roster = keeper.api.archives.roster();
@@ -106,7 +106,7 @@ impl Keeper {
                 return None;
             }
         }
-        let Some(start) = self.arrears.start() else { return self.approve_drop(looks, retention).await };
+        let Some(start) = self.unchecked.start() else { return self.approve_drop(looks, retention).await };
         let step = start..tree.size().min(start.saturating_add(DROP_ENTRIES_MAX));
         // It is empty if the skip has come to nothing.
         let mut settled = start;
@@ -116,14 +116,14 @@ impl Keeper {
         if settled < tree.size() {
             settled = self.pass_over(roster, settled).await;
         }
-        if let Err(error) = self.arrears.set(settled, tree.size()).await {
+        if let Err(error) = self.unchecked.set(settled, tree.size()).await {
             warn!("The data folder cannot note how far the archives are checked: {error}");
         }
         None
     }
 
     /// The end of the entries from `start` on that need no check, since they have had one or are on no node. Nodes that have
-    /// left the roster count, as they are released once the others have no arrears.
+    /// left the roster count, as they are released once the others have nothing unchecked.
     async fn pass_over(&mut self, roster: &Roster, start: u64) -> u64 {
         let own = Some(self.api.bridge.place().key);
         let (peers, leavers) = tokio::join!(Peers::ask(roster, own), Peers::ask_leavers(roster, own));
@@ -159,7 +159,7 @@ impl Keeper {
     }
 
     fn report_waits(&self) {
-        self.api.archives.unchecked_from.store(self.arrears.start().unwrap_or(u64::MAX), SeqCst);
+        self.api.archives.unchecked_from.store(self.unchecked.start().unwrap_or(u64::MAX), SeqCst);
         let wait = self.skip.wait.map(|wait| match wait {
             Wait::Check(index) => {
                 let sentence = format!(
@@ -175,14 +175,14 @@ impl Keeper {
             }
         });
         let floor = self.api.log.floor();
-        let arrears = self.arrears.start().filter(|&start| start < floor).map(|start| {
+        let unchecked = self.unchecked.start().filter(|&start| start < floor).map(|start| {
             format!("The archives have yet to serve it the entries from index {start} to {floor}, which it has skipped.")
         });
         let aside = self.asides.first().map(|indices| {
             let path = aside::path(&self.api.data, indices);
             format!("It keeps its old log in {} until enough archives have served that.", path.display())
         });
-        *lock(&self.api.archives.progress) = wait.into_iter().chain(arrears).chain(aside).collect();
+        *lock(&self.api.archives.progress) = wait.into_iter().chain(unchecked).chain(aside).collect();
     }
 
     fn report(&self, looks: &[Look]) {

@@ -3,10 +3,10 @@
 //! Its [keeper] checks what the archives hold, and by that drops old entries, or [skips](skipper) to a snapshot.
 //! None of this is on the protocol's thread.
 
-mod arrears;
 mod keeper;
 mod mend;
 mod skipper;
+mod unchecked;
 
-pub use self::arrears::owe_all_checks;
 pub(crate) use self::keeper::keep;
+pub use self::unchecked::owe_all_checks;

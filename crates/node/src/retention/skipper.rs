@@ -2,7 +2,7 @@
 //!
 //! **A skip costs the valley no copy of what the archives have not served.** The node [sets its own log aside](crate::aside).
 //! It passes over what a correct peer has checked. The rest it checks first, unless f + 1 peers still hold that, in which case
-//! it votes first and has [arrears](super::arrears). So emptying the nodes in turn leaves every unchecked entry on some.
+//! it votes first and leaves entries [unchecked](super::unchecked). So emptying the nodes in turn leaves every unchecked entry on some.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -227,7 +227,7 @@ impl Keeper {
             return None;
         }
         let saved = async {
-            self.arrears.set(self.arrears.start().unwrap_or(u64::MAX).min(unchecked), size).await?;
+            self.unchecked.set(self.unchecked.start().unwrap_or(u64::MAX).min(unchecked), size).await?;
             spawn_blocking(move || adoption::save(&folder, &prefix, &snapshot)).await?
         };
         saved

@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 
 const FILE: &str = "unchecked";
 
-pub(super) struct Arrears {
+pub(super) struct Unchecked {
     path: PathBuf,
     from: Option<u64>,
 }
@@ -24,8 +24,8 @@ fn write(path: &Path, from: u64) -> io::Result<()> {
     tidewatch_disk::durable::replace(path, &borsh::to_vec(&(from, from))?)
 }
 
-impl Arrears {
-    /// If the file is damaged, all the log is in arrears.
+impl Unchecked {
+    /// If the file is damaged, all the log is unchecked.
     pub(super) async fn load(folder: &Path) -> Self {
         let path = folder.join(FILE);
         let own = path.clone();
