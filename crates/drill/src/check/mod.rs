@@ -98,7 +98,7 @@ pub struct Progress {
     pub recent_p99_ms: Millis,
 }
 
-/// One machine's witness to a drill. Times count from the load's start.
+/// One machine's check of a drill. Times count from the load's start.
 pub struct Checker {
     /// Each epoch's first index, its keys and the number of its nodes.
     epochs: Vec<(u64, Arc<dyn Verifier>, usize)>,

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
 
 use super::places::Places;
-use super::witness::Witness;
+use super::recorder::Recorder;
 use crate::follower::Follower;
 use crate::network::Network;
 
@@ -23,15 +23,15 @@ pub(super) struct Followers {
     pub(super) network: watch::Receiver<Network>,
     /// By site.
     pub(super) liars: Arc<[bool]>,
-    pub(super) witness: Witness,
+    pub(super) recorder: Recorder,
 }
 
 impl Followers {
     pub(super) async fn run(self, mut follower: Follower, home: NodeId) {
-        let (seals, witness) = (&self.places.seals, &self.witness);
+        let (seals, recorder) = (&self.places.seals, &self.recorder);
         // They ask as real followers do, which prove a view fresh themselves. The judge holds each against all that was saved.
         let http = Http::at([]).following(seals).taking_old_answers();
-        witness.tell(|checker, _| checker.followers_due += 1);
+        recorder.tell(|checker, _| checker.followers_due += 1);
         let exchange = async |ask: Ask| {
             let site = self.places.seating().site(ask.to).unwrap_or(home);
             let reply = async {
@@ -47,8 +47,8 @@ impl Followers {
                 biased;
                 Some(answer) = nonces.next() => answer,
                 Some(answer) = OptionFuture::from(read.as_mut()) => answer,
-                () = sleep_until(witness.instant(due).into()) => {
-                    let (asks, seen) = follower.poll(witness.now());
+                () = sleep_until(recorder.instant(due).into()) => {
+                    let (asks, seen) = follower.poll(recorder.now());
                     for ask in asks {
                         match ask.is_read() {
                             true => read = Some(Box::pin(exchange(ask))),
@@ -56,13 +56,13 @@ impl Followers {
                         }
                     }
                     if let Some(seen) = seen {
-                        witness.tell(|checker, _| checker.followed(seen));
+                        recorder.tell(|checker, _| checker.followed(seen));
                     }
                     continue;
                 }
             };
             read.take_if(|_| ask.is_read());
-            follower.hear(witness.now(), &ask, reply, is_liars);
+            follower.hear(recorder.now(), &ask, reply, is_liars);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The main thread is the `conductor`: it keeps the [`Fleet`] of node processes in line with the plan.
 //! Beside it the `sensors` submit and the `readers` read, over HTTP or by `radios`, and all hand what they see
-//! to the checker through a `witness`. Machines meet only on each other's `bulletin`.
+//! to the checker through a `recorder`. Machines meet only on each other's `bulletin`.
 
 mod bulletin;
 mod conductor;
@@ -19,12 +19,12 @@ mod process;
 mod progress;
 mod radios;
 mod readers;
+mod recorder;
 mod router;
 mod sensor_thread;
 mod sensors;
 mod stamp;
 pub mod twin;
-mod witness;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -48,10 +48,10 @@ use self::places::Places;
 use self::progress::Progress;
 use self::radios::RadioTasks;
 use self::readers::Readers;
+use self::recorder::Recorder;
 use self::sensor_thread::SensorThread;
 pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Errands, Sensors};
-use self::witness::Witness;
 use crate::check::Checker;
 use crate::follower::Follower;
 use crate::gate::Gate;
@@ -124,8 +124,9 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let seals = Arc::new(SealCache::new(roster.clone()));
     let (watched, mut finishers) = (plan.watched(), plan.finishers());
     finishers.retain(|site| stage.here.contains(&site.index()));
-    let witness = Witness::spawn(Checker::new(scenario, roster, &finishers, &watched), seals.clone(), start);
-    let readers = Readers::new(Places::new(seals.clone(), scenario.nodes), witness.clone());
+    let recorder =
+        Recorder::spawn(Checker::new(scenario, roster, &finishers, &watched), seals.clone(), start);
+    let readers = Readers::new(Places::new(seals.clone(), scenario.nodes), recorder.clone());
     for &node in &stage.correct {
         stage.runtime.spawn(readers.clone().poll(node));
         if watched.contains(&node) {
@@ -135,13 +136,13 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let (http, verifier) = (Http::new(seals.roster()).following(&seals), seals.clone() as _);
     let places = Places::new(seals.clone(), scenario.nodes);
     for (_, gate) in fleet::ids(machines.here()).flat_map(|home| Gate::at(home, scenario, &verifier)) {
-        stage.runtime.spawn(gates::run(gate, http.clone(), places.clone(), witness.clone()));
+        stage.runtime.spawn(gates::run(gate, http.clone(), places.clone(), recorder.clone()));
     }
     stage.runtime.spawn(gates::read_plainly(
         scenario.clone(),
         stage.correct.clone(),
         places,
-        witness.clone(),
+        recorder.clone(),
     ));
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
@@ -150,7 +151,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
         places: Places::new(seals.clone(), scenario.nodes),
         network: cues.network.subscribe(),
         liars: plan.acts().iter().map(Option::is_some).collect(),
-        witness: witness.clone(),
+        recorder: recorder.clone(),
     };
     for home in fleet::ids(machines.here()) {
         for (_, follower) in Follower::at(home, scenario, &verifier) {
@@ -165,13 +166,13 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
         let (http, network) = (Http::new(seals.roster()).following(&seals), cues.network.subscribe());
         let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
-        let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
+        let sensors = Sensors::new(scenario, http, seals.clone(), recorder.clone(), network, radios);
         stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe(), inbox))?);
     }
     stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
 
     let authority = Authority::new(scenario, valley, seals, errands, (machines, changes));
-    let mut conductor = Conductor::new(scenario, (plan, authority), stage, witness, readers);
+    let mut conductor = Conductor::new(scenario, (plan, authority), stage, recorder, readers);
     conductor.inject(&cues)?;
     conductor.conclude()
 }

@@ -10,7 +10,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 
-use super::witness::Witness;
+use super::recorder::Recorder;
 use crate::radio::{Output, Radio, Radios};
 
 /// Room for any answer.
@@ -30,15 +30,15 @@ impl RadioTasks {
     }
 
     /// Hands a reading to its gauge, which runs from its first reading to the drill's end.
-    pub(super) fn record(&mut self, entry: Entry, witness: &Witness) {
+    pub(super) fn record(&mut self, entry: Entry, recorder: &Recorder) {
         let sensor = entry.sensor();
         let start = || {
             let (sender, readings) = unbounded_channel();
-            let (radio, addresses, witness) =
-                (self.radios.fit(sensor), self.addresses.clone(), witness.clone());
+            let (radio, addresses, recorder) =
+                (self.radios.fit(sensor), self.addresses.clone(), recorder.clone());
             tokio::spawn(async move {
-                if let Err(why) = run(radio, readings, &addresses, &witness).await {
-                    witness.tell(move |checker, _| {
+                if let Err(why) = run(radio, readings, &addresses, &recorder).await {
+                    recorder.tell(move |checker, _| {
                         checker.failure(format!("sensor {sensor} has no socket: {why}"))
                     });
                 }
@@ -53,18 +53,18 @@ async fn run(
     mut radio: Radio,
     mut readings: UnboundedReceiver<Entry>,
     addresses: &[SocketAddr],
-    witness: &Witness,
+    recorder: &Recorder,
 ) -> io::Result<()> {
     let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?;
     let mut buffer = [0; DATAGRAM_BYTES_MAX];
     loop {
-        while let Some(output) = radio.poll(witness.now()) {
+        while let Some(output) = radio.poll(recorder.now()) {
             match output {
                 // One that cannot be sent is one more lost datagram.
                 Output::Datagram(node, datagram) => {
                     _ = socket.send_to(&datagram, addresses[node.index()]).await
                 }
-                Output::Evidence(evidence) => witness.tell(|checker, now| evidence.tell(now, checker)),
+                Output::Evidence(evidence) => recorder.tell(|checker, now| evidence.tell(now, checker)),
             }
         }
         let deadline = radio.deadline();
@@ -73,10 +73,10 @@ async fn run(
             received = socket.recv_from(&mut buffer) => {
                 let (length, from) = received?;
                 if let Some(node) = addresses.iter().position(|&address| address == from) {
-                    radio.hear(witness.now(), NodeId(node as u16), buffer[..length].into());
+                    radio.hear(recorder.now(), NodeId(node as u16), buffer[..length].into());
                 }
             }
-            () = sleep_until(witness.instant(deadline.unwrap_or_default()).into()), if deadline.is_some() => {}
+            () = sleep_until(recorder.instant(deadline.unwrap_or_default()).into()), if deadline.is_some() => {}
         }
     }
 }

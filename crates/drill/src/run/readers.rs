@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::node::{START_COUNT_HEADER, spy};
 use super::places::{Places, THERE};
-use super::witness::Witness;
+use super::recorder::Recorder;
 use crate::check::Promise;
 use crate::plan::PublicState;
 
@@ -32,14 +32,14 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(super) struct Readers {
     places: Places,
-    witness: Witness,
+    recorder: Recorder,
     /// The largest log that any node here has shown.
     size: Arc<AtomicU64>,
 }
 
 impl Readers {
-    pub(super) fn new(places: Places, witness: Witness) -> Self {
-        Self { places, witness, size: Arc::default() }
+    pub(super) fn new(places: Places, recorder: Recorder) -> Self {
+        Self { places, recorder, size: Arc::default() }
     }
 
     /// Asks a node for its seal, again and again.
@@ -93,14 +93,14 @@ impl Readers {
                 Ok((headers, page)) => {
                     (next, progressed) = (next + page.entries.len() as u64, Instant::now());
                     size = Some(self.take(node, &headers, page).await);
-                    self.witness.caught_up().await;
+                    self.recorder.caught_up().await;
                     continue;
                 }
                 Err(error) => error.to_string(),
             };
             if progressed.elapsed() > MEND_PATIENCE {
                 let what = format!("node {node} cannot serve its log from index {next}: {why}");
-                self.witness.tell(|checker, _| checker.violation(Promise::Durable, what));
+                self.recorder.tell(|checker, _| checker.violation(Promise::Durable, what));
                 break;
             }
             sleep(POLL_BEHIND).await;
@@ -131,7 +131,7 @@ impl Readers {
         let (size, shown) = (page.seal.head.size, page.clone());
         self.size.fetch_max(size, Ordering::Relaxed);
         let process = headers.get(START_COUNT_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
-        self.witness.tell(move |checker, now| {
+        self.recorder.tell(move |checker, now| {
             match process {
                 Some(process) => checker.answered(node, process, now, &shown.seal),
                 None => checker.failure(format!("an answer of node {node} names no process")),
@@ -141,7 +141,7 @@ impl Readers {
         // The checker has one thread for all nodes, so the hashing is done here.
         if !page.entries.is_empty() && page.verify(&self.places.seals.of_any_age()).is_none() {
             let what = format!("node {node} serves entries from index {} without proof", page.from);
-            self.witness.tell(|checker, _| checker.violation(Promise::Certified, what));
+            self.recorder.tell(|checker, _| checker.violation(Promise::Certified, what));
         }
         size
     }

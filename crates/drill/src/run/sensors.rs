@@ -19,7 +19,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::places::Places;
 use super::radios::RadioTasks;
-use super::witness::Witness;
+use super::recorder::Recorder;
 use crate::load::{Greedy, Load, Next, Submission, Timetable};
 use crate::network::Network;
 use crate::plan::{Forecast, Plan};
@@ -33,7 +33,7 @@ pub(super) struct Sensors {
     scenario: Scenario,
     http: Http,
     seals: Arc<SealCache>,
-    witness: Witness,
+    recorder: Recorder,
     network: watch::Receiver<Network>,
     /// The way to each honest sensor's task.
     clients: HashMap<SensorId, mpsc::UnboundedSender<Reading>>,
@@ -96,11 +96,11 @@ impl Sensors {
         scenario: &Scenario,
         http: Http,
         seals: Arc<SealCache>,
-        witness: Witness,
+        recorder: Recorder,
         network: watch::Receiver<Network>,
         radios: Option<RadioTasks>,
     ) -> Self {
-        Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new(), radios }
+        Self { scenario: scenario.clone(), http, seals, recorder, network, clients: HashMap::new(), radios }
     }
 
     /// Hands in the load as it falls due, and returns once all is handed in. It needs a
@@ -112,7 +112,7 @@ impl Sensors {
         mut inbox: mpsc::UnboundedReceiver<Errand>,
     ) {
         for greedy in load.take_greedy() {
-            tokio::spawn(flood(greedy, self.http.clone(), self.places(), self.witness.clone()));
+            tokio::spawn(flood(greedy, self.http.clone(), self.places(), self.recorder.clone()));
         }
         let (mut timetable, mut forecast) = (Timetable::new(load), forecasts.borrow_and_update().clone());
         loop {
@@ -123,15 +123,15 @@ impl Sensors {
                     Duration::ZERO
                 }
                 // A gauge may yet be enrolled here.
-                Next::End if self.witness.now() < self.scenario.duration() => self.scenario.duration(),
+                Next::End if self.recorder.now() < self.scenario.duration() => self.scenario.duration(),
                 Next::Forecast | Next::End => return,
             };
             tokio::select! {
-                () = sleep_until(self.witness.instant(due).into()) => {}
+                () = sleep_until(self.recorder.instant(due).into()) => {}
                 Some(errand) = inbox.recv() => self.run_errand(errand, timetable.load()),
             }
             let mut last = None;
-            while let Some(submission) = timetable.poll(self.witness.now(), &forecast) {
+            while let Some(submission) = timetable.poll(self.recorder.now(), &forecast) {
                 // A sensor gets its backlog all at once.
                 let (Submission::Honest { entry, .. } | Submission::Lie { entry, .. }) = &submission;
                 if last.replace(entry.sensor()) != Some(entry.sensor()) {
@@ -152,7 +152,7 @@ impl Sensors {
     fn run_errand(&mut self, errand: Errand, load: &mut Load) {
         match errand {
             Errand::Enrol(sensor, home) => {
-                load.enrol(self.witness.now(), &self.scenario, sensor, home);
+                load.enrol(self.recorder.now(), &self.scenario, sensor, home);
                 self.start(sensor, home, load.sign());
             }
             Errand::Steal(sensor, _done) => load.steal(sensor),
@@ -161,9 +161,9 @@ impl Sensors {
 
     fn submit(&mut self, due: Duration, entry: Entry, sign: &Sign) {
         let (sensor, signed) = (entry.sensor(), entry.clone());
-        self.witness.tell(move |checker, _| checker.signed(due, &signed));
+        self.recorder.tell(move |checker, _| checker.signed(due, &signed));
         if let Some(radios) = self.radios.as_mut().filter(|_| sensor.index() < self.scenario.load.sensors) {
-            return radios.record(entry, &self.witness);
+            return radios.record(entry, &self.recorder);
         }
         if !self.clients.contains_key(&sensor) {
             let home = NodeId(self.scenario.home(sensor.index()) as u16);
@@ -177,17 +177,17 @@ impl Sensors {
         let (client, task) = weathered_client(&self.scenario, (id, home), http, seals, network);
         let (sensor, (sender, inbox)) = (Sensor::new(id, 0, sign.clone(), client), mpsc::unbounded_channel());
         tokio::task::spawn_local(task);
-        tokio::task::spawn_local(hand_in(sensor, self.scenario.load.packs, inbox, self.witness.clone()));
+        tokio::task::spawn_local(hand_in(sensor, self.scenario.load.packs, inbox, self.recorder.clone()));
         self.clients.insert(id, sender);
     }
 
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
     fn lie(&self, to: NodeId, entry: Entry) {
-        self.witness.tell(|checker, _| checker.fault("lying-sensor", 1));
+        self.recorder.tell(|checker, _| checker.fault("lying-sensor", 1));
         let to = self.places().seating().nearest(to);
         let request = Request::new(to, vec![entry], LIE_WAIT);
         let mut answers = self.http.submit(request);
-        let (seals, witness) = (self.seals.clone(), self.witness.clone());
+        let (seals, recorder) = (self.seals.clone(), self.recorder.clone());
         tokio::spawn(timeout(2 * LIE_WAIT, async move {
             while let Some(Submitted { mut outcomes, seal, .. }) = answers.next().await {
                 if let (
@@ -196,7 +196,7 @@ impl Sensors {
                 ) = (outcomes.pop(), seal)
                     && let Some(receipt) = seals.of_any_age().receipt(logged.with_seal(seal))
                 {
-                    witness.tell(move |checker, now| checker.receipt(now, &receipt));
+                    recorder.tell(move |checker, now| checker.receipt(now, &receipt));
                 }
             }
         }));
@@ -208,7 +208,7 @@ async fn hand_in(
     mut sensor: Sensor,
     packs: bool,
     mut inbox: mpsc::UnboundedReceiver<Reading>,
-    witness: Witness,
+    recorder: Recorder,
 ) {
     const WELL_FORMED: &str = "the load makes well-formed readings";
     loop {
@@ -220,33 +220,33 @@ async fn hand_in(
                     continue;
                 }
                 let (entry, pending) = sensor.report(first.time_ms, first.measurements).expect(WELL_FORMED);
-                let witness = witness.clone();
-                tokio::spawn(async move { tell_result(&witness, entry, pending.await) });
+                let recorder = recorder.clone();
+                tokio::spawn(async move { tell_result(&recorder, entry, pending.await) });
             }
-            Some((entry, result)) = sensor.settled() => tell_result(&witness, entry, result),
+            Some((entry, result)) = sensor.settled() => tell_result(&recorder, entry, result),
             else => return,
         }
     }
 }
 
-fn tell_result(witness: &Witness, entry: Entry, result: Result<Receipt, Refused>) {
+fn tell_result(recorder: &Recorder, entry: Entry, result: Result<Receipt, Refused>) {
     match result {
-        Ok(receipt) => witness.tell(move |checker, now| checker.receipt(now, &receipt)),
-        Err(why) => witness.tell(move |checker, _| checker.refused(&entry, &why.to_string())),
+        Ok(receipt) => recorder.tell(move |checker, now| checker.receipt(now, &receipt)),
+        Err(why) => recorder.tell(move |checker, _| checker.refused(&entry, &why.to_string())),
     }
 }
 
 /// Runs a greedy sensor to the load's end.
-async fn flood(mut greedy: Greedy, http: Http, places: Places, witness: Witness) {
+async fn flood(mut greedy: Greedy, http: Http, places: Places, recorder: Recorder) {
     while let Some(due) = greedy.deadline() {
-        sleep_until(witness.instant(due).into()).await;
-        let Some(request) = greedy.poll(witness.now()) else { continue };
+        sleep_until(recorder.instant(due).into()).await;
+        let Some(request) = greedy.poll(recorder.now()) else { continue };
         let (id, answers) =
             (request.id, http.submit(Request { to: places.seating().nearest(request.to), ..request }));
         // The answer is read to its end, since a stream that is dropped early has to be reset.
         let Ok(lines) = timeout(Greedy::PATIENCE, answers.collect::<Vec<_>>()).await else { continue };
-        let taken = greedy.answered(witness.now(), id, lines.first());
-        witness.tell(move |checker, _| checker.fault("greedy-sensor", taken));
+        let taken = greedy.answered(recorder.now(), id, lines.first());
+        recorder.tell(move |checker, _| checker.fault("greedy-sensor", taken));
     }
 }
 

@@ -9,7 +9,7 @@ use tidewatch_proof::{
     epoch_of,
 };
 
-use crate::machine::edge::Opening;
+use crate::machine::handover::Opening;
 use crate::wire::envelope::Subject;
 use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
@@ -121,7 +121,7 @@ impl Chain {
         self.roster.transitions().next_back().map(|transition| &transition.closing.mark.seal)
     }
 
-    pub(super) fn opening(&self, is_witness: bool) -> Opening {
+    pub(super) fn opening(&self, knows_own_votes: bool) -> Opening {
         let (closings, peers) = (|| self.roster.transitions().map(|it| &it.closing), self.directory.peers());
         Opening {
             closed_in: closings().map(Closing::round).collect(),
@@ -130,7 +130,7 @@ impl Chain {
                 .and_then(|it| it.mark.entry.mark())
                 .map_or(Vec::new(), |mark| mark.hint),
             seats: self.directory.seated().iter().map(|number| peers[number.index()].last_seat).collect(),
-            is_witness,
+            knows_own_votes,
         }
     }
 

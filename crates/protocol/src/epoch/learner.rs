@@ -6,7 +6,7 @@ use std::io;
 use tidewatch_proof::merkle::prefix_root;
 use tidewatch_proof::{Entry, Hash, Seal, epoch_of};
 
-use crate::machine::edge::Legacy;
+use crate::machine::handover::Legacy;
 use crate::tuning::{CHECKPOINT_PAUSE, DOWNLOADS_MAX};
 use crate::wire::envelope::Subject;
 use crate::{Fork, Log, OtherLog, PIECE_ENTRIES, Status, Time};

@@ -36,7 +36,7 @@ use self::poll::Poll;
 use self::seat::{EpochWire, Seat};
 use self::survey::Survey;
 use self::upload::Uploads;
-use crate::machine::edge::Legacy;
+use crate::machine::handover::Legacy;
 use crate::mempool::orders::Orders;
 use crate::peers::congestion::Congestion;
 use crate::safety::fence::precedes_closing;
@@ -127,7 +127,7 @@ pub struct Member {
     /// `None` only after an error.
     role: Option<Role>,
     /// Whether a quorum has shown that an epoch which has since ended was still open after this node's start.
-    is_witness: bool,
+    knows_own_votes: bool,
     /// Whether [`Input::Rebooted`] holds for its next machine.
     is_rebooted: bool,
     survey: Survey,
@@ -189,7 +189,7 @@ impl Member {
             keys: host.keys(chain.roster()),
             role: Some(Role::Learner(Box::new(learner))),
             disk: disk.epochs,
-            is_witness: false,
+            knows_own_votes: false,
             is_rebooted: false,
             expiry: Expiry::default(),
             now,
@@ -278,7 +278,7 @@ impl Member {
 
     fn is_prepared(&self) -> bool {
         let logged = || self.with_log(|log| Some(log.seal()?.head.round));
-        self.is_witness || self.horizon().is_some_and(|horizon| Some(horizon) <= logged())
+        self.knows_own_votes || self.horizon().is_some_and(|horizon| Some(horizon) <= logged())
     }
 
     /// Starts the machine of the roster's epoch, if the node has a seat there and its disk is ready.
@@ -297,8 +297,12 @@ impl Member {
         let (keys, entropy) = (self.keys.clone(), self.entropy);
         let setup = Setup { params, me, keys, entropy };
         self.entropy = blake3::derive_key("tidewatch/2/next-entropy", &entropy);
-        let mut machine =
-            Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;
+        let mut machine = Machine::start_after(
+            &self.chain.opening(self.knows_own_votes),
+            setup.clone(),
+            learner.legacy,
+            now,
+        )?;
         machine.handle(now, Input::Roster(roster.clone()));
         if self.is_rebooted {
             machine.handle(now, Input::Rebooted);
@@ -380,7 +384,7 @@ impl Member {
             horizon.is_none_or(|round| epoch_of(round) >= old.params().epoch),
             "a horizon holds for one epoch"
         );
-        self.is_witness |=
+        self.knows_own_votes |=
             horizon.zip(closed_in).is_some_and(|(horizon, closed_in)| precedes_closing(horizon, closed_in));
         self.is_rebooted &= !self.view(now).has_passed_fence;
         let mut learner = match self.role.take() {

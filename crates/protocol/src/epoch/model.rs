@@ -116,7 +116,7 @@ fn search(story: &Story) -> bool {
         if !path.iter().all(|&step| world.take(step, &path)) || !seen.insert(world.fingerprint()) {
             continue;
         }
-        has_skipped_fence |= world.has_voted && world.member.is_witness;
+        has_skipped_fence |= world.has_voted && world.member.knows_own_votes;
         has_come_back |= world.has_voted
             && path.contains(&Step::Wipe)
             && world.member.status(world.now).journal_lost
@@ -310,7 +310,7 @@ impl<'a> World<'a> {
         let node = (
             role,
             chain,
-            member.is_witness,
+            member.knows_own_votes,
             member.horizon(),
             status.phase,
             status.journal_lost,

@@ -29,27 +29,27 @@ fn steal(
         file.protocol = protocol;
         STOLEN.for_each(|sensor| file.sensors[sensor as usize].allowance = NonZeroU32::new(per_hour));
     });
-    let (roster, witness) = (Arc::new(roster.unwrap().roster), v.correct[0]);
+    let (roster, observer) = (Arc::new(roster.unwrap().roster), v.correct[0]);
     for machine in v.nodes.iter_mut().filter_map(|node| node.machine.as_mut()) {
         machine.handle(v.now, Input::Roster(roster.clone()));
     }
     let mut band = Band::new(&v);
     band.play(&mut v, Time::from_secs(5), |_| false);
-    let (round, ends_at) = (|v: &Valley| v.status(witness).unwrap().round, v.now + Time::from_secs(20));
+    let (round, ends_at) = (|v: &Valley| v.status(observer).unwrap().round, v.now + Time::from_secs(20));
     while v.now < ends_at {
         let run = |sensor| {
-            let next = v.last_number(witness, sensor) + 1;
+            let next = v.last_number(observer, sensor) + 1;
             (next..next + 16).filter_map(move |number| reading(sensor, number, 1, 0))
         };
         let (loot, before) = (STOLEN.flat_map(run).collect(), round(&v));
         deliver(&mut v, &mut band, loot);
         band.play(&mut v, Time::from_secs(1), |v| round(v) > before);
     }
-    let saved: u64 = (0..STOLEN.start).map(|sensor| v.last_number(witness, sensor)).sum();
+    let saved: u64 = (0..STOLEN.start).map(|sensor| v.last_number(observer, sensor)).sum();
     assert!(band.readings - saved < 50, "the other gauges are held up");
-    let in_office = v.status(witness).unwrap().authors;
+    let in_office = v.status(observer).unwrap().authors;
     let ousted = authors.into_iter().zip(in_office).filter(|&(first, now)| Some(first) != now);
-    let most = STOLEN.map(|sensor| v.last_number(witness, sensor)).max().unwrap();
+    let most = STOLEN.map(|sensor| v.last_number(observer, sensor)).max().unwrap();
     (most, ousted.map(|(first, _)| first).collect(), liar)
 }
 

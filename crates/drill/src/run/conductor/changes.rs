@@ -19,8 +19,8 @@ use crate::check::Promise;
 use crate::plan::{Fault, Planned, Registry};
 use crate::run::Machines;
 use crate::run::bulletin::Bulletin;
+use crate::run::recorder::Recorder;
 use crate::run::sensors::{Errand, Errands};
-use crate::run::witness::Witness;
 use crate::scenario::Scenario;
 
 /// It tries with the usual margin first, and does without if the valley has too few nodes for that.
@@ -85,7 +85,7 @@ impl Conductor {
         {
             match self.stage.runtime.block_on(applying)?? {
                 Ok(roster) => {
-                    let (now, epoch) = (self.witness.now().as_secs_f64(), roster.params().epoch);
+                    let (now, epoch) = (self.recorder.now().as_secs_f64(), roster.params().epoch);
                     self.stage.progress.say(&format!("{now:6.1} s  roster {epoch} is in force"));
                     self.stage.fleet.release_leavers(&roster, &planned.vacated)?;
                     authority.seals.advance(roster);
@@ -95,7 +95,7 @@ impl Conductor {
                 }
                 Err(why) => {
                     authority.queue.clear();
-                    self.witness.tell(move |checker, _| checker.violation(Promise::Timely, why));
+                    self.recorder.tell(move |checker, _| checker.violation(Promise::Timely, why));
                 }
             }
         }
@@ -125,8 +125,8 @@ impl Conductor {
             (sensor, stolen)
         }));
         let signed = (machines.index() == 0).then(|| planned.sign(valley, &roster)).transpose()?;
-        let (witness, bulletin, seals) = (self.witness.clone(), bulletin.clone(), seals.clone());
-        let (progress, clock) = (self.stage.progress.clone(), witness.clone());
+        let (recorder, bulletin, seals) = (self.recorder.clone(), bulletin.clone(), seals.clone());
+        let (progress, clock) = (self.stage.progress.clone(), recorder.clone());
         let say = move |step| {
             progress.say(&format!("{:6.1} s  the change is at the step {step:?}", clock.now().as_secs_f64()))
         };
@@ -134,7 +134,7 @@ impl Conductor {
             // An honest gauge's last readings are saved first, so that every one of them is still promised.
             for (sensor, stolen) in thefts {
                 stolen.await.ok();
-                while waits_for(&witness, sensor).await {
+                while waits_for(&recorder, sensor).await {
                     tokio::time::sleep(LOOK_EVERY).await;
                 }
             }
@@ -183,8 +183,8 @@ async fn exchange(bulletin: &Arc<Mutex<Bulletin>>, failure: Option<String>) -> R
     Ok(notes.await??.into_iter().flatten().next())
 }
 
-async fn waits_for(witness: &Witness, sensor: SensorId) -> bool {
+async fn waits_for(recorder: &Recorder, sensor: SensorId) -> bool {
     let (reply, answer) = oneshot::channel();
-    witness.tell(move |checker, _| _ = reply.send(checker.waits_for(sensor)));
+    recorder.tell(move |checker, _| _ = reply.send(checker.waits_for(sensor)));
     answer.await.unwrap_or(false)
 }

@@ -40,7 +40,7 @@ impl Conductor {
         self.stage.progress.say("the load has ended: waiting for the valley to settle");
         let deadline = self.load_end + SETTLE_PATIENCE;
         let is_level = self.await_level(deadline)?;
-        let time_left = deadline.saturating_sub(self.witness.now());
+        let time_left = deadline.saturating_sub(self.recorder.now());
 
         self.stage.progress.say("reading every correct node's whole log");
         let mut places = self.sources().into_iter().map(|node| (node, 0)).collect();
@@ -50,9 +50,9 @@ impl Conductor {
 
         let checker = if is_level {
             self.kill_liars()?;
-            self.await_rest(places, self.witness.now() + time_left)?
+            self.await_rest(places, self.recorder.now() + time_left)?
         } else {
-            self.witness.borrow().keep()
+            self.recorder.borrow().keep()
         };
         drop(self.stage);
         Ok(checker.finish())
@@ -66,7 +66,7 @@ impl Conductor {
             self.wait_until(self.next_tick)?;
             let all_handed_in =
                 self.stage.sensors.iter().all(SensorThread::has_handed_in) && self.authority.is_done();
-            let size = self.witness.ask(|checker| {
+            let size = self.recorder.ask(|checker| {
                 let is_level = goal.is_none_or(|size| checker.all_serve(size));
                 (all_handed_in && checker.unsaved() == 0 && is_level).then(|| checker.progress().log_size)
             });
@@ -87,7 +87,7 @@ impl Conductor {
         loop {
             self.wait_until(self.next_tick)?;
             self.read_on(&mut places)?;
-            let loan = self.witness.borrow();
+            let loan = self.recorder.borrow();
             let size = Some(loan.checker.progress().log_size)
                 .filter(|size| loan.checker.is_settled() && places.values().all(|place| place == size));
             let (sizes, out_of_time) = self.compare(size, deadline)?;
@@ -104,7 +104,7 @@ impl Conductor {
     /// Every machine's size if each has one, and whether any is out of time.
     fn compare(&mut self, size: Option<u64>, deadline: Duration) -> Result<(Option<Vec<u64>>, bool)> {
         let notes =
-            self.stage.bulletin.exchange(Note { size, out_of_time: self.witness.now() > deadline })?;
+            self.stage.bulletin.exchange(Note { size, out_of_time: self.recorder.now() > deadline })?;
         Ok((notes.iter().map(|note| note.size).collect(), notes.iter().any(|note| note.out_of_time)))
     }
 
@@ -121,7 +121,7 @@ impl Conductor {
         let read = |(&node, &from)| self.stage.runtime.spawn(self.readers.clone().read_from(node, from));
         let reads: Vec<_> = places.iter().map(read).collect();
         while !reads.iter().all(JoinHandle::is_finished) {
-            self.wait_until(self.witness.now() + TICK / 10)?;
+            self.wait_until(self.recorder.now() + TICK / 10)?;
         }
         for (place, read) in places.values_mut().zip(reads) {
             *place = self.stage.runtime.block_on(read)?;

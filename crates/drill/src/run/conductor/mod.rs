@@ -15,8 +15,8 @@ pub(super) use self::changes::Authority;
 use super::Stage;
 use super::host::CoreTime;
 use super::readers::Readers;
+use super::recorder::Recorder;
 use super::sensors::Cues;
-use super::witness::Witness;
 use crate::plan::{Fault, Plan, PublicState, Step};
 use crate::scenario::{Choice, Scenario};
 
@@ -29,7 +29,7 @@ pub(super) struct Conductor {
     plan: Plan,
     authority: Authority,
     stage: Stage,
-    witness: Witness,
+    recorder: Recorder,
     readers: Readers,
     nodes: usize,
     load_end: Duration,
@@ -52,7 +52,7 @@ impl Conductor {
         scenario: &Scenario,
         (plan, authority): (Plan, Authority),
         stage: Stage,
-        witness: Witness,
+        recorder: Recorder,
         readers: Readers,
     ) -> Self {
         let liars =
@@ -64,7 +64,7 @@ impl Conductor {
             plan,
             authority,
             stage,
-            witness,
+            recorder,
             readers,
             nodes,
             load_end,
@@ -98,7 +98,7 @@ impl Conductor {
         let cores_per_node =
             std::thread::available_parallelism()?.get() as f64 / self.stage.here.len() as f64;
         let (offered, overruns) = self.stage.fleet.take_backhauls();
-        self.witness.tell(move |checker, _| {
+        self.recorder.tell(move |checker, _| {
             checker.host(busy, cores_per_node);
             checker.backhauls(offered);
             if overruns > 0 {
@@ -112,13 +112,13 @@ impl Conductor {
 
     fn begin(&mut self, fault: Fault) -> Result<()> {
         let (struck, late) =
-            (Vec::from_iter(self.here(&fault)), self.witness.now().saturating_sub(fault.from));
+            (Vec::from_iter(self.here(&fault)), self.recorder.now().saturating_sub(fault.from));
         // The sensors keep to their own timetable.
         if !fault.effect.is_on_sensors() {
-            self.witness.tell(move |checker, _| checker.struck_late(late));
+            self.recorder.tell(move |checker, _| checker.struck_late(late));
         }
         for &node in struck.iter().filter(|_| fault.effect.makes_absent()) {
-            self.witness.tell(move |checker, now| checker.left(node, now));
+            self.recorder.tell(move |checker, now| checker.left(node, now));
         }
         self.stage.fleet.align(self.plan.faults())?;
         self.stage.fleet.damage(&fault)?;
@@ -126,7 +126,7 @@ impl Conductor {
         if fault.effect.changes_roster() {
             self.change(fault.clone())?;
         }
-        self.witness.tell(move |checker, _| checker.fired(&fault, struck.len()));
+        self.recorder.tell(move |checker, _| checker.fired(&fault, struck.len()));
         Ok(())
     }
 
@@ -145,7 +145,7 @@ impl Conductor {
     fn wait_until(&mut self, due: Duration) -> Result<()> {
         loop {
             let next = self.sleepers.last().map_or(self.next_tick, |&(from, _)| from.min(self.next_tick));
-            self.stage.interrupt.sleep(next.min(due).saturating_sub(self.witness.now()))?;
+            self.stage.interrupt.sleep(next.min(due).saturating_sub(self.recorder.now()))?;
             if next > due {
                 return Ok(());
             }
@@ -161,7 +161,7 @@ impl Conductor {
 
     fn tick(&mut self) -> Result<()> {
         // What nodes used before the load is handed in at time zero, where only its memory counts.
-        let at = if self.next_tick.is_zero() { Duration::ZERO } else { self.witness.now() };
+        let at = if self.next_tick.is_zero() { Duration::ZERO } else { self.recorder.now() };
         self.next_tick = TICK * (at.div_duration_f64(TICK) as u32 + 1);
         self.note_deaths()?;
         self.tend_changes()?;
@@ -170,26 +170,26 @@ impl Conductor {
             let rate = beat.usage.sent_bytes as f64 / beat.usage.up.as_secs_f64();
             self.send_rates.insert(node, rate as u64);
             match self.plan.liars()[node.index()] {
-                Some(liar) => self.witness.tell(move |checker, _| checker.fault(liar.act.name(), beat.lies)),
-                None => self.witness.tell(move |checker, _| checker.usage(node, at, beat.usage)),
+                Some(liar) => self.recorder.tell(move |checker, _| checker.fault(liar.act.name(), beat.lies)),
+                None => self.recorder.tell(move |checker, _| checker.usage(node, at, beat.usage)),
             }
         }
         let up = self.send_rates.keys().filter(|&&node| !self.plan.faults().is_absent(node)).count();
         let progress = self.stage.progress.clone();
-        self.witness.tell(move |checker, now| progress.show(now, up, checker.progress()));
+        self.recorder.tell(move |checker, now| progress.show(now, up, checker.progress()));
         Ok(())
     }
 
     /// Only a full disk may stop a node. Either way it is started again, as a service manager would.
     fn note_deaths(&mut self) -> Result<()> {
         for death in self.stage.fleet.deaths()? {
-            let (node, when) = (death.node, self.witness.now().as_secs());
-            self.witness.tell(move |checker, now| checker.left(node, now));
+            let (node, when) = (death.node, self.recorder.now().as_secs());
+            self.recorder.tell(move |checker, now| checker.left(node, now));
             self.note_return(node);
             if !death.lacked_room {
                 let what = format!("node {node} died unasked by {when} s, with {}", death.last_words);
                 self.stage.progress.say(&what);
-                self.witness.tell(|checker, _| checker.failure(what));
+                self.recorder.tell(|checker, _| checker.failure(what));
             }
         }
         Ok(())
@@ -198,7 +198,7 @@ impl Conductor {
     fn note_return(&self, node: NodeId) {
         let restarted = !self.stage.fleet.is_running(node);
         let (is_back, started) = (!self.plan.faults().is_absent(node), self.stage.fleet.start_count(node));
-        self.witness.tell(move |checker, now| {
+        self.recorder.tell(move |checker, now| {
             if restarted {
                 checker.ended(node, started, now);
             }
@@ -232,7 +232,7 @@ impl Conductor {
             2..=8 => format!("nodes {}", ids.join(", ")),
             count => format!("{count} nodes"),
         };
-        let now = self.witness.now().as_secs_f64();
+        let now = self.recorder.now().as_secs_f64();
         self.stage.progress.say(&format!("{now:6.1} s  {}{suffix}: {whom}", fault.effect.name()));
     }
 }

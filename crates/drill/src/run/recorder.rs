@@ -19,7 +19,7 @@ type Errand = Box<dyn FnOnce(&mut Option<Checker>) + Send>;
 
 /// A way to the checker, and the clock that its times are on.
 #[derive(Clone)]
-pub(super) struct Witness {
+pub(super) struct Recorder {
     errands: SyncSender<Errand>,
     start: Instant,
 }
@@ -31,7 +31,7 @@ pub(super) struct Loan {
     back: SyncSender<Checker>,
 }
 
-impl Witness {
+impl Recorder {
     /// `start` is that of the load. The checker follows the changes that `seals` learns of, and checks each itself.
     pub(super) fn spawn(checker: Checker, seals: Arc<SealCache>, start: Instant) -> Self {
         let (errands, queue) = sync_channel::<Errand>(BACKLOG_MAX);
@@ -71,7 +71,7 @@ impl Witness {
                 evidence(checker, now);
             }
         };
-        self.errands.send(Box::new(errand)).expect("the checker outlives its witnesses");
+        self.errands.send(Box::new(errand)).expect("the checker outlives its recorders");
     }
 
     /// Waits until all evidence so far has been looked at, so that bulky evidence does not pile up.
@@ -124,17 +124,17 @@ mod tests {
         let text = "name = 't'\nnodes = 4\nseconds = 1\nload.sensors = 1";
         let scenario = Scenario::parse(text, &Overrides::default()).unwrap();
         let roster = Arc::new(Valley::new([7; 32], 4, 1).unwrap().roster);
-        let witness = Witness::spawn(
+        let recorder = Recorder::spawn(
             Checker::new(&scenario, roster.clone(), &[], &[]),
             Arc::new(SealCache::new(roster)),
             Instant::now(),
         );
 
-        let loan = witness.borrow();
-        witness.tell(|checker, _| checker.failure("in time"));
+        let loan = recorder.borrow();
+        recorder.tell(|checker, _| checker.failure("in time"));
         loan.give_back();
-        let loan = witness.borrow();
-        witness.tell(|checker, _| checker.failure("too late"));
+        let loan = recorder.borrow();
+        recorder.tell(|checker, _| checker.failure("too late"));
         assert_eq!(loan.keep().violations(), 1);
     }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Opening {
     /// For each node of this epoch, its id in the last.
     pub(crate) seats: Vec<Option<NodeId>>,
     /// Whether this process was running before one of them closed, and so has seen all its own later votes.
-    pub(crate) is_witness: bool,
+    pub(crate) knows_own_votes: bool,
 }
 
 /// What a node has between two machines.
@@ -73,7 +73,7 @@ impl Opening {
     fn memory(&self, memory: Memory, base: Round) -> Memory {
         match memory {
             Memory::Above(fence) if fence >= base => memory,
-            _ if self.is_witness => Memory::Above(base),
+            _ if self.knows_own_votes => Memory::Above(base),
             Memory::Above(fence) if precedes_closing(fence, self.closed_in[epoch_of(fence) as usize - 1]) => {
                 Memory::Above(base)
             }
@@ -131,7 +131,7 @@ impl Machine {
             machine.demand = Demand::new(machine.storage.seal().map(|seal| seal.head));
             machine.demand.hurry(base + OVERLAP);
         }
-        if opening.is_witness && machine.rejoin.restart().is_covered_by(base) {
+        if opening.knows_own_votes && machine.rejoin.restart().is_covered_by(base) {
             machine.rejoin.waive(base);
         }
         if let Some(estimates) = estimates {
@@ -255,7 +255,7 @@ mod tests {
             assert_eq!(opening.memory(Memory::Above(fence), third), expected, "{fence}");
         }
         assert_eq!(opening.memory(Memory::Lost, third), Memory::Lost);
-        opening.is_witness = true;
+        opening.knows_own_votes = true;
         assert_eq!(opening.memory(Memory::Lost, third), Memory::Above(third));
         assert_eq!(opening.memory(Memory::Above(third + 5), third), Memory::Above(third + 5));
     }
