@@ -1,4 +1,4 @@
-// Package check holds a record against the promises of docs/promises.md. It trusts the first roster and nothing else.
+// Package check holds a record against the promises of promises.md. It trusts the first roster and nothing else.
 package check
 
 import (

@@ -8,7 +8,7 @@ The outside check ran `far -nodes 7 -gauges 100 -seed 23` at `3162572`. Two node
 One of the far nodes, which was never stopped, fell behind at the first kill. Its own log says that it held 3,072 entries at five reports in a row, over 20 s, while the valley's log grew from 4,709 to 9,782.
 It refused its clients from 16 s to 50 s, and was up to 785 rounds behind. Then it caught up within a few seconds.
 
-The refusals were true, and nothing was lost. But P23 of [the list](../../docs/promises.md) has a node get level under load within 30 s, and from much further behind.
+The refusals were true, and nothing was lost. But P23 of [the list](../../audit/promises.md) has a node get level under load within 30 s, and from much further behind.
 An author's restart in that spell had a p99 of 3.4 s, where the two before it had 2.4 and 1.8 s. By then the quorum needed a far node, and only one was serving.
 
 ## The cause

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 The fix for [O3](bug-o3-hung-reads.md) brought this bug, and its file had it among the costs. On real nodes whose every read took 0.7 s, a gauge still waited for its old receipts after 20 s, where it had taken 8 s with `65501da`.
-That breaks P40 of [the list](../../docs/promises.md), by which an entry that is handed in again gives its receipt however old it is. It breaks P36 and P20 too. Nothing is lost: the readings are in the log, and stay in the spool.
+That breaks P40 of [the list](../../audit/promises.md), by which an entry that is handed in again gives its receipt however old it is. It breaks P36 and P20 too. Nothing is lost: the readings are in the log, and stay in the spool.
 
 At `3162572` one old entry was handed to the API's test rig with a wait of 30 s, on a disk that caches nothing.
 

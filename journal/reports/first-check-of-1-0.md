@@ -63,7 +63,7 @@ The judge now goes by acknowledgements, at any delay. It can no longer see a dou
 |---|---|---|
 | P1 to P9, P11 | Held | Every run. `known` alone had 594,000 proofs and 244,000 receipts |
 | P10, P12, P13, P87 to P89, P91 | In part | Twins and replays are the only liars among nodes. No clock jumped |
-| P14 to P17, P19 to P21 | In part; **broken** by [the known limits](../../docs/promises.md#known-limits) | They held in `short`, `field`, `flood`, `restore`, `upgrade` and the last `liars`. The misses of `rest` and `quiet`, which are P16's plans, mean nothing |
+| P14 to P17, P19 to P21 | In part; **broken** by [the known limits](../../audit/promises.md#known-limits) | They held in `short`, `field`, `flood`, `restore`, `upgrade` and the last `liars`. The misses of `rest` and `quiet`, which are P16's plans, mean nothing |
 | P18, P25, P26 | Held | `drains`, `needs-quorum`, `catches-up`, `not-stale`, `not-old`, `frozen.py` |
 | P22, P85, P93 to P96, P107 to P109 | Not checked | |
 | P23, P36 | In part | Only laggards of a few thousand entries, and slow disks only untimed |

@@ -1,7 +1,7 @@
 # The independent check
 
 **The problem.** The drills share their code, and their authors' blind spots, with the node. So the promises were listed and
-checked once more from the documents alone: [docs/promises.md](../../docs/promises.md). The formats proved enough. The verifier
+checked once more from the documents alone: [docs/promises.md](../../audit/promises.md). The formats proved enough. The verifier
 accepted the node's first seal with no change.
 
 ## Choices
@@ -335,7 +335,7 @@ The worst stage was that with paused authors in each plain run, and that with th
 The machine was as quiet as for the runs before, so these do not show that the collapses of `b795da9` are gone from a busy one.
 
 **The audit sees little of what is new.** `fenced` cannot see a vote that leaks from behind the fence by way of a later head. That bug existed for a while, and was found by reading.
-An early 202 is checked for what it says, and not for when it comes. No client of the audit speaks CoAP. All three are now [listed as not checked](../../docs/promises.md).
+An early 202 is checked for what it says, and not for when it comes. No client of the audit speaks CoAP. All three are now [listed as not checked](../../audit/promises.md).
 
 ### Readings over CoAP
 

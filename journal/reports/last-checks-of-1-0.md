@@ -55,7 +55,7 @@ Alone, and on a later build, `retention` kept under 0.6 s, and `years` dropped i
 | `allowances.py` | `allowed` (P120) | Finding 14, as expected |
 | `beyond` | Five checks of progress | As expected: the valley stopped, and every check of the log's contents held |
 
-[The promises](../../docs/promises.md#verdicts) have each verdict. 21 of 122 are broken, counting those that this run kept and a known issue breaks:
+[The promises](../../audit/promises.md#verdicts) have each verdict. 21 of 122 are broken, counting those that this run kept and a known issue breaks:
 
 | Promises | Known issue or limit |
 |---|---|

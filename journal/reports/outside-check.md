@@ -1,7 +1,7 @@
 # Every run of the outside check
 
 [`outside-check`](../../audit/README.md) was written, and is run, by models that wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
-unless a bug's own file confirms it. [The list of promises](../../docs/promises.md) has the verdicts.
+unless a bug's own file confirms it. [The list of promises](../../audit/promises.md) has the verdicts.
 
 Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
 Two misses from those runs are still unexplained, both on full cores: 13 s without a seal on 130 resting nodes, and a p99 of 4.4 and 8.7 s on 49 nodes with twins.
