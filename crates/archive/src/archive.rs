@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, LogTime, Order, Point, Prefix, Roster, Snapshot, Transition};
 
-use crate::copier::pages;
 use crate::first_roster::{self, FIRST_ROSTER};
 use crate::objects::Objects;
 use crate::segment::{ENTRIES_MAX, HEADER_BYTES_MAX, PIECE_ENTRIES, VERSION};
+use crate::source::pages;
 use crate::{Error, Header, Place, Result, Segment, Source};
 
 /// The entries in a whole segment, unless the archive was made with fewer: two minutes of the full valley.
@@ -346,6 +346,12 @@ impl Archive {
         let is_enough =
             end.map(|end| end.seal.head.round).is_none_or(|round| self.roster.epoch_of_seal(round) <= epoch);
         is_enough.then_some(()).ok_or_else(|| Error::Missing(change_name(epoch)))
+    }
+
+    /// Whether its copy has no checksum, as earlier releases wrote it, and differs from the roster in what nothing signs.
+    pub async fn has_doubtful_first_roster(&self) -> Result<bool> {
+        let (own, has_checksum) = first_roster::read(&self.objects).await?;
+        Ok(!has_checksum && own.first().file() != self.roster().first().file())
     }
 
     /// Follows the changes that a copier has stored since this was opened.

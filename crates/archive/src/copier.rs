@@ -5,31 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use tidewatch_client::Reader;
-use tidewatch_client::api::PAGE_ENTRIES_MAX;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
 
+use crate::source::{Source, pages};
 use crate::tip::Tip;
 use crate::{Archive, Error, Result, Segment, lost, pace};
 
 /// A recent segment begins at a multiple of this, so that it replaces the small ones before it.
 const RECENT_STEP: u64 = 4096;
-/// The pages that are on their way at once.
-const PAGES_AHEAD: usize = 4;
-
-/// Where a [`Copier`] gets the log.
-pub trait Source {
-    /// The newest roster that it knows.
-    fn roster(&self) -> Arc<Roster>;
-
-    /// Exactly these entries, which are a page at most.
-    fn entries(&self, indices: Range<u64>) -> impl Future<Output = Result<Vec<Entry>>>;
-
-    /// The proof that the sealed log begins with this tree.
-    fn prefix(&self, tree: &Frontier) -> impl Future<Output = Result<Prefix>>;
-}
 
 /// Copies the log to an archive. After an error, or a call that was given up, it can simply be called again.
 pub struct Copier {
@@ -55,13 +41,6 @@ pub struct Copier {
     roster_checks: u32,
     /// The objects that it has written anew while it copied, and has not told of yet.
     mended: Vec<String>,
-}
-
-/// Some entries, a page at a time.
-pub(crate) fn pages(source: &impl Source, indices: Range<u64>) -> impl Stream<Item = Result<Vec<Entry>>> {
-    let (end, page) = (indices.end, u64::from(PAGE_ENTRIES_MAX));
-    let starts = stream::iter(indices.step_by(page as usize));
-    starts.map(move |start| source.entries(start..end.min(start + page))).buffered(PAGES_AHEAD)
 }
 
 impl Source for Reader {

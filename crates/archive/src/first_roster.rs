@@ -5,18 +5,10 @@ use std::sync::Arc;
 use tidewatch_proof::Roster;
 
 use crate::objects::Objects;
-use crate::{Archive, Error, Result};
+use crate::{Error, Result};
 
 pub(crate) const FIRST_ROSTER: &str = "first-roster.toml";
 const LABEL: &str = "# BLAKE3 of the lines below: ";
-
-impl Archive {
-    /// Whether its copy has no checksum, as earlier releases wrote it, and differs from the roster in what nothing signs.
-    pub async fn has_doubtful_first_roster(&self) -> Result<bool> {
-        let (own, has_checksum) = read(&self.objects).await?;
-        Ok(!has_checksum && own.first().file() != self.roster().first().file())
-    }
-}
 
 pub(crate) fn encode(roster: &Roster) -> Vec<u8> {
     let text = roster.first().to_toml();

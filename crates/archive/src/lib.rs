@@ -19,14 +19,16 @@ mod pace;
 mod s3;
 mod segment;
 mod server;
+mod source;
 mod tip;
 mod unmarked;
 mod upkeep;
 
 pub use archive::{Archive, SEGMENT_ENTRIES};
-pub use copier::{Copier, Source};
+pub use copier::Copier;
 pub use error::{Error, Result};
 pub use made_up::MadeUpLog;
 pub use objects::Place;
 pub use segment::{Header, Segment};
 pub use server::Server;
+pub use source::Source;

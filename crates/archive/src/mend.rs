@@ -10,8 +10,8 @@ use futures_util::TryStreamExt;
 use tidewatch_proof::merkle::Frontier;
 
 use crate::archive::{change_name, json};
-use crate::copier::pages;
 use crate::first_roster::{self, FIRST_ROSTER};
+use crate::source::pages;
 use crate::{Archive, Error, Result, Segment, Source};
 
 impl Archive {

@@ -7,11 +7,12 @@ use core::ops::{Range, RangeInclusive};
 
 use sha2::{Digest, Sha256};
 
-use crate::receipt::Hash;
 use crate::{Bookmark, Entry};
 
 /// How many of the gauge's readings are looked for before a wide gap. Each try hashes all that follows the gap.
 const BEFORE_GAP_MAX: usize = 32;
+
+pub(crate) type Hash = [u8; 32];
 
 /// A sensor's `payload_chain` after the entry that holds this number.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -2,11 +2,9 @@
 
 use sha2::{Digest, Sha256};
 
-use crate::chain::Link;
+use crate::chain::{Hash, Link};
 use crate::kept_seal::KeptSeal;
 use crate::{Entry, Keys, Seal};
-
-pub(crate) type Hash = [u8; 32];
 
 /// The first byte of a mark's entry.
 pub(crate) const MARK: u8 = 4;

@@ -15,6 +15,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::lookup::Resolver;
 use crate::possession::Possession;
+use crate::target::Target;
 use crate::{FileError, HTTP_PROTOCOLS, Reloading, Stream, TlsFault, Token, files, provider, tcp};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -37,21 +38,6 @@ pub struct Credentials {
     pub identity: Option<(PathBuf, PathBuf)>,
     /// The client's token.
     pub token: Option<PathBuf>,
-}
-
-/// A server.
-#[derive(Debug, Clone)]
-pub struct Target {
-    /// Its name or address, as a URL has it.
-    pub host: String,
-    /// Its port.
-    pub port: u16,
-    /// Where to try if its name cannot be looked up, and never has been.
-    pub likely_ip: Option<IpAddr>,
-    /// Whether it speaks TLS.
-    pub is_tls: bool,
-    /// How long each of its addresses may take to accept a connection.
-    pub patience: Duration,
 }
 
 /// Makes connections. The default trusts the system's CAs, and has no certificate and no token.
@@ -163,12 +149,5 @@ impl Dialer {
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.resumption = Resumption::disabled();
         config
-    }
-}
-
-impl Target {
-    /// Without the brackets of an IPv6 address.
-    pub(crate) fn bare_host(&self) -> &str {
-        self.host.trim_matches(['[', ']'])
     }
 }

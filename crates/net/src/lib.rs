@@ -13,6 +13,7 @@ mod possession;
 mod reload;
 mod server;
 pub mod silence;
+mod target;
 mod tcp;
 mod token;
 
@@ -22,12 +23,13 @@ use rustls::crypto::CryptoProvider;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::client_ca::ClientCa;
-pub use self::dial::{Credentials, Dialer, Target};
+pub use self::dial::{Credentials, Dialer};
 pub use self::fault::TlsFault;
 pub use self::files::FileError;
 pub use self::reload::Reloading;
 pub use self::server::{Chain, ServerTls};
 pub use self::token::{Token, TokenDigest, Tokens};
+pub use target::Target;
 
 /// What both ends of an HTTP connection offer by ALPN, the better first.
 const HTTP_PROTOCOLS: [&[u8]; 2] = [b"h2", b"http/1.1"];

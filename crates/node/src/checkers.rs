@@ -92,7 +92,7 @@ mod tests {
     use tidewatch_proof::{Gap, Payload, SensorId};
 
     use super::*;
-    use crate::bridge::Bell;
+    use crate::bell::Bell;
 
     /// The verdict on so many entries when one number is false, and how many were looked at.
     fn judge(count: u64, forged: u64) -> (bool, usize) {

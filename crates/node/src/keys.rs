@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, SensorId, Signers, VoteSignature};
 use tidewatch_protocol::{Keys, RosterKeys, Verdict};
 
-use crate::bridge::Bell;
+use crate::bell::Bell;
 use crate::checkers;
 
 /// The signatures of entries that this process has checked, under any roster.

@@ -7,7 +7,7 @@ use std::path::Path;
 
 /// Each may import only those before it. Any other module comes before them all.
 const LAYERS: [&str; 10] =
-    ["failure", "archives", "river", "service", "retention", "coap", "http", "serving", "node", "lib"];
+    ["failure", "archives", "river", "service", "retention", "coap", "http", "serving", "running", "lib"];
 
 #[test]
 fn no_module_imports_a_later_layer() {
@@ -17,7 +17,7 @@ fn no_module_imports_a_later_layer() {
         let place = LAYERS.iter().position(|&layer| path.file_stem().unwrap() == layer);
         seen += usize::from(place.is_some());
         let code = code(&path);
-        for later in LAYERS[place.map_or(0, |at| at + 1)..].iter().filter(|&&layer| layer != "node") {
+        for later in &LAYERS[place.map_or(0, |at| at + 1)..] {
             assert!(!code.contains(&format!("crate::{later}::")), "{} imports `{later}`", path.display());
         }
     }

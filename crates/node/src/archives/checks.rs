@@ -17,11 +17,10 @@ use tokio::time::Instant;
 
 use super::lock;
 use super::looks::{Look, nth_largest};
-use super::remote::{Answer, Remote};
+use super::remote::{Answer, Remote, STRETCH_PIECES};
 
 /// Each stretch is fetched by about so many nodes, or by all. It is the largest segment, which an archive reads as one.
 const CHECKERS: u64 = 32;
-pub(crate) const STRETCH_PIECES: u64 = 512;
 /// Few, since they share the node's link with its votes. A node that is about to skip casts none.
 const PIECES_AHEAD: usize = 2;
 pub(crate) const SKIPPED_PIECES_AHEAD: usize = 6;
@@ -29,15 +28,6 @@ pub(crate) const SKIPPED_PIECES_AHEAD: usize = 6;
 pub(crate) const TURN: Duration = Duration::from_secs(10);
 /// A check that has rested this long begins again.
 const REST_MAX: Duration = Duration::from_secs(600);
-
-/// How an archive has fared.
-#[derive(Default)]
-pub(crate) struct Checked {
-    /// The pieces of which it has served all that was asked, and when it got to their end.
-    served: Option<(Range<u64>, Instant)>,
-    /// A piece that has failed. It is not sound until it serves that.
-    debt: Option<(Frontier, u64)>,
-}
 
 /// What the archives are asked for.
 pub(crate) struct Check<'a> {

@@ -12,8 +12,7 @@ use tidewatch_proof::{
     Snapshot, epoch_of,
 };
 use tidewatch_protocol::PIECE_ENTRIES;
-
-use super::checks::{Checked, STRETCH_PIECES};
+use tokio::time::Instant;
 
 const SHORT_BYTES_MAX: usize = 2 << 10;
 const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 << 10);
@@ -21,6 +20,17 @@ const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 <<
 const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 
 pub(crate) type Answer<T> = Result<T, String>;
+
+/// How an archive has fared.
+#[derive(Default)]
+pub(crate) struct Checked {
+    /// The pieces of which it has served all that was asked, and when it got to their end.
+    pub(super) served: Option<(Range<u64>, Instant)>,
+    /// A piece that has failed. It is not sound until it serves that.
+    pub(super) debt: Option<(Frontier, u64)>,
+}
+
+pub(crate) const STRETCH_PIECES: u64 = 512;
 
 pub(crate) struct Remote {
     pub(crate) record: ArchiveRecord,

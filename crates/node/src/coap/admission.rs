@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use tidewatch_proof::{SensorId, Tagger};
 
-use super::renewals::{Renewals, Serial};
+use super::renewals::{Pass, Renewals, Serial};
 use crate::service::client::address_of;
 
 /// An Echo value is given out for this long, and accepted for as long again.
@@ -51,15 +51,6 @@ pub(super) type Echo = [u8; 8];
 pub(super) struct Offer {
     pub(super) echo: Echo,
     pub(super) tag_key: Option<[u8; 32]>,
-}
-
-/// How a sender has shown that it is a sensor's gauge. Each way has its own earnings, so that whoever passes by one takes
-/// nothing from the other.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Pass {
-    Known(SensorId),
-    /// With the place of the node that its tag was made for.
-    Tagged(SensorId, u8),
 }
 
 #[derive(Clone, Copy)]

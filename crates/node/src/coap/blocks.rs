@@ -10,7 +10,7 @@ use coap_lite::{CoapOption, MessageClass, Packet, ResponseType};
 use tidewatch_client::api::Reason;
 
 use super::admission::Sender;
-use super::message::{Answer, REQUEST_BYTES_MAX};
+use super::answer::{Answer, REQUEST_BYTES_MAX};
 use crate::service::client::address_of;
 
 /// A transfer is kept for so long after its last block, which is as long as RFC 7252 has a client repeat a request.

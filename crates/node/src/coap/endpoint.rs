@@ -10,10 +10,12 @@ use tidewatch_client::api::{Reason, SLOW_LAG};
 use tidewatch_proof::{Entry, Receipt, Roster, Round, SensorId, StateProof, Tagger};
 use tidewatch_store::{Reader, Wanted};
 
-use super::admission::{Admission, Pass, Sender};
+use super::admission::{Admission, Sender};
+use super::answer::Answer;
 use super::blocks::Transfers;
-use super::message::{Answer, Purpose, Request, Resource, Submission, purpose};
+use super::message::{Purpose, Request, Resource, Submission, purpose};
 use super::query::{self, Query, Subject};
+use super::renewals::Pass;
 use crate::service::client::address_of;
 
 /// How long a request for a receipt waits. A client that keeps to RFC 7252 repeats it after 2 s at the soonest.

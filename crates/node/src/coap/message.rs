@@ -1,22 +1,18 @@
 //! The bytes of requests and answers.
 
-use std::time::Duration;
-
 use coap_lite::{
     CoapOption, ContentFormat, Header, MessageClass, MessageType, Packet, RequestType, ResponseType,
 };
-use tidewatch_client::api::Reason;
-use tidewatch_proof::{Entry, FreshProof, NonceStep, Receipt, Round, SensorId};
+use tidewatch_client::api::UpdateQuery;
+use tidewatch_proof::{Entry, FreshProof, Hash, NonceStep, Round, Seal, SensorId};
 
 use super::admission::{Echo, Offer};
+use super::answer::{Answer, REQUEST_BYTES_MAX, encode};
 use super::blocks::Blocks;
-use super::nonces::Question;
 use super::query::{Query, Subject};
 use super::{seals, short};
 use crate::failure::RETRY_AFTER_S;
 
-/// The largest message that RFC 7252 expects any path to carry.
-pub(super) const REQUEST_BYTES_MAX: usize = 1152;
 /// The option of RFC 9175.
 const ECHO: CoapOption = CoapOption::Unknown(252);
 /// Our own, from the range for experiments. With it, a gauge gives the disk more time for an old receipt.
@@ -27,6 +23,14 @@ const SPARE: CoapOption = CoapOption::Unknown(65_002);
 const TAG_KEY: CoapOption = CoapOption::Unknown(65_004);
 /// Ours too. With it, a node that has just started names the round of its newest seal.
 const SEALED: CoapOption = CoapOption::Unknown(65_006);
+
+pub(super) enum Question {
+    /// With the index of a receipt whose path the sender has kept.
+    Nonce(Hash, Option<u64>),
+    Update(UpdateQuery),
+    Get(Query),
+    Seal(Box<Seal>),
+}
 
 /// All that is needed to answer a request.
 pub(super) struct Request {
@@ -73,41 +77,6 @@ pub(super) enum Resource {
     State,
     /// `/l`, for the receipt of the sensor's last entry in the log. A gauge whose numbers are taken goes on from there.
     Latest,
-}
-
-pub(super) enum Answer {
-    /// No entry was refused. The node's word is all that says whether the last one's number is in the log.
-    Taken {
-        is_logged: bool,
-        lag: Duration,
-    },
-    /// No entry was refused. With the sensor's last number in the log, if more than the last entry is missing there.
-    Progress {
-        logged: Option<u64>,
-    },
-    /// What holds the last entry's number. If that is the very entry, it is left out.
-    Receipt {
-        receipt: Box<Receipt>,
-        is_as_sent: bool,
-        known_index: Option<u64>,
-    },
-    /// A success whose payload is written already.
-    Payload(ResponseType, Vec<u8>),
-    /// A nonce is sealed.
-    Fresh {
-        proof: Box<FreshProof>,
-        known_index: Option<u64>,
-    },
-    /// The sender must show that it can receive at its address. With the sensor's last number in the log, if entries
-    /// before the request's are missing there: a gauge that comes from another node then knows what to send again.
-    Challenge {
-        logged: Option<u64>,
-    },
-    /// An entry could not be worked out from its short form.
-    NeedsFullForm,
-    Error(ResponseType, String),
-    /// For a confirmable message that is not a request, such as a ping.
-    Reset,
 }
 
 impl Request {
@@ -281,18 +250,6 @@ impl Resource {
     }
 }
 
-impl Answer {
-    pub(super) fn private() -> Self {
-        Self::Error(ResponseType::Forbidden, "this node is read only with credentials, over HTTP".into())
-    }
-
-    pub(super) fn refused(reason: Reason) -> Self {
-        let code =
-            if reason.may_retry() { ResponseType::ServiceUnavailable } else { ResponseType::Forbidden };
-        Self::Error(code, reason.to_string())
-    }
-}
-
 /// What is wrong with a request, whatever it is for.
 fn refusal(packet: &Packet, bytes: usize) -> Option<Answer> {
     let error = |code, why: &str| Some(Answer::Error(code, why.into()));
@@ -402,22 +359,6 @@ fn encode_fresh(FreshProof { steps, mark }: &FreshProof, known_index: Option<u64
         .concat()
 }
 
-/// The root is left out, since checking the path yields it. So are the hashes that the gauge has.
-pub(super) fn encode(
-    Receipt { entry, index, path, seal }: &Receipt,
-    is_as_sent: bool,
-    known_index: Option<u64>,
-) -> Vec<u8> {
-    // Above the bits in which these three differ, each set bit is a complete subtree that both paths end with.
-    let differences = known_index.map_or(u64::MAX, |known| (index ^ known) | (index ^ (seal.head.size - 1)));
-    let shared = index.unbounded_shr(u64::BITS - differences.leading_zeros()).count_ones();
-    let path = &path[..path.len() - shared as usize];
-    let (kind, entry) = if is_as_sent { (2, &[][..]) } else { (3, entry.bytes()) };
-    let numbers = [*index, seal.head.round, seal.head.size].map(u64::to_le_bytes);
-    [&[kind], entry, numbers.as_flattened(), &seal.signature.0, seal.signers.bytes(), path.as_flattened()]
-        .concat()
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
@@ -425,6 +366,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use tidewatch_firmware::{self as firmware, Verifier};
+    use tidewatch_proof::Receipt;
     use tidewatch_proof::{Gap, Hash, Head, Payload, Valley, merkle};
 
     use super::*;

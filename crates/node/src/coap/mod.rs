@@ -4,6 +4,7 @@
 //! still working on.
 
 mod admission;
+mod answer;
 mod blocks;
 mod endpoint;
 mod message;
@@ -30,9 +31,9 @@ use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use self::answer::REQUEST_BYTES_MAX;
 use self::endpoint::WAIT;
 pub use self::endpoint::{Endpoint, Job, Verdict};
-use self::message::REQUEST_BYTES_MAX;
 use crate::service::Api;
 use crate::service::client::{Client, DiskShare, address_of};
 use crate::service::enrolment::rests_on_roster;

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use coap_lite::ResponseType;
 use tidewatch_client::api::{Reason, UpdateQuery};
-use tidewatch_proof::{Hash, Seal};
 
 use super::admission::Sender;
-use super::message::{Answer, Request};
-use super::query::Query;
+use super::answer::Answer;
+use super::message::{Question, Request};
 use super::{Endpoint, seals};
 use crate::service::Api;
 use crate::service::client::{CLIENT, Client, DiskShare, address_of};
@@ -31,14 +30,6 @@ const ROWS_MAX: u32 = 128;
 pub(super) struct Nonces {
     open: HashMap<IpAddr, (HashSet<(SocketAddr, u16)>, DiskShare)>,
     count: usize,
-}
-
-pub(super) enum Question {
-    /// With the index of a receipt whose path the sender has kept.
-    Nonce(Hash, Option<u64>),
-    Update(UpdateQuery),
-    Get(Query),
-    Seal(Box<Seal>),
 }
 
 /// A request that has a place. It ends with [`Nonces::finish`].

@@ -9,7 +9,7 @@ use tidewatch_client::api::Reason;
 use tidewatch_proof::{Params, Roster, SensorId, StateProof};
 use tidewatch_store::{ReadError, Reader};
 
-use super::message::{Answer, REQUEST_BYTES_MAX, encode};
+use super::answer::{Answer, REQUEST_BYTES_MAX, encode};
 use super::rosters::{self, Part};
 use crate::service::Api;
 use crate::service::recency::Recency;

@@ -7,10 +7,19 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use super::admission::Pass;
+use tidewatch_proof::SensorId;
 
 /// Which of a port's Echo values is meant. It is 0 for the one that every port has.
 pub(super) type Serial = u64;
+
+/// How a sender has shown that it is a sensor's gauge. Each way has its own earnings, so that whoever passes by one takes
+/// nothing from the other.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Pass {
+    Known(SensorId),
+    /// With the place of the node that its tag was made for.
+    Tagged(SensorId, u8),
+}
 
 #[derive(Default)]
 pub(super) struct Renewals {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tidewatch_proof::{Order, Roster};
 
-use super::message::encode;
+use super::answer::encode;
 
 /// Every page of keys but the last has so many items.
 const PAGE_ITEMS: usize = 11;

@@ -7,7 +7,7 @@ use tidewatch_client::api::Reason;
 use tidewatch_proof::{Head, NodeId, Seal, Signers, VoteSignature};
 use tidewatch_protocol::Input;
 
-use super::message::Answer;
+use super::answer::Answer;
 use crate::heap;
 use crate::service::Api;
 

@@ -3,8 +3,8 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, PoisonError};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
@@ -20,13 +20,9 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::socket::Socket;
+use super::socket::{HEADER_BYTES_MAX, Pace, Socket};
 use crate::service::access::{Access, Visitor};
 
-/// How long a connection may go on starting new work before others get their turn.
-pub(super) const TURN: Duration = Duration::from_micros(250);
-/// The most that a request's headers may hold.
-pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
 /// Requests at once on an HTTP/2 connection. A gateway may carry thousands of gauges.
 const REQUESTS_MAX: u32 = 8192;
 /// How long a connection that is told to close may take to do so.
@@ -41,12 +37,6 @@ type Request = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub(crate) struct Door {
     pub(crate) router: Router,
     pub(crate) access: Arc<Access>,
-}
-
-/// The times that a connection's socket and its requests share.
-pub(super) struct Pace {
-    turn_ends: Mutex<Instant>,
-    wrote_at: Mutex<Instant>,
 }
 
 /// Keeps HTTP/2's requests within their connection's future, where they use its turns and end when it does.
@@ -123,32 +113,6 @@ async fn answer(stream: Stream, visitor: &Visitor, router: Router, pace: Arc<Pac
     }
     connection.as_mut().graceful_shutdown();
     let _ = timeout(PARTING, poll_fn(|cx| work(connection.as_mut(), cx))).await;
-}
-
-impl Pace {
-    /// Ready while the turn lasts. After that it asks for another.
-    pub(super) fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
-        if Instant::now() < *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) {
-            return Poll::Ready(());
-        }
-        cx.waker().wake_by_ref();
-        Poll::Pending
-    }
-
-    pub(super) fn note_write(&self) {
-        *self.wrote_at.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
-    }
-
-    fn begin_turn(&self) {
-        *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now() + TURN;
-    }
-
-    fn in_turns<F: Future + Unpin>(self: Arc<Self>, mut work: F) -> impl Future<Output = F::Output> {
-        poll_fn(move |cx| {
-            ready!(self.poll_turn(cx));
-            work.poll_unpin(cx)
-        })
-    }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> Executor<F> for InPlace {

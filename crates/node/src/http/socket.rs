@@ -1,19 +1,21 @@
 //! A client's socket, as the HTTP and TLS libraries see it.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::net::TcpListener;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use socket2::SockRef;
 use tidewatch_client::api::Problem;
 use tidewatch_net::{Duplex, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-use super::connection::{HEADER_BYTES_MAX, Pace};
+use tokio::time::Instant;
 
 /// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
 const BACKLOG: i32 = 4096;
@@ -25,6 +27,47 @@ const READ_BYTES_MAX: usize = 2 << 10;
 
 /// The bytes of TCP payload that this process has exchanged with its clients.
 pub(super) static CLIENT_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// How long a connection may go on starting new work before others get their turn.
+pub(super) const TURN: Duration = Duration::from_micros(250);
+
+/// The times that a connection's socket and its requests share.
+pub(super) struct Pace {
+    pub(super) turn_ends: Mutex<Instant>,
+    pub(super) wrote_at: Mutex<Instant>,
+}
+
+impl Pace {
+    /// Ready while the turn lasts. After that it asks for another.
+    pub(super) fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
+        if Instant::now() < *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    pub(super) fn note_write(&self) {
+        *self.wrote_at.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+    }
+
+    pub(super) fn begin_turn(&self) {
+        *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now() + TURN;
+    }
+
+    pub(super) fn in_turns<F: Future + Unpin>(
+        self: Arc<Self>,
+        mut work: F,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |cx| {
+            ready!(self.poll_turn(cx));
+            work.poll_unpin(cx)
+        })
+    }
+}
+
+/// The most that a request's headers may hold.
+pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
 
 /// It is read only in its connection's turn, and notes when its client last took bytes.
 pub(super) struct Socket<S: Layer> {

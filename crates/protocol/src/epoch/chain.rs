@@ -10,8 +10,8 @@ use tidewatch_proof::{
 };
 
 use crate::machine::handover::Opening;
+use crate::wire::encode;
 use crate::wire::envelope::Subject;
-use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
 use crate::{Changes, EpochStorage, Fork, Keys, STAGING_SLOTS};
 

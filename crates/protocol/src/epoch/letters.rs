@@ -9,8 +9,8 @@ use super::poll::is_poll;
 use super::upload::Request;
 use super::{Member, Post, Role};
 use crate::tuning::*;
+use crate::wire::encode;
 use crate::wire::envelope::{Letter, Subject};
-use crate::wire::message::encode;
 use crate::wire::vote::Certificate;
 use crate::{Read, Rejected, Time};
 

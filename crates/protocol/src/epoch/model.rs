@@ -18,8 +18,9 @@ use tidewatch_proof::{
 
 use super::{Host, Identity, Member, Role};
 use crate::machine::model::{Disk, TrustingKeys, try_to_echo};
+use crate::wire::encode;
 use crate::wire::envelope::{Envelope, Letter, Part, Subject};
-use crate::wire::message::{Answer, Hello, Message, encode};
+use crate::wire::message::{Answer, Hello, Message};
 use crate::{Changes, Engine, EpochStorage, Input, Keys, Read, Time};
 
 /// The round that closes the first epoch. It is the least that lies above the fence of a node which starts with the valley.

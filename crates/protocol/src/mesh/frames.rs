@@ -5,8 +5,8 @@ use tidewatch_proof::NodeId;
 
 use super::contact::is_due;
 use super::{Keyring, Mesh, Outgoing};
+use crate::wire::encode;
 use crate::wire::frame::{Frame, Hop, Note, RELAYED};
-use crate::wire::message::encode;
 use crate::{Rejected, Time};
 
 impl Mesh {

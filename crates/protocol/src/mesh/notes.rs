@@ -7,8 +7,8 @@ use super::toll::resynchronised;
 use super::{Keyring, Mesh, Outgoing};
 use crate::Time;
 use crate::tuning::{PING_LIFE, TRIAL_TICKS};
+use crate::wire::encode;
 use crate::wire::frame::{DIRECT, Map, Note};
-use crate::wire::message::encode;
 
 impl Mesh {
     pub(super) fn ping(&self, now: Time, peer: NodeId) -> Note {

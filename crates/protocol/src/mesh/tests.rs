@@ -7,8 +7,8 @@ use tidewatch_proof::Valley;
 
 use super::*;
 use crate::link::Links;
+use crate::wire::encode;
 use crate::wire::frame::{Frame, Hop};
-use crate::wire::message::encode;
 
 const HOP: Time = Time::from_millis(8);
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewatch_proof::{NodeId, Params, Round};
 
 use crate::tuning::{GROUP_NODES_MIN, LAYOUTS_MAX, ONE_HOP_NODES_MAX, ROOT_AGGREGATORS};
-use crate::wire::message::encode;
+use crate::wire::encode;
 use crate::wire::vote::{Slot, Stage, Statement, Topic};
 
 /// The draws of one valley.

@@ -16,7 +16,7 @@ use tidewatch_proof::{Entry, Head, LogState, NodeId, Order, Params, Round, Seal,
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::wal::Record;
-use crate::wire::message::encode;
+use crate::wire::encode;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Aggregate, Certificate, Stage, Statement};
 use crate::{Keys, Log};

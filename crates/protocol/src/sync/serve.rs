@@ -5,8 +5,9 @@ use tidewatch_proof::NodeId;
 use crate::context::Context;
 use crate::peers::outbox::Reply;
 use crate::tuning::{ENTRY_BYTES_USUAL, READING_COST_BYTES};
+use crate::wire::encode;
 use crate::wire::fragments::{self, FRAGMENT_BYTES};
-use crate::wire::message::{Excerpt, Fragment, Message, Span, encode};
+use crate::wire::message::{Excerpt, Fragment, Message, Span};
 use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Read, Rejected};
 
 /// A peer's request for the fragments of a piece whose bits are set.

@@ -15,8 +15,8 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Round;
 
+use super::encode;
 use crate::Rejected;
-use crate::wire::message::encode;
 
 /// The most that an envelope adds to a payload.
 pub const OVERHEAD_BYTES: usize = 4;

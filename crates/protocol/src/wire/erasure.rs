@@ -12,10 +12,11 @@ use reed_solomon_simd::engine::{
 };
 use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 
-use crate::wire::coding::SHARDS_MAX;
-
 /// Above this many points the library's transform is quicker.
 const POINTS_MAX: usize = 512;
+
+/// The most shards of one vertex.
+pub(crate) const SHARDS_MAX: usize = 1024;
 
 /// The parity for these shards, which are of one even length.
 pub(crate) fn parity(data: &[Vec<u8>], count: usize) -> Vec<Vec<u8>> {

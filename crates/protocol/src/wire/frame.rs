@@ -190,7 +190,7 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::wire::message::encode;
+    use crate::wire::encode;
 
     #[test]
     fn the_largest_frame_fits_an_ethernet_and_the_largest_pong_a_payload() {

@@ -12,6 +12,7 @@ pub(crate) mod ticket;
 pub mod vertex;
 pub mod vote;
 
+use borsh::BorshSerialize;
 use tidewatch_proof::NodeId;
 
 /// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
@@ -38,4 +39,8 @@ pub enum Rejected {
     /// It asks for more than its sender's share.
     #[error("over_budget")]
     OverBudget,
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
 }

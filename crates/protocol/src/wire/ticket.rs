@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
-use crate::wire::message::encode;
+use super::encode;
 use crate::wire::vote::{Lane, Term};
 use crate::{Keys, Rejected};
 

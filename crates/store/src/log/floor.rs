@@ -13,7 +13,8 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::index::Index;
 use super::layout::Node;
-use super::volumes::{Part, Volumes};
+use super::layout::Part;
+use super::volumes::Volumes;
 use super::{Reader, Shared};
 use crate::error::ReadError::{self, Damaged, NotSealed};
 use crate::job::Operations;

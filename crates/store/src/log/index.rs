@@ -11,10 +11,11 @@ use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
 use super::Floor;
+use super::layout::Part;
 use super::layout::{Node, entries_of};
 use super::piece::{Piece, Place, Summary};
 use super::tables::{ROW_SENSORS, Table};
-use super::volumes::{Frame, Part, ReadAhead, Volumes};
+use super::volumes::{Frame, ReadAhead, Volumes};
 
 /// The cells that one read may rebuild. With a whole index gone it gives up rather than stall its
 /// thread; what it rebuilt stays, and the next read or the scrub goes on from there.

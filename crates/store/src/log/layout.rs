@@ -11,7 +11,6 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::piece::Summary;
 use super::tables::{ROW_SENSORS, Table};
-use super::volumes::Part;
 use crate::checksum::CHECKSUM_BYTES;
 use crate::geometry::Geometry;
 
@@ -22,6 +21,31 @@ const SUMMARY_CELL_BYTES: u64 = (Summary::BYTES + CHECKSUM_BYTES) as u64;
 const PLACE_CELL_BYTES: u64 = (2 * size_of::<u64>() + size_of::<Hash>() + CHECKSUM_BYTES) as u64;
 const NODE_CELL_BYTES: u64 = (size_of::<Hash>() + CHECKSUM_BYTES) as u64;
 const ROW_CELL_BYTES: u64 = (ROW_SENSORS * size_of::<u64>() + CHECKSUM_BYTES) as u64;
+
+/// The files of a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    Entries,
+    Index,
+    /// Nothing waits for this one, so it is never synced. The scrub fills in what it lacks.
+    Roots,
+    /// The sensors' states at some marks. It is never synced either.
+    States,
+    /// A table other than the first.
+    Table(usize),
+}
+
+impl Part {
+    pub(super) fn file_name(self, volume: u64) -> String {
+        match self {
+            Self::Entries => format!("log-{volume:06}.entries"),
+            Self::Index => format!("log-{volume:06}.index"),
+            Self::Roots => format!("log-{volume:06}.roots"),
+            Self::States => format!("log-{volume:06}.states"),
+            Self::Table(number) => format!("log-{volume:06}.table-{number}"),
+        }
+    }
+}
 
 /// A complete subtree of whole pieces: the `position`-th run of `2^level` of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -12,7 +12,8 @@ use tidewatch_proof::{LogState, Receipt, SensorId, SensorState, StateProof, Stat
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::layout::Cell;
-use super::volumes::{Part, ReadAhead, Volumes};
+use super::layout::Part;
+use super::volumes::{ReadAhead, Volumes};
 use super::{Anchor, Reader};
 use crate::checksum::CHECKSUM_BYTES;
 use crate::error::ReadError;

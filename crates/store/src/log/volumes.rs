@@ -13,7 +13,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Floor;
 use super::checkpoint::Checkpoint;
-use super::layout::Cell;
+use super::layout::{Cell, Part};
 use super::piece::{Piece, Place};
 use super::tables::{ROW_SENSORS, Table, Tables};
 use crate::checksum::{CHECKSUM_BYTES, Salt};
@@ -38,19 +38,6 @@ pub(super) struct Volumes {
     /// The last opened is at the back.
     open_files: Mutex<VecDeque<((Part, u64), File)>>,
     damaged: Mutex<BTreeSet<u64>>,
-}
-
-/// The files of a volume.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Part {
-    Entries,
-    Index,
-    /// Nothing waits for this one, so it is never synced. The scrub fills in what it lacks.
-    Roots,
-    /// The sensors' states at some marks. It is never synced either.
-    States,
-    /// A table other than the first.
-    Table(usize),
 }
 
 /// Counts since the store was opened, but for `scrub_next`, which checkpoints carry over.
@@ -267,18 +254,6 @@ impl Volumes {
         }
         open_files.push_back(((part, volume), file.clone()));
         Ok(file)
-    }
-}
-
-impl Part {
-    pub(super) fn file_name(self, volume: u64) -> String {
-        match self {
-            Self::Entries => format!("log-{volume:06}.entries"),
-            Self::Index => format!("log-{volume:06}.index"),
-            Self::Roots => format!("log-{volume:06}.roots"),
-            Self::States => format!("log-{volume:06}.states"),
-            Self::Table(number) => format!("log-{volume:06}.table-{number}"),
-        }
     }
 }
 

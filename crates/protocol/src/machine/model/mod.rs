@@ -34,7 +34,7 @@ pub(crate) use self::disk::Disk;
 use crate::Keys;
 use crate::safety::order::Edges;
 use crate::wire::coding::Shape;
-use crate::wire::message::encode;
+use crate::wire::encode;
 use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
 use crate::wire::vote::{Aggregate, Slot, Stage, Statement};
 

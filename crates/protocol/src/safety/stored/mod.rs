@@ -17,7 +17,7 @@ use tidewatch_proof::{Hash, Head, NodeId, NodeSignature, Seal, Signers, VoteSign
 use super::wal::{Memory, Record};
 use crate::election::Ticket;
 use crate::wire::coding::Shape;
-use crate::wire::message::encode;
+use crate::wire::encode;
 use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
 use crate::wire::vote::{Aggregate, Slot, Stage, Statement, Tick};
 

@@ -2,18 +2,15 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Entry, Gap, Kind, Measurement, Reading};
+use tidewatch_proof::{Entry, Gap, Kind, Measurement};
 
 use super::timing::Timing;
-use super::track::{Moment, Standing, Track};
+use super::track::{Moment, Row, Standing, Track};
 
 /// So many numbers, up to the newest reading's, show which kinds a gauge measures at present.
 const RECENT_NUMBERS: u64 = 32;
 /// Unread rows can be so much newer than even a timely reading: clocks may be two minutes ahead, and log time lags.
 const LEEWAY_MS: u64 = 180_000;
-
-/// A reading, and the index of its entry.
-pub type Row = (u64, Reading);
 
 /// Adds a row to one end of a series.
 type Take = fn(&mut Track, Standing, Arc<Row>);

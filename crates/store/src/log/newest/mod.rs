@@ -24,9 +24,10 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Kind, LogTime, Round, SensorId, SensorRecord};
 use tidewatch_protocol::PIECE_ENTRIES;
 
-pub use self::gauge::{Gauge, Row};
+pub use self::gauge::Gauge;
 use self::timing::{AHEAD_MS_MAX, End, LAG_S_MAX, Part};
 use self::track::Moment;
+pub use self::track::Row;
 use super::Reader;
 use super::layout::entries_of;
 use super::lookup::Lookup;

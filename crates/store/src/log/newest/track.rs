@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::LogTime;
-
-use super::Row;
+use tidewatch_proof::{LogTime, Reading};
 
 /// Rows lapse in batches, so that a series keeps a dozen at most, whatever its dates do.
 const SLOT_S: u64 = 300;
@@ -13,6 +11,9 @@ const SLOTS: u64 = 12;
 /// Where the log has no time, numbers stand in for it: about an hour's, at a reading every two seconds.
 const BLOCK_NUMBERS: u64 = 512;
 const BLOCKS: u64 = 4;
+
+/// A reading, and the index of its entry.
+pub type Row = (u64, Reading);
 
 /// A time in one era of the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
