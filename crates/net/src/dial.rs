@@ -98,9 +98,7 @@ impl Dialer {
 
     /// The token, unless it would cross a network in the clear on its way to this server.
     pub fn token_for(&self, target: &Target) -> Option<Arc<Token>> {
-        let host = target.bare_host();
-        let is_local = || host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        self.0.token.as_ref().filter(|_| target.is_tls || is_local()).map(Reloading::get)
+        self.0.token.as_ref().filter(|_| target.is_tls || is_local(&target.host)).map(Reloading::get)
     }
 
     /// Connects. [`TlsFault::of`] tells whether an error is of the handshake.
@@ -132,6 +130,11 @@ impl Dialer {
         Ok((Box::new(stream), chosen))
     }
 
+    /// Its side of TLS, for a library that makes connections by itself.
+    pub fn tls(&self) -> ClientConfig {
+        self.config(&[])
+    }
+
     fn config(&self, protocols: &[&[u8]]) -> ClientConfig {
         let builder = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
@@ -150,4 +153,9 @@ impl Dialer {
         config.resumption = Resumption::disabled();
         config
     }
+}
+
+/// Whether this host is the machine itself, so that what is sent to it crosses no network.
+pub fn is_local(host: &str) -> bool {
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }

@@ -23,7 +23,7 @@ use rustls::crypto::CryptoProvider;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::client_ca::ClientCa;
-pub use self::dial::{Credentials, Dialer};
+pub use self::dial::{Credentials, Dialer, is_local};
 pub use self::fault::TlsFault;
 pub use self::files::FileError;
 pub use self::reload::Reloading;
