@@ -168,3 +168,4 @@ In the order of their writing: the later ones revise the earlier.
 | [slowing-down](slowing-down.md) | How should a valley that is short of processor time slow down? |
 | [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
 | [short-manual](short-manual.md) | How did the manual lose two fifths of its words, and where did their facts go? |
+| [plcs-and-webhooks](plcs-and-webhooks.md) | How do a PLC, a pager and a database get what a follower knows? |

@@ -15,10 +15,10 @@ const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 /// The causes of one spell of failures. Each is told once, since a later one may be what keeps it from ending.
 #[derive(Default)]
-pub(super) struct Trouble(Vec<String>);
+pub(crate) struct Trouble(Vec<String>);
 
 impl Trouble {
-    pub(super) fn tell(&mut self, notify: &Notify, notice: String) {
+    pub(crate) fn tell(&mut self, notify: &Notify, notice: String) {
         if self.0.len() < CAUSES_MAX && !self.0.contains(&notice) {
             self.0.push(notice.clone());
             notify(notice);
@@ -26,7 +26,7 @@ impl Trouble {
     }
 
     /// Returns whether there was any.
-    pub(super) fn end(&mut self) -> bool {
+    pub(crate) fn end(&mut self) -> bool {
         !std::mem::take(&mut self.0).is_empty()
     }
 }

@@ -1,0 +1,251 @@
+//! The state as Modbus TCP registers, for a PLC. Nothing can be written.
+//!
+//! The operator states each rule's address, so no change of the rules moves one. Zero means *unknown* everywhere, since
+//! that is what a PLC holds before its first read. A state's life is checked at each request, and not when it came.
+//!
+//! The four reads are parsed here, because a malformed write makes the server of `tokio-modbus` panic. See
+//! `journal/decisions/plcs-and-webhooks.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use super::outputs::RETRY_AFTER;
+use super::{FollowError, Notify};
+use crate::state::{Answer, Clocks, State};
+
+const UNKNOWN: u16 = 0;
+const CLEAR: u16 = 1;
+const ALERT: u16 = 2;
+/// What register 0 counts through. It is never an answer, in case an address is off by one, and never a negative `INT`.
+const HEARTBEATS: RangeInclusive<u16> = 10..=32_767;
+/// One more takes the place of the connection that has been quiet for longest. A PLC that restarts closes none.
+const CONNECTIONS_MAX: usize = 64;
+
+// These are the specification's.
+const PDU_BYTES_MAX: usize = 253;
+const BITS_MAX: u16 = 2_000;
+const REGISTERS_MAX: u16 = 125;
+const ILLEGAL_FUNCTION: u8 = 1;
+const ILLEGAL_ADDRESS: u8 = 2;
+const ILLEGAL_VALUE: u8 = 3;
+
+/// What to serve, and where.
+pub struct Modbus {
+    /// Where to listen.
+    pub address: SocketAddr,
+    /// The rules' names, by their addresses from 1 up.
+    pub registers: BTreeMap<u16, String>,
+}
+
+pub(super) struct Server {
+    listener: TcpListener,
+    table: watch::Sender<Table>,
+}
+
+struct Table {
+    registers: BTreeMap<u16, String>,
+    heartbeat: u16,
+    state: Option<State>,
+}
+
+impl Server {
+    pub(super) async fn bind(Modbus { address, registers }: Modbus) -> Result<Self, FollowError> {
+        let listener = TcpListener::bind(address).await.map_err(|why| FollowError::Modbus(address, why))?;
+        let table = Table { registers, heartbeat: *HEARTBEATS.start(), state: None };
+        Ok(Self { listener, table: watch::Sender::new(table) })
+    }
+
+    /// It ends with the `states`.
+    pub(super) async fn run(self, states: watch::Receiver<String>, notify: Notify) {
+        tokio::select! { () = self.take_states(states, notify) => {}, never = self.accept() => never }
+    }
+
+    async fn take_states(&self, mut states: watch::Receiver<String>, notify: Notify) {
+        let mut told = BTreeSet::new();
+        while states.changed().await.is_ok() {
+            let state = State::open(&states.borrow_and_update(), None).ok();
+            // A follower that is still looking for the log's end has no rules yet.
+            if let Some(state) = state.as_ref().filter(|it| it.stale.is_none() || !it.rules.is_empty()) {
+                let mismatches = self.table.borrow().mismatches(state);
+                mismatches.difference(&told).cloned().for_each(&*notify);
+                told = mismatches;
+            }
+            self.table.send_modify(|table| table.take(state));
+        }
+    }
+
+    async fn accept(&self) -> ! {
+        let (mut tasks, started) = (JoinSet::new(), Instant::now());
+        // Each with when it last had an answer. One that never had any goes first.
+        let mut open: Vec<(AbortHandle, Arc<AtomicU64>)> = Vec::new();
+        loop {
+            let Ok((stream, _)) = self.listener.accept().await else {
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            while tasks.try_join_next().is_some() {}
+            open.retain(|(task, _)| !task.is_finished());
+            if open.len() >= CONNECTIONS_MAX
+                && let Some(quietest) = (0..open.len()).min_by_key(|it| open[*it].1.load(Relaxed))
+            {
+                open.remove(quietest).0.abort();
+            }
+            let answered = Arc::new(AtomicU64::new(0));
+            let theirs = answered.clone();
+            let note = move || theirs.store(1 + started.elapsed().as_millis() as u64, Relaxed);
+            open.push((tasks.spawn(converse(stream, self.table.subscribe(), note)), answered));
+        }
+    }
+}
+
+/// Answers requests until the client leaves, or sends what is not Modbus TCP. Any unit id will do.
+async fn converse(mut stream: TcpStream, table: watch::Receiver<Table>, note: impl Fn()) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let (mut header, mut request) = ([0; 7], [0; PDU_BYTES_MAX]);
+    loop {
+        stream.read_exact(&mut header).await?;
+        let [first, second, 0, 0, 0, length @ 2..=254, unit] = header else { return Ok(()) };
+        let request = &mut request[..usize::from(length) - 1];
+        stream.read_exact(request).await?;
+        let answer = table.borrow().answer(request, &Clocks::now());
+        let answer = answer.unwrap_or_else(|exception| vec![request[0] | 0x80, exception]);
+        let header = [first, second, 0, 0, 0, answer.len() as u8 + 1, unit];
+        stream.write_all(&[&header[..], &answer].concat()).await?;
+        note();
+        tokio::task::yield_now().await;
+    }
+}
+
+impl Table {
+    fn take(&mut self, state: Option<State>) {
+        self.state = state;
+        self.heartbeat =
+            if self.heartbeat < *HEARTBEATS.end() { self.heartbeat + 1 } else { *HEARTBEATS.start() };
+    }
+
+    /// A notice for each register that has no rule, and each rule that has no register.
+    fn mismatches(&self, state: &State) -> BTreeSet<String> {
+        let orphans = self.registers.iter().filter(|(_, rule)| !state.rules.contains_key(*rule));
+        let unserved = state.rules.keys().filter(|rule| self.registers.values().all(|it| it != *rule));
+        orphans
+            .map(|(address, rule)| {
+                format!("Modbus register {address} says unknown, since there is no rule `{rule}`")
+            })
+            .chain(unserved.map(|rule| format!("the rule `{rule}` has no Modbus register")))
+            .collect()
+    }
+
+    /// The PDU that answers this one, or else the exception's code.
+    fn answer(&self, request: &[u8], now: &Clocks) -> Result<Vec<u8>, u8> {
+        let (function, first, count) = match *request {
+            [function @ 1..=4, a, b, c, d] => {
+                (function, u16::from_be_bytes([a, b]), u16::from_be_bytes([c, d]))
+            }
+            [1..=4, ..] => return Err(ILLEGAL_VALUE),
+            _ => return Err(ILLEGAL_FUNCTION),
+        };
+        let is_of_bits = function <= 2;
+        if !(1..=if is_of_bits { BITS_MAX } else { REGISTERS_MAX }).contains(&count) {
+            return Err(ILLEGAL_VALUE);
+        }
+        let last = first.checked_add(count - 1).ok_or(ILLEGAL_ADDRESS)?;
+        let state = self.state.as_ref().filter(|it| it.check_life(None, now).is_ok());
+        let words = Vec::from_iter((first..=last).map(|address| self.word(address, state)));
+        let data: Vec<u8> = if is_of_bits {
+            let byte =
+                |eight: &[u16]| eight.iter().rfold(0, |byte, word| byte << 1 | u8::from(*word == CLEAR));
+            words.chunks(8).map(byte).collect()
+        } else {
+            words.into_iter().flat_map(u16::to_be_bytes).collect()
+        };
+        Ok([&[function, data.len() as u8][..], &data].concat())
+    }
+
+    fn word(&self, address: u16, state: Option<&State>) -> u16 {
+        let answer = self.registers.get(&address).and_then(|rule| Some(state?.rules.get(rule)?.answer));
+        match answer {
+            _ if address == 0 => self.heartbeat,
+            Some(Answer::Clear) => CLEAR,
+            Some(Answer::Alert) => ALERT,
+            Some(Answer::Unknown) | None => UNKNOWN,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use serde_json::json;
+
+    use super::*;
+
+    fn at(ms: u64) -> Clocks {
+        Clocks { time_ms: ms, boot: Some(("boot".into(), ms)) }
+    }
+
+    fn state(rules: &[(&str, &str)]) -> State {
+        let rule = |(name, answer): &(&str, &str)| {
+            (name.to_string(), json!({ "answer": answer, "high": {}, "changes": 0 }))
+        };
+        let rules = BTreeMap::from_iter(rules.iter().map(rule));
+        let state = json!({ "network": "0".repeat(64), "index": 0, "issued": at(0), "valid_ms": 4_000, "rules": rules });
+        serde_json::from_value(state).unwrap()
+    }
+
+    fn table() -> Table {
+        let registers = [(1, "gate".into()), (2, "siren".into()), (9, "gate".into())].into();
+        Table { registers, heartbeat: 10, state: Some(state(&[("gate", "clear"), ("siren", "alert")])) }
+    }
+
+    #[test]
+    fn a_state_that_nothing_replaces_expires() {
+        assert_eq!(table().answer(&[3, 0, 0, 0, 4], &at(3_999)), Ok(vec![3, 8, 0, 10, 0, 1, 0, 2, 0, 0]));
+        assert_eq!(table().answer(&[2, 0, 0, 0, 10], &at(3_999)), Ok(vec![2, 2, 0b10, 0b10]));
+        assert_eq!(table().answer(&[4, 0, 1, 0, 2], &at(4_000)), Ok(vec![4, 4, 0, 0, 0, 0]));
+        assert_eq!(table().answer(&[1, 0, 0, 0, 10], &at(4_000)), Ok(vec![1, 2, 0, 0]));
+    }
+
+    #[test]
+    fn no_change_of_the_rules_moves_a_register_and_each_mismatch_is_told() {
+        let (mut table, changed) = (table(), state(&[("a-new-one", "clear"), ("siren", "alert")]));
+        assert_eq!(table.mismatches(&changed).len(), 3);
+        table.take(Some(changed));
+        assert_eq!(table.answer(&[3, 0, 1, 0, 3], &at(0)), Ok(vec![3, 6, 0, 0, 0, 2, 0, 0]));
+    }
+
+    #[test]
+    fn the_heartbeat_always_changes_and_is_never_an_answer() {
+        let mut table = table();
+        for _ in 0..70_000 {
+            let before = table.heartbeat;
+            table.take(None);
+            assert!(table.heartbeat != before && table.heartbeat as i16 > ALERT as i16);
+        }
+    }
+
+    #[test]
+    fn any_request_gets_an_exception_or_an_answer_that_fits_a_frame() {
+        let (rng, table, mut answered) = (&mut StdRng::seed_from_u64(1), table(), 0);
+        for _ in 0..100_000 {
+            let byte = |rng: &mut StdRng| [0, 1, 3, 7, 125, 208, 255, rng.random()][rng.random_range(0..8)];
+            let request = Vec::from_iter((0..rng.random_range(1..8)).map(|_| byte(rng)));
+            if let Ok(answer) = table.answer(&request, &at(0)) {
+                assert!(answer.len() <= PDU_BYTES_MAX && answer.len() == usize::from(answer[1]) + 2);
+                answered += 1;
+            }
+        }
+        assert!(answered > 100);
+    }
+}
