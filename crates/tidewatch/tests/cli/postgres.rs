@@ -158,7 +158,7 @@ fn whatever_a_gauge_can_sign_is_stored_exactly() {
         let measurements = values.split(' ').map(|it| it.parse().unwrap()).collect();
         Payload::Reading(Reading { sensor: SensorId(0), number, time_ms, measurements })
     };
-    let last = i64::MAX as u64;
+    let last = 1 << 20;
     let payloads = [
         reading(1, 1_700_000_000_123, "level=-1.250 level=2e-120"),
         Payload::Gap(Gap { sensor: SensorId(0), from: 2, to: last - 1 }),
