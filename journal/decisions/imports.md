@@ -61,4 +61,4 @@ It now goes by the rows' order: each run of dates has its own newest end, whiche
 The one fact was also too strong. A logger's unsigned rows need not be younger than its last signed one, so the room now includes its longest recent silence. A reboot counts as a silence of unknown length, since a board without a battery wakes at the time at which it stopped.
 The price is a few more live rows at an import's end, and no unstated imports for a day or two after a reboot. We kept the false alert as the cheaper mistake.
 
-A pipe or a broker does not tell whether more is coming, so each read's last rows stay live. To hold them back would delay a reset logger's flood by the same wait.
+A pipe or a broker does not tell whether more is coming. [A later change](stated-stations.md) judges its rows by those that came before.

@@ -30,7 +30,7 @@ pub async fn dry_run(
             Some(Delivery::Message(message)) => {
                 (message.stored)();
                 known.limit();
-                known.expect(message.rows.rows.iter());
+                known.expect([&message.rows].into_iter());
                 for item in message.rows.with_losses() {
                     let judged = rain.judge(item, &mut known, terms);
                     judged

@@ -104,6 +104,11 @@ impl Counter {
         self.counted_ms.1 = time_ms;
     }
 
+    /// Whether this time is that of neither its first row nor its last, and lies between them.
+    pub(super) fn is_amid(&self, time_ms: u64) -> bool {
+        self.counted_ms.0 < time_ms && time_ms < self.counted_ms.1
+    }
+
     /// The time of the last row that it has counted.
     pub(super) fn last_ms(&self) -> u64 {
         self.counted_ms.1

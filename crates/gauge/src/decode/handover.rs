@@ -14,6 +14,7 @@ impl Decoder {
     /// Takes the topic or filter from which its messages will come.
     pub(crate) fn subscribe(&mut self, topic: &str) {
         self.subscription = digest(&[topic.as_bytes()]) as u32;
+        self.has_wildcard = topic.contains(['+', '#']);
     }
 
     /// Totals that come from another place than the last ones did are another instrument's.
@@ -25,8 +26,8 @@ impl Decoder {
         });
         let section = terms.section.as_ref().map(|it| &it.name);
         let place = (terms.address.map(u32::from), terms.measurement, section, rows);
-        let (now, then) =
-            ([digest(&[&encode(&place)]) as u32, self.subscription], self.state.added.counted_from);
+        let place = [encode(&place), terms.station.texts.0.join("\n").into()].concat();
+        let (now, then) = ([digest(&[&place]) as u32, self.subscription], self.state.added.counted_from);
         if now.iter().zip(then).any(|(&now, then)| now != then && now.min(then) != 0) {
             self.forget_counters();
         }

@@ -10,12 +10,13 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Field, Format, Role, Selector};
+use super::json_around::Heads;
 use super::json_members::check_names;
 use super::json_rows::{Found, RowPath, items};
 use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Pass, json_broken, json_head, json_words, marks, senml};
+use super::{BadInput, Pass, json_broken, json_head, json_words, marks, senml, station};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
@@ -38,7 +39,7 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     if declaration.format.map_or_else(|| senml::is_pack(document), |format| format == Format::Senml) {
         return senml::read(pass, document);
     }
-    let rows = match declaration.rows.as_ref().map(|path| path.find(document)) {
+    let rows = match declaration.rows.as_ref().map(|path| path.find(declaration, document)) {
         Some(Ok(Some(rows))) => rows,
         Some(Ok(None)) => {
             return pass.refuse(BadInput::Form("it has no rows where `rows` says".into()), text);
@@ -60,15 +61,16 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     }
     name_marked_part(pass, &rows, text);
     let mut dated = Vec::new();
-    for Found { name, row, around, list, .. } in rows.iter().filter(|it| it.mark.is_none()) {
-        match cells(declaration, name.as_deref(), row, around) {
-            Ok(all) => {
+    for Found { name, row, around, heads, list, .. } in rows.iter().filter(|it| it.mark.is_none()) {
+        match cells(declaration, name.as_deref(), row, around, heads) {
+            Ok((all, names)) => {
                 // What is kept of a row must be short, and have its time.
                 let is_whole = all.len() == 1 && !declaration.fields.iter().any(|it| it.from.is_row_name());
                 for mut cells in all {
                     json_head::lend_units(pass, &mut cells);
                     let texts = || Vec::from_iter(cells.iter().map(|cell| &*cell.text)).join(" ");
                     let origin = if is_whole { Origin::Other(row) } else { Origin::Made(texts().into()) };
+                    pass.names.clone_from(&names);
                     dated.extend(pass.date(cells, origin).map(|row| (*list, row)));
                 }
             }
@@ -115,23 +117,27 @@ fn of_two_series(rows: &[(u64, Dated<'_>)], is_chosen: bool) -> Option<Kind> {
     pairs.find(|(one, next)| one.0 == next.0 && (is_chosen || next.1[0] < one.1[1])).map(|(one, _)| one.0)
 }
 
-/// The cells of one row, or of several if its time is an array.
+/// The cells of one row, or of several if its time is an array, and the names of its station.
 fn cells(
     declaration: &Declaration,
     name: Option<&str>,
     text: &RawValue,
     around: &[Vec<Stated>],
-) -> Result<Vec<Vec<Cell<'static>>>, String> {
+    heads: &Heads,
+) -> Result<(Vec<Vec<Cell<'static>>>, Vec<station::Name>), String> {
     let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
     check_names(text, &|name| is_read(declaration, &row, name))?;
     if let Some(mark) = mark_of_trial(declaration, &row) {
         return Err(marks::refusal(mark));
     }
-    if declaration.fields.is_empty() {
-        own_cells(declaration, &row, around).map(|cells| vec![cells])
+    let mut names = heads.names.clone();
+    station::gather(&row, &[], None, &|name| is_read(declaration, &row, name), &mut names);
+    let cells = if declaration.fields.is_empty() {
+        vec![own_cells(declaration, &row, around)?]
     } else {
-        declared_cells(declaration, &name.into(), &row, around)
-    }
+        declared_cells(declaration, &name.into(), &row, around, heads)?
+    };
+    Ok((cells, names))
 }
 
 /// The member by which a row, or an object on the way to a value, says that it is no measurement. One that the
@@ -144,7 +150,7 @@ fn mark_of_trial<'a>(declaration: &Declaration, row: &'a Value) -> Option<&'a st
 }
 
 /// Whether a member of this name is on the way to some field, or may be its unit.
-fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
+pub(super) fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
     let leads_there = |field: &Field| match &field.from {
         Selector::Place(_) => false,
         Selector::Name(own) => own == name,
@@ -194,6 +200,7 @@ fn declared_cells(
     name: &Value,
     row: &Value,
     around: &[Vec<Stated>],
+    heads: &Heads,
 ) -> Result<Vec<Vec<Cell<'static>>>, String> {
     let kinds = Vec::from_iter(declaration.fields.iter().filter_map(|field| field.role.kind()));
     let mut found = Vec::new();
@@ -209,7 +216,8 @@ fn declared_cells(
         };
         let units =
             field.role.kind().map(|kind| units(declaration, (kind, &field.from), row, around, &kinds));
-        found.extend(value.map(|value| (field, value, units.unwrap_or_default())));
+        found
+            .extend(value.or(heads.field(field.role)).map(|value| (field, value, units.unwrap_or_default())));
     }
     let Some(times) =
         found.iter().find_map(|(field, value, _)| value.as_array().filter(|_| field.role == Role::Time))

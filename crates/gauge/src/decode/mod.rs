@@ -8,6 +8,7 @@ mod declaration;
 mod frame;
 mod handover;
 mod json;
+mod json_around;
 mod json_broken;
 mod json_head;
 mod json_members;
@@ -23,6 +24,7 @@ mod sdi12;
 mod section;
 mod senml;
 mod state;
+mod station;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -77,6 +79,7 @@ pub struct Decoder {
     state: State,
     /// A hash of the topic that it is given, or else 0.
     subscription: u32,
+    has_wildcard: bool,
 }
 
 /// The decoding of one record.
@@ -87,12 +90,21 @@ struct Pass<'a> {
     decoded: Decoded,
     /// Whether some row's own time has been read.
     has_dated: bool,
+    /// Whether the subscription lets several topics through.
+    has_wildcard: bool,
+    /// What the format has found of the next row's station.
+    names: Vec<station::Name>,
 }
 
 impl Decoder {
     /// Goes on from what [`Self::state`] gave, unless that is empty or was for other fields.
     pub fn new(declaration: Declaration, saved: &[u8]) -> Self {
-        Self { state: State::load(saved, declaration.fingerprint()), declaration, subscription: 0 }
+        Self {
+            state: State::load(saved, declaration.fingerprint()),
+            declaration,
+            subscription: 0,
+            has_wildcard: false,
+        }
     }
 
     /// What the records so far mean for those that follow. Commit it together with their rows.
@@ -141,6 +153,7 @@ impl Decoder {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
             self.state.added.titles = table::Titles::default();
+            self.state.added.toa5_station.clear();
             self.state.lines_skipped = 0;
         }
         if !self.declaration.conditions.is_empty() {
@@ -149,8 +162,8 @@ impl Decoder {
         if self.declaration.has_counter() {
             self.mind_instrument();
         }
-        if self.subscription != 0 && self.state.added.topics.0 != self.subscription {
-            self.state.added.topics = (self.subscription, Default::default());
+        if self.subscription != 0 && self.state.added.stations.0 != self.subscription {
+            self.state.added.stations = (self.subscription, Default::default());
         }
         let decoded = Decoded::default();
         let mut pass = Pass {
@@ -159,6 +172,8 @@ impl Decoder {
             record,
             decoded,
             has_dated: false,
+            has_wildcard: self.has_wildcard,
+            names: Vec::new(),
         };
         pass.read_bytes(record.bytes);
         let decoded = pass.end();
@@ -296,8 +311,13 @@ impl Pass<'_> {
 
     /// A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
     fn check_skipped(&mut self, read_line: fn(&mut Pass<'_>, &str), line: &str) {
-        let mut trial =
-            Pass { state: &mut self.state.clone(), decoded: Decoded::default(), has_dated: false, ..*self };
+        let mut trial = Pass {
+            state: &mut self.state.clone(),
+            decoded: Decoded::default(),
+            has_dated: false,
+            names: Vec::new(),
+            ..*self
+        };
         read_line(&mut trial, line);
         let is_read = trial.decoded.set_aside.is_empty() || !trial.decoded.rows.is_empty();
         let place = 1u64.checked_shl(self.state.lines_skipped).unwrap_or(0);

@@ -2,17 +2,18 @@
 //! rows together.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Role, Test};
-use super::row::Cell;
+use super::row::{Cell, Dated};
 use super::{BadInput, Pass, SetAside, digest};
 
 /// How long a live input may bring only rows of other series before that is said.
 const PATIENCE_MS: u64 = 60_000;
 /// `section` counts as a condition. No other has this bit, since a row has 32 fields at most, and one is a value.
 const SECTION_BIT: u32 = 31;
+/// So many rows back, a frame is known if it comes again.
+const FRAMES_MAX: usize = 8;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Matches {
@@ -81,39 +82,37 @@ impl Pass<'_> {
         }
     }
 
-    /// Refuses a row whose `series` is not that of the first row.
-    pub(super) fn check_series(&mut self, cells: &[Cell<'_>]) -> Result<(), BadInput> {
-        let is_series = |cell: &&Cell<'_>| match cell.role {
-            Role::Condition(nth) => self.declaration.conditions[usize::from(nth)].test == Test::Series,
+    /// What a row has in the fields of `series` or `frame`, unless they are all empty.
+    pub(super) fn text_for(&self, test: Test, cells: &[Cell<'_>]) -> Option<String> {
+        let is_for = |cell: &&Cell<'_>| match cell.role {
+            Role::Condition(nth) => self.declaration.conditions[usize::from(nth)].test == test,
             _ => false,
         };
-        let name = Vec::from_iter(cells.iter().filter(is_series).map(|cell| &*cell.text)).join(" ");
-        let own = digest(&[name.as_bytes()]) as u32;
-        if name.trim().is_empty() || *self.state.added.series.get_or_insert(own) == own {
-            return Ok(());
-        }
-        let why = format!("{} is another series than before: choose one with `only`", quoted(&name));
-        Err(BadInput::Form(why))
+        let text = Vec::from_iter(cells.iter().filter(is_for).map(|cell| &*cell.text)).join(" ");
+        (!text.trim().is_empty()).then_some(text)
     }
 
-    /// Refuses a kind from a second topic, since a wildcard may match another station's, unless `series` tells them apart.
-    pub(super) fn check_topic(&mut self, kind: Kind) -> Result<(), String> {
-        let (subscription, topics) = &mut self.state.added.topics;
-        let has_series = self.declaration.conditions.iter().any(|it| it.test == Test::Series);
-        let is_checked = *subscription != 0 && !has_series && kind.name().is_some();
-        let Some(topic) = self.record.topic.filter(|_| is_checked) else { return Ok(()) };
-        // One station may have several topics that differ in their last part. Only one of them can have its totals.
-        let is_open = self.record.is_topic_open && !self.declaration.rule(kind).counter;
-        let station = if is_open { topic.rsplit_once('/').map_or("", |it| it.0) } else { topic };
-        let own = digest(&[station.as_bytes()]) as u32;
-        if *topics.entry(kind).or_insert(own) == own {
+    /// Refuses a row whose `series` is not that of the first row.
+    pub(super) fn check_series(&mut self, name: &str) -> Result<(), BadInput> {
+        let own = digest(&[name.as_bytes()]) as u32;
+        if *self.state.added.series.get_or_insert(own) == own {
             return Ok(());
         }
-        Err(format!(
-            "it has come from another topic before, so {} may be another station's: narrow the gauge's topic, or \
-             declare `{kind}.topic` or `series`",
-            quoted(topic)
-        ))
+        Err(BadInput::Form(format!("{} is another series than before: choose one with `only`", quoted(name))))
+    }
+
+    /// Whether the row's frame has come before with the same values, under another time or none.
+    pub(super) fn is_sent_again(&mut self, row: &Dated<'_>) -> bool {
+        let Some(frame) = &row.frame else { return false };
+        let texts = row.values.iter().map(|cell| cell.text.as_bytes()).chain([frame.as_bytes()]);
+        let own = (digest(&Vec::from_iter(texts)) as u32, digest(&[&crate::encode(&row.time_ms)]) as u32);
+        let frames = &mut self.state.added.frames;
+        if let Some(first) = frames.iter().find(|it| it.0 == own.0) {
+            return row.time_ms.is_none() || *first != own;
+        }
+        frames.truncate(FRAMES_MAX - 1);
+        frames.insert(0, own);
+        false
     }
 
     /// Notes a row that is passed over as one of another series.

@@ -60,6 +60,9 @@ pub(crate) enum Missing {
     Rain,
     /// A counter's row has been counted before, and so has any loss just before it.
     Repeat,
+    /// The same, to judge by its date, which is before the counter's last. It has this step from the row of that time, if
+    /// one came just before it.
+    Old(Option<(u64, Measurement)>),
 }
 
 impl Decoded {
@@ -165,6 +168,12 @@ pub enum BadInput {
     /// It is a counter's step from a total that may be older than the last one that was logged.
     #[error("its rain may be logged already, since this spool has not signed the log's last rain")]
     StaleTotal,
+    /// It has a counter's total under an old date, for which the spool has another step or none.
+    #[error(
+        "its total is no repeat, though its date is before the counter's last: set the logger's clock right, and \
+         give a counter's rows oldest first"
+    )]
+    MisdatedTotal,
     /// The gauge or its logger was restarted in the middle of it, on an input that keeps nothing meanwhile.
     #[error("the gauge or its logger was restarted in the middle of it, so a part may be missing")]
     Torn,
@@ -200,7 +209,7 @@ pub enum BadInput {
     /// One value is wrong. The others of its row are signed.
     #[error("its {0} is set aside: {1}")]
     Value(Kind, String),
-    /// It is an amount of rain within half of this period from another.
+    /// It is an amount of rain within half of this period from another, or an equal one that is early.
     #[error(
         "its period of {0:#} has an amount of rain already, so this may be that one again: if rows come more often, \
          declare their `rain.period`, or send a total"

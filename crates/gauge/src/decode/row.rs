@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::declaration::{NO_PERIOD, Role};
+use super::declaration::{NO_PERIOD, Role, Test};
+use super::station::Name;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
@@ -54,6 +55,9 @@ pub(super) struct Dated<'a> {
     pub(super) time_ms: Option<u64>,
     pub(super) values: Vec<Cell<'a>>,
     pub(super) origin: Origin<'a>,
+    /// What names its station, unless `series` does.
+    pub(super) names: Vec<Name>,
+    pub(super) frame: Option<String>,
 }
 
 impl Pass<'_> {
@@ -67,6 +71,7 @@ impl Pass<'_> {
     pub(super) fn date<'a>(&mut self, cells: Vec<Cell<'a>>, origin: Origin<'a>) -> Option<Dated<'a>> {
         let (values, others): (Vec<_>, Vec<_>) =
             cells.into_iter().partition(|cell| cell.role.kind().is_some());
+        let mut names = self.take_names();
         let had_values = !values.is_empty();
         let is_wanted = self.is_wanted(None, &others);
         let (mut values, passed): (Vec<_>, Vec<_>) =
@@ -75,12 +80,15 @@ impl Pass<'_> {
         if !is_wanted || had_values && values.is_empty() {
             return None;
         }
-        let series = if had_values { self.check_series(&others) } else { Ok(()) };
+        let series = self.text_for(Test::Series, &others).filter(|_| had_values).map_or(Ok(()), |name| {
+            names = Vec::new();
+            self.check_series(&name)
+        });
         match series.and_then(|()| self.time_ms(&others).map_err(BadInput::Time)) {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
                 values.shrink_to_fit();
-                Some(Dated { time_ms, values, origin })
+                Some(Dated { time_ms, values, origin, names, frame: self.text_for(Test::Frame, &others) })
             }
             Err(why) => {
                 self.set_aside(vec![why], origin);
@@ -124,12 +132,15 @@ impl Pass<'_> {
 
     /// Makes a row of the values that are good, and sets each of the others aside.
     pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
+        if self.is_sent_again(row) {
+            return;
+        }
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
         for cell in &row.values {
             let Some(kind) = cell.role.kind() else { continue };
             let is_alone = row.values.iter().filter(|it| it.role == cell.role).nth(1).is_none();
             let measurement =
-                if is_alone { self.measurement(kind, cell, row.time_ms) } else { Err(ONE_OF_A_KIND.into()) };
+                if is_alone { self.measurement(kind, cell, row) } else { Err(ONE_OF_A_KIND.into()) };
             match measurement {
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
@@ -165,9 +176,9 @@ impl Pass<'_> {
         &mut self,
         kind: Kind,
         cell: &Cell<'_>,
-        time_ms: Option<u64>,
+        row: &Dated<'_>,
     ) -> Result<Option<Measurement>, String> {
-        let rule = self.declaration.rule(kind);
+        let (rule, time_ms) = (self.declaration.rule(kind), row.time_ms);
         let (text, unit) =
             with_unit(&cell.text, kind).map_or((&*cell.text, None), |(text, unit)| (text, Some(unit)));
         let text = self.declaration.thousands.map_or(text.into(), |sign| ungrouped(text, sign));
@@ -192,7 +203,7 @@ impl Pass<'_> {
         }
         had_known.extend(has_known.then_some(((kind, 0), declared)));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        self.check_topic(kind)?;
+        self.check_station(kind, &row.names)?;
         let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {

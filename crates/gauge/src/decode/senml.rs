@@ -110,8 +110,15 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &RawValue) {
     for ((time_ms, is_dated), records) in moments {
         let values = records.iter().map(|(kind, record)| cell(pass, *kind, record)).collect();
         let kept = Kept(records.iter().map(|(_, record)| *record).collect());
+        let names = pass.take_names();
         pass.measure(
-            &Dated { time_ms: is_dated.then_some(time_ms), values, origin: Origin::Other(&kept) },
+            &Dated {
+                time_ms: is_dated.then_some(time_ms),
+                values,
+                origin: Origin::Other(&kept),
+                names,
+                frame: None,
+            },
             time_ms,
         );
     }

@@ -20,7 +20,7 @@ use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 1792;
+pub const STATE_BYTES_MAX: usize = 2304;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -82,11 +82,20 @@ pub(super) struct Added {
     /// A hash of what the first row had in the fields of `series`.
     pub(super) series: Option<u32>,
     /// The header's columns that are like each of the names in `marks::TELLING`, one bit for each.
-    pub(super) telling_columns: [u64; 2],
-    /// A hash of the filter that is subscribed to, and one of the topic from which each kind has come under it.
-    pub(super) topics: (u32, BTreeMap<Kind, u32>),
+    pub(super) telling_columns: [u64; 4],
+    /// A hash of the filter that is subscribed to. Then hashes of each kind with a place that has named its station, and of
+    /// that name.
+    pub(super) stations: (u32, Vec<(u32, u32)>),
     /// The units that a line of JSON has stated for the rows behind it.
     pub(super) head_units: BTreeMap<Kind, String>,
+    /// The header's columns that name a station, and their labels.
+    pub(super) naming_columns: Vec<(u16, u32)>,
+    /// What the last TOA5 header has called its station.
+    pub(super) toa5_station: String,
+    /// For the last few rows with a `frame`, a hash of that and their values, and one of their time.
+    pub(super) frames: Vec<(u32, u32)>,
+    /// The time and the total of the last row of rain, if that was no newer than its counter.
+    pub(super) old_total: Option<(u64, Decimal)>,
 }
 
 impl State {
@@ -126,6 +135,7 @@ impl State {
         self.added.section = Section::default();
         self.added.titles.begin_input();
         self.added.broken = None;
+        self.added.old_total = None;
         self.added.head_units.clear();
         self.added.matches.begin();
         self.added.commands = Commands::default();

@@ -108,6 +108,7 @@ impl Pass<'_> {
         let pause = if kind == Kind::RAIN { &mut added.rain_pause } else { &mut None };
         let is_next = counter.advances_to((time_ms, value), pause, self.record.now_ms);
         let history = added.histories[&kind];
+        let before = added.old_total.take_if(|_| kind == Kind::RAIN);
         let highest = if time_ms < history.rising_since_ms { history.peak.max(last) } else { last };
         match is_next {
             Ok(true) => Ok(true),
@@ -142,7 +143,15 @@ impl Pass<'_> {
                         self.decoded.lose(kind, Some(time_ms), Missing::Value);
                     }
                 }
-                self.decoded.lose(kind, Some(time_ms), Missing::Repeat);
+                let what = if kind == Kind::RAIN && code.is_none() && counter.is_amid(time_ms) {
+                    added.old_total = Some((time_ms, value));
+                    let before = before.filter(|it| it.0 < time_ms && it.1 <= value);
+                    let rule = self.declaration.rule(kind);
+                    Missing::Old(before.and_then(|it| Some((it.0, rule.convert(kind, value - it.1).ok()?))))
+                } else {
+                    Missing::Repeat
+                };
+                self.decoded.lose(kind, Some(time_ms), what);
                 Ok(false)
             }
             Err(why) => {

@@ -13,7 +13,8 @@ use tidewatch_proof::{Kind, Measurement};
 use super::mirror::Mirror;
 use super::rows::{Leaf, Span, Stored, paged};
 use super::state::State;
-use crate::decode::{RainTerms, Row, Sample};
+use crate::decode::{Missing, RainTerms, Row, Sample};
+use crate::delivery::Rows;
 
 /// Forgotten rows from a logger whose clock was ahead must not keep the present river from the log. So they refuse no
 /// row that is dated this close to the gauge's clock.
@@ -28,8 +29,10 @@ pub(crate) struct Known {
     values: BTreeMap<u64, BTreeSet<Key>>,
     /// The times of the rain among those rows and near them.
     rain: BTreeSet<u64>,
-    /// Those at which it is not 0.
-    wet: BTreeSet<u64>,
+    /// Its amounts, where they are not 0.
+    wet: BTreeMap<u64, Key>,
+    /// The times of the old totals behind which their input had nothing more.
+    last_totals: BTreeSet<u64>,
     /// The times of those rows that bring rain, and the earliest time of any row that was stored before them.
     coming_rain: BTreeSet<u64>,
     first_ms: Option<u64>,
@@ -54,7 +57,7 @@ impl Verdict {
 
 impl Known {
     pub(super) fn about<'a>(
-        rows: impl Iterator<Item = &'a Row>,
+        rows: impl Iterator<Item = &'a Rows>,
         terms: RainTerms,
         state: &State,
         mirror: &Mirror,
@@ -64,7 +67,7 @@ impl Known {
             (Vec::from_iter(state.hot.forgotten), state.hot.dated.map(|span| span.first));
         let mut known = Self { unsure, first_ms, now_ms, ..Self::default() };
         known.expect(rows);
-        let reach_ms = terms.period_ms.filter(|_| !terms.holds_lost).map_or(0, RainTerms::reach_ms);
+        let reach_ms = terms.period_ms.filter(|_| !terms.holds_lost).map_or(0, RainTerms::memory_ms);
         known.note(&state.hot.tail);
         for (leaf, span) in state.cold.leaves.iter().filter_map(|leaf| Some((leaf, leaf.dated?))) {
             if known
@@ -125,7 +128,26 @@ impl Known {
     }
 
     pub(super) fn is_wet(&self, times: RangeInclusive<u64>) -> bool {
-        self.wet.range(times).any(|time| self.rain.contains(time))
+        self.wet.range(times).any(|(time, _)| self.rain.contains(time))
+    }
+
+    pub(super) fn has_amount(&self, amount: &Measurement, times: Range<u64>) -> bool {
+        self.wet.range(times).any(|(time, own)| *own == key(amount) && self.rain.contains(time))
+    }
+
+    /// The times of the rain in this span, newest first.
+    pub(super) fn rain_within(&self, times: Range<u64>) -> impl Iterator<Item = u64> {
+        self.rain.range(times).rev().copied()
+    }
+
+    /// Whether an input has come to rest at an old total that is no repeat. One that is read again goes on to the counter's
+    /// last row, and so passes those that had no step of their own.
+    pub(super) fn is_misdated(&self, time_ms: u64, step: Option<(u64, Measurement)>) -> bool {
+        let differs = |(since_ms, step): (u64, Measurement)| {
+            self.rain_within(0..time_ms).next() == Some(since_ms)
+                && self.wet.get(&time_ms).copied() != (step.value != 0).then(|| key(&step))
+        };
+        self.last_totals.contains(&time_ms) && (!self.rain.contains(&time_ms) || step.is_some_and(differs))
     }
 
     pub(super) fn will_have_rain(&self, times: Range<u64>) -> bool {
@@ -138,11 +160,21 @@ impl Known {
     }
 
     /// Takes the rows that are to be judged next.
-    pub(crate) fn expect<'a>(&mut self, rows: impl Iterator<Item = &'a Row>) {
+    pub(crate) fn expect<'a>(&mut self, all: impl Iterator<Item = &'a Rows>) {
         self.coming_rain.clear();
-        for Row { sample, .. } in rows.filter(|row| row.is_dated) {
-            self.values.entry(sample.time_ms).or_default();
-            self.coming_rain.extend(sample.has_rain().then_some(sample.time_ms));
+        self.last_totals.clear();
+        for rows in all {
+            for Row { sample, .. } in rows.rows.iter().filter(|row| row.is_dated) {
+                self.values.entry(sample.time_ms).or_default();
+                self.coming_rain.extend(sample.has_rain().then_some(sample.time_ms));
+            }
+            if let Some(lost) = rows.losses.last().filter(|_| rows.to_come == 0)
+                && let (Missing::Old(_), Some(time_ms)) = (lost.what, lost.time_ms)
+                && !rows.rows.iter().skip(lost.after).any(|row| row.sample.has_rain())
+            {
+                self.values.entry(time_ms).or_default();
+                self.last_totals.insert(time_ms);
+            }
         }
     }
 
@@ -165,8 +197,8 @@ impl Known {
             stored.extend(sample.measurements.iter().map(key));
         }
         self.rain.extend(sample.has_rain().then_some(sample.time_ms));
-        let is_wet = sample.measurements.iter().any(|it| it.kind == Kind::RAIN && it.value != 0);
-        self.wet.extend(is_wet.then_some(sample.time_ms));
+        let amount = sample.measurements.iter().find(|it| it.kind == Kind::RAIN && it.value != 0);
+        self.wet.extend(amount.map(|it| (sample.time_ms, key(it))));
     }
 }
 

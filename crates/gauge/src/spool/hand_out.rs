@@ -52,8 +52,13 @@ impl Spool {
     /// Hands out up to `limit` more rows or packs. A page that cannot be read is an error, unless the caller `gives_up` on it.
     pub(crate) fn hand_out(&mut self, limit: u64, gives_up: bool) -> io::Result<Vec<Held>> {
         self.give_numbers(limit)?;
+        self.drop_stale_step()?;
         let (mut all, mut page) = (Vec::new(), Page { rows: 0..0, stored: Vec::new(), loss: Loss::Damaged });
         for run in self.next_entries(limit as usize) {
+            // The log has the first number that an old copy gives, so a first step waits for the answers to all before it.
+            if self.state.hot.first_steps.contains(&run.row) && self.handed > 0 {
+                break;
+            }
             match self.hand_out_entry(run, &mut page, gives_up && all.is_empty(), &mut all) {
                 Ok(()) => self.handed += run.count,
                 Err(error) if !all.is_empty() && (is_unreadable(&error) || is_full(&error)) => break,
@@ -161,7 +166,7 @@ impl Spool {
         for _ in held.numbers() {
             self.handed -= 1;
             let run = self.state.hot.queue.pop();
-            self.state.hot.first_steps.retain(|&row| row != run.row);
+            self.state.forget_step(run.row);
             if matches!(held, Held::Gap { loss: Loss::Unread, .. }) {
                 self.state.hot.queue.keep_unread(run);
             }

@@ -17,6 +17,8 @@ const FAR_BACK_MS: u64 = 7 * 24 * 3_600_000;
 const SLACK_MS: u64 = 60_000;
 /// A longer step between dates is taken for a clock's leap, and never for a logger's pace.
 const PACE_MAX_MS: u64 = 25 * 3_600_000;
+/// A stream that pauses so long has ended its upload.
+const PAUSE_MS: u64 = 10_000;
 /// The length of a silence through which the gauge's own clock may have stood still.
 const UNKNOWN_S: u32 = u32::MAX;
 
@@ -33,6 +35,20 @@ pub(super) struct OldRecords {
     /// The last date that is far back, and what its run has spanned, in a file that has more to come.
     #[borsh(skip)]
     run: Option<(u64, u64)>,
+    #[borsh(skip)]
+    burst: Option<Burst>,
+}
+
+/// Rows that are dated far back, and come through a pipe or a broker far faster than a logger makes them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Burst {
+    last_ms: u64,
+    /// When that row came, and how far its date was from the one before.
+    came_ms: u64,
+    step_ms: u64,
+    spanned_ms: u64,
+    /// Whether they have spanned more than a logger can have made.
+    is_old: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,6 +101,47 @@ impl OldRecords {
             .filter(|(it, age_ms)| *age_ms > it.room_ms)
             .map(|(it, _)| it.place)
             .collect()
+    }
+
+    /// A stream does not tell whether more is coming. So once a burst has shown itself to be old records, the rows at the
+    /// end of each read are added to the `places` too. It tells whether one has just done so: its last row may have been
+    /// news of the river after all, which needs a gap.
+    pub(super) fn choose_in_stream(
+        &mut self,
+        suspects: &[Suspect],
+        now_ms: u64,
+        places: &mut Vec<usize>,
+    ) -> bool {
+        let (mut first, mut needs_gap) = (0, false);
+        for (at, &Suspect { time_ms, room_ms, .. }) in suspects.iter().enumerate() {
+            let step_ms = self.burst.map_or(0, |last| time_ms.saturating_sub(last.last_ms));
+            let goes_on = |last: &Burst| {
+                let pause_ms = now_ms.abs_diff(last.came_ms);
+                time_ms == last.last_ms || step_ms <= PACE_MAX_MS && pause_ms < PAUSE_MS.min(step_ms / 2)
+            };
+            let new = Burst { last_ms: time_ms, came_ms: now_ms, step_ms: 0, spanned_ms: 0, is_old: false };
+            let mut burst = match self.burst.filter(goes_on) {
+                Some(last) if step_ms == 0 => last,
+                // A clock that is set takes no time over its leap, so no step counts for more than the one before.
+                Some(last) => {
+                    let spanned_ms = last.spanned_ms + step_ms.min(last.step_ms);
+                    Burst { step_ms, spanned_ms, is_old: last.is_old, ..new }
+                }
+                None => {
+                    (first, needs_gap) = (at, false);
+                    new
+                }
+            };
+            needs_gap |= !burst.is_old && burst.spanned_ms > room_ms;
+            burst.is_old |= needs_gap;
+            self.burst = Some(burst);
+        }
+        if self.burst.is_some_and(|burst| burst.is_old) {
+            places.extend(suspects[first..].iter().map(|it| it.place));
+            places.sort_unstable();
+            places.dedup();
+        }
+        needs_gap
     }
 
     fn end_upload(&mut self, now_ms: u64) {
@@ -246,12 +303,29 @@ mod tests {
         assert!(!give(&mut after(0), &dates, NOW_MS, 99).contains(&true));
     }
 
+    /// Gives a pipe's or a broker's read of levels, and tells which become imports and whether a gap follows.
+    fn stream(old: &mut OldRecords, dates: &[u64], now_ms: u64) -> (Vec<bool>, bool) {
+        let sample = |&time_ms| Sample { time_ms, measurements: vec!["level=1".parse().unwrap()] };
+        let suspects = Vec::from_iter(
+            dates.iter().enumerate().filter_map(|(at, it)| old.note(&sample(it), at, now_ms, 0)),
+        );
+        let mut places = old.choose(&suspects, 0, now_ms);
+        let has_gap = old.choose_in_stream(&suspects, now_ms, &mut places);
+        ((0..dates.len()).map(|place| places.contains(&place)).collect(), has_gap)
+    }
+
+    /// Until the third row, each might be all that a logger with a reset clock has made.
     #[test]
-    #[should_panic(expected = "a row amid the record is live")]
-    fn known_issue_an_unstated_import_through_a_pipe_or_a_broker_has_no_live_row_where_its_reads_end() {
-        let (mut old, dates) = (after(0), steps(NOW_MS - YEAR_MS, 30));
-        let marks = Vec::from_iter(dates.chunks(10).flat_map(|it| store(&mut old, "level", it, NOW_MS, 0)));
-        assert_eq!(marks[..29], [true; 29], "a row amid the record is live");
+    fn an_unstated_import_through_a_pipe_or_a_broker_has_no_live_row_where_its_reads_end() {
+        for (batch, live) in [(1, 2), (2, 2), (3, 0), (10, 0), (29, 0)] {
+            let (mut old, dates) = (after(0), steps(NOW_MS - YEAR_MS, 31));
+            let reads = dates[..30].chunks(batch).zip((NOW_MS..).step_by(900));
+            let (marks, gaps): (Vec<_>, Vec<_>) = reads.map(|(it, at)| stream(&mut old, it, at)).unzip();
+            assert_eq!(marks.concat(), Vec::from_iter((0..30).map(|row| row >= live)), "{batch}");
+            assert_eq!(gaps.iter().filter(|&&it| it).count(), 1);
+            // They were a spare logger's, which now goes on at its own pace.
+            assert_eq!(stream(&mut old, &dates[30..], NOW_MS + 40_000), (vec![false], false));
+        }
     }
 
     #[test]
@@ -271,6 +345,7 @@ mod tests {
         for seed in 0..500 {
             let mut random = StdRng::seed_from_u64(seed);
             let (mut old, mut now_ms) = (OldRecords::default(), NOW_MS);
+            let mut streamed = OldRecords::default();
             let step_ms = [2_000, 60_000, STEP_MS][random.random_range(..3usize)];
             let mut date = now_ms + [0, 3_600_000, YEAR_MS][random.random_range(..3usize)];
             for upload in 0..8 {
@@ -286,7 +361,13 @@ mod tests {
                 if random.random_bool(0.3) {
                     dates.reverse();
                 }
-                let marks = give(&mut old, &dates, now_ms, random.random_range(1..300));
+                let batch = random.random_range(1..300);
+                let marks = give(&mut old, &dates, now_ms, batch);
+                let mut reads = dates.chunks(batch).map(|it| stream(&mut streamed, it, now_ms).0);
+                assert!(
+                    !reads.any(|marks| marks.contains(&true)),
+                    "seed {seed}, upload {upload} of a stream"
+                );
                 assert!(!marks.contains(&true), "seed {seed}, upload {upload}");
             }
         }

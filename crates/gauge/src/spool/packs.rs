@@ -59,7 +59,14 @@ impl State {
         }
         let (mut counts, mut taken) = (Vec::new(), 0);
         while taken < readings.len() && counts.len() < BATCH_ENTRIES_MAX {
-            let count = Pack::of_first(&readings[taken..]).map_or(1, |pack| pack.count());
+            // A first step must wait for the rows before it.
+            let steps = self
+                .hot
+                .first_steps
+                .iter()
+                .filter_map(|row| row.checked_sub(self.hot.queue.unnumbered.start));
+            let end = steps.map(|at| at as usize).filter(|&at| at > taken).fold(readings.len(), usize::min);
+            let count = Pack::of_first(&readings[taken..end]).map_or(1, |pack| pack.count());
             counts.push(count as u8);
             taken += count;
         }

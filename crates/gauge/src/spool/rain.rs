@@ -50,6 +50,14 @@ impl Rain {
         let mut judged = Judged { has_gap: false, verdict: None, further: None, notices: Vec::new() };
         let mut row = match item {
             Ok(row) => row.clone(),
+            Err(&Lost { what: Missing::Old(step), time_ms: Some(time_ms), .. })
+                if known.is_misdated(time_ms, step) =>
+            {
+                let row = Sample { time_ms, measurements: Vec::new() };
+                judged.notices.push(Notice::skipped_row(&row, BadInput::MisdatedTotal));
+                judged.has_gap = !terms.holds_lost && self.lose(Some(u64::MAX));
+                return judged;
+            }
             Err(_) => {
                 judged.has_gap = self.needs_gap(item, None, terms.holds_lost);
                 judged.notices.extend(judged.has_gap.then_some(Notice::RainLost));
@@ -103,7 +111,8 @@ impl Rain {
                 && self.last_ms.is_some_and(|last_ms| last_ms.abs_diff(time_ms) <= reach_ms);
         }
         !known.has_rain(time_ms..=time_ms)
-            && known.has_rain(time_ms.saturating_sub(reach_ms)..=time_ms + reach_ms)
+            && (known.has_rain(time_ms.saturating_sub(reach_ms)..=time_ms + reach_ms)
+                || is_early_echo(&row.sample, known, period_ms))
     }
 
     /// Whether rain is missing before this row's time, and no gap has said so.
@@ -136,7 +145,7 @@ impl Rain {
     ) -> bool {
         match item {
             Ok(row) => self.take(row, new),
-            Err(&Lost { what: Missing::Repeat, time_ms, .. }) => {
+            Err(&Lost { what: Missing::Repeat | Missing::Old(_), time_ms, .. }) => {
                 self.has_doubt = false;
                 self.move_to(time_ms);
                 false
@@ -191,6 +200,21 @@ impl RainTerms {
     pub(super) fn reach_ms(period_ms: u64) -> u64 {
         period_ms.saturating_add(period_ms / 2)
     }
+
+    /// How far back an amount is looked for that may have come again.
+    pub(super) fn memory_ms(period_ms: u64) -> u64 {
+        period_ms.saturating_mul(4)
+    }
+}
+
+/// Whether an amount equals a recent one, and comes over a tenth of a period before it is due. That is reckoned from each
+/// of the last two, since one of them may have been late.
+fn is_early_echo(sample: &Sample, known: &Known, period_ms: u64) -> bool {
+    let recent = sample.time_ms.saturating_sub(RainTerms::memory_ms(period_ms))..sample.time_ms;
+    let is_early =
+        |(periods, then_ms): (u64, u64)| sample.time_ms - then_ms + period_ms / 10 < periods * period_ms;
+    sample.measurements.iter().any(|it| known.has_amount(it, recent.clone()))
+        && (1..=2).zip(known.rain_within(recent)).all(is_early)
 }
 
 fn has_rain(row: &Row) -> bool {

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use tidewatch_proof::{Entry, Kind};
 
 use super::Spool;
+use super::queue::Run;
 use super::rows::Stored;
 use super::state::State;
 use super::take::refuse;
@@ -46,23 +47,52 @@ impl Spool {
     /// Takes the `holder` of the first number that was handed out. A copy that has started in an outage learns only so
     /// that it is one. It tells whether that row's step has given way to a gap, and so needs no new number.
     pub(crate) fn meet_holder(&mut self, holder: &Entry) -> io::Result<bool> {
-        let mut next = self.state.clone();
-        let run = next.hot.queue.pop();
-        self.has_foreign_rain |= may_have_rain(holder) || next.hot.queue.logged > run.number;
-        if !self.has_foreign_rain || !next.hot.first_steps.contains(&run.row) {
-            return Ok(false);
+        let (hot, run) = (&self.state.hot, self.state.hot.queue.numbered[0]);
+        if self.rain.is_counter && (may_have_rain(holder) || hot.queue.logged > run.number) {
+            self.state.hot.are_steps_stale = true;
+            if !self.has_stepped && self.state.hot.first_steps.is_empty() {
+                self.state.mark_total(true);
+            }
         }
-        let Some(Stored(mut row)) = next.rows_from(&self.mirror, run.row)?.into_iter().next() else {
+        let is_dropped = self.drop_first_step(true)?;
+        self.handed -= u64::from(is_dropped);
+        Ok(is_dropped)
+    }
+
+    /// Has a gap signed for the next row to be handed out, if the log may have its step.
+    pub(super) fn drop_stale_step(&mut self) -> io::Result<()> {
+        if self.handed == 0 { self.drop_first_step(false).map(drop) } else { Ok(()) }
+    }
+
+    /// Sets the first row's step aside if it is stale, and queues its other values anew. Unless its number `is_taken`, a
+    /// gap fills that.
+    fn drop_first_step(&mut self, is_taken: bool) -> io::Result<bool> {
+        let hot = &self.state.hot;
+        let is_stale = |run: &Run| hot.are_steps_stale && hot.first_steps.contains(&run.row);
+        let Some(run) = hot.queue.numbered.front().copied().filter(is_stale) else { return Ok(false) };
+        let (mut next, mut rows) = (self.state.clone(), Rows::default());
+        next.forget_step(run.row);
+        let Some(Stored(mut row)) =
+            next.rows_from(&self.mirror, run.row).unwrap_or_default().into_iter().next()
+        else {
+            // A row that cannot be read goes the way of any such.
+            self.state = next;
             return Ok(false);
         };
-        let mut rows = Rows::default();
         let notice = refuse(&next.take_rain(&mut row), BadInput::StaleTotal, &mut rows.kept);
         if !row.sample.measurements.is_empty() {
             next.push(Stored(row));
         }
+        let logged = next.hot.queue.logged;
+        next.hot.queue.pop();
+        if !is_taken {
+            next.hot.queue.logged = logged;
+            next.hot.queue.numbered.push_front(Run::void(run.number..run.number + 1));
+        }
+        next.hot.packs.undo(run.number);
         next.hot.given.take_back(run.number);
         self.take_into(next, &[Delivery::Message(Message::new(rows, Progress::default()))], 0)?;
-        self.handed -= 1;
+        self.has_stepped = true;
         self.notices.push(notice);
         Ok(true)
     }
@@ -72,9 +102,14 @@ impl State {
     /// Takes the row that is stored next.
     pub(super) fn note_step(&mut self, row: &Row, is_first: bool) {
         self.hot.first_steps.retain(|&row| self.hot.queue.needs(&(row..row + 1)));
+        self.hot.are_steps_stale &= !self.hot.first_steps.is_empty();
         if is_first && has_step(row) && self.hot.first_steps.len() < FIRST_STEPS_MAX {
             self.hot.first_steps.push(self.hot.queue.unnumbered.end);
         }
+    }
+
+    pub(super) fn forget_step(&mut self, row: u64) {
+        self.hot.first_steps.retain(|&own| own != row);
     }
 
     /// Takes the rain out of a new row if the log may have it already, and leaves a gap for it.

@@ -98,6 +98,8 @@ pub(super) struct Hot {
     pub(super) old_records: OldRecords,
     /// The waiting rows that have a counter's first step after a start.
     pub(super) first_steps: Vec<u64>,
+    /// Whether the log may have later rain than the totals from which those were counted.
+    pub(super) are_steps_stale: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

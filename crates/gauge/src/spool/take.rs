@@ -56,7 +56,7 @@ impl Spool {
         deliveries: &[Delivery],
         slack: u32,
     ) -> io::Result<()> {
-        let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
+        let rows = deliveries.iter().filter_map(Delivery::message).map(|message| &message.rows);
         let (now_ms, mut newest) = (now_ms(), self.newest);
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
@@ -192,8 +192,14 @@ impl State {
     /// Makes imports of those of these rows that cannot be new, and tells whether there were any.
     fn find_imports(&mut self, suspects: &[Suspect], deliveries: &[Delivery], now_ms: u64) -> bool {
         let Some(last) = deliveries.iter().rev().find_map(Delivery::message) else { return false };
-        let places = self.hot.old_records.choose(suspects, last.rows.to_come, now_ms);
+        let old = &mut self.hot.old_records;
+        let mut places = old.choose(suspects, last.rows.to_come, now_ms);
+        let is_stream = !deliveries.iter().filter_map(Delivery::message).any(|it| it.rows.are_of_file);
+        let needs_gap = is_stream && old.choose_in_stream(suspects, now_ms, &mut places);
         places.iter().for_each(|&place| self.make_import(place));
+        if needs_gap {
+            self.push_gap();
+        }
         !places.is_empty()
     }
 

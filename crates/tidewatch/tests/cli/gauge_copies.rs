@@ -98,15 +98,32 @@ fn an_outage_at_its_start_costs_a_counter_no_step_though_its_key_was_used_for_an
     assert_eq!(logged(&site, 3), ["1", "12", "2"]);
 }
 
-/// The step's own number is free, so it is logged before the gauge has seen that an earlier one is taken.
+/// The step's own number is free, so nothing but an earlier row's answer shows that the spool is a copy.
 #[test]
-#[should_panic(expected = "rain is signed again")]
-fn known_issue_such_a_copy_doubles_no_rain_behind_more_other_rows_than_it_has_missed() {
-    let mut site = put_copy_back_after("rain=130\n");
+fn such_a_copy_doubles_no_rain_behind_more_other_rows_than_it_has_missed() {
+    for (options, levels) in [("", 1), ("", 5), (" --pack", 300)] {
+        let mut site = put_copy_back_after("rain=130\n");
+        site.nodes.fill_with(|| None);
+        let mut gauge = site.spawn(&(counter() + options));
+        gauge.type_line(&("level=7\n".repeat(levels) + "rain=132,battery=12\nrain=135"));
+        gauge.wait_for("waiting on disk");
+        restart_nodes(&mut site);
+        let mut log = logged(&site, levels + 6);
+        log.retain(|it| it != "7");
+        log.iter_mut().filter(|it| it.starts_with("gap")).for_each(|it| it.truncate(3));
+        assert_eq!(log, ["1", "29", "gap", "3", "gap", "12"], "{levels}");
+        assert!(site.read("spool/skipped").ends_with(",rain=31\n"));
+    }
+}
+
+#[test]
+fn an_outage_at_its_start_costs_a_true_spool_no_step_behind_other_rows() {
+    let mut site = Site::start();
+    site.run(&counter(), "rain=100\nrain=101\n");
     site.nodes.fill_with(|| None);
     let mut gauge = site.spawn(&counter());
-    gauge.type_line("level=7\nrain=132");
+    gauge.type_line("level=7\nrain=132\nlevel=8");
     gauge.wait_for("waiting on disk");
     restart_nodes(&mut site);
-    assert_ne!(logged(&site, 3)[2], "31", "rain is signed again");
+    assert_eq!(logged(&site, 4), ["1", "7", "31", "8"]);
 }

@@ -67,6 +67,19 @@ fn last_years_flood_raises_no_alert_though_nobody_says_that_it_is_an_import() {
     assert_eq!(changes(&site), 0);
 }
 
+/// It takes many reads, and is high to its end.
+#[test]
+fn last_years_flood_raises_no_alert_through_a_pipe() {
+    let (site, _follower) = low_river();
+    let rows = String::from_iter((0..9_000).map(|row| format!("{},3.4\n", 1_700_000_000 + 900 * row)));
+    site.write("old.csv", &format!("time,level\n{rows}"));
+    site.run("gauge --key sensors/0.key --spool spool --pack", &site.read("old.csv"));
+    assert_eq!(imports(&site).iter().filter(|&&it| it).count(), 9_000);
+    give(&site, 0, &[1.1], "");
+    imports(&site);
+    assert_ne!(site.output(GATE, "").status.code(), Some(ALERT));
+}
+
 #[test]
 fn a_flood_from_a_logger_whose_clock_was_reset_raises_its_alert() {
     let (site, _follower) = low_river();

@@ -20,7 +20,10 @@ fn ensure(holds: bool, key: impl ToString, why: impl Into<String>) -> Result<(),
     if holds { Ok(()) } else { Err((key.to_string(), why.into())) }
 }
 
-pub(super) fn complete(terms: &mut Terms, Choice { only, unless, series }: &Choice) -> Result<(), Fault> {
+pub(super) fn complete(
+    terms: &mut Terms,
+    Choice { only, unless, series, frame }: &Choice,
+) -> Result<(), Fault> {
     for (&kind, rule) in &terms.values {
         check_value(kind, rule)?;
     }
@@ -28,7 +31,7 @@ pub(super) fn complete(terms: &mut Terms, Choice { only, unless, series }: &Choi
         rule.from.is_some() || rule.topic.is_some() || !rule.only.is_empty() || !rule.unless.is_empty()
     };
     let has_fields = terms.values.values().any(is_placed)
-        || !(only.is_empty() && unless.is_empty() && series.0.is_empty())
+        || !(only.is_empty() && unless.is_empty() && series.0.is_empty() && frame.0.is_empty())
         || !(terms.time.from.0.is_empty() && terms.time.zone_from.is_none())
         || matches!(terms.format, Some(Format::Toa5 | Format::Sdi12 | Format::Labelled));
     if has_fields {
@@ -39,13 +42,10 @@ pub(super) fn complete(terms: &mut Terms, Choice { only, unless, series }: &Choi
         list_values(terms)?;
         list_time(terms)?;
         list_conditions(terms, None, [only, unless])?;
-        for from in series.0.iter().cloned() {
-            add_condition(
-                terms,
-                "series",
-                from,
-                Condition { kind: None, test: Test::Series, names: Names::default() },
-            )?;
+        for (key, test, fields) in [("series", Test::Series, series), ("frame", Test::Frame, frame)] {
+            for from in fields.0.iter().cloned() {
+                add_condition(terms, key, from, Condition { kind: None, test, names: Names::default() })?;
+            }
         }
     }
     let is = |format| terms.format == Some(format);
@@ -154,8 +154,8 @@ fn list_conditions(terms: &mut Terms, kind: Option<Kind>, [only, unless]: [&Only
 }
 
 fn add_condition(terms: &mut Terms, key: &str, from: Selector, condition: Condition) -> Result<(), Fault> {
-    let why = "`only`, `unless` and `series` are not for this format: choose a SenML series with `from`, and a \
-               sensor with `address`";
+    let why = "`only`, `unless`, `series` and `frame` are not for this format: choose a SenML series with \
+               `from`, and a sensor with `address`";
     ensure(!matches!(terms.format, Some(Format::Senml | Format::Sdi12)), key, why)?;
     add(terms, key, Role::Condition(terms.conditions.len() as u8), from)?;
     terms.conditions.push(condition);

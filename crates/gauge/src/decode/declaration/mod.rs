@@ -62,6 +62,8 @@ pub struct Terms {
     pub(super) time: TimeRule,
     pub(super) values: BTreeMap<Kind, ValueRule>,
     pub(super) conditions: Vec<Condition>,
+    /// What the input may call its station. Without any, the first name holds.
+    pub(super) station: Names,
     /// Where everything is in a row. It is empty if the input or `columns` says so in the gauge's own names.
     pub(super) fields: Vec<Field>,
 }
@@ -83,7 +85,7 @@ pub(super) enum Role {
     Condition(u8),
 }
 
-/// One entry of an `only`, an `unless` or `series`.
+/// One entry of an `only`, an `unless`, `series` or `frame`.
 #[derive(Debug, Clone)]
 pub(super) struct Condition {
     /// The value that it is for, or `None` for the whole row.
@@ -98,6 +100,8 @@ pub(super) enum Test {
     Unless,
     /// The field must hold the same in all rows.
     Series,
+    /// The field numbers the sender's messages.
+    Frame,
 }
 
 impl Condition {
@@ -108,7 +112,7 @@ impl Condition {
         match self.test {
             Test::Only => self.names.has(text),
             Test::Unless => !self.names.has(text) && !flags.any(|it| !it.is_empty() && self.names.has(it)),
-            Test::Series => true,
+            Test::Series | Test::Frame => true,
         }
     }
 }

@@ -129,6 +129,7 @@ pub(super) struct Choice {
     pub(super) only: Only,
     pub(super) unless: Only,
     pub(super) series: Selectors,
+    pub(super) frame: Selectors,
 }
 
 /// What a field must hold. These name stations, so `2.1` is not `2.10`. Only a whole number has other spellings, as `00044`.

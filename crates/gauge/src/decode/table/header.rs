@@ -8,16 +8,21 @@ use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::unit::{Unit, stated_in};
 use crate::decode::value::{is_nan, number};
-use crate::decode::{BadInput, Pass, digest, marks};
+use crate::decode::{BadInput, Pass, digest, marks, station};
 
 /// What loggers print for a failed value, and nobody names a column.
 const FAILURES: [&str; 12] =
     ["err", "error", "fail", "failed", "inf", "-inf", "n/a", "na", "none", "null", "ovf", "timeout"];
 
+/// These bound the decoder's state.
+const NAMING_COLUMNS_MAX: usize = 4;
+const STATION_BYTES_MAX: usize = 64;
+
 /// Whether the line was a header or a part of one, and is dealt with.
 pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
     if cells.first().is_some_and(|first| first == "TOA5") {
-        pass.state.table.stage = Stage::Head;
+        let name = cells.get(1).map_or("", |name| &name[..name.floor_char_boundary(STATION_BYTES_MAX)]);
+        (pass.state.table.stage, pass.state.added.toa5_station) = (Stage::Head, name.into());
         return true;
     }
     if pass.state.table.has_number(pass.declaration, cells) {
@@ -100,12 +105,15 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     table.stage = Stage::UnderNames;
     pass.state.added.titles.begin_table();
     pass.state.added.wider_comment = 0;
-    let (names, mut telling) = (split(line, separator), [0; 2]);
+    let (names, mut telling) = (split(line, separator), [0; marks::TELLING.len()]);
     for (place, name) in (0..u64::BITS).zip(&names) {
         let names = marks::TELLING.map(|it| marks::telling(name) == Some(it));
         telling.iter_mut().zip(names).for_each(|(bits, is_so)| *bits |= u64::from(is_so) << place);
     }
     pass.state.added.telling_columns = telling;
+    let naming = (0..=u16::MAX).zip(&names).filter(|(_, name)| station::is_naming(name));
+    pass.state.added.naming_columns =
+        naming.map(|(place, name)| (place, station::label(name))).take(NAMING_COLUMNS_MAX).collect();
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {

@@ -18,6 +18,7 @@ pub(super) use self::header::read_comment;
 pub(super) use self::titles::Titles;
 use super::declaration::{Declaration, Mark, Role};
 use super::row::{Cell, ONE_OF_A_KIND, Origin};
+use super::station::{self, Name};
 use super::unit::Unit;
 use super::value::number;
 use super::{BadInput, Pass, digest, marks, unit_field};
@@ -165,8 +166,18 @@ fn read_row(
     if let Some(place) = place_of_mark(pass, &columns, cells).filter(|_| pass.is_wanted(None, &row)) {
         return Err(marks::refusal(&format!("column {}", place + 1)));
     }
+    pass.names = names(pass, &columns, cells);
     pass.take_row(row, origin);
     Ok(())
+}
+
+/// What names a row's station, in the cells that the declaration does not read and above the header.
+fn names(pass: &Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> Vec<Name> {
+    let (added, has_header) = (&pass.state.added, matches!(pass.state.table.header, Header::Read(_)));
+    let is_unread = |place| has_header && columns.read.iter().all(|column| column.place != place);
+    let naming = added.naming_columns.iter().filter(|it| is_unread(it.0));
+    let in_cells = naming.filter_map(|&(place, label)| Name::new(label, cells.get(usize::from(place))?));
+    in_cells.chain(Name::new(station::TOA5, &added.toa5_station)).collect()
 }
 
 /// The cell that says that its row is no measurement. One that the declaration reads is the owner's to judge.

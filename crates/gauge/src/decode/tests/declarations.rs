@@ -92,8 +92,10 @@ fn the_fullest_state_is_within_its_limit() {
     }
     // Each counter may yet have a doubted total, and each kind an instrument. A table may add 16 columns of its time, a
     // zone, 18 bytes of its own, each counter's doubt, the units of its titles, and its series.
-    // Then come its columns with marks, and a topic and a unit for each kind that has a name.
-    let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5 + 16 + (8 + 6 * 5) + (4 + 6 * 11);
+    // Then come its columns with marks, the names of its station, a unit for each kind that has a name, the columns and
+    // the header that name a station, its frames, and an old total.
+    let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5 + 32 + (8 + 32 * 8) + (4 + 6 * 11);
+    let added = added + (4 + 4 * 6) + (4 + 64) + (4 + 8 * 8) + 25;
     assert!(decoder.state().len() + 4 * 17 + 16 * 5 + added <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
 

@@ -3,9 +3,9 @@
 use super::periods::{AMOUNTS, dated};
 use super::*;
 
-const KEYS: &str = "time.from = 't'\nlevel.from = 'h'\n";
+pub(super) const KEYS: &str = "time.from = 't'\nlevel.from = 'h'\n";
 
-fn json(keys: &str, lines: &str) -> Outcome {
+pub(super) fn json(keys: &str, lines: &str) -> Outcome {
     read(&format!("format = 'json'\n{KEYS}{keys}"), lines.replace('@', "\"t\":1800000000") + "\n")
 }
 
@@ -80,7 +80,7 @@ fn a_unit_counts_in_a_description_and_on_a_line_of_its_own() {
 }
 
 /// Of messages that are each a filter, a topic and a payload.
-fn listen(declaration: &str, messages: &[(&str, &str, &str)]) -> Outcome {
+pub(super) fn listen(declaration: &str, messages: &[(&str, &str, &str)]) -> Outcome {
     let (mut state, mut outcome) = (Vec::new(), Outcome::default());
     for &(filter, topic, payload) in messages {
         let mut decoder = Decoder::new(declared(declaration), &state);
@@ -91,13 +91,6 @@ fn listen(declaration: &str, messages: &[(&str, &str, &str)]) -> Outcome {
         state = decoder.state();
     }
     outcome
-}
-
-#[test]
-#[should_panic(expected = "is signed")]
-fn known_issue_a_second_station_that_only_a_topics_last_part_names_is_not_signed() {
-    let messages = [("s/+", "s/a", "1"), ("s/+", "s/b", "9"), ("s/+", "s/a", "2")];
-    assert_eq!(listen("columns = 'level'", &messages).values(), "level=1 level=2", "the second is signed");
 }
 
 #[test]
@@ -150,47 +143,88 @@ fn a_daily_reset_hides_no_rain_behind_an_equal_or_a_large_total_or_a_silence() {
 
 #[test]
 fn an_amount_that_is_sent_again_late_leaves_a_gap_though_the_next_is_dry() {
-    assert_eq!(dated(AMOUNTS, "0=1 10=7 16=7 20=0 30=1").0, "1 7 7 gap 1");
+    assert_eq!(dated(AMOUNTS, "0=1 10=7 16=7 20=0 30=1").0, "1 7 gap 0 1");
+    assert_eq!(dated(AMOUNTS, "0=1 10=7 19=7 20=0 30=1").0, "1 7 7 gap 1");
 }
 
 #[test]
-#[should_panic(expected = "is signed")]
-fn known_issue_a_second_stations_file_in_toa5_is_not_signed() {
-    let file = |station: &str, minute: u8| {
-        format!("TOA5,{station},CR1000\nTIMESTAMP,h\nTS,m\n,Smp\n2027-01-15 07:{minute}:00,{minute}\n")
+fn a_row_that_says_it_is_not_valid_is_not_signed() {
+    for mark in
+        [r#""valid":false"#, r#""isValid":0"#, r#""ok":"no""#, r#""invalid":true"#, r#""quality":"Bad""#]
+    {
+        json("", &format!("{{@,\"h\":1}}\n{{@,\"h\":2,{mark}}}")).is(&["level=1"], &["`unless`"]);
+    }
+    json("", r#"{@,"h":1,"valid":true,"invalid":0,"battery_ok":0,"error":0.1,"gps_quality":"bad"}"#)
+        .is(&["level=1"], &[]);
+    json("unless.valid = false", r#"{@,"h":1,"valid":false}"#).is(&[], &[]);
+    read(KEYS, "t,h,Valid,test\n1800000000,1,1,0\n1800000000,2,0,0\n").is(&["level=1"], &["`column 3`"]);
+    read(KEYS, "t,h,modem_status,status\n1800000000,1,error,ok\n1800000000,2,ok,error\n")
+        .is(&["level=1"], &["`column 4`"]);
+    let document = r#"{"valid":false,"d":[{@,"h":1}]}"#;
+    json("rows = '$.d[*]'", document).is(&[], &["marked as"]);
+    json("rows = '$.d[*]'\nunless.valid = false", document).is(&[], &[]);
+}
+
+/// One agency's `E` is an error, and another's is excellent.
+#[test]
+fn a_code_means_nothing_until_it_is_declared() {
+    let table = "t,h,q\n1800000000,1,A\n1800000000,2,E\n";
+    read(KEYS, table).is(&["level=1", "level=2"], &[]);
+    read(&format!("{KEYS}unless.q = 'E'"), table).is(&["level=1"], &[]);
+}
+
+#[test]
+fn a_unit_in_the_prose_of_a_tables_comment_counts() {
+    let table = |comment: &str| format!("{comment}\nt,h\n1800000000,5\n");
+    for comment in [
+        "# h: Gage height, feet",
+        "#    1002  00065     Gage height, feet",
+        "# All water levels are given in feet above the datum.",
+        "# h = Wasserstand [ft]",
+        "Stage at the weir (feet)",
+    ] {
+        read(KEYS, table(comment)).is(&[], &["level.unit = \"ft\""]);
+        read(&format!("{KEYS}level.unit = 'ft'"), table(comment)).is(&["level=1.524"], &[]);
+        read(&format!("{KEYS}level.scale = 1"), table(comment)).is(&["level=5"], &[]);
+    }
+    for comment in [
+        "# The stage of a flood is 12 ft",
+        "# Level meter 7, at the foot of the weir, in the shade",
+        "# Precipitation, total, inches",
+        "# Discharge, cubic feet per second",
+        "# Rise of the stage, in feet per hour",
+        "# Water level, in meters\n# Gage height, feet",
+        "# Gage height, feet\n# Water level, in meters",
+    ] {
+        read(KEYS, table(comment)).is(&["level=5"], &[]);
+    }
+}
+
+#[test]
+fn an_amount_that_is_sent_again_half_a_period_late_counts_once() {
+    for (rows, expected) in [
+        ("0=1 10=7 15=7 20=1", "1 7 gap 1"),
+        ("0=1 10=7 18=7 20=2 30=3", "1 7 gap 2 3"),
+        ("0=1 10=7 20=2 26=7 30=3", "1 7 2 gap 3"),
+        ("0=1 10=7 15=7 20=1 0=1 10=7 15=7 20=1 30=2", "1 7 gap 1 2"),
+        // Steady rain, of which some rows are late.
+        ("0=2 14=2 20=2 31=2 40=2 53=2 60=2", "2 2 2 2 2 2 2"),
+        ("0=1 10=7 16=3 26=0 31=0", "1 7 3 0 0"),
+    ] {
+        assert_eq!(dated(AMOUNTS, rows).0, expected, "{rows}");
+    }
+}
+
+/// Without a number it is steady rain, and to skip that would hide a flood.
+#[test]
+fn an_amount_that_comes_again_just_when_the_next_is_due_is_known_only_by_its_frame() {
+    assert_eq!(dated(AMOUNTS, "0=1 10=7 20=7").0, "1 7 7");
+    let rain = |keys: &str, rows: &str| {
+        let declaration = format!("{keys}\nframe = 2\nrain = {{ from = 3, period = '10m' }}");
+        read(&declaration, rows.replace(' ', "\n").replace('@', "179999") + "\n").rain.join(" ")
     };
-    let outcome =
-        read_each("format = 'toa5'\ntime.zone = 'UTC'\nlevel.from = 'h'", &[file("A", 10), file("B", 20)]);
-    assert_eq!(outcome.values(), "level=10", "the second is signed");
-}
-
-#[test]
-#[should_panic(expected = "is signed")]
-fn known_issue_a_second_station_that_only_a_documents_head_names_is_not_signed() {
-    let documents = "{\"site\":1,\"d\":[{@,\"h\":1}]}\n{\"site\":2,\"d\":[{\"t\":1799999000,\"h\":2}]}";
-    assert_eq!(
-        json("rows = '$.d[*]'\nseries = 'site'", documents).values(),
-        "level=1",
-        "the second is signed"
-    );
-}
-
-#[test]
-#[should_panic(expected = "is signed")]
-fn known_issue_a_unit_in_the_prose_of_a_tables_comment_counts() {
-    assert_eq!(read(KEYS, "# h: Gage height, feet\nt,h\n1800000000,5\n").values(), "", "it is signed");
-}
-
-#[test]
-#[should_panic(expected = "in silence")]
-fn known_issue_totals_from_a_clock_that_went_back_to_before_a_reset_are_named() {
-    let rows = "0=5 10=40 20=0 500=0 560=0 1=5 11=20";
-    let (_, said) = dated("rain = { counter = true, resets = 'restart' }", rows);
-    assert!(!said.is_empty(), "they are passed over in silence");
-}
-
-#[test]
-#[should_panic(expected = "twice")]
-fn known_issue_an_amount_that_is_sent_again_half_a_period_late_counts_once() {
-    assert_eq!(dated(AMOUNTS, "0=1 10=7 15=7 20=1").0.matches('7').count(), 1, "it counts twice");
+    assert_eq!(rain("time.from = 1", "@0000,1,7 @0600,1,7 @1200,3,7 @1800,1,2"), "7 7 2");
+    assert_eq!(rain("time.format = 'arrival'", "x,1,7 x,1,7 x,2,7"), "7 7");
+    // The spool knows a row that is read again.
+    assert_eq!(rain("time.from = 1", "@0000,1,7 @0600,1,7 @0000,1,7 @0600,1,7"), "7 7");
 }

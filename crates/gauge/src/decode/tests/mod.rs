@@ -8,6 +8,7 @@ mod own_forms;
 mod periods;
 mod places;
 mod stated_units;
+mod stations;
 mod times;
 mod unit_fields;
 mod values;

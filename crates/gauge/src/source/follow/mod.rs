@@ -97,14 +97,22 @@ impl Follower {
         // The same file may have been given without the links in its folder's name.
         let resolved = in_resolved_folder(&path).map(|path| input_id(&path.to_string_lossy()));
         let known = resolved.filter(|_| !saved.cursors.contains_key(&input)).unwrap_or(input);
-        let (lines, place) = match &Cursor::of(known, saved) {
-            Some(cursor @ Cursor { place: Place::File(place), .. }) if place.has_rows => {
+        let (cursor, old) =
+            (Cursor::of(known, saved), saved.cursors.get(&known).and_then(|it| OldCursor::read(it)));
+        // Rain that was skipped for want of a period can now be logged. Earlier releases needed none.
+        let rain = declaration.rain();
+        let starts_over = rain.period_ms.is_some()
+            && !rain.is_counter
+            && old.is_none()
+            && matches!(&cursor, Some(Cursor { place: Place::File(place), period_ms: None, .. }) if place.has_refused);
+        let (lines, place) = match &cursor {
+            Some(cursor @ Cursor { place: Place::File(place), .. }) if place.has_rows && !starts_over => {
                 (Lines::at(declaration, cursor, saved), place.clone())
             }
             // If nothing could be read, this declaration may do better.
             _ => (Lines::after(declaration, saved), FilePlace::default()),
         };
-        let old = saved.cursors.get(&known).and_then(|it| OldCursor::read(it)?.modified());
+        let old = old.and_then(|it| it.modified());
         let mut follower = Self {
             path,
             input,
@@ -121,7 +129,10 @@ impl Follower {
             has_told_replacement: false,
             out: Vec::new(),
         };
-        if known != input {
+        if starts_over {
+            follower.trail.forget_read();
+        }
+        if known != input || starts_over {
             follower.store(Rows::default(), follower.trail.progress(input));
         }
         Ok(follower)

@@ -48,6 +48,11 @@ impl Trail {
         Progress { cursor: Some((key(input), Some(encode(&(TAG, self))))), ..Progress::default() }
     }
 
+    /// Has the files read again that have been read.
+    pub(super) fn forget_read(&mut self) {
+        self.done.iter_mut().for_each(|done| done.retain(|file| file.modified.is_none()));
+    }
+
     pub(super) fn target(&self) -> Option<&Path> {
         (!self.target.is_empty()).then(|| Path::new(OsStr::from_bytes(&self.target)))
     }

@@ -14,6 +14,57 @@ fn a_dated_file_gives_the_values_that_a_new_declaration_adds() {
 }
 
 #[test]
+fn rain_that_a_followed_file_has_skipped_for_want_of_a_period_is_logged_once_that_is_stated() {
+    for deliveries in 0..5 {
+        let mut rig = Rig::new();
+        rig.write("rows", "time,level,rain\n@1,7,1\n");
+        rig.read(true);
+        rig.rotate(false);
+        rig.append("rows", "time,level,rain\n@2,8,2\n");
+        rig.read(true);
+        assert_eq!((rig.rain(), rig.skipped.len()), ("level=7 level=8".into(), 2));
+        rig.declaration = "rain.period = '1s'".parse().unwrap();
+        rig.append("rows", "@3,9,3\n");
+        rig.run_until(Source::File { path: rig.path("rows"), is_growing: true }, deliveries);
+        rig.read(true);
+        assert_eq!(rig.rain(), "1 2 level=9 3", "{deliveries}");
+    }
+}
+
+/// Gives a counter that is reset these rows, such as `20=4` for a total of 4 in the twentieth minute. A followed file gains
+/// each part in turn. It tells what is stored, and how many totals are named.
+fn totals(parts: &[&str]) -> (String, usize) {
+    let mut rig = Rig::new();
+    rig.declaration = "columns = 'time,rain'\nrain = { counter = true, resets = 'restart' }".parse().unwrap();
+    for part in parts {
+        for (minute, total) in part.split(' ').filter_map(|row| row.split_once('=')) {
+            rig.append("rows", &format!("{},{total}\n", 1_700_000_000 + 60 * minute.parse::<u64>().unwrap()));
+        }
+        rig.read(true);
+    }
+    let named = rig.spool.notices.iter().filter(|it| it.to_string().contains("no repeat")).count();
+    (rig.rain(), named)
+}
+
+#[test]
+fn totals_from_a_clock_that_went_back_to_before_a_reset_are_named() {
+    let first = "0=5 10=9 20=40 30=0 500=0 560=0";
+    assert_eq!(totals(&[first, "1=5", "11=20"]), ("4 31 0 0 0 gap".into(), 2));
+    // It keeps to the same minutes, so only its rain shows it.
+    assert_eq!(totals(&[first, "10=0", "20=3"]), ("4 31 0 0 0 gap".into(), 1));
+}
+
+#[test]
+fn totals_that_are_read_again_are_not_named_wherever_the_input_rests() {
+    let first = "0=5 10=9 20=40 30=0 500=0 560=1";
+    let again = Vec::from_iter([first].into_iter().chain(first.split(' ')).chain(["570=3"]));
+    assert_eq!(totals(&again), ("4 31 0 0 1 2".into(), 0));
+    assert_eq!(totals(&[first, "10=9", "30=0", "500=0"]).1, 0);
+    // The second download has a row that the first had lost.
+    assert_eq!(totals(&["0=5 20=40 30=41 40=42", "0=5 10=9 20=40 30=41 40=42"]), ("35 1 1".into(), 0));
+}
+
+#[test]
 fn rain_that_another_input_has_counted_meanwhile_is_not_counted_again() {
     let totals = |all: &[u32]| String::from_iter(all.iter().map(|it| format!("170000000{it},{it}\n")));
     let (own, other) =

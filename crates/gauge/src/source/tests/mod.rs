@@ -122,8 +122,11 @@ impl Rig {
 
     /// The values that have been stored since the last call.
     fn stored(&mut self) -> Vec<String> {
-        let all = self.spool.hand_out(100_000, false).unwrap();
-        all.iter().for_each(|held| self.spool.settle(held));
+        let mut all = Vec::new();
+        while let some @ [_, ..] = &self.spool.hand_out(100_000, false).unwrap()[..] {
+            some.iter().for_each(|held| self.spool.settle(held));
+            all.extend_from_slice(some);
+        }
         let values = |held| match held {
             Held::Reading { sample, .. } => sample.measurements.iter().map(ToString::to_string).collect(),
             Held::Pack { .. } => unreachable!("this spool signs each row alone"),
