@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::order::{Order, Row};
 use crate::terms::Terms;
 use crate::window::{BUCKETS, Sample, Series};
-use crate::{Take, Vote, WRONG_MS_MAX};
+use crate::{SLACK_MS, Take, Vote, WRONG_MS_MAX};
 
 /// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest, and at most
 /// for that of a late reading and one on either side of it.
@@ -66,7 +66,10 @@ impl High {
             if let Some(by_date) = &mut self.by_date {
                 by_date.keep_near([sample.at, present], (BUCKETS + 3) * windows.max(2));
             }
-            self.as_they_came.keep_last((BUCKETS + 3) * if self.by_date.is_some() { 1 } else { windows });
+            // A clock that gains can widen the newest window.
+            let widest = BUCKETS + 3 + (2 * SLACK_MS / rule.bucket_ms()).min(2 * BUCKETS as i64) as usize;
+            let room = (BUCKETS + 3) * if self.by_date.is_some() { 1 } else { windows };
+            self.as_they_came.keep_last(room.max(widest));
             self.test(terms, sample, placed)?
         };
         let (first, last) = self.floods.unwrap_or((sample.at, sample.at));

@@ -12,6 +12,7 @@ mod doubt;
 pub mod duration;
 mod enrolled;
 mod file;
+mod gain;
 mod gauge;
 mod high;
 mod low;

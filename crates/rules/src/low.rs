@@ -2,10 +2,11 @@
 //!
 //! It has *fallen* once its readings, taken at their word, have been down for window and hold since its flood. It is
 //! *low* once readings in order show that with no hole, and whatever else has come would not change it even if that was
-//! made when it was logged.
+//! made when it was logged. For that, window and hold are longer by what its clock has gained on log time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::gain::Gain;
 use crate::high::High;
 use crate::order::{Order, Row};
 use crate::terms::Terms;
@@ -29,6 +30,7 @@ pub(crate) struct Low {
     fell: Option<i64>,
     proof: Proof,
     overlap: Option<Overlap>,
+    gain: Gain,
 }
 
 /// The last copies, while they may yet turn out to be the mere overlap of two uploads.
@@ -64,10 +66,10 @@ struct Spell {
 
 impl Spell {
     /// Takes a reading, and returns whether the hold is served.
-    fn take(&mut self, rule: &Rule, date: i64, is_down: bool) -> bool {
-        let is_whole = date - *self.whole.get_or_insert(date) >= rule.window_ms;
+    fn take(&mut self, rule: &Rule, date: i64, is_down: bool, gain: &Gain) -> bool {
+        let is_whole = date - *self.whole.get_or_insert(date) >= rule.window_ms + gain.within(rule.window_ms);
         self.down = self.down.or(Some(date)).filter(|_| is_down && is_whole);
-        self.down.is_some_and(|since| date - since >= rule.hold_ms)
+        self.down.is_some_and(|since| date - since >= rule.hold_ms + gain.within(rule.hold_ms))
     }
 }
 
@@ -123,6 +125,7 @@ impl Low {
     pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, is_high: bool, high: &High) -> bool {
         let (rule, date, before) = (terms.rule, it.date(), self.newest.unwrap_or(*it));
         let step = date - before.date();
+        self.gain.take(terms, it);
         // A gauge makes one row in a period. If none is missing, by their dates or by log time, the copies were just that.
         let is_next = step > 0 && Some(step) <= terms.on_time_ms() && !it.is_copy && !before.is_copy;
         self.overlap.take_if(|overlap| !(is_next && overlap.is_joined));
@@ -155,15 +158,16 @@ impl Low {
             self.allow_for(terms, &Row { sample: Sample { value, ..it.sample }, ..*it }, high);
         }
         let is_down = !is_high && figure <= rule.clear() && date > self.crest;
-        let has_fallen = self.fall.take(rule, date, is_down) && self.fall.whole < Some(date);
+        let has_fallen =
+            self.fall.take(rule, date, is_down, &Gain::default()) && self.fall.whole < Some(date);
         self.fell = self.fell.or(Some(it.logged).filter(|_| !shares_date)).filter(|_| has_fallen);
         // A clock that was ahead in the flood has been set right if its readings keep coming on time.
         let is_after = date > self.crest || it.logged - self.untimely > terms.limit_ms() + SLACK_MS;
         let serve = |proof: &mut Proof| {
-            let most = proof.most(terms, it.sample, it.logged, high).max(figure);
+            let most = proof.most(terms, it.sample, it.logged, high, &self.gain).max(figure);
             proof.is_low &= !is_high && most <= rule.above;
             let is_down = !is_high && most <= rule.clear() && date >= proof.down_from;
-            !it.is_late && date >= proof.whole_from && proof.spell.take(rule, date, is_down)
+            !it.is_late && date >= proof.whole_from && proof.spell.take(rule, date, is_down, &self.gain)
         };
         let is_served = serve(&mut self.proof);
         if let Some(overlap) = &mut self.overlap {
@@ -215,7 +219,7 @@ impl Low {
                 .forget_before(it.logged - rule.window_ms - terms.limit_ms().min(8 * rule.window_ms));
         }
         let top = if rule.take == Take::Latest { value } else { value.max(newest.value) };
-        let most = self.proof.most(terms, Sample { value: top, ..newest }, it.logged, high);
+        let most = self.proof.most(terms, Sample { value: top, ..newest }, it.logged, high, &self.gain);
         self.proof.is_low &= most <= rule.above;
         if most > rule.clear() {
             (self.proof.spell.down, self.proof.down_from) = (None, it.logged + LAG_MS + 1);
@@ -225,9 +229,13 @@ impl Low {
 
 impl Proof {
     /// The highest that the figure can be, with this reading for the newest.
-    fn most(&self, terms: Terms<'_>, newest: Sample, logged: i64, high: &High) -> Millionths {
+    fn most(&self, terms: Terms<'_>, newest: Sample, logged: i64, high: &High, gain: &Gain) -> Millionths {
         let placed = high.placed(newest);
-        let window = high.as_they_came.window(terms, placed);
+        let gain_ms = gain.within(terms.rule.window_ms);
+        let window = high.as_they_came.widened(terms, placed, gain_ms);
+        if gain_ms > 0 && high.as_they_came.falls_short_of(&window) {
+            return Millionths(i64::MAX);
+        }
         let (start, last) = (window.reaches(), Sample { at: i64::MAX, ..newest });
         let since = newest.at.min(logged) - (placed.at - start) - LAG_MS;
         let others = self.others.tail(terms, since, last);

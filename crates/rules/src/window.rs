@@ -43,6 +43,7 @@ pub(crate) struct Bucket {
 pub(crate) struct Window<'a> {
     terms: Terms<'a>,
     tested: Sample,
+    length_ms: i64,
     /// The last reading before the start.
     before: Option<Sample>,
     inside: std::collections::vec_deque::Iter<'a, Bucket>,
@@ -133,15 +134,26 @@ impl Series {
     }
 
     pub(crate) fn window<'a>(&'a self, terms: Terms<'a>, tested: Sample) -> Window<'a> {
-        let from = self.0.partition_point(|it| it.last.at < tested.at - terms.rule.window_ms);
+        self.widened(terms, tested, 0)
+    }
+
+    /// Whether it may have forgotten readings that bear on a window.
+    pub(crate) fn falls_short_of(&self, window: &Window<'_>) -> bool {
+        window.before.is_none() && self.0.len() >= BUCKETS + 3
+    }
+
+    /// A window that reaches back so much further.
+    pub(crate) fn widened<'a>(&'a self, terms: Terms<'a>, tested: Sample, by_ms: i64) -> Window<'a> {
+        let length_ms = terms.rule.window_ms + by_ms;
+        let from = self.0.partition_point(|it| it.last.at < tested.at - length_ms);
         let to = self.0.partition_point(|it| it.first.at <= tested.at);
         let before = from.checked_sub(1).map(|place| self.0[place].last);
-        Window { terms, tested, before, inside: self.0.range(from..to) }
+        Window { terms, tested, length_ms, before, inside: self.0.range(from..to) }
     }
 
     /// All from `start` on, with nothing interpolated.
     pub(crate) fn tail<'a>(&'a self, terms: Terms<'a>, start: i64, tested: Sample) -> Window<'a> {
-        Window { terms, tested, before: None, inside: self.since(start) }
+        Window { terms, tested, length_ms: terms.rule.window_ms, before: None, inside: self.since(start) }
     }
 
     fn since(&self, start: i64) -> std::collections::vec_deque::Iter<'_, Bucket> {
@@ -208,7 +220,7 @@ impl Window<'_> {
     }
 
     fn start(&self) -> i64 {
-        self.tested.at - self.terms.rule.window_ms
+        self.tested.at - self.length_ms
     }
 
     fn lowest(&self) -> Sample {

@@ -413,15 +413,3 @@ fn a_flood_has_its_alert_though_the_clock_loses_decades_in_it_or_gets_them_back(
         }
     }
 }
-
-/// A millimetre falls each minute, so 10 in any true ten minutes. By the gauge's dates those take ten and a half.
-#[test]
-#[should_panic(expected = "it is clear in a flood")]
-fn known_issue_a_clock_that_runs_fast_hides_no_sum_that_is_just_over_its_threshold() {
-    let mut log = Log::with_period(1, "kind = 'rain'; take = 'sum'; window = '10m'; above = 9.9");
-    let is_clear = |minute: u64| {
-        log.at_minute(100 + minute).read(0, 6000 + 63 * minute, "rain=1");
-        minute > 10 && log.answer() == Answer::Clear
-    };
-    assert!(!(0..19).any(is_clear), "it is clear in a flood");
-}

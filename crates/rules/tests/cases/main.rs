@@ -3,6 +3,7 @@
 mod backlogs;
 mod clocks;
 mod defaults;
+mod drifts;
 mod imports;
 mod log;
 mod log_time;
