@@ -46,12 +46,17 @@ impl Reader {
             lock(sent).insert(node, Sent { last, ..known });
             true
         };
-        keep_visiting(self, &[sensor], visit).await;
+        keep_visiting(self, &[sensor], || true, visit).await;
     }
 
     /// Passes on these sensors' unsealed readings, for as long as it is polled. They are truly signed, but may be of any
-    /// age, and come more than once.
-    pub async fn listen_ahead(&self, sensors: &[SensorId], found: mpsc::Sender<Vec<Unsealed>>) {
+    /// age, and come more than once. While they are needed, it goes round more nodes than may lie, and otherwise round 32 at most.
+    pub async fn listen_ahead(
+        &self,
+        sensors: &[SensorId],
+        found: mpsc::Sender<Vec<Unsealed>>,
+        is_needed: impl Fn() -> bool,
+    ) {
         let mut query = format!("{}?", path::UNSEALED);
         if sensors.len() <= UNSEALED_SENSORS_MAX {
             query +=
@@ -73,7 +78,7 @@ impl Reader {
             lock(cursors).insert(node, page.cursor);
             page.unsealed.is_empty() || found.send(page.unsealed).await.is_ok()
         };
-        keep_visiting(self, sensors, visit).await;
+        keep_visiting(self, sensors, is_needed, visit).await;
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where a gauge and its followers meet when they are cut off: at the first few nodes in reach, by distance from the gauge.
 //!
-//! Those few may all lie. So both also go round the next ones, one at a time, until they have met at more nodes than may.
+//! Those few may all lie. So both also go round the next ones, a few at a time, until they have met at more nodes than may.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,8 +19,9 @@ const CANDIDATES_MAX: usize = 32;
 /// The most nodes that one client keeps asking. Those nearest its own come first.
 const VISITED_MAX: usize = 32;
 const VISIT_EVERY: Duration = Duration::from_millis(500);
-/// The time between two visits on the round. The longest round is then shorter than a node remembers what a follower wants.
+/// The steps of a round. The longest round is then shorter than a node remembers what a follower wants.
 const STEP_EVERY: Duration = Duration::from_secs(4);
+const STEPS_MAX: usize = 28;
 /// How long a node that has failed is left alone, unless it has answered within that time too.
 const REST: Duration = Duration::from_secs(30);
 
@@ -29,6 +30,8 @@ struct Nearby {
     home: NodeId,
     /// Each sensor's, nearest first.
     candidates: Vec<Vec<NodeId>>,
+    /// All nodes, by distance from the first sensor.
+    all: Vec<NodeId>,
     visits: BTreeMap<NodeId, Visits>,
     /// How many nodes may lie.
     faults: usize,
@@ -46,8 +49,13 @@ struct Visits {
 }
 
 /// Keeps calling `visit` for the reader's own node, and for those where it meets these sensors. That gives whether it answered.
-pub(super) async fn keep_visiting<F>(reader: &Reader, sensors: &[SensorId], visit: impl Fn(NodeId) -> F)
-where
+/// The round goes beyond the nearest nodes only while it `is_wide`.
+pub(super) async fn keep_visiting<F>(
+    reader: &Reader,
+    sensors: &[SensorId],
+    is_wide: impl Fn() -> bool,
+    visit: impl Fn(NodeId) -> F,
+) where
     F: Future<Output = bool>,
 {
     let (mut nearby, mut pending) =
@@ -62,7 +70,7 @@ where
                     nearby = Nearby::new(&reader.roster(), reader.order()[0], sensors);
                     pending.clear();
                 }
-                pending.extend(nearby.due(now).into_iter().map(|node| visit(node).map(move |it| (node, it))));
+                pending.extend(nearby.due(now, is_wide()).into_iter().map(|node| visit(node).map(move |it| (node, it))));
             }
         }
     }
@@ -77,13 +85,15 @@ impl Nearby {
             // Where the roster has no distances, this spreads the gauges over the nodes.
             all.rotate_left(sensor.index() % nodes.len());
             all.sort_by(|a, b| apart(*a, sensor).total_cmp(&apart(*b, sensor)));
-            all[..CANDIDATES_MAX.min(nodes.len())].to_vec()
+            all
         };
         let mut sensors = sensors.to_vec();
         sensors.sort_by(|a, b| apart(home, *a).total_cmp(&apart(home, *b)));
-        let candidates = sensors.into_iter().map(nearest).collect();
+        let all = sensors.first().copied().map(nearest).unwrap_or_default();
+        let candidates =
+            sensors.into_iter().map(|it| nearest(it)[..CANDIDATES_MAX.min(nodes.len())].to_vec()).collect();
         let (epoch, faults) = (roster.params().epoch, roster.params().faults());
-        Self { epoch, home, candidates, visits: BTreeMap::new(), faults, steps: 0, step_at: None }
+        Self { epoch, home, candidates, all, visits: BTreeMap::new(), faults, steps: 0, step_at: None }
     }
 
     fn note(&mut self, node: NodeId, has_answered: bool, now: Instant) {
@@ -93,15 +103,33 @@ impl Nearby {
         visits.failed = (!has_answered).then_some(now);
     }
 
-    fn next_on_the_round(&self, candidates: &[NodeId]) -> Option<NodeId> {
-        let in_reach =
-            candidates.iter().filter(|node| self.visits.get(node).is_none_or(|it| it.failed.is_none()));
-        let round = Vec::from_iter(in_reach.take(self.faults + 1).skip(MEETING_NODES));
-        Some(*round[self.steps.checked_rem(round.len())?])
+    /// The nodes after the meeting ones, as far as more are in reach than may lie. Those that have failed may be back.
+    fn round(&self, candidates: &[NodeId]) -> Vec<NodeId> {
+        let (mut round, mut in_reach) = (Vec::new(), 0);
+        for node in candidates {
+            round.extend((MEETING_NODES..=self.faults).contains(&in_reach).then_some(node));
+            in_reach += usize::from(self.visits.get(node).is_none_or(|it| it.failed.is_none()));
+        }
+        round
+    }
+
+    /// This step's share of each round.
+    fn step(&self, is_wide: bool) -> Vec<NodeId> {
+        let rounds = match &self.candidates[..] {
+            [_] if is_wide => vec![self.round(&self.all)],
+            // The rounds of several sensors can take in any node.
+            [_, _, ..] if is_wide && self.faults >= MEETING_NODES => vec![self.all.clone()],
+            each => each.iter().take(VISITED_MAX / MEETING_NODES).map(|it| self.round(it)).collect(),
+        };
+        let share = |round: Vec<NodeId>| {
+            let steps = round.len().clamp(1, STEPS_MAX);
+            round.into_iter().skip(self.steps % steps).step_by(steps)
+        };
+        rounds.into_iter().flat_map(share).collect()
     }
 
     /// The nodes to visit now.
-    fn due(&mut self, now: Instant) -> Vec<NodeId> {
+    fn due(&mut self, now: Instant, is_wide: bool) -> Vec<NodeId> {
         let (mut chosen, is_recent) =
             (vec![self.home], |at: Option<Instant>| at.is_some_and(|at| now < at + REST));
         for candidates in &self.candidates {
@@ -118,12 +146,7 @@ impl Nearby {
             }
         }
         if now >= *self.step_at.get_or_insert(now + STEP_EVERY) {
-            chosen.extend(
-                self.candidates
-                    .iter()
-                    .filter_map(|it| self.next_on_the_round(it))
-                    .take(VISITED_MAX / MEETING_NODES),
-            );
+            chosen.extend(self.step(is_wide));
             (self.steps, self.step_at) = (self.steps + 1, Some(now + STEP_EVERY - VISIT_EVERY / 2));
         }
         chosen
@@ -140,31 +163,48 @@ mod tests {
 
     use super::*;
 
-    fn meet_at_more_nodes_than_may_lie(nodes: usize) {
-        let (roster, start) = (Valley::new([1; 32], nodes, 1).unwrap().roster, Instant::now());
-        let [gauge, follower] = [14, 15].map(|home| {
-            let (mut nearby, mut visited) =
-                (Nearby::new(&roster, NodeId(home), &[SensorId(0)]), BTreeSet::new());
-            for now in (0..1_000).map(|step| start + step * VISIT_EVERY) {
-                for node in nearby.due(now) {
-                    nearby.note(node, true, now);
-                    visited.insert(node);
-                }
+    /// The nodes that are visited in the two minutes for which a node remembers what a follower wants, and how many visits.
+    fn visited(
+        nearby: &mut Nearby,
+        is_wide: bool,
+        fails: impl Fn(NodeId) -> bool,
+    ) -> (BTreeSet<NodeId>, usize) {
+        let (start, mut visited) = (nearby.step_at.unwrap_or_else(Instant::now), Vec::new());
+        for now in (0..240).map(|step| start + step * VISIT_EVERY) {
+            for node in nearby.due(now, is_wide) {
+                nearby.note(node, !fails(node), now);
+                visited.push(node);
             }
-            visited
-        });
-        assert!(gauge.intersection(&follower).count() > (nodes - 1) / 3, "those may all lie");
+        }
+        (visited.iter().copied().collect(), visited.len())
     }
 
     #[test]
     fn a_gauge_and_a_follower_meet_at_more_nodes_than_may_lie() {
-        [16, 94].into_iter().for_each(meet_at_more_nodes_than_may_lie);
+        for nodes in [16, 94, 97, 1_000] {
+            let roster = Valley::new([1; 32], nodes, 20).unwrap().roster;
+            let (gauge, _) = visited(&mut Nearby::new(&roster, NodeId(14), &[SensorId(0)]), true, |_| false);
+            for sensors in [1, 3, 20].map(|count| Vec::from_iter((0..count).map(SensorId))) {
+                let (follower, _) = visited(&mut Nearby::new(&roster, NodeId(15), &sensors), true, |_| false);
+                assert!(gauge.intersection(&follower).count() > (nodes - 1) / 3, "those may all lie");
+            }
+        }
     }
 
     #[test]
-    #[should_panic(expected = "those may all lie")]
-    fn known_issue_a_gauge_and_a_follower_meet_at_more_of_a_thousand_nodes_than_may_lie() {
-        meet_at_more_nodes_than_may_lie(1_000);
+    fn a_follower_that_needs_no_unsaved_readings_keeps_to_the_nearest_nodes() {
+        let roster = Valley::new([1; 32], 1_000, 1).unwrap().roster;
+        let (nodes, visits) = visited(&mut Nearby::new(&roster, NodeId(0), &[SensorId(0)]), false, |_| false);
+        assert!(nodes.len() <= CANDIDATES_MAX + 1 && visits <= 5 * 240 + 30, "{visits}: {nodes:?}");
+    }
+
+    #[test]
+    fn a_node_that_has_failed_stays_on_the_round() {
+        let roster = Valley::new([1; 32], 94, 1).unwrap().roster;
+        let mut nearby = Nearby::new(&roster, NodeId(0), &[SensorId(0)]);
+        let away = nearby.all[10];
+        visited(&mut nearby, true, |node| node == away);
+        assert!(visited(&mut nearby, true, |_| false).0.contains(&away));
     }
 
     #[test]
@@ -173,7 +213,7 @@ mod tests {
         let settled = |home, sensors: &[SensorId]| {
             let mut nearby = Nearby::new(&roster, NodeId(home), sensors);
             let mut round = || {
-                let due = nearby.due(now);
+                let due = nearby.due(now, true);
                 due.iter().for_each(|node| nearby.note(*node, node.0 % 5 == 0, now));
                 BTreeSet::from_iter(due)
             };

@@ -45,6 +45,8 @@ pub(super) struct Lookout {
     highs: watch::Sender<Highs>,
     /// By a rule's name, and the gauge unless the rule is one of agreement.
     told: BTreeMap<String, BTreeMap<Option<SensorId>, Told>>,
+    /// Whether a gate may depend on readings that are not saved, so that it is worth looking for them far and wide.
+    is_needed: watch::Sender<bool>,
     tasks: JoinSet<()>,
 }
 
@@ -104,12 +106,13 @@ impl Lookout {
         let kept = file.as_ref().and_then(|file| serde_json::from_slice(&std::fs::read(file).ok()?).ok());
         let (highs, (sender, found), mut tasks) =
             (watch::Sender::new(kept.unwrap_or_default()), mpsc::channel(1), JoinSet::new());
-        tasks.spawn(listen(outputs.clone(), sender));
+        let (is_needed, needs) = watch::channel(false);
+        tasks.spawn(listen(outputs.clone(), sender, needs));
         if let Some(file) = file {
             tasks.spawn(keep(outputs.clone(), file, highs.subscribe()));
         }
         let (held, unjudged, saved, told) = Default::default();
-        Self { outputs, found, held, unjudged, saved, passed_ms, highs, told, tasks }
+        Self { outputs, found, held, unjudged, saved, passed_ms, highs, told, is_needed, tasks }
     }
 
     /// Returns when a new reading has come.
@@ -137,6 +140,7 @@ impl Lookout {
         now: LogTime,
         is_fresh: bool,
     ) {
+        self.is_needed.send_replace(!is_fresh || states.values().any(|it| it.answer == Answer::Unknown));
         let mut highs = self.highs.borrow().clone();
         self.judge(watches, now, &mut highs);
         let roster = self.outputs.reader.roster();
@@ -247,7 +251,7 @@ impl Lookout {
 }
 
 /// It begins again with each roster, since a rule over all gauges takes in those that are enrolled.
-async fn listen(outputs: Arc<Outputs>, found: mpsc::Sender<Vec<Unsealed>>) {
+async fn listen(outputs: Arc<Outputs>, found: mpsc::Sender<Vec<Unsealed>>, is_needed: watch::Receiver<bool>) {
     loop {
         let params = outputs.reader.roster().params();
         let is_watched = |sensor: &SensorId| outputs.rules().iter().any(|rule| rule.watches(*sensor));
@@ -257,7 +261,7 @@ async fn listen(outputs: Arc<Outputs>, found: mpsc::Sender<Vec<Unsealed>>) {
                 tokio::time::sleep(super::BEAT).await;
             }
         };
-        tokio::select! { () = outputs.reader.listen_ahead(&gauges, found.clone()) => {}, () = change => {} }
+        tokio::select! { () = outputs.reader.listen_ahead(&gauges, found.clone(), || *is_needed.borrow()) => {}, () = change => {} }
     }
 }
 
