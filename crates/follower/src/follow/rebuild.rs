@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::{StreamExt, stream};
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
 use tidewatch_proof::{Entry, LogTime, Payload, SensorId, Steps};
 use tidewatch_rules::{Alert, Record, Rule, Standing, Vote, Watch};
@@ -20,6 +21,8 @@ const ENTRIES_MIN: u64 = 50_000;
 
 /// The most documents of one rule that are kept for that.
 const MISSED_MAX: usize = 1 << 13;
+
+const CITED_AT_ONCE: usize = 8;
 
 /// What one watch has raised.
 #[derive(Default)]
@@ -90,7 +93,8 @@ impl Rebuild {
         })
     }
 
-    /// Begins as far back as these rules reach, but not before `start`. Each comes with what it has taken over.
+    /// Begins as far back as these rules reach, but not before `start`. Each comes with what it has taken over. If a figure of
+    /// that rests on a value that is no longer valid, they reach back from there.
     pub(super) async fn reaching_back(
         mut source: Source,
         start: u64,
@@ -99,10 +103,14 @@ impl Rebuild {
         let (end, reach_ms) =
             (*source.head.borrow(), rules.iter().map(|(rule, _)| rule.reach_ms()).max().unwrap_or(0));
         let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
-        if from > start {
-            let since_ms = source.time_before(end).await.saturating_sub(reach_ms as u64);
-            while from > start && source.time_before(from).await > since_ms {
-                from = from.saturating_sub((end - from) / 2).max(start);
+        let ruled_out = source.first_ruled_out(&rules, from).await;
+        for anchor in [end].into_iter().chain(ruled_out.map(|index| index + 1)) {
+            from = from.min(anchor.saturating_sub(1)).max(start);
+            if from > start {
+                let since_ms = source.time_before(anchor).await.saturating_sub(reach_ms as u64);
+                while from > start && source.time_before(from).await > since_ms {
+                    from = from.saturating_sub((anchor - from).div_ceil(2)).max(start);
+                }
             }
         }
         let begin = |(rule, told)| {
@@ -184,6 +192,24 @@ impl Source {
             Some((gauges, steps)) => Some(Follower::light(reader, options, gauges).in_steps(*steps)),
             None => self.is_awaited.then(|| Follower::new(reader, options)),
         }
+    }
+
+    /// Where the earliest figure begins that cites an invalid value, if that is before `from`. An entry that no node gives
+    /// counts as valid, so that its gauge stays high.
+    async fn first_ruled_out(&self, rules: &[(Rule, Standing)], from: u64) -> Option<u64> {
+        let mut cited = Vec::new();
+        for (place, (_, told)) in rules.iter().enumerate() {
+            for Vote { evidence, .. } in told.high.values() {
+                let first = evidence.iter().copied().min().filter(|first| *first < from);
+                cited.extend(evidence.iter().filter_map(|index| Some((first?, *index, place))));
+            }
+        }
+        cited.sort_unstable();
+        let look = |(first, index, place): (u64, u64, usize)| async move {
+            let entry = self.reader.receipt(index).await.ok()?.entry;
+            entry.readings().any(|it| !rules[place].0.is_credible(&it, LogTime::NONE)).then_some(first)
+        };
+        stream::iter(cited).map(look).buffered(CITED_AT_ONCE).filter_map(std::future::ready).next().await
     }
 
     /// A page, however many tries that takes. The follower itself says when nodes fail.

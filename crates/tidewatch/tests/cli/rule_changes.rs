@@ -2,11 +2,14 @@
 
 use std::fs;
 
+use tidewatch_proof::SensorId;
+
 use crate::alerts::file_of;
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 use crate::liar::{Liars, Lie};
+use crate::retention::Guided;
 
 const FOLLOW: &str = "follow --rules rules.toml --alerts alerts --bookmark bookmark --state state";
 
@@ -161,6 +164,28 @@ fn a_gauge_that_drowned_between_values_that_an_edit_has_made_invalid_stays_high(
     write("kind = 'level'; above = 3; valid = [-1, 12]");
     let _follower = site.spawn(&format!("{FOLLOW}-edited --json --roster lying.toml"));
     wait_for_answer(&site, "r --state state-edited", ALERT, "gauge-0");
+}
+
+/// Both gauges drown, long before the 50,000 entries that an edited rule reads in any case. The second had a true flood too.
+#[test]
+fn no_sum_stays_high_by_a_value_that_an_edit_has_made_invalid_however_old_it_is() {
+    let (guided, ..) = Guided::with_history(|log| {
+        for (gauge, millimetres) in [(0, 0), (1, 0), (0, 327_670), (1, 327_670), (1, 81_000)] {
+            log.seconds += 60;
+            log.log(&[(SensorId(gauge), 1_000 * log.seconds, millimetres)]);
+        }
+        log.grow_to(52_000, 4..8);
+    });
+    let site = &guided.site;
+    for (most, answer, words) in [(400, ALERT, "gauge-0"), (100, UNKNOWN, "no gauge is high")] {
+        let keys = format!("kind = 'level'; take = 'sum'; window = '1h'; above = 30; valid = [0, {most}]");
+        let flooded = rule("flooded", &keys).replace("gauge-0 = 0", "gauge-1 = 1");
+        site.write("rules.toml", &format!("sender = 'a@b'\n{}{flooded}", rule("faulty", &keys)));
+        let mut follower = site.spawn(&format!("{FOLLOW}{most}"));
+        wait_for_answer(site, &format!("faulty --state state{most}"), answer, words);
+        wait_for_answer(site, &format!("flooded --state state{most}"), ALERT, "gauge-1");
+        follower.stop();
+    }
 }
 
 #[test]
