@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-[`spools.py`](../../audit/edges/spools.py) cuts the power of gauges that read files. At `ad12451`, one gauge of 300 logged all 29 rows of its file twice (seed 33, with `GAUGES=200`).
+`spools.py` cuts the power of gauges that read files. At `ad12451`, one gauge of 300 logged all 29 rows of its file twice (seed 33, with `GAUGES=200`).
 Two cases were then shown by hand, on a file of 100 rows of rain with their own times. Each left 200 readings in the spool.
 
 1. The gauge was killed at the sync of its file `input`. That kept its new first 512 bytes and its old rest, as a power cut may leave it.

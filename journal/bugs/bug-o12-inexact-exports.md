@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-[`values.py`](../../audit/edges/values.py) at `ad12451`: a level with the value −1 and the exponent −128 was exported as `-9.999999999999997e-129`, where P79 has exports exact.
+`values.py` at `ad12451`: a level with the value −1 and the exponent −128 was exported as `-9.999999999999997e-129`, where P79 has exports exact.
 CSV was exact, and so were all three formats for the 1,500 readings with up to eleven decimal places. A SenML pack with `"bver":99` was also logged, which RFC 8428 forbids.
 
 ## The cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-[`frozen.py`](../../audit/edges/frozen.py) pauses a node for 12 s, and sets its clocks back by as much, as the pause of a virtual machine does. The steady clock also leaves out a machine's suspend.
+`frozen.py` pauses a node for 12 s, and sets its clocks back by as much, as the pause of a virtual machine does. The steady clock also leaves out a machine's suspend.
 At `ad12451`, in three tries of three, the waking node told a last number and a 404 that had been untrue for 8 s, and `/readyz` was 200. That breaks P25 and P50.
 
 ## The cause

@@ -4,7 +4,7 @@ Status: fixed by [the new spool](../decisions/one-store-one-commit.md). What fol
 
 ## How it showed
 
-[`brokers.py`](../../audit/edges/brokers.py) at `ad12451`, with seed 31 and `GAUGES=100`: one gauge logged 323 readings for 318 messages, and lost none. It had been killed, and at its next start every read of a slot but the first two failed with `EIO`.
+`brokers.py` at `ad12451`, with seed 31 and `GAUGES=100`: one gauge logged 323 readings for 318 messages, and lost none. It had been killed, and at its next start every read of a slot but the first two failed with `EIO`.
 The start after that could read again. Which messages are in flight at a kill depends on timing, so the seed alone may not show it again.
 
 ## The cause

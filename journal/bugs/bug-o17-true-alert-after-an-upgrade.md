@@ -6,7 +6,7 @@ It is left only for a document of an old memory whose figure, or whose all-clear
 
 ## How it showed
 
-[`restarts.py`](../../audit/edges/restarts.py) upgrades a follower from `ad12451` on its bookmark, while 48 gauges send times with every kind of fault. At `97e458b`, `verify` exited with 1 for that follower's documents with seeds 33 and 35, and not with 34.
+`restarts.py` upgrades a follower from `ad12451` on its bookmark, while 48 gauges send times with every kind of fault. At `97e458b`, `verify` exited with 1 for that follower's documents with seeds 33 and 35, and not with 34.
 With seed 33 it was one alert of some hundreds, for 40 mm within ten minutes. P80 has `verify` accept every true alert. A second reader (a model) met the same with an all-clear on four real nodes, at index 502 for 501, and after the loss of `BOOKMARK.readings` too.
 
 The first report had it that this gauge's clock was set back by 57 minutes, and that a follower which never stopped missed that rain. Its log was read again, and shows no such thing. Readings 114 to 182 are a history: the logger's last hour, with its times and values.

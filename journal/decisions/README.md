@@ -161,6 +161,7 @@ In the order of their writing: the later ones revise the earlier.
 | [liars](liars.md) | How are liars written so that they try to win? |
 | [model-checker](model-checker.md) | How can every execution of four real nodes be tried in half a minute, and what did the checker miss at first? |
 | [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
+| [three-harnesses](three-harnesses.md) | What did the trials that CI never ran still check, and where is that now? |
 | [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
 | [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |

@@ -317,7 +317,7 @@ Between the two commits came the poll that tells a node whether its log is curre
 
 ## At `ad12451` and after, with trials at the edges
 
-A fifth model, which wrote none of the node, repeated the check and added [trials at the edges](../../audit/edges/README.md). It read the source where that helped to explain a breach.
+A fifth model, which wrote none of the node, repeated the check and added trials at the edges. It read the source where that helped to explain a breach.
 **63 of its 70 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
 
 Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.

@@ -408,6 +408,32 @@ fn of_two_rival_changes_only_the_one_in_force_is_said_to_be() {
 }
 
 #[test]
+fn rival_changes_are_told_the_truth_while_nodes_are_killed() {
+    let mut site = pilot();
+    for (gauges, victims, after_ms) in [([0, 1], 1, 100), ([2, 3], 2, 250), ([4, 5], 4, 50), ([6, 7], 4, 400)]
+    {
+        let mut rivals = gauges
+            .map(|gauge| {
+                site.run(&format!("roster revoke gauge-{gauge}"), "");
+                site.run("roster sign --key holder-0.key --yes", "");
+                std::fs::rename(site.path("change.toml"), site.path(&format!("change-{gauge}.toml")))
+                    .expect("a change");
+                site.write(&format!("roster-{gauge}.toml"), &site.read("roster.toml"));
+                format!("roster apply change-{gauge}.toml --roster roster-{gauge}.toml")
+            })
+            .map(|apply| site.spawn(&apply));
+        std::thread::sleep(std::time::Duration::from_millis(after_ms));
+        site.nodes[..victims].fill_with(|| None);
+        (0..victims as u16).for_each(|node| site.start_node(node));
+        let applied = rivals.each_mut().map(|rival| rival.exit_code() == Some(0));
+        site.wait_until_serving();
+        site.run("roster update", "");
+        assert_eq!(applied, gauges.map(|gauge| !roster(&site).sensors()[gauge].is_active()));
+        assert_ne!(applied[0], applied[1]);
+    }
+}
+
+#[test]
 fn a_node_that_leaves_sends_those_who_wait_for_it_elsewhere() {
     let mut site = pilot();
     let id = prepare_newcomer(&mut site);

@@ -360,7 +360,21 @@ impl Program {
         assert_eq!(self.exit_code(), Some(0), "{:#?}", self.lines());
     }
 
-    /// The same for a gauge that has skipped a row, which its exit code must show.
+    /// Asks the process to stop unless it has ended, and gives its exit code.
+    pub(crate) fn terminate(&mut self) -> Option<i32> {
+        if !self.has_ended() {
+            self.signal(Signal::TERM);
+        }
+        self.exit_code()
+    }
+
+    /// Its exit code, if it had ended by itself.
+    pub(crate) fn kill(&mut self) -> Option<i32> {
+        self.child.kill().ok();
+        self.exit_code()
+    }
+
+    /// [Stops](Self::stop) a gauge that has skipped a row, which its exit code must show.
     pub(crate) fn stop_after_a_skip(&mut self) {
         self.signal(Signal::TERM);
         assert!(self.exit_code() == Some(1) && self.has_said("skipped 1 of"), "{:#?}", self.lines());
