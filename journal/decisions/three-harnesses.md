@@ -11,6 +11,7 @@ We traced all six before we touched them, since a loss would have looked just th
 | Files, followed files and a broker | Their rows had no times, which is now refused with its cure. One file also lacked its last line's end, and the gauge named that line |
 | Values | Its rain had no period |
 | An operator's day | Its gauge reported once, and is now in doubt after 34 s. It also began a second log in a way that the stamps now refuse |
+| | That refusal left a begun store behind, so its own cure then failed. This was a real bug, and is fixed |
 | Restarted followers | All five followers agreed on all 733 documents. Only its floor of 400 alerts from gauges in disorder was missed, with 215 |
 
 ## The options

@@ -104,9 +104,24 @@ pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
 
 /// Declares that this node has never voted. Without this, an empty folder counts as a lost journal.
 pub fn first_boot(node: &Node) -> Result<()> {
+    let (data, disk) = (&node.config.data, node.disk()?);
+    let files = || fs::read_dir(data).into_iter().flatten().flatten().map(|file| file.path());
+    let others = Vec::from_iter(files());
+    let store = Store::begin(disk, node.owner()).map_err(Error::file(data))?;
+    if let Err(refusal) = check_never_voted(node, &store) {
+        // The store that was begun would stand in the way of each cure.
+        files()
+            .filter(|file| !others.contains(file))
+            .try_for_each(fs::remove_file)
+            .map_err(Error::file(data))?;
+        return Err(refusal);
+    }
+    declare_first_boot(node, store)
+}
+
+fn check_never_voted(node: &Node, store: &Store) -> Result<()> {
     let (data, stamp) = (&node.config.data, stamps::beside_key(&node.config.secret));
-    let store = Store::begin(node.disk()?, node.owner()).map_err(Error::file(data))?;
-    if let Some(trace) = Stamps::read(node, &store).map_err(Error::file(data))?.trace_of_vote() {
+    if let Some(trace) = Stamps::read(node, store).map_err(Error::file(data))?.trace_of_vote() {
         return Err(Error::file(&trace)(
             "it shows that this node has voted under this roster before. If its disk was lost, just start the node. To \
              begin a new log, run `tidewatch roster assemble` again, or the old log's receipts would pass for the new one's",
@@ -119,7 +134,7 @@ pub fn first_boot(node: &Node) -> Result<()> {
              make that file, empty, and repeat this command",
         ));
     }
-    declare_first_boot(node, store)
+    Ok(())
 }
 
 /// Declares that the node has cast no vote after the log in this new store, which is in its data folder.

@@ -150,6 +150,15 @@ const RULES: [&str; 4] = [
 ];
 const MINUTE_MS: u64 = 60_000;
 
+fn write_rules(site: &Site) {
+    let rule =
+        |(at, keys)| format!("[[rule]]\nname = 'r{at}'\nheadline = 'High'\nsilent_after = '5m'\n{keys}\n");
+    site.write(
+        "rules.toml",
+        &format!("sender = 'a@example.org'\n{}", String::from_iter((0..).zip(RULES).map(rule))),
+    );
+}
+
 /// Each document's name and text, without the seals, of which two followers may be given different ones.
 fn documents(site: &Site, follower: &str) -> BTreeMap<String, String> {
     let files =
@@ -167,12 +176,7 @@ fn documents(site: &Site, follower: &str) -> BTreeMap<String, String> {
 fn followers_write_the_same_documents_through_kills_failing_disks_and_power_cuts() {
     let (mut site, dice) = (Site::with_sensors(4, 24), &mut StdRng::seed_from_u64(1));
     site.start_all();
-    let rule =
-        |(at, keys)| format!("[[rule]]\nname = 'r{at}'\nheadline = 'High'\nsilent_after = '5m'\n{keys}\n");
-    site.write(
-        "rules.toml",
-        &format!("sender = 'a@example.org'\n{}", String::from_iter((0..).zip(RULES).map(rule))),
-    );
+    write_rules(&site);
     let names = ["steady", "killed", "ailing", "unplugged", "late"];
     let disks = names.map(|name| Disk::new(&site, &format!("{name}-disk")));
     let follow = |name| {

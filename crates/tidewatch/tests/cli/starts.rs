@@ -101,3 +101,15 @@ fn birth_times_that_turn_zero_or_vanish_cost_no_journal() {
         site.nodes[0] = None;
     }
 }
+
+#[test]
+fn a_refused_first_boot_succeeds_after_the_cure_that_it_names() {
+    let site = Site::laid_out();
+    std::fs::remove_dir_all(site.path("node-0/data")).expect("it is there");
+    std::fs::remove_file(site.path("node-0/node.key.stamp")).expect("it is there");
+    for _ in 0..2 {
+        assert!(site.fail("init --config node-0/node.toml", "").contains("make that file"));
+    }
+    site.write("node-0/node.key.stamp", "");
+    site.run("init --config node-0/node.toml", "");
+}
