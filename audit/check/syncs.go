@@ -123,7 +123,7 @@ func (j *judge) checkSealVotes(node int, disks []contents, firsts []*event) {
 	}
 }
 
-// closesRestore says whether an answer's seal is one that stopped nodes have signed, some of them without the log.
+// closesRestore says whether an answer's seal is one that stopped nodes have signed, whose syncs the record lacks.
 func (j *judge) closesRestore(e *event) bool {
 	round := e.Answer.Seal.Head.Round
 	named := j.roster.OfRound(round).Heads

@@ -124,7 +124,7 @@ func (v *Valley) Restore(nodes []int) {
 		clock = v.Preload("erratic") + " SLOW=" + v.Home(nodes[0]) + "/slow"
 	}
 	archive := kit.If(v.Office, v.Archive(), "")
-	kit.Sh("cd %s; rm -f change.toml offer-* vote-*", v.office())
+	kit.Sh("cd %s; rm -rf change.toml offer-* vote-* spare", v.office())
 	for _, node := range nodes {
 		// A volatile disk is mounted only while its node runs.
 		kit.Sh(`cd %s; sed '/^data = "mounted"/d' node.toml > stopped.toml`, v.Home(node))
@@ -134,7 +134,13 @@ func (v *Valley) Restore(nodes []int) {
 	v.amend()
 	for _, node := range nodes {
 		also := kit.If(v.Retains && node%2 == 0, "--also "+v.File(South.Name), "")
-		kit.Sh("cd %s; %s '%s' restore node --config %s/stopped.toml %s %s > vote-%d.json", v.office(), clock, v.Program, v.Home(node), archive, also, node)
+		vote := fmt.Sprintf("%s '%s' restore node --config %s/stopped.toml > vote-%d.json", clock, v.Program, v.Home(node), node)
+		// A log that is longer than an offer holds reaches an empty node through an archive. Empty disks add nothing to that.
+		spare, fill := kit.If(v.Office, archive, "spare"), ""
+		for _, disk := range nodes {
+			fill += fmt.Sprintf("'%s' archive copy --roster roster.toml --once --from-node %s/stopped.toml %s; ", v.Program, v.Home(disk), spare)
+		}
+		kit.Sh("cd %s; %s %s %s || { (%s true) || true; %s %s %s; }", v.office(), vote, archive, also, fill, vote, spare, also)
 	}
 	kit.Sh("cd %s; '%s' restore seal --roster roster.toml vote-*.json", v.office(), v.Program)
 	v.readRoster()

@@ -171,3 +171,4 @@ In the order of their writing: the later ones revise the earlier.
 | [expected-misses](expected-misses.md) | How do the open misses of the 3 s promise run in CI as expected failures? |
 | [short-manual](short-manual.md) | How did the manual lose two fifths of its words, and where did their facts go? |
 | [plcs-and-webhooks](plcs-and-webhooks.md) | How do a PLC, a pager and a database get what a follower knows? |
+| [what-a-restore-rests-on](what-a-restore-rests-on.md) | How do a restore and a client with an old roster do without one witness's word? |

@@ -1,17 +1,16 @@
 //! Following a roster's changes, and putting one in force.
 
 mod apply;
+mod around;
 mod courier;
 mod progress;
 mod tracker;
 
-use std::future::ready;
 use std::time::Duration;
 
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewatch_proof::{Hash, NodeId, Receipt, Roster, SensorId};
+use tidewatch_proof::{Hash, NodeId, Roster};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -19,16 +18,12 @@ pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
 pub(crate) use self::tracker::{Named, Tracker};
-use crate::{Http, ReadError, Reader};
+use crate::Http;
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
 const ASKED_AT_ONCE: usize = 16;
 /// How long a node gets to say that it knows of a change, before another is asked in its place.
 const STATUS_TIME_MAX: Duration = Duration::from_secs(3);
-
-/// A reader asks so many nodes besides its own at its start, and waits so long for the first of them.
-const ASKED_AROUND: usize = 3;
-const AROUND_TIME_MAX: Duration = Duration::from_secs(2);
 
 const TRANSITION_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -73,26 +68,6 @@ struct Heard {
 impl Claim {
     fn is_known_to(self, roster: &Roster) -> bool {
         roster.edition(self.epoch).is_some_and(|it| it.hash == self.hash)
-    }
-}
-
-impl Reader {
-    /// Gives another node than its own the chance to tell of a later roster. Whoever has a quorum of retired keys needs only
-    /// one address to forge all else, so call this before anything is read.
-    pub async fn ask_around(&self) {
-        let others = self.order().into_iter().skip(1).take(ASKED_AROUND);
-        // Every answer has the roster brought up to the epoch that it names.
-        let asks = FuturesUnordered::from_iter(others.map(|node| self.http.roster_status(node)));
-        _ = timeout(AROUND_TIME_MAX, asks.any(|answer| ready(answer.is_ok()))).await;
-    }
-
-    /// The same as [`Reader::last`], for a sensor's start. A sensor drops what it has a receipt for, so this
-    /// also [asks around](Self::ask_around), once for all clones, and only when the link is known to work.
-    pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
-        let epoch = self.roster().params().epoch;
-        let last = self.last(sensor).await?;
-        self.asked_around.get_or_init(|| self.ask_around()).await;
-        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
     }
 }
 

@@ -127,6 +127,42 @@ fn a_valley_is_restored_from_an_archive_that_begins_later() {
     assert_eq!(site.get(0, &format!("/v1/receipts/{}", kept["index"]))["entry"], kept["entry"]);
 }
 
+#[test]
+fn a_late_archive_places_the_first_mark_only_where_nothing_that_is_left_can_show_it() {
+    let mut guided = half_dropped();
+    guided.site.submit(1, "level=9.9");
+    guided.site.run("archive copy --once --from 8192 east", "");
+    let history = |site: &Site| site.run("history 1 --since 2d --format csv", "");
+    let before = history(&guided.site);
+    assert!(before.contains("9.9"), "{before}");
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    let site = &mut guided.site;
+    site.nodes.fill_with(|| None);
+    site.shell("cp roster.toml before.toml; rm south/segments/000000/000000003.seg");
+    let path = site.path("east/segments/000000/000000016.seg");
+    let mut segment = std::fs::read(&path).unwrap();
+    // The snapshot ends with that index. The signatures follow, and then the one compressed block.
+    let end = segment.windows(4).rposition(|it| it == b"\x28\xb5\x2f\xfd").unwrap() - 512 * 64;
+    for (word, others, taken) in [(8400, "", 0), (3000, " south", 0), (3000, "", 3000)] {
+        segment[end - 8..end].copy_from_slice(&u64::to_le_bytes(word));
+        std::fs::write(&path, &segment).unwrap();
+        site.shell("rm -rf node-?/data change.toml; cp before.toml roster.toml");
+        site.run(&format!("restore propose east{others}"), "");
+        site.run("roster sign --key holder-0.key --yes", "");
+        for node in 0..3 {
+            let vote = site.run(&format!("restore node -c node-{node}/node.toml east"), "");
+            site.write(&format!("vote-{node}"), &vote);
+        }
+        site.run("restore seal vote-0 vote-1 vote-2", "");
+        site.write("nodes.toml", &site.read("roster.toml"));
+        (0..3).for_each(|node| site.start_node(node));
+        site.submit(2, "level=1");
+        assert_eq!(site.get(0, "/v1/roster")["first_mark"], taken, "{word} beside {others:?}");
+        assert_eq!(history(site), before);
+        site.nodes.fill_with(|| None);
+    }
+}
+
 /// Only the lost entries lead to the states that a segment's snapshot needs.
 #[test]
 #[should_panic(expected = "no archive takes what the nodes hold")]

@@ -272,14 +272,16 @@ fn no_node_votes_for_a_restore_that_a_fast_clock_has_dated() {
     site.nodes[0] = None;
     start_node_ahead(site, 0, 3_600);
     site.nodes.fill_with(|| None);
-    let mut propose = site.command("restore propose north");
-    propose.env("LD_PRELOAD", site.path("clock.so")).env("AHEAD", site.path("clock"));
-    assert!(propose.output().unwrap().status.success());
-    site.run("roster sign --key holder-0.key --yes", "");
-    let refusal = site.fail("restore node --config node-1/node.toml", "");
-    assert!(refusal.contains("Set the clock that is wrong"), "{refusal}");
+    for words in ["restore propose north", "restore propose north --date now"] {
+        let mut propose = site.command(words);
+        propose.env("LD_PRELOAD", site.path("clock.so")).env("AHEAD", site.path("clock"));
+        assert!(propose.output().unwrap().status.success());
+        site.run("roster sign --key holder-0.key --yes", "");
+        let refusal = site.fail("restore node --config node-1/node.toml", "");
+        assert!(refusal.contains("Set the clock that is wrong"), "{refusal}");
+        site.shell("rm change.toml");
+    }
 
-    site.shell("rm change.toml");
     site.restore(&["north"]);
     site.run("verify", &site.submit(1, "level=1").to_string());
 }

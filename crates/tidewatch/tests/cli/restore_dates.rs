@@ -91,25 +91,64 @@ fn a_second_try_with_the_same_change_is_refused_on_new_machines_too() {
 }
 
 #[test]
-#[should_panic(expected = "a receipt of the first try verifies")]
-fn known_issue_a_restore_voids_an_earlier_try_that_was_dated_ahead_and_has_left_no_trace() {
-    let (site, ..) = Guided::archived(|log| log.grow_to(10, 1..7));
-    let mut guided = Guided::new(site);
-    let site = &mut guided.site;
+fn no_restore_is_dated_ahead_unless_it_outdoes_one_that_was() {
+    let (mut site, mut log, ()) = Guided::archived(|log| log.grow_to(10, 1..7));
+    let lost = try_dated_ahead(&mut log, 100);
+    site.write("lost.toml", &log.valley.roster.to_toml());
     site.shell("rm -r node-?/data");
-    let tomorrow = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24);
-    site.run(&format!("restore propose north --date {tomorrow}"), "");
+    let date = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(25);
+    let refusal = site.fail(&format!("restore propose north --date {date}"), "");
+    assert!(refusal.contains("lies ahead") && refusal.contains("--outdo"), "{refusal}");
+    assert!(site.fail("restore propose north --outdo lost.toml", "").contains("`--date`"));
+
+    site.run(&format!("restore propose north --outdo lost.toml --date {date}"), "");
     site.run("roster sign --key holder-0.key --yes", "");
-    for node in 0..4 {
+    for node in 0..3 {
         let vote = site.run(&format!("restore node --config node-{node}/node.toml north"), "");
         site.write(&format!("{node}.json"), &vote);
     }
     site.run("restore seal 0.json 1.json 2.json", "");
+    assert!(site.fail("verify --offline", &lost).contains("a restore"));
+    site.write("nodes.toml", &site.read("roster.toml"));
     site.start_all();
-    let lost = site.submit(1, "level=0.1").to_string();
-    site.nodes.fill_with(|| None);
-    site.shell("rm change.toml; cp first.toml roster.toml");
+    site.run("verify", &site.submit(1, "level=1").to_string());
+}
 
-    guided.restore();
-    assert!(!guided.site.output("verify", &lost).status.success(), "a receipt of the first try verifies");
+/// Restores a log by clocks that are a day ahead, and lets it grow. Returns its last receipt.
+fn try_dated_ahead(log: &mut MadeUpLog, size: u64) -> String {
+    let tomorrow = u32::try_from(jiff::Timestamp::now().as_second() + 86_400).expect("before 2106");
+    log.enact(&Change { restored_at: Some(tomorrow), ..Change::to(&log.valley.roster) });
+    log.grow_to(size, 1..7);
+    serde_json::to_string(&log.receipt(log.size() - 2)).expect("it is JSON")
+}
+
+#[test]
+fn the_nodes_void_an_earlier_try_that_was_dated_ahead_and_has_left_no_trace() {
+    let (guided, mut log, ()) = Guided::with_history(|log| log.grow_to(10, 1..7));
+    let (site, within) = (&guided.site, try_dated_ahead(&mut log, 100));
+    log.grow_to(5000, 1..7);
+    let beyond = serde_json::to_string(&log.receipt(log.size() - 2)).expect("it is JSON");
+    crate::archives::load(site, 200);
+    let kept = site.submit(1, "level=1").to_string();
+    // A busy machine can make the nodes seem out of reach.
+    let verdict = |receipt: &str| {
+        let attempt = || {
+            let output = site.output("verify", receipt);
+            let said = String::from_utf8_lossy(&output.stderr).into_owned();
+            (!said.contains("only its nodes can tell")).then_some((output.status.code(), said))
+        };
+        eventually(|| "the nodes to answer".into(), attempt)
+    };
+    for lost in [&within, &beyond] {
+        let (code, said) = verdict(lost);
+        assert!(code == Some(1) && said.contains("lost in a restore"), "{said}");
+    }
+    assert_eq!(verdict(&kept).0, Some(0));
+
+    // The restored log may itself come to have such rounds, so a roster cannot tell.
+    let output = site.output("verify --offline", &beyond);
+    assert!(
+        output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("only its nodes can tell")
+    );
 }

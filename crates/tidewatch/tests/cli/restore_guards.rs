@@ -187,7 +187,8 @@ fn each_step_that_lacks_something_names_the_cure_and_leaves_the_last_disk_fit_fo
     site.run("roster sign --key holder-0.key --yes", "");
     each(&site, "node", 0..4);
     assert_eq!(site.run("restore node -c node-3/node.toml", ""), site.read("node-3.txt"));
-    assert!(site.fail("restore seal node-0.txt node-1.txt node-2.txt", "").contains("Add the vote of"));
+    site.write("spare.toml", &site.read("roster.toml"));
+    site.run("restore seal --roster spare.toml node-0.txt node-1.txt node-2.txt", "");
 
     fs::remove_file(site.path("change.toml")).expect("it is there");
     site.restore(&[]);
@@ -274,4 +275,55 @@ fn an_empty_node_can_vote_after_a_power_cut_in_its_vote_unless_a_disk_has_turned
     site.shell("mkdir node-0/data node-1/data; touch node-1/data/restore.part; mv found node-2/data");
     (0..2).for_each(|node| _ = site.run(&format!("restore node -c node-{node}/node.toml"), ""));
     assert!(site.fail("restore node -c node-2/node.toml", "").contains("present offer"));
+}
+
+#[test]
+fn a_sealed_restore_outlives_the_only_disk_that_had_its_log() {
+    let mut site = pilot();
+    crate::archives::load(&site, 1500);
+    let saved = site.submit(1, "level=1");
+    site.wait_for_status(3, |it| Some(it.status.log_size) > saved["index"].as_u64());
+    site.lose_disks(0..3);
+    site.restore_stopped(&[]);
+    site.lose_disks([3]);
+    site.shell("rm offer-?.txt change.toml");
+    site.start_all();
+    site.submit(1, "level=2");
+    site.run("verify", &saved.to_string());
+    for node in 0..3 {
+        assert_eq!(site.get(node, &format!("/v1/receipts/{}", saved["index"]))["entry"], saved["entry"]);
+    }
+}
+
+#[test]
+fn no_node_votes_for_a_log_that_it_lacks_and_the_refusals_cure_works() {
+    // It is longer than an offer holds.
+    let (mut guided, ..) = Guided::with_history(|log| log.grow_to(200_000, 1..7));
+    let site = &mut guided.site;
+    let saved = site.submit(1, "level=1");
+    site.wait_for_status(0, |it| Some(it.status.log_size) > saved["index"].as_u64());
+    site.nodes.fill_with(|| None);
+    site.shell("rm -rf node-[1-3]/data north south");
+    site.run("restore propose", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    site.run("restore node -c node-0/node.toml", "");
+    let refusal = site.fail("restore node -c node-1/node.toml", "");
+    assert!(
+        refusal.contains("lacks the entries from index 0") && refusal.contains("--from-node"),
+        "{refusal}"
+    );
+
+    site.run("archive copy --once --from-node node-0/node.toml spare", "");
+    for node in 1..4 {
+        site.write(
+            &format!("vote-{node}"),
+            &site.run(&format!("restore node -c node-{node}/node.toml spare"), ""),
+        );
+    }
+    site.run("restore seal vote-1 vote-2 vote-3", "");
+    site.shell("rm -r node-0/data spare; cp roster.toml nodes.toml");
+    (1..4).for_each(|node| site.start_node(node));
+    site.submit(1, "level=2");
+    site.get(1, "/v1/receipts/1");
+    assert_eq!(site.get(1, &format!("/v1/receipts/{}", saved["index"]))["entry"], saved["entry"]);
 }

@@ -258,11 +258,50 @@ fn no_history_gauge_or_submission_with_an_old_roster_is_taken_in_by_a_forger_at_
     assert!(log.contains("3.333") && log.contains("4.444"), "{log}");
 }
 
+/// Has `old.toml` reach the true nodes through stand-ins, which wait so long before they answer for these paths.
+fn slow_down(site: &Site, paths: &'static str, delay: Duration) -> tokio::runtime::Runtime {
+    let present = site.read("roster.toml");
+    site.write("roster.toml", &site.read("old.toml"));
+    let stand_ins = stand_in(site, 4, move |_, path: String, truth| async move {
+        if path.starts_with(paths) {
+            tokio::time::sleep(delay).await;
+        }
+        truth.await
+    });
+    site.write("roster.toml", &present);
+    stand_ins
+}
+
 #[test]
-#[should_panic(expected = "the forgery is believed")]
-fn known_issue_a_reader_with_an_old_roster_takes_no_forgery_from_two_addresses_that_answer_first() {
+fn a_reader_with_an_old_roster_takes_no_forgery_from_two_addresses_that_answer_first() {
     let [site, _forger] = beside_a_forger(2);
-    site.nodes.iter().flatten().for_each(|node| node.signal(Signal::STOP));
-    let history = site.output("history 0 --roster old.toml --node 0", "");
-    assert!(!String::from_utf8_lossy(&history.stdout).contains("0.111"), "the forgery is believed");
+    for (paths, ms) in [("/v1/roster", 300), ("/v1/roster/changes", 5000)] {
+        let _slow = slow_down(&site, paths, Duration::from_millis(ms));
+        let history = site.output("history 0 --roster stand-ins.toml --node 0", "");
+        let shown = String::from_utf8_lossy(&history.stdout);
+        assert!(shown.contains("9.999") && !shown.contains("0.111"), "the forgery is believed: {history:?}");
+    }
+}
+
+/// A valley that has never changed, and whose other nodes are out of reach, gives just the same answers.
+#[test]
+fn a_reader_that_hears_only_a_forger_says_so_and_leaves_it_once_a_true_node_answers() {
+    let [site, _forger] = beside_a_forger(2);
+    let signal = |signal| site.nodes.iter().flatten().for_each(|node| node.signal(signal));
+    signal(Signal::STOP);
+    let tail = site.spawn("tail --from 0 --roster old.toml --node 0");
+    tail.wait_until_said("Too few nodes answer to show that roster 1 is current");
+    let mut gauge = site.spawn("gauge --key sensors/4.key --spool spool --roster old.toml --node 0");
+    gauge.type_line("level=4.444");
+    tail.wait_until_said("4.444");
+    drop(tail);
+    signal(Signal::CONT);
+    let is_logged = || site.run("tail --from 0 --once", "").contains("5.555");
+    eventually(
+        || "the gauge to reach the true valley".into(),
+        || {
+            gauge.type_line("level=5.555");
+            is_logged().then_some(())
+        },
+    );
 }

@@ -17,9 +17,13 @@ pub(super) struct End {
     pub(super) changes: Vec<Transition>,
     /// The state at the last mark that an archive or a node's log holds, or at the beginning.
     pub(super) start: Snapshot,
+    /// The entries up to that mark, as far as an offer has them and a voter may lack them.
+    pub(super) recent: Vec<Entry>,
     /// All that follows that mark.
     pub(super) tail: Vec<Entry>,
-    /// The restore's date, if it has only the word of the clock where it was proposed.
+    /// The index of the log's first mark, if an archive has shown that mark.
+    pub(super) first_mark: Option<u64>,
+    /// The restore's date, unless it must lie ahead to outdo an earlier one.
     pub(super) clock: Option<u32>,
 }
 

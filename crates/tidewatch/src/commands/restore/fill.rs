@@ -30,9 +30,11 @@ pub(super) async fn from_archive(
     let archive = open_within(place, roster, size).await.with_context(name)?;
     let own = Copier::resume(archive.clone()).await.with_context(name)?;
     let target = std::cmp::min_by_key(tree_of(&end.start), own.tree().clone(), Frontier::size);
+    let mut first_mark = archive.shown_first_mark().await.with_context(name)?.or(end.first_mark);
     let start = match also {
         Some(also) => {
             let second = open_within(also, roster, size).await.with_context(|| also.to_string())?;
+            first_mark = first_mark.or(second.shown_first_mark().await.with_context(|| also.to_string())?);
             shared_snapshot((&archive, place), (&second, also), target.size())
                 .await
                 .with_context(|| also.to_string())?
@@ -46,7 +48,7 @@ pub(super) async fn from_archive(
     if let Some((prefix, snapshot)) = start.filter(|_| store.frontier().size() == 0) {
         // A disk that is left may have the last sound copy of what it skips.
         tidewatch_node::owe_all_checks(folder)?;
-        store.adopt(&prefix.tree, &Snapshot { first_mark: own.first_mark(), ..snapshot })?;
+        store.adopt(&prefix.tree, &Snapshot { first_mark: first_mark.or(own.first_mark()), ..snapshot })?;
         warn(format!(
             "The node begins at index {}. Keep {place}, and serve it as one of the roster's archives, since the earlier entries are on no node.",
             prefix.tree.size()

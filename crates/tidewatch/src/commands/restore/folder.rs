@@ -21,7 +21,7 @@ use crate::commands::roster::copy;
 pub(super) enum Note {
     /// It has drawn this nonce, and has neither voted nor run since.
     Offered(Hash),
-    /// It has voted for this closing. These entries lead from its log to there, unless it must fetch the log from a peer.
+    /// It has voted for this closing. These entries lead from its log to there. Only an earlier release has voted without them.
     Voted(Box<Transition>, Option<Vec<Entry>>),
 }
 

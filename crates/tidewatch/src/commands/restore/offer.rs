@@ -7,15 +7,18 @@ use std::{fs, io};
 use anyhow::{Context, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_node::Node;
-use tidewatch_proof::{Hash, Roster, Seal, Snapshot, Transition, merkle};
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{Entry, Hash, Roster, Seal, Snapshot, Transition};
 use tidewatch_protocol::epoch::Disk;
-use tidewatch_protocol::{Log, Recovered, RosterKeys, replay_journal};
+use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered, RosterKeys, replay_journal};
 use tidewatch_store::{FolderDisk, Store};
 
 use super::folder::{self, Note};
 use crate::commands::roster::copy;
 
-const PREFIX: &str = "tidewatch-offer-1 ";
+const PREFIX: &str = "tidewatch-offer-2 ";
+/// An offer has about so much of its log's end. That spans what an archive or another disk usually lacks.
+const RECENT_BYTES: usize = 16 << 20;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Offer {
@@ -28,6 +31,8 @@ pub(super) struct Offer {
     /// The entries in its log, and their end, if a seal proves that.
     pub(super) size: u64,
     pub(super) end: Option<(Seal, Snapshot)>,
+    /// The entries that lead to that end, and the tree before them.
+    pub(super) recent: (Frontier, Vec<Entry>),
     /// Its journal's vertices and certificates of later rounds.
     pub(super) records: Vec<Vec<u8>>,
 }
@@ -49,9 +54,9 @@ impl Offer {
             records = replay_journal(&roster.params(), &keys, &mut store, records).with_context(data)?;
             store.begin_checkpoint().with_context(data)?;
         }
-        let (size, end) = (store.frontier().size(), sealed_end(&store));
+        let (size, end, recent) = (store.frontier().size(), sealed_end(&store), recent(&store));
         changes.extend(unsaved_change(store, &roster).with_context(data)?);
-        Ok(Self { changes, size, end, records, ..empty })
+        Ok(Self { changes, size, end, recent, records, ..empty })
     }
 
     /// Locks a node's data folder, if it has one.
@@ -67,7 +72,10 @@ impl Offer {
         let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let bytes = text.trim_ascii().strip_prefix(PREFIX.as_bytes()).and_then(|it| hex::decode(it).ok());
         bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).ok_or_else(|| {
-            anyhow!("{} is not the whole of what `tidewatch restore offer` prints", path.display())
+            anyhow!(
+                "{} is not the whole of what this release's `tidewatch restore offer` prints",
+                path.display()
+            )
         })
     }
 }
@@ -79,6 +87,23 @@ fn unsaved_change(store: Store, roster: &Roster) -> io::Result<Option<Transition
     let stagings = changes.stagings.into_iter().flatten();
     let mut staged = stagings.map(|it| Transition { text: it.text, closing: closing.clone() });
     Ok(staged.find(|transition| roster.follow(transition).is_ok()))
+}
+
+/// The log's last entries, which reach back no further than its floor or any damage, and the tree before them.
+fn recent(store: &Store) -> (Frontier, Vec<Entry>) {
+    let (reader, mut before, mut pieces, mut bytes) =
+        (store.reader(), store.frontier().clone(), Vec::new(), 0);
+    while bytes < RECENT_BYTES
+        && let Some(last) = before.size().checked_sub(1)
+        && let Ok(piece) = reader.range(last - last % PIECE_ENTRIES..last + 1)
+        && let (leaves, head) = (Vec::from_iter(piece.entries.iter().map(Entry::leaf)), piece.seal.head)
+        && let Some(tree) = merkle::prefix_frontier(piece.start, &leaves, &piece.proof, head.size, &head.root)
+    {
+        before = tree;
+        bytes += piece.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>();
+        pieces.push(piece.entries);
+    }
+    (before, pieces.into_iter().rev().flatten().collect())
 }
 
 /// `None` if the log has no mark, or the node was stopped while it fetched entries beyond its seal.

@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use tidewatch_archive::{Archive, Copier, Place};
 use tidewatch_follower::export::timestamp;
 use tidewatch_node::{Layout, Node};
+use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Change, Entry, Head, NodeId, NodeSecret, Order, Roster, Round, Snapshot};
 use tidewatch_protocol::{Pooled, RosterKeys, pool_journals};
 
@@ -38,6 +39,9 @@ pub(super) struct Args {
     /// The restore's date, if the nodes' clocks were ahead: `now`, or a later time, to outdo a restore that was dated ahead
     #[arg(long, value_name = "TIME", value_parser = parse_date)]
     date: Option<Timestamp>,
+    /// The roster of an earlier try that was dated ahead and is given up, so that this restore voids its receipts
+    #[arg(long, value_name = "FILE")]
+    outdo: Option<PathBuf>,
 }
 
 /// An offer, and what messages call it.
@@ -52,6 +56,8 @@ struct Source {
     round: Round,
     /// The first entries of the next round.
     undated: Vec<Entry>,
+    /// The index of the log's first mark, if an archive has shown that mark.
+    first_mark: Option<u64>,
 }
 
 fn parse_date(text: &str) -> Result<Timestamp, jiff::Error> {
@@ -82,11 +88,15 @@ impl Args {
         survivors::check(&roster, size, ignored).await?;
         let absent = check_offers(&roster, &offers, size)?;
 
-        let date = date(&roster, self.date, mark.time.seconds().unwrap_or(0))?;
+        let outdone =
+            self.outdo.as_deref().map(Roster::load).transpose()?.map_or(roster.params(), |it| it.params());
+        ensure!(outdone.network == roster.params().network, "the roster in --outdo is from another valley");
+        let last = outdone.restored_at.max(roster.params().restored_at);
+        let (date, clock) = date(last, self.date, mark.time.seconds().unwrap_or(0))?;
         let nonces = Vec::from_iter(offers.iter().map(|(_, offer)| offer.nonce));
         let text = Change { restored_at: Some(date), ..Change::to(&roster) }.to_text()?;
         let mut file = ChangeFile::new(text.restoring(&heads, &nonces)?);
-        file.end = borsh::to_vec(&End { clock: self.date.is_none().then_some(date), ..end })?;
+        file.end = borsh::to_vec(&End { clock, ..end })?;
         file.successor(&roster)?;
         // No later try may have this date.
         let rest_of_second = 1000 - Timestamp::now().subsec_millisecond().unsigned_abs();
@@ -187,7 +197,7 @@ impl Source {
         let mut undated = start.entries.split_off(start.entries.len().min(1));
         // An order is the last entry of its round, and counts only with its closing mark.
         undated.pop_if(|last| Order::of(last).is_some());
-        Self { name, start, round, undated }
+        Self { name, start, round, undated, first_mark: None }
     }
 
     async fn of_archive(place: &Place, roster: &Arc<Roster>) -> anyhow::Result<Self> {
@@ -195,7 +205,8 @@ impl Source {
         let snapshot = Copier::resume(archive.clone()).await?.snapshot();
         fill::tell_of_holes(&archive, place, tree_of(&snapshot).size()).await?;
         let seal = archive.end().await?.map(|end| end.seal).filter(|seal| seal.verify(roster).is_ok());
-        Ok(Self::new(place.to_string(), snapshot, seal.map(|seal| seal.head)))
+        let first_mark = archive.shown_first_mark().await?;
+        Ok(Self { first_mark, ..Self::new(place.to_string(), snapshot, seal.map(|seal| seal.head)) })
     }
 
     fn of_offer(name: &str, offer: &Offer, roster: &Roster) -> anyhow::Result<Self> {
@@ -249,8 +260,21 @@ impl Source {
         heads.dedup_by_key(|head| head.size);
         heads.push(Head { round: last + 1, size: restored.size(), root: restored.root() });
         let changes = roster.transitions().cloned().collect();
-        Ok((End { changes, start: self.start.clone(), tail: entries, clock: None }, heads, lost))
+        let (start, recent, first_mark) = (self.start.clone(), recent(&tree, offers), self.first_mark);
+        Ok((End { changes, start, recent, tail: entries, first_mark, clock: None }, heads, lost))
     }
+}
+
+/// The longest run of entries that an offer proves to end this tree, without those that every voter has.
+fn recent(tree: &Frontier, offers: &[Named]) -> Vec<Entry> {
+    let mut runs = Vec::from_iter(offers.iter().map(|(_, offer)| &offer.recent));
+    runs.sort_by_key(|(before, _)| before.size());
+    let Some((before, entries)) = runs.into_iter().find(|(before, entries)| grown(before, entries) == *tree)
+    else {
+        return Vec::new();
+    };
+    let shortest = offers.iter().map(|(_, offer)| offer.size).min().unwrap_or(0);
+    entries.iter().skip(shortest.saturating_sub(before.size()) as usize).cloned().collect()
 }
 
 async fn best_source(roster: &Arc<Roster>, offers: &[Named], places: &[&Place]) -> anyhow::Result<Source> {
@@ -261,7 +285,8 @@ async fn best_source(roster: &Arc<Roster>, offers: &[Named], places: &[&Place]) 
     for (name, offer) in offers {
         sources.push(Source::of_offer(name, offer, roster).with_context(|| name.clone())?);
     }
-    longest(sources)
+    let first_mark = sources.iter().find_map(|source| source.first_mark);
+    Ok(Source { first_mark, ..longest(sources)? })
 }
 
 fn longest(sources: Vec<Source>) -> anyhow::Result<Source> {
@@ -309,8 +334,8 @@ fn check_offers(roster: &Roster, offers: &[Named], size: u64) -> anyhow::Result<
 }
 
 /// The date of a restore, which tells two restores apart. A clock that is behind the log's time may be wrong, or the
-/// nodes' clocks may have been, and only the operator knows which.
-fn date(roster: &Roster, given: Option<Timestamp>, logged: u64) -> anyhow::Result<u32> {
+/// nodes' clocks may have been, and only the operator knows which. Also returns the date if voters are to check it.
+fn date(last: u32, given: Option<Timestamp>, logged: u64) -> anyhow::Result<(u32, Option<u32>)> {
     let now = Timestamp::now().as_second();
     let wished = given.map_or(now, Timestamp::as_second);
     ensure!(
@@ -319,7 +344,7 @@ fn date(roster: &Roster, given: Option<Timestamp>, logged: u64) -> anyhow::Resul
     );
     let date = u32::try_from(wished.max(now));
     let date = date.ok().context("a restore's date must lie between 1970 and 2106")?;
-    let last = roster.params().restored_at;
+    let must_lie_ahead = i64::from(last) > now;
     let [own, reached, earlier] = [date.into(), logged, last.into()].map(|seconds| timestamp(1000 * seconds));
     ensure!(
         date > last,
@@ -327,11 +352,16 @@ fn date(roster: &Roster, given: Option<Timestamp>, logged: u64) -> anyhow::Resul
          ahead, add the time that has passed since it was made, and give the result as `--date`"
     );
     ensure!(
+        must_lie_ahead || wished <= now.saturating_add_unsigned(AHEAD_S_MAX),
+        "{own} lies ahead, so no later try could void this one's receipts: give `--date now`. To outdo a try that was \
+         dated ahead, also give its roster as `--outdo`"
+    );
+    ensure!(
         given.is_some() || logged <= u64::from(date) + AHEAD_S_MAX,
         "this machine's clock says {own}, and the log reaches to {reached}: set the clock. If it is right, and the \
          nodes' clocks were ahead, give `--date now`"
     );
-    Ok(date)
+    Ok((date, (!must_lie_ahead).then_some(date)))
 }
 
 /// Fails if a date lies ahead by a voter's own clock. No later try could void the receipts of such a restore.

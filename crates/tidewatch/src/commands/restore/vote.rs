@@ -5,14 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use serde::{Deserialize, Serialize};
 use tidewatch_archive::Place;
 use tidewatch_node::Node;
 use tidewatch_proof::{Entry, Purpose, Roster, Signers, Transition, VoteSignature};
 use tidewatch_protocol::{Log, reset_journal};
 use tidewatch_store::Store;
 
-use super::end::{End, grown, tree_of};
+use super::end::{End, grown};
 use super::folder::{self, Note};
 use super::{fill, propose, survivors};
 use crate::commands::roster::change_file::ChangeFile;
@@ -41,14 +40,6 @@ pub(super) struct SealArgs {
     /// The valley's roster
     #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
     roster: PathBuf,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Vote {
-    transition: Transition,
-    /// Whether its node has the whole restored log. The others fetch it from those that have.
-    holds_all: bool,
 }
 
 impl NodeArgs {
@@ -107,46 +98,48 @@ impl NodeArgs {
                 .await?;
         }
         let last = [transition.closing.order.clone(), transition.closing.mark.entry.clone()];
-        let rest = rest_of_log(&store, &end, &node)?.map(|rest| [rest, &last].concat());
-        let holds_all = rest.is_some();
+        let rest = [rest_of_log(&store, &end, &node)?, last.into()].concat();
 
         // The node must never vote in the old epoch again, whatever becomes of the restore.
         reset_journal(&mut store, None)?;
         tidewatch_node::install::declare_first_boot(&node, store)?;
-        Note::Voted(Box::new(transition.clone()), rest).write(&node)?;
-        warn(match holds_all {
-            true => format!("Node {id} holds all {} entries that are restored.", head.size),
-            false => format!("Node {id} will fetch the log from the nodes that hold it."),
-        });
-        Ok(say(serde_json::to_string(&Vote { transition, holds_all })?)?)
+        Note::Voted(Box::new(transition.clone()), Some(rest)).write(&node)?;
+        warn(format!("Node {id} holds all {} entries that are restored.", head.size));
+        Ok(say(serde_json::to_string(&transition)?)?)
     }
 }
 
-/// What leads from a node's log to the restored one, unless its log ends before the tail begins.
-fn rest_of_log<'a>(store: &Store, end: &'a End, node: &Node) -> anyhow::Result<Option<&'a [Entry]>> {
-    let (own, start) = (store.frontier(), tree_of(&end.start));
-    let Some(known) = own.size().checked_sub(start.size()) else { return Ok(None) };
-    let split = end.tail.split_at_checked(known as usize).filter(|(known, _)| grown(&start, known) == *own);
-    let (_, rest) = split.with_context(|| {
+/// What leads from a node's log to the restored one. A node that lacks any of it must not vote, or the seal could outlive its log.
+fn rest_of_log(store: &Store, end: &End, node: &Node) -> anyhow::Result<Vec<Entry>> {
+    let (own, restored, data) = (store.frontier(), end.tree(), node.config.data.display());
+    let carried = end.recent.iter().chain(&end.tail);
+    let first = restored.size().saturating_sub(carried.clone().count() as u64);
+    let known = own.size().checked_sub(first).with_context(|| {
         format!(
-            "FORK: {} holds another log than the one that is restored. Move it away, and let the node fetch the log once \
-             the others have been restored",
-            node.config.data.display()
+            "{data} lacks the entries from index {} to {first}, and a node votes only for a log that it holds. Run this again, \
+             and name an archive that has them. To get them from a disk that is left, first run `tidewatch archive copy --once \
+             --from-node CONFIG ARCHIVE` for its node. Or do without this node, if a quorum of others can vote",
+            own.size()
         )
     })?;
-    Ok(Some(rest))
+    let rest = Vec::from_iter(carried.skip(known as usize).cloned());
+    ensure!(
+        grown(own, &rest) == restored,
+        "FORK: {data} holds another log than the one that is restored. Move it away, and let the node fetch the log once the \
+         others have been restored"
+    );
+    Ok(rest)
 }
 
 impl SealArgs {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let (roster, mut votes) = (Roster::load(&self.roster)?, Vec::<Transition>::new());
-        let (params, mut signers, mut is_held) =
-            (roster.params(), Signers::new(roster.params().nodes), false);
+        let (params, mut signers) = (roster.params(), Signers::new(roster.params().nodes));
         for path in &self.votes {
             let name = path.display();
             let text = fs::read(path).with_context(|| format!("cannot read {name}"))?;
-            let Vote { transition: vote, holds_all } = serde_json::from_slice(&text)
-                .map_err(|_| anyhow!("{name} is not what `tidewatch restore node` prints"))?;
+            let vote: Transition = serde_json::from_slice(&text)
+                .map_err(|_| anyhow!("{name} is not what this release's `tidewatch restore node` prints"))?;
             let seal = &vote.closing.mark.seal;
             vote.closing.verify_path(params.epoch).with_context(|| name.to_string())?;
             let is_signed = seal.signers.fits(params.nodes)
@@ -161,7 +154,6 @@ impl SealArgs {
                 "{name} is from a node that has voted already"
             );
             signers.union_with(&seal.signers);
-            is_held |= holds_all;
             votes.push(vote);
         }
         let signatures = Vec::from_iter(votes.iter().map(|vote| vote.closing.mark.seal.signature));
@@ -170,11 +162,6 @@ impl SealArgs {
         seal.signers = signers;
         seal.signature = VoteSignature::sum(&signatures).context("the votes cannot be joined")?;
         let next = roster.follow(&transition)?;
-        ensure!(
-            is_held,
-            "none of these nodes holds the whole log. Add the vote of the node whose log `tidewatch restore propose` took, or \
-             run `tidewatch restore node` again with the archive that it took"
-        );
         copy::extend(&self.roster, &next)?;
         let (epoch, index) = (next.params().epoch, next.first_index());
         Ok(say(format!(

@@ -197,3 +197,13 @@ pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
         "faults": params.faults(),
     })
 }
+
+/// Has a reader ask for a later roster before it reads, and says so if too few nodes answer.
+pub(crate) async fn ask_around(reader: &tidewatch_client::Reader) {
+    if !reader.ask_around().await {
+        crate::output::warn(format!(
+            "Too few nodes answer to show that roster {} is current. If it is not, its retired keys could forge what follows.",
+            reader.roster().params().epoch
+        ));
+    }
+}

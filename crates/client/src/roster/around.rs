@@ -1,0 +1,117 @@
+//! Making sure, at a reader's start, that its roster has not been replaced.
+//!
+//! Whoever has a quorum of retired keys can forge all that is signed. So only the roster's addresses bear witness, and a forger
+//! must hold a quorum of those too, or keep all the others silent.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tidewatch_proof::{NodeId, Params, Receipt, Roster, SensorId};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Claim, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
+use crate::{ReadError, Reader};
+
+/// So many nodes at random stand for a larger valley, since a thin link cannot spare hundreds of requests.
+const SAMPLE: usize = 16;
+/// How long a start waits for a quorum of them. A reader must work in an outage too.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// How often a node is asked, after pauses that double. That spans a month.
+const TRIES: u32 = 20;
+
+/// What the nodes of the reader's present roster have said.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Awaited,
+    /// A quorum knows of no later roster.
+    Current,
+    /// Too few do, and all others have failed.
+    Unshown,
+    /// One has proved that the roster's epoch has ended.
+    Closed,
+}
+
+impl Reader {
+    /// Gives the nodes the chance to tell of a later roster, so call this before anything is read. Returns whether a quorum
+    /// knows of none after the one that the reader then has. If not, the rest are asked on in the background.
+    pub async fn ask_around(&self) -> bool {
+        let (reader, (told, mut verdict)) = (self.clone(), watch::channel(Verdict::Awaited));
+        tokio::spawn(async move {
+            let mut rosters = reader.seals.rosters();
+            loop {
+                let roster = rosters.borrow_and_update().clone();
+                tokio::select! {
+                    biased;
+                    _ = rosters.changed() => told.send_modify(|it| *it = Verdict::Awaited),
+                    () = reader.ask_sample(&roster, &told) => return,
+                }
+            }
+        });
+        loop {
+            let wait = match *verdict.borrow_and_update() {
+                Verdict::Current => return true,
+                Verdict::Unshown => return false,
+                Verdict::Awaited => WAIT_MAX,
+                Verdict::Closed => TRANSITION_TIME_MAX,
+            };
+            if !matches!(timeout(wait, verdict.changed()).await, Ok(Ok(()))) {
+                return false;
+            }
+        }
+    }
+
+    async fn ask_sample(&self, roster: &Roster, told: &watch::Sender<Verdict>) {
+        let sample = Vec::from_iter(self.order().into_iter().take(SAMPLE));
+        let quorum = Params { nodes: sample.len(), ..roster.params() }.quorum();
+        let tries = |node| {
+            Box::pin(stream::unfold(Some(0), move |tried: Option<u32>| async move {
+                let tried = tried.filter(|&it| it < TRIES)?;
+                sleep(WAIT_MAX * ((1 << tried) - 1)).await;
+                let word = self.word_of(node, roster).await;
+                Some(((word, tried == 0), (word != Verdict::Current).then_some(tried + 1)))
+            }))
+        };
+        let (mut words, mut witnesses, mut settled) =
+            (stream::select_all(sample.iter().copied().map(tries)), 0, 0);
+        while let Some((word, is_first)) = words.next().await {
+            witnesses += usize::from(word == Verdict::Current);
+            settled += usize::from(is_first && word != Verdict::Awaited);
+            let verdict = match word {
+                _ if *told.borrow() == Verdict::Closed => continue,
+                Verdict::Closed => word,
+                _ if witnesses >= quorum => Verdict::Current,
+                _ if settled == sample.len() => Verdict::Unshown,
+                _ => continue,
+            };
+            told.send_replace(verdict);
+            if verdict == Verdict::Current {
+                return;
+            }
+        }
+    }
+
+    /// What one node says. Its answer also has the reader's roster brought up to the epoch that it names.
+    async fn word_of(&self, node: NodeId, roster: &Roster) -> Verdict {
+        let Ok(Ok(status)) = timeout(TRANSITION_TIME_MAX, self.http.roster_status(node)).await else {
+            return Verdict::Unshown;
+        };
+        if (Claim { epoch: status.epoch, hash: status.roster }).is_known_to(roster) {
+            return Verdict::Current;
+        }
+        // The closing is short, so it gets through where a long change does not.
+        match timeout(STATUS_TIME_MAX, self.http.closing(node, roster.params().epoch)).await {
+            Ok(Ok(closing)) if closing.verify(roster).is_ok() => Verdict::Closed,
+            _ => Verdict::Awaited,
+        }
+    }
+
+    /// The same as [`Reader::last`], for a sensor's start. A sensor drops what it has a receipt for, so this
+    /// also [asks around](Self::ask_around), once for all clones, and only when the link is known to work.
+    pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
+        let epoch = self.roster().params().epoch;
+        let last = self.last(sensor).await?;
+        self.asked_around.get_or_init(async || _ = self.ask_around().await).await;
+        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
+    }
+}
