@@ -38,7 +38,7 @@ The comparison is now tied to a fresh head, since a liar could have answered it 
 
 ## The first answer
 
-Retired keys can sign anything, so only addresses bear witness. A client went by the first of three answers, and now waits for a quorum of up to 16 nodes. A node that shows the epoch's closing has the client wait for the change, however slow that is.
+Retired keys can sign anything, so only addresses bear witness. A client went by the first of three answers, and now waits for a quorum of up to 16 nodes. A node that shows the epoch's closing has the client wait up to a minute for the change. Our first form then went on under the closed roster, and believed the forger. It now fails.
 To ask a true quorum of 1,000 nodes would take 667 connections at each start. To refill a window of requests as answers come would favour a forger, who answers first.
 A start now takes 2 s when over a third of the sample hangs. To refuse then would stop each gauge that reaches only one node, and each reader in an outage. So the client goes on, and asks the silent nodes again after pauses that double.
 

@@ -10,7 +10,7 @@ use tidewatch_proof::{NodeId, Params, Receipt, Roster, SensorId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Claim, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
+use super::{Claim, Currency, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
 use crate::{ReadError, Reader};
 
 /// So many nodes at random stand for a larger valley, since a thin link cannot spare hundreds of requests.
@@ -33,9 +33,9 @@ enum Verdict {
 }
 
 impl Reader {
-    /// Gives the nodes the chance to tell of a later roster, so call this before anything is read. Returns whether a quorum
-    /// knows of none after the one that the reader then has. If not, the rest are asked on in the background.
-    pub async fn ask_around(&self) -> bool {
+    /// Gives the nodes the chance to tell of a later roster, so call this before anything is read. Returns what they have
+    /// shown of the one that the reader then has. Unless that is current, they are asked on in the background.
+    pub async fn ask_around(&self) -> Currency {
         let (reader, (told, mut verdict)) = (self.clone(), watch::channel(Verdict::Awaited));
         tokio::spawn(async move {
             let mut rosters = reader.seals.rosters();
@@ -49,14 +49,14 @@ impl Reader {
             }
         });
         loop {
-            let wait = match *verdict.borrow_and_update() {
-                Verdict::Current => return true,
-                Verdict::Unshown => return false,
-                Verdict::Awaited => WAIT_MAX,
-                Verdict::Closed => TRANSITION_TIME_MAX,
+            let (wait, otherwise) = match *verdict.borrow_and_update() {
+                Verdict::Current => return Currency::Current,
+                Verdict::Unshown => return Currency::Unshown,
+                Verdict::Awaited => (WAIT_MAX, Currency::Unshown),
+                Verdict::Closed => (TRANSITION_TIME_MAX, Currency::Replaced),
             };
             if !matches!(timeout(wait, verdict.changed()).await, Ok(Ok(()))) {
-                return false;
+                return otherwise;
             }
         }
     }
@@ -111,7 +111,15 @@ impl Reader {
     pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
         let epoch = self.roster().params().epoch;
         let last = self.last(sensor).await?;
-        self.asked_around.get_or_init(async || _ = self.ask_around().await).await;
+        let ask = async || match self.ask_around().await {
+            Currency::Replaced => Err(ReadError {
+                asked: 1,
+                failed: 1,
+                last: "the roster has been replaced by one that cannot be fetched".into(),
+            }),
+            _ => Ok(()),
+        };
+        self.asked_around.get_or_try_init(ask).await?;
         if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
     }
 }

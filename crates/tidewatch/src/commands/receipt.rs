@@ -29,7 +29,7 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         block_on(async {
             let (mut reader, started) = (self.connect.reader(self.connect.roster()?, None)?, Instant::now());
-            crate::commands::roster::ask_around(&reader).await;
+            crate::commands::roster::ask_around(&reader).await?;
             let ask = async |reader: &Reader| {
                 reader
                     .time_proof(self.index)

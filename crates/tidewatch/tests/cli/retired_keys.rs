@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use tidewatch_archive::MadeUpLog;
 use tidewatch_proof::SensorId;
 use tidewatch_proof::secret_file;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::changes::{enact, pilot, prepare_newcomer};
 use crate::harness::{Site, eventually};
@@ -258,29 +259,35 @@ fn no_history_gauge_or_submission_with_an_old_roster_is_taken_in_by_a_forger_at_
     assert!(log.contains("3.333") && log.contains("4.444"), "{log}");
 }
 
-/// Has `old.toml` reach the true nodes through stand-ins, which wait so long before they answer for these paths.
-fn slow_down(site: &Site, paths: &'static str, delay: Duration) -> tokio::runtime::Runtime {
-    let present = site.read("roster.toml");
-    site.write("roster.toml", &site.read("old.toml"));
-    let stand_ins = stand_in(site, 4, move |_, path: String, truth| async move {
-        if path.starts_with(paths) {
-            tokio::time::sleep(delay).await;
-        }
-        truth.await
-    });
-    site.write("roster.toml", &present);
-    stand_ins
-}
-
 #[test]
 fn a_reader_with_an_old_roster_takes_no_forgery_from_two_addresses_that_answer_first() {
     let [site, _forger] = beside_a_forger(2);
-    for (paths, ms) in [("/v1/roster", 300), ("/v1/roster/changes", 5000)] {
-        let _slow = slow_down(&site, paths, Duration::from_millis(ms));
-        let history = site.output("history 0 --roster stand-ins.toml --node 0", "");
-        let shown = String::from_utf8_lossy(&history.stdout);
-        assert!(shown.contains("9.999") && !shown.contains("0.111"), "the forgery is believed: {history:?}");
+    let (runtime, mut old) = (tokio::runtime::Runtime::new().unwrap(), site.read("old.toml"));
+    for own in [2, 3].map(|node| site.address(node)) {
+        let slow = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        old = old.replace(&format!("http://{own}\""), &format!("http://{}\"", slow.local_addr().unwrap()));
+        runtime.spawn(async move {
+            while let Ok((mut client, _)) = slow.accept().await {
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                    tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(own).await?).await
+                });
+            }
+        });
     }
+    site.write("old.toml", &old);
+    let history = site.run("history 0 --roster old.toml --node 0", "");
+    assert!(history.contains("9.999") && !history.contains("0.111"), "the forgery is believed: {history}");
+}
+
+#[test]
+fn a_reader_reads_nothing_under_a_roster_whose_closing_it_has_seen() {
+    let [site, _forger] = beside_a_forger(2);
+    site.write("roster.toml", &site.read("old.toml"));
+    let _cut = stand_in(&site, 4, async |_, path: String, truth| {
+        truth.await.filter(|_| !path.starts_with("/v1/roster/changes"))
+    });
+    assert!(site.fail("history 0 --roster stand-ins.toml --node 0", "").contains("has been replaced"));
 }
 
 /// A valley that has never changed, and whose other nodes are out of reach, gives just the same answers.

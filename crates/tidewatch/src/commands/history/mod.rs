@@ -86,7 +86,7 @@ impl Question {
         let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_sensor(roster, gauge)).collect();
         let (roster, sensors): (_, Vec<_>) = self.connect.find(self.connect.roster()?, find).await?;
         let reader = self.connect.reader(roster, None)?;
-        crate::commands::roster::ask_around(&reader).await;
+        crate::commands::roster::ask_around(&reader).await?;
         let answered = reader.history(&sensors, span, keep).await.context("cannot read the history")?;
         Ok((reader, answered))
     }

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
 use serde_json::json;
+use tidewatch_client::Reader;
+use tidewatch_client::roster::Currency;
 use tidewatch_node::install;
 use tidewatch_proof::{Authority, Roster, RosterFile, Salt};
 
@@ -199,11 +201,16 @@ pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
 }
 
 /// Has a reader ask for a later roster before it reads, and says so if too few nodes answer.
-pub(crate) async fn ask_around(reader: &tidewatch_client::Reader) {
-    if !reader.ask_around().await {
+pub(crate) async fn ask_around(reader: &Reader) -> anyhow::Result<()> {
+    let (currency, epoch) = (reader.ask_around().await, reader.roster().params().epoch);
+    anyhow::ensure!(
+        currency != Currency::Replaced,
+        "roster {epoch} has been replaced by one that cannot be fetched: give the valley's present roster"
+    );
+    if currency == Currency::Unshown {
         crate::output::warn(format!(
-            "Too few nodes answer to show that roster {} is current. If it is not, its retired keys could forge what follows.",
-            reader.roster().params().epoch
+            "Too few nodes answer to show that roster {epoch} is current. If it is not, its retired keys could forge what follows."
         ));
     }
+    Ok(())
 }
