@@ -42,4 +42,4 @@ Retired keys can sign anything, so only addresses bear witness. A client went by
 To ask a true quorum of 1,000 nodes would take 667 connections at each start. To refill a window of requests as answers come would favour a forger, who answers first.
 A start now takes 2 s when over a third of the sample hangs. To refuse then would stop each gauge that reaches only one node, and each reader in an outage. So the client goes on, and asks the silent nodes again after pauses that double.
 
-In all, 331 lines of source came and 128 went.
+In all, 346 lines of source came and 128 went.

@@ -130,11 +130,10 @@ fn a_valley_is_restored_from_an_archive_that_begins_later() {
 #[test]
 fn a_late_archive_places_the_first_mark_only_where_nothing_that_is_left_can_show_it() {
     let mut guided = half_dropped();
-    guided.site.submit(1, "level=9.9");
     guided.site.run("archive copy --once --from 8192 east", "");
-    let history = |site: &Site| site.run("history 1 --since 2d --format csv", "");
-    let before = history(&guided.site);
-    assert!(before.contains("9.9"), "{before}");
+    let dating = |site: &Site| site.get(0, "/v1/receipts/9000/time")["mark"]["entry"].clone();
+    let before = dating(&guided.site);
+    assert!(before.is_string(), "{before}");
     (0..2).for_each(|archive| guided.stop_archive(archive));
     let site = &mut guided.site;
     site.nodes.fill_with(|| None);
@@ -158,7 +157,7 @@ fn a_late_archive_places_the_first_mark_only_where_nothing_that_is_left_can_show
         (0..3).for_each(|node| site.start_node(node));
         site.submit(2, "level=1");
         assert_eq!(site.get(0, "/v1/roster")["first_mark"], taken, "{word} beside {others:?}");
-        assert_eq!(history(site), before);
+        assert_eq!(dating(site), before);
         site.nodes.fill_with(|| None);
     }
 }

@@ -236,7 +236,8 @@ fn a_restore_makes_do_with_the_last_archive_and_takes_nothing_on_its_word() {
     archives.stop_north();
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[01]/data");
-    site.restore_stopped(&[]);
+    site.restore_stopped(&["south"]);
+    site.lose_disks([0]);
     archives.lies.lock().unwrap().clear();
     (0..4).for_each(|node| site.start_node(node));
     for node in 0..2 {
@@ -258,10 +259,12 @@ fn restored_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
     archives.stop_north();
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[012]/data");
-    site.restore_stopped(&[]);
+    site.restore_stopped(&["south"]);
+    site.lose_disks([0]);
     (0..4).for_each(|node| site.start_node(node));
-    (0..3).for_each(|node| drop(site.node(node).wait_for("from a snapshot")));
+    site.node(0).wait_for("from a snapshot");
     site.submit(1, "level=1");
+    assert!((1..3).all(|node| floor(site, node) > 8000));
 }
 
 #[test]
