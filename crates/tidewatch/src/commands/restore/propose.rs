@@ -88,11 +88,7 @@ impl Args {
         survivors::check(&roster, size, ignored).await?;
         let absent = check_offers(&roster, &offers, size)?;
 
-        let outdone =
-            self.outdo.as_deref().map(Roster::load).transpose()?.map_or(roster.params(), |it| it.params());
-        ensure!(outdone.network == roster.params().network, "the roster in --outdo is from another valley");
-        let last = outdone.restored_at.max(roster.params().restored_at);
-        let (date, clock) = date(last, self.date, mark.time.seconds().unwrap_or(0))?;
+        let (date, clock) = date(self.last_date(&roster)?, self.date, mark.time.seconds().unwrap_or(0))?;
         let nonces = Vec::from_iter(offers.iter().map(|(_, offer)| offer.nonce));
         let text = Change { restored_at: Some(date), ..Change::to(&roster) }.to_text()?;
         let mut file = ChangeFile::new(text.restoring(&heads, &nonces)?);
@@ -139,6 +135,14 @@ impl Args {
             self.change.display()
         ));
         Ok(say(lines.join("\n"))?)
+    }
+
+    /// The date of the latest restore that is known, which this one must outdo.
+    fn last_date(&self, roster: &Roster) -> anyhow::Result<u32> {
+        let own = roster.params();
+        let outdone = self.outdo.as_deref().map(Roster::load).transpose()?.map_or(own, |it| it.params());
+        ensure!(outdone.network == own.network, "the roster in --outdo is from another valley");
+        Ok(outdone.restored_at.max(own.restored_at))
     }
 
     /// The offers with their names, and the archives.
