@@ -37,5 +37,6 @@ None of these was built, so they have no figures.
 - The first step was at first held only if no node had answered at the start. A node that answers may be behind, so it is now always held, which also took less code.
 - Words such as `bad` at first counted in any field that ends in `status` or `quality`. A bad `gps_quality` would then have hidden a flood. They count only in a field of just such a name.
 - A foreign entry at first made the next step stale whenever none had come since the start. After a restart, the stale one was already waiting, and a second, true step was lost. The test of a copy that is restarted showed it.
+- The names were first hashed with BLAKE3, and compared as new strings. A dry run of 200,000 JSON rows of six fields then took 21% more processor time, and one of 400,000 CSV rows 7% more. With FNV and no allocation, that is 8% and 1%. Each figure compares medians of three alternating runs of an optimised development build on a busy machine.
 
 With the tests that stand beside them, 749 lines of source came and 152 went. The aim of a smaller source is missed: each fact needed code to read it.

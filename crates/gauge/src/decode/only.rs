@@ -84,6 +84,7 @@ impl Pass<'_> {
 
     /// What a row has in the fields of `series` or `frame`, unless they are all empty.
     pub(super) fn text_for(&self, test: Test, cells: &[Cell<'_>]) -> Option<String> {
+        self.declaration.conditions.iter().find(|it| it.test == test)?;
         let is_for = |cell: &&Cell<'_>| match cell.role {
             Role::Condition(nth) => self.declaration.conditions[usize::from(nth)].test == test,
             _ => false,

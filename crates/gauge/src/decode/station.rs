@@ -7,8 +7,8 @@ use serde_json::Value;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
+use super::Pass;
 use super::unit_field::MEMBERS_MAX;
-use super::{Pass, digest};
 
 /// The labels of the names that are in no field.
 const TOPIC: u32 = 0;
@@ -38,18 +38,27 @@ impl Name {
     }
 }
 
-pub(super) fn label(place: &str) -> u32 {
-    digest(&[place.to_lowercase().as_bytes()]) as u32
+/// FNV-1a, since each row needs several, and nobody gains by making a gauge's own input collide.
+fn hash(bytes: impl IntoIterator<Item = u8>) -> u32 {
+    bytes.into_iter().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+/// Of the field to which these names lead.
+pub(super) fn label<'a>(way: impl IntoIterator<Item = &'a str>) -> u32 {
+    hash(way.into_iter().flat_map(|name| name.bytes().chain([0])).map(|byte| byte.to_ascii_lowercase()))
 }
 
 /// Whether a field of this name holds a station's, as `site`, `STATIONS_ID` and `code_station` do.
 pub(super) fn is_naming(field: &str) -> bool {
-    let field = String::from_iter(
-        field.chars().filter(char::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase()),
-    );
-    let mut untagged =
-        TAGS.iter().flat_map(|tag| [field.strip_suffix(tag), field.strip_prefix(tag)]).flatten();
-    PLACES.contains(&&*field) || untagged.any(|word| PLACES.contains(&word) || THINGS.contains(&word))
+    let (mut letters, mut length) = ([0; 24], 0);
+    for (place, letter) in letters.iter_mut().zip(field.bytes().filter(u8::is_ascii_alphanumeric)) {
+        (*place, length) = (letter.to_ascii_lowercase(), length + 1);
+    }
+    let field = &letters[..length];
+    let is_tag = |rest: &[u8]| TAGS.iter().any(|tag| tag.as_bytes() == rest);
+    let is_tagged = |word: &[u8]| field.strip_prefix(word).or(field.strip_suffix(word)).is_some_and(is_tag);
+    PLACES.iter().any(|word| word.as_bytes() == field)
+        || PLACES.iter().chain(&THINGS).any(|word| is_tagged(word.as_bytes()))
 }
 
 /// Adds the names in a JSON object, to which the members of the `way` lead. It leaves out its member `inner`, which has
@@ -75,7 +84,7 @@ pub(super) fn gather(
             Value::Number(number) => number.to_string(),
             _ => continue,
         };
-        names.extend(Name::new(label(&format!("{}.{field}", way.join("."))), &text));
+        names.extend(Name::new(label(way.iter().copied().chain([&**field])), &text));
     }
 }
 
@@ -102,9 +111,9 @@ impl Pass<'_> {
         }
         let known = &mut self.state.added.stations.1;
         for name in names {
-            let key = digest(&[&[kind.0], &name.label.to_le_bytes()]) as u32;
+            let key = hash(name.label.to_le_bytes().into_iter().chain([kind.0]));
             // A spreadsheet drops the zeros before a number.
-            let own = digest(&[name.text.trim_start_matches('0').as_bytes()]) as u32;
+            let own = hash(name.text.trim_start_matches('0').bytes());
             match known.iter().find(|it| it.0 == key) {
                 None if known.len() < NAMES_MAX => known.push((key, own)),
                 Some(&(_, first)) if first != own => {

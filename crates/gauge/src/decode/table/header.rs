@@ -113,7 +113,7 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     pass.state.added.telling_columns = telling;
     let naming = (0..=u16::MAX).zip(&names).filter(|(_, name)| station::is_naming(name));
     pass.state.added.naming_columns =
-        naming.map(|(place, name)| (place, station::label(name))).take(NAMING_COLUMNS_MAX).collect();
+        naming.map(|(place, name)| (place, station::label([&**name]))).take(NAMING_COLUMNS_MAX).collect();
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {
