@@ -1,0 +1,47 @@
+# Clocks that gain, old invalid values, and liars near a gauge
+
+Three wrong answers of the gates each came from a bound that was chosen for cost. A fourth, of histories, is still open.
+
+## A clock that gains
+
+A window runs on the gauge's dates. With a millimetre a minute and a clock 5% fast, ten minutes of dates hold 9.5 mm, so a rule of 9.9 mm said `clear` in a flood. Only a gain does harm: a clock that loses makes the window too long, which errs toward `alert`.
+
+The options, of which only the last was built:
+
+- **A second window by log time.** A backlog lands in one log time, so each outage in rain would cost a window of `unknown`. It would also double a gauge's memory.
+- **Always widening by the lag of log time.** A right clock would then never be `clear` at its threshold, and a window of 20 s would double.
+- **Widening by the gain that the readings show.** A gain shows as delays that shrink. The rule keeps the greatest delay since each log time, in at most 16 steps, and lengthens window and hold by the fall and 10 s more. A fall of up to 10 s is the lag of log time, and counts for nothing.
+
+A link that recovers shrinks delays too. So a delay counts only if two uploads running have it, and they keep pace with log time. That leaves out a lone late upload and a backlog that drains. The gain bears only on being low. Alerts still go by the dates, so such a flood is `unknown`.
+
+| The `disorder` search, seeds 0 to 399, 26,400 worlds | Before | After |
+|---|--:|--:|
+| `clear` in a flood | 0 | 0 |
+| Floods missed | 57 | 57 |
+| Calm answers that are `clear` | 57.135% | 57.118% |
+| False alerts | 9,724 | 9,738 |
+
+The aim was no loss in any of these, and the last two miss it. All 14 false alerts and 92% of the lost answers are under the clock that gives only every fifth minute, which truly leaps forward. Why that adds false alerts is not traced. The other answers are lost after outages. With a right clock and no outage, every count is the same.
+
+That search has no drift, so `cases/drifts.rs` has one of its own: 1,000 worlds with rates from 5% slow to 10% fast, and a step of up to a minute. Without the widening 152 of them are `clear` in a flood, and with it none is. The flood there is that of a window 20 s shorter, for the reason given below. Its first form passed for the wrong reason, since its rule was over eight gauges of which one reported. Its demand for some `clear` answers showed that.
+
+The gauges of a large rule kept only 63 buckets, which a widened window can outreach. They now keep two minutes more, which is 2 buckets for a window of an hour, and 12 for ten minutes. A window that outreaches those too is in doubt.
+
+What remains cannot be seen. A clock that gains 20 s while the lag of log time falls by 10 s leaves the same log as a right clock while that lag grows by 10 s. So does any gain on a link that slows by as much.
+
+## An invalid value from long ago
+
+An edited rule read at least 50,000 entries again, and a gauge that went high before those stayed high. Reading the whole log at each edit had been rejected for its cost. But a figure cites its readings, among them the greatest of each bucket. So the rule fetches the cited entries that are old, and only if one is now invalid does it read again from its reach before that figure. The log then says whether the other readings still make a flood. If the nodes cannot give that part in time, the gauge stays high.
+
+## Liars near a gauge
+
+A gauge and its follower went round 32 nodes at most, one every 4 s, since a node forgets a follower's wish after two minutes. A round now has at most 28 steps, each of as many nodes as that takes: 12 among 1,000 nodes. A follower of several gauges goes round all nodes, which is 36 in a step. A gauge sends nothing unless readings wait. A follower keeps to the nearest 32 unless it is stale or a rule is `unknown`.
+
+The nearest correct node in reach of both has only liars and unreachable nodes before it, so it is on both rounds. A node that had failed once used to leave the round for good, and now stays. This is tested on the schedule alone, and not on 1,000 real nodes.
+
+## A reading that is dated days ahead
+
+A history can still miss one. No proof can leave out the earlier log unless something sealed bounds its dates, and a sensor's state holds only numbers and hash chains. Searching all by default would read 16 million entries for a year of 2 s readings. A node's own index of such readings would prove nothing.
+The cure is the latest date so far in `SensorState`. It changes the state tree, and so every verifier, and has not been tried.
+
+The source gained about 120 lines, apart from tests.
