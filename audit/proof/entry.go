@@ -9,7 +9,7 @@ import (
 )
 
 // An entry's first byte.
-const readingKind, gapKind, orderKind, markKind, packKind, firstSkippedKind = 1, 2, 3, 4, 5, 128
+const readingKind, gapKind, orderKind, markKind, packKind, sheetKind, firstSkippedKind = 1, 2, 3, 4, 5, 6, 128
 
 // The writers that are no sensors.
 const authority, Ledger = 1 << 20, 1<<20 + 1
@@ -55,7 +55,8 @@ func (e Entry) at(offset int) []byte {
 func (e Entry) IsReading() bool        { return e.at(0)[0] == readingKind }
 func (e Entry) IsGap() bool            { return e.at(0)[0] == gapKind }
 func (e Entry) IsPack() bool           { return e.at(0)[0] == packKind }
-func (e Entry) IsOfSensor() bool       { return e.IsReading() || e.IsGap() || e.IsPack() }
+func (e Entry) IsSheet() bool          { return e.at(0)[0] == sheetKind }
+func (e Entry) IsOfSensor() bool       { return e.IsReading() || e.IsGap() || e.IsPack() || e.IsSheet() }
 func (e Entry) Equal(other Entry) bool { return bytes.Equal(e, other) }
 func (e Entry) Sensor() int            { return int(little.Uint32(e.at(1))) }
 
@@ -115,6 +116,8 @@ func (e Entry) WellFormed() bool {
 		return len(e) == gapBytes && e.First() <= e.Last() && e.Last()-e.First() < 1<<20
 	case packKind:
 		return e.First() < e.Last() && hasBody(65) && len(e.Rows()) == int(e[22]) && string(Packed(e.Rows())) == e.Payload()
+	case sheetKind:
+		return hasBody(69)
 	case orderKind:
 		return e.Sensor() == authority && e.TimeMs() == 0 && hasBody(63)
 	case markKind:
@@ -131,7 +134,7 @@ var checkedEntries verdicts
 
 // Authentic says whether an active sensor of the edition signed the entry, by the rules of ZIP-215.
 func (d *Edition) Authentic(e Entry) bool {
-	if !e.IsOfSensor() || !e.WellFormed() || !d.Knows(e.Sensor()) {
+	if !e.IsOfSensor() || !e.WellFormed() || !d.Knows(e.Sensor()) || d.Sensors[e.Sensor()].Officer != e.IsSheet() {
 		return false
 	}
 	return checkedEntries.of([...]any{d, string(e)}, func() bool {

@@ -39,11 +39,12 @@ type Node struct {
 	UDP, HTTP       string
 }
 
-// Sensor is one gauge of the roster.
+// Sensor is one gauge of the roster, or an officer.
 type Sensor struct {
 	Key          Hex
 	Name, Status string
 	Allowance    uint32
+	Officer      bool
 }
 
 // Authority is who may change the roster.
@@ -91,7 +92,8 @@ func ParseRoster(text string) (*Roster, error) {
 		}
 		identity = Pack(tag("tidewatch/2/network"), digest(identity), file.Salt, max(file.Protocol, 1), first.Authority.digest())
 		for _, sensor := range first.Sensors {
-			identity = append(identity, Pack(sensor.Status != "revoked", sensor.Allowance)...)
+			flags := Pack(sensor.Status != "revoked")[0] | Pack(sensor.Officer)[0]<<1
+			identity = append(identity, Pack(flags, sensor.Allowance)...)
 		}
 	}
 	first.Hash, first.SeatedIn = digest(identity), 1

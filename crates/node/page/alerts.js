@@ -54,7 +54,7 @@ function tally({ level_above: above = null }, high) {
   return [over > 0 && `${plural(over, "gauge")} now`, held > 0 && `${count(held)} back under, but not yet clear`];
 }
 
-export function showAlerts({ river, gauges, isRiverOld }, choose) {
+export function showAlerts({ river, sensors, isRiverOld }, choose) {
   if (!river) return;
   const rules = standing(river.rules);
   const clear = `${count(river.rules.length - rules.length)} of ${plural(river.rules.length, "rule")} ${isRiverOld ? "last seen " : ""}clear`;
@@ -68,7 +68,7 @@ export function showAlerts({ river, gauges, isRiverOld }, choose) {
     write(title, isAlert ? (rule.headline ?? rule.name) : `Unknown: ${rule.name}`);
     write(advice, (isAlert ? rule.instruction : rule.why) ?? "");
     const severity = isAlert && rule.severity !== "Unknown" && rule.severity;
-    const high = rule.high.flatMap((id) => gauges[id] ?? []).sort((a, b) => b.excess - a.excess);
+    const high = rule.high.flatMap((id) => sensors[id] ?? []).sort((a, b) => b.excess - a.excess);
     write(detail, joined([severity, rule.area, rule.condition, ...tally(rule, high)]));
     arrange(named, high.slice(0, NAMED_MAX), (gauge) => make("button", { onclick: () => choose(gauge) }, gauge.name));
   });

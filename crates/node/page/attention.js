@@ -20,13 +20,13 @@ export function showConcerns(view) {
   $("#concerns").replaceChildren(...items);
 }
 
-function concerns({ status: { protocol, disk, margin }, nodes, gauges, river, isRiverOld, isStale }) {
+function concerns({ status: { protocol, disk, margin }, nodes, sensors, gauges, river, isRiverOld, isStale }) {
   const listed = (tone, names, noun, what) => names.length > 0 && [tone, `${plural(names.length, noun)} ${what}`, some(names)];
   const nodesThatAre = (state) => nodes.filter((node) => node.state === state).map((node) => `node ${nodeName(node)}`);
   const gaugesThatAre = (state) => gauges.filter((gauge) => river && gauge.state === state).map((gauge) => gauge.name);
   return [
     isStale && ["bad", "This view is not current", "The river may be higher than it is shown."],
-    listed("lie", protocol.equivocating_sensors.map((id) => gauges[id].name), "gauge", "signed two payloads"),
+    listed("lie", protocol.equivocating_sensors.map((id) => sensors[id].name), "gauge", "signed two payloads"),
     listed("lie", nodesThatAre("lying"), "node", "caught lying"),
     protocol.journal_lost && ["bad", "This node lost its journal", "For now it counts as a faulty node."],
     disk.damaged_pieces > 0 && ["bad", "This node's log is damaged", `${count(disk.damaged_pieces)} of its pieces must be fetched again.`],

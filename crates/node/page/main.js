@@ -69,8 +69,8 @@ async function askRiver() {
   Object.assign(view, { hasRiverFailed: !river, riverAskedAt: Infinity });
   if (!river) return;
   Object.assign(view, { river, riverAt: performance.now() });
-  for (const gauge of view.gauges) {
-    [gauge.stateNow, gauge.ageS, gauge.periodS, gauge.level, gauge.warning, gauge.owed, gauge.stateWhenLogged] = river.gauges[gauge.id];
+  for (const [place, gauge] of view.gauges.entries()) {
+    [gauge.stateNow, gauge.ageS, gauge.periodS, gauge.level, gauge.warning, gauge.owed, gauge.stateWhenLogged] = river.gauges[place];
     // However old its reading: a gauge may report seldom, or have drowned.
     const isJudged = gauge.level !== null && gauge.warning !== null && gauge.state !== "revoked";
     gauge.excess = isJudged ? gauge.level - gauge.warning : -Number.MAX_VALUE;
@@ -123,7 +123,8 @@ function reveal(gauge) {
 function begin(roster) {
   const unknown = { stateNow: "unheard", level: null, warning: null, excess: -Number.MAX_VALUE };
   view.nodes = roster.nodes.map(([url, km, isFounder, name], id) => ({ id, name, url, km, isFounder }));
-  view.gauges = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
+  view.sensors = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
+  view.gauges = view.sensors.filter(({ id }) => !roster.officers.includes(id));
   parts = [
     () => showAlerts(view, reveal),
     list(view, reveal),
@@ -136,7 +137,7 @@ function begin(roster) {
     () => showConcerns(view),
   ];
   const asked = new URLSearchParams(location.search);
-  const linked = view.gauges[Number.parseInt(asked.get("gauge"), 10)];
+  const linked = view.gauges.find(({ id }) => id === Number.parseInt(asked.get("gauge"), 10));
   if (linked) choose(linked, SPANS_S.find((span) => span === Number(asked.get("span"))));
   poll(READINGS_EVERY_MS, askRiver);
   poll(READINGS_EVERY_MS, askCurve);

@@ -6,6 +6,7 @@
 //! order    3 | 2^20 u32   | epoch u64  | 0 u64       | length u8 | body
 //! mark     4 | 2^20+1 u32 | round u64  | time u64    | length u8 | body
 //! pack     5 | sensor u32 | number u64 | time_ms u64 | length u8 | count u8 | rows | signature
+//! sheet    6 | sensor u32 | number u64 | time_ms u64 | length u8 | place u16 | count u16 | bytes | signature
 //! ```
 //!
 //! Integers are little-endian. Kinds from 128 on are reserved for further
@@ -24,13 +25,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use self::reading::Reading;
 use crate::pack::Rows;
 use crate::params::tagged;
-use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, hex_list, mark, merkle};
+use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, Sheet, hex_list, mark, merkle};
 
 const READING: u8 = 1;
 const GAP: u8 = 2;
 const ORDER: u8 = 3;
 pub(crate) const MARK: u8 = 4;
 pub(crate) const PACK: u8 = 5;
+pub(crate) const SHEET: u8 = 6;
 const SKIPPABLE_MIN: u8 = 128;
 const SENSOR_AT: usize = 1;
 /// A reading's number, or a gap's `from`.
@@ -101,7 +103,7 @@ impl Signable for Payload {
 
 /// A well-formed leaf of the log, whose signature may yet be false. Cheap to clone; hex in JSON.
 ///
-/// Only a sensor's entries have [`Entry::payloads`]. The others have writers that are in no roster.
+/// Only a gauge's entries have [`Entry::payloads`]. An officer's are [sheets](Sheet), and the others have writers that are in no roster.
 #[derive(Clone, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
 #[cfg_attr(feature = "openapi", schema(pattern = "^([0-9a-fA-F]{2}){85,182}$"))]
@@ -243,7 +245,7 @@ impl Entry {
     /// Whether it says all that another of its sensor's entries does.
     pub fn includes(&self, other: &Self) -> bool {
         let mut own = self.payloads();
-        other.payloads().all(|payload| own.any(|it| it == payload))
+        self.sheet() == other.sheet() && other.payloads().all(|payload| own.any(|it| it == payload))
     }
 
     /// Whether the two have different readings for one number.
@@ -281,6 +283,12 @@ impl Entry {
         self.is_gap().then(|| Gap { sensor: self.sensor(), from: self.first_number(), to: self.number() })
     }
 
+    /// The sheet of an officer's statement, if it is one.
+    pub fn sheet(&self) -> Option<Sheet<'_>> {
+        let body = self.is_sheet().then(|| &self.payload_bytes()[HEADER_BYTES..])?;
+        Sheet::read(self.sensor(), self.number(), u64::from_le_bytes(self.field(SECOND_AT)), body)
+    }
+
     /// The mark, if it is one.
     pub fn mark(&self) -> Option<Mark> {
         let body = self.body(MARK)?;
@@ -297,9 +305,14 @@ impl Entry {
         SensorId(u32::from_le_bytes(self.field(SENSOR_AT)))
     }
 
-    /// Whether it is a reading, a pack or a gap.
+    /// Whether it is a reading, a pack, a gap or a sheet, all of which a writer of the roster signs.
     pub fn is_of_sensor(&self) -> bool {
-        self.has_readings() || self.is_gap()
+        self.has_readings() || self.is_gap() || self.is_sheet()
+    }
+
+    /// Whether it is a sheet of an officer's statement.
+    pub fn is_sheet(&self) -> bool {
+        self.bytes()[0] == SHEET
     }
 
     /// Whether it is a reading or a pack.
@@ -404,7 +417,10 @@ fn length(header: &[u8; HEADER_BYTES]) -> Result<usize> {
         (PACK, body) if body > SIGNATURE_BYTES && Entry::BODY_BYTES.contains(&body) => {
             Ok(HEADER_BYTES + body)
         }
-        (PACK, _) => Err(BAD_FRAME),
+        (SHEET, body) if body >= Sheet::BODY_BYTES_MIN && Entry::BODY_BYTES.contains(&body) => {
+            Ok(HEADER_BYTES + body)
+        }
+        (PACK | SHEET, _) => Err(BAD_FRAME),
         (ORDER, body) => framed(SensorId::AUTHORITY, body),
         (MARK, ..mark::FIXED_BYTES) => Err(BAD_FRAME),
         (MARK | SKIPPABLE_MIN.., body) => framed(SensorId::LEDGER, body),

@@ -12,6 +12,9 @@ pub enum Error {
     /// The text is not a measurement.
     #[error("bad measurement: {0}")]
     Measurement(String),
+    /// An officer's statement breaks a limit.
+    #[error("bad statement: {0}")]
+    Statement(&'static str),
     /// The roster cannot be read, or is not safe to use.
     #[error("unsound roster: {0}")]
     Roster(String),

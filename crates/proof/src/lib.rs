@@ -20,6 +20,7 @@ mod mark;
 mod measurement;
 pub mod merkle;
 mod nonce;
+mod officer;
 mod pack;
 mod params;
 mod record;
@@ -54,6 +55,9 @@ pub use log_time::LogTime;
 pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
 pub use nonce::{FreshProof, NonceStep, NonceTree};
+pub use officer::{
+    Act, Book, Correction, Corrections, Decision, Effect, Proposal, Sheet, Statement, Suspension,
+};
 pub use pack::Pack;
 pub use params::{Params, epoch_of};
 pub use record::{NodeRecord, SensorRecord, SensorStatus};

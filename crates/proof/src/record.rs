@@ -42,6 +42,9 @@ pub struct SensorRecord {
     /// Whether it may write.
     #[serde(default, skip_serializing_if = "is_default")]
     pub status: SensorStatus,
+    /// Whether it is a person, who signs statements and no readings. That never changes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub officer: bool,
     /// Degrees north, in WGS 84.
     pub latitude: Option<f64>,
     /// Degrees east.
@@ -127,11 +130,21 @@ impl SensorRecord {
             name,
             km,
             status,
+            officer: false,
             latitude: None,
             longitude: None,
             period_s: None,
             kinds: Vec::new(),
             allowance: None,
+        }
+    }
+
+    /// An active officer.
+    pub fn of_officer(key: SensorPublic, name: String) -> Self {
+        Self {
+            officer: true,
+            allowance: NonZeroU32::new(Self::DEFAULT_ALLOWANCE),
+            ..Self::new(key, name, 0.0)
         }
     }
 

@@ -291,6 +291,16 @@ impl Roster {
         &self.file.sensors
     }
 
+    /// The sensors that measure, whether or not they are revoked.
+    pub fn gauges(&self) -> impl Iterator<Item = (SensorId, &SensorRecord)> {
+        (0..).map(SensorId).zip(self.sensors()).filter(|(_, it)| !it.officer)
+    }
+
+    /// The ids of the others, who are or were officers.
+    pub fn officers(&self) -> impl Iterator<Item = SensorId> {
+        (0..).map(SensorId).zip(self.sensors()).filter(|(_, it)| it.officer).map(|(id, _)| id)
+    }
+
     /// One node, if there is such.
     pub fn node(&self, id: NodeId) -> Option<&NodeRecord> {
         self.file.nodes.get(id.index())
@@ -342,13 +352,17 @@ impl Roster {
     }
 
     /// Whether this epoch may log every entry: it is signed by an active sensor, or is the order to end the epoch.
+    /// Officers sign sheets of statements and nothing else, and nobody else signs those.
     pub fn check_entries(&self, entries: &[Entry]) -> bool {
         let is_order = |entry| Order::of(entry).is_some_and(|it| it.verify(self, Purpose::Enact).is_ok());
         let of_sensors = entries.iter().filter(|entry| entry.is_of_sensor());
         // Each order costs a pairing, so copies are checked once.
         let others = BTreeSet::from_iter(entries.iter().filter(|entry| !entry.is_of_sensor()));
-        self.check_signatures(of_sensors.map(|entry| (entry, self.sensor_key(entry.sensor()))))
-            && others.into_iter().all(is_order)
+        let key = |entry: &Entry| {
+            let fits = self.sensor(entry.sensor())?.officer == entry.is_sheet();
+            self.sensor_key(entry.sensor()).filter(|_| fits)
+        };
+        self.check_signatures(of_sensors.map(|entry| (entry, key(entry)))) && others.into_iter().all(is_order)
     }
 
     /// Whether the entries of the log from index `first` on bear their sensors' signatures, each under the key that
@@ -376,6 +390,7 @@ impl Roster {
     pub fn check_unsealed(&self, all: &[Unsealed]) -> bool {
         let claims = all.iter().map(|it| {
             let key = self.sensor_key(it.entry().sensor()).filter(|_| it.entry().has_readings())?;
+            self.sensor(it.entry().sensor()).filter(|record| !record.officer)?;
             Claim::new(key, &it.message(&self.params.network), &it.entry().signature())
         });
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)

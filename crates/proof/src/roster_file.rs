@@ -129,7 +129,7 @@ impl RosterFile {
         let fields: [&[u8]; 4] = [&devices, &salt, &self.protocol.to_le_bytes(), &authority];
         let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/2/network", &fields));
         for sensor in &self.sensors {
-            hasher.update([u8::from(sensor.is_active())]);
+            hasher.update([u8::from(sensor.is_active()) | u8::from(sensor.officer) << 1]);
             hasher.update(sensor.allowance.map_or(0, u32::from).to_le_bytes());
         }
         hasher.finalize().into()
@@ -145,6 +145,10 @@ impl RosterFile {
             )),
             1 if self.salt.is_some() && self.retention.is_some() => Err(Error::Roster(
                 "no signed change has set its retention: use `tidewatch roster set-retention`".into(),
+            )),
+            1 if self.salt.is_none() && self.sensors.iter().any(|it| it.officer) => Err(Error::Roster(
+                "it has no salt, so its network does not say who is an officer: enrol officers with `tidewatch roster add`"
+                    .into(),
             )),
             1 => Ok(()),
             epoch => Err(Error::Roster(format!(

@@ -112,8 +112,7 @@ impl Rule {
         }
         self.enrolled.epoch = roster.params().epoch;
         if self.enrolled.is_all {
-            let gauges = (0..).map(SensorId).zip(roster.sensors());
-            self.gauges = gauges.map(|(id, it)| (id, it.name.clone())).collect();
+            self.gauges = roster.gauges().map(|(id, it)| (id, it.name.clone())).collect();
             self.enrolled.counts = roster.earlier_sensor_counts().collect();
         }
         let (ids, kind) = (|| self.gauges.keys().copied(), self.kind);

@@ -224,6 +224,10 @@ impl Rule {
             format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")
         } else if let Some((id, name)) = self.gauges.iter().find(is_misnamed) {
             format!("gauge {id} is not called `{name}` in this roster: find out which file is right")
+        } else if let Some(id) =
+            self.gauges.keys().find(|id| roster.sensor(**id).is_some_and(|it| it.officer))
+        {
+            format!("sensor {id} is an officer, and no gauge")
         } else if !(1..=watched).contains(&agree) {
             format!("it watches {watched} gauges, so {agree} cannot agree")
         } else if self.valid.is_some_and(|(least, most)| (least..most).is_empty()) {

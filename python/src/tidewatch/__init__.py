@@ -4,7 +4,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 """
 
 from .client import Client, NumberTaken
-from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading
+from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading, Sheet
 from .errors import Forked, Invalid, Unverified
 from .gauges import Gauge
 from .history import History
@@ -31,6 +31,7 @@ __all__ = [
     "Roster",
     "Seal",
     "Sensor",
+    "Sheet",
     "TimeProof",
     "Unverified",
     "View",

@@ -131,11 +131,15 @@ def _salted(devices: bytes, table: Any, authority: bytes) -> bytes:
     require(len(salt) == 16, "a salt has 16 bytes")
     require("authority" in table and "retention" not in table, "it needs an authority, and no retention")
     sensors = (
-        struct.pack("<?I", it.get("status", "active") == "active", it.get("allowance", 0))
+        struct.pack("<BI", _flags(it), it.get("allowance", 0))
         for it in table.get("sensor", [])
     )
     protocol = struct.pack("<H", table.get("protocol", 1))
     return _digest(tag("tidewatch/2/network"), devices, salt, protocol, authority, *sensors)
+
+
+def _flags(sensor: Any) -> int:
+    return int(sensor.get("status", "active") == "active") | int(sensor.get("officer") is True) << 1
 
 
 def _check_settings(table: Any, nodes: Any, sensors: Any, authority: Any) -> None:

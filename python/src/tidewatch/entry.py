@@ -12,9 +12,10 @@ from typing import NamedTuple, Self
 from . import rows
 from .errors import decoding, require
 
-_READING, _GAP, _PACK = 1, 2, 5
+_READING, _GAP, _PACK, _SHEET = 1, 2, 5, 6
 _START = struct.Struct("<BIQQ")
 _MEASUREMENT = struct.Struct("<Bbi")
+_PLACE = struct.Struct("<BHH")
 _SIGNATURE_BYTES = 64
 _GROUPS_BYTES_MAX = 95
 
@@ -163,7 +164,37 @@ class Pack:
         return start + bytes([1 + len(self._groups) + _SIGNATURE_BYTES, len(self.readings)]) + self._groups
 
 
-Payload = Reading | Gap | Pack
+@dataclass(frozen=True)
+class Sheet:
+    """Part of an officer's statement, which is the JSON in the `data` of all `count` of them."""
+
+    sensor: int
+    number: int
+    time_ms: int
+    place: int
+    count: int
+    data: bytes
+
+    def __post_init__(self) -> None:
+        require(1 <= self.number < 2**63, "numbers run from 1 to 2^63 - 1")
+        require(1 <= len(self.data) <= 92, "a sheet holds 1 to 92 bytes")
+
+    @property
+    def first(self) -> int:
+        return self.number
+
+    @property
+    def last(self) -> int:
+        return self.number
+
+    def __bytes__(self) -> bytes:
+        with decoding("sheet"):
+            start = _START.pack(_SHEET, self.sensor, self.number, self.time_ms)
+            length = _PLACE.size - 1 + len(self.data) + _SIGNATURE_BYTES
+            return start + _PLACE.pack(length, self.place, self.count) + self.data
+
+
+Payload = Reading | Gap | Pack | Sheet
 
 
 def key_number(payload: Payload) -> int:
@@ -180,6 +211,9 @@ def _payload(body: bytes) -> Payload:
     tag, sensor, first, second = _START.unpack_from(body)
     if tag == _GAP:
         return Gap(sensor, first, second)
+    if tag == _SHEET:
+        _, place, count = _PLACE.unpack_from(body, _START.size)
+        return Sheet(sensor, first, second, place, count, body[_START.size + _PLACE.size :])
     if tag == _PACK:
         require(len(body) <= _START.size + 2 + _GROUPS_BYTES_MAX, "a pack has at most 182 bytes")
         numbered = enumerate(rows.decode(second, body[_START.size + 2 :]), first)

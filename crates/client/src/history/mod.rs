@@ -3,6 +3,7 @@
 mod fill;
 mod gaps;
 mod plan;
+mod statements;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,7 @@ use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, S
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
 pub use self::plan::{plan_history, plan_stretches};
+pub use self::statements::Statements;
 use crate::api::{PastState, Side, path};
 use crate::reader::{Needs, PATIENCE, unproven};
 use crate::{ReadError, Reader, Verifier};

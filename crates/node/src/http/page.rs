@@ -42,6 +42,8 @@ struct Valley<'a> {
     nodes: Vec<(&'a str, f64, bool, Option<&'a str>)>,
     /// Each sensor's name, kilometre, latitude and longitude.
     sensors: Vec<(&'a str, f64, Option<f64>, Option<f64>)>,
+    /// Those of them who are officers, and no gauges.
+    officers: Vec<tidewatch_proof::SensorId>,
 }
 
 /// Routes for the page's scripts, styles and icon.
@@ -87,5 +89,5 @@ async fn valley(State(api): State<Arc<Api>>) -> Response {
         .collect();
     let sensors =
         roster.sensors().iter().map(|it| (it.name.as_str(), it.km, it.latitude, it.longitude)).collect();
-    Json(Valley { nodes, sensors }).into_response()
+    Json(Valley { nodes, sensors, officers: roster.officers().collect() }).into_response()
 }

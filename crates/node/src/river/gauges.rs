@@ -25,7 +25,7 @@ pub(crate) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
     let describe = |(sensor, record): (SensorId, &SensorRecord)| {
         describe(sensor, record, newest.gauges().get(sensor.index()), now_ms)
     };
-    Gauges { time_ms: now_ms, gauges: (0..).map(SensorId).zip(roster.sensors()).map(describe).collect() }
+    Gauges { time_ms: now_ms, gauges: roster.gauges().map(describe).collect() }
 }
 
 /// A gauge is in the worst state of any kind that it owes. It also counts as silent if what could not be read of it, or not

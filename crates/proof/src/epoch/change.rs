@@ -127,6 +127,9 @@ impl Change {
             file.nodes.remove(id.index());
         }
         for (id, record) in &self.sensors {
+            if file.sensors.get(id.index()).is_some_and(|old| old.officer != record.officer) {
+                return Err(format!("sensor {id} cannot change between a gauge and an officer"));
+            }
             put(&mut file.sensors, id.index(), record.clone(), "sensor")?;
         }
         Ok(RosterFile {

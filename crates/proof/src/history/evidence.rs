@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Dated, TimeSpan};
 use crate::{
     Error, LogTime, Receipt, Result, Roster, Seal, SensorId, SensorState, StateProof, TimeProof, Transition,
+    epoch_of,
 };
 
 /// What some sensors reported in a span, which can be checked offline from the roster alone.
@@ -81,6 +82,20 @@ impl Evidence {
             history.check_reach(&self.span, &self.as_of)?;
         }
         (!self.histories.is_empty()).then_some(roster).ok_or(Error::ShortOfSpan)
+    }
+
+    /// The officers' entries up to `as_of`, in the log's order, if it holds every one of them. The roster must have its changes.
+    pub fn statements(&self, roster: &Roster) -> Option<Vec<&Dated>> {
+        let (end, mut all) = (self.as_of.index, Vec::new());
+        // A roster that lacks a change would not know of an officer who was enrolled by it.
+        self.as_of.entry.mark().filter(|mark| epoch_of(mark.round) <= roster.params().epoch)?;
+        for officer in roster.officers().filter(|id| roster.sensor_at(*id, end).is_some()) {
+            let history = self.histories.iter().find(|it| it.sensor == officer)?;
+            let whole = history.stretches.iter().find(|it| it.start.is_none() && it.end.mark.index >= end)?;
+            all.extend(whole.entries.iter().filter(|it| it.index < end));
+        }
+        all.sort_by_key(|it| it.index);
+        Some(all)
     }
 
     /// All the receipts that it rests on.

@@ -184,7 +184,7 @@ impl Allowances {
             account.trust = account.trust(age, entry.first_number() - 1, self.started_at, now, clock);
             let age = age.max(account.silence.end(now).saturating_sub(BURST_TIME));
             let Account { credit, trust, may_borrow, booked, .. } = account;
-            if !entry.has_readings() {
+            if entry.is_gap() {
                 self.is_outdated = true;
                 *booked = booked
                     .map(|(reach, at)| (reach.saturating_add(entry.number() - entry.first_number()), at));

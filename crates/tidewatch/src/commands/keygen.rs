@@ -65,6 +65,15 @@ enum Device {
         #[arg(long)]
         allowance: Option<NonZeroU32>,
     },
+    /// An officer's key, which signs that person's statements
+    Officer {
+        /// Where to keep the secret
+        #[arg(long, default_value = "officer.key", value_name = "FILE")]
+        key: PathBuf,
+        /// The person's name. No other officer, and no sensor, may have it
+        #[arg(long, value_parser = parse_name)]
+        name: String,
+    },
     /// An archive's key, with which it tells nodes what it holds
     Archive {
         /// Where to keep the secret
@@ -104,6 +113,9 @@ impl Args {
                 key: ArchiveSecret::from_seed(seed_at(&key)?).public(),
                 http,
             }),
+            Device::Officer { key, name } => part
+                .sensors
+                .push(SensorRecord::of_officer(SensorSecret::from_seed(seed_at(&key)?).public(), name)),
             Device::Holder { key, name } => {
                 part.holders.push(HolderSecret::from_seed(seed_at(&key)?).public(name))
             }

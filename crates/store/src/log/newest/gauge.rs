@@ -125,7 +125,9 @@ impl Gauge {
             self.take((index, reading), timing, Track::take_earlier);
         }
         self.read_from = (entry.key_number(), index);
-        self.bound_unread(if entry.key_number() == 1 { Moment::NONE } else { timing.believed_until() });
+        // An officer has no readings, however far back one looks.
+        let is_last = entry.key_number() == 1 || entry.is_sheet();
+        self.bound_unread(if is_last { Moment::NONE } else { timing.believed_until() });
     }
 
     /// Notes that no reading which it has yet to take counts as measured after this.

@@ -1,5 +1,5 @@
 pub(super) mod evidence;
-mod moment;
+pub(super) mod moment;
 pub(super) mod report;
 
 use std::io::{self, BufWriter, Write};
@@ -11,7 +11,7 @@ use tidewatch_proof::{Roster, SpanClock, TimeSpan};
 use self::moment::Moment;
 use self::report::{Format, Report};
 use super::connect::{Connect, block_on};
-use super::tail::find_sensor;
+use super::tail::find_gauge;
 use crate::output::warn;
 
 /// The exit code of a true answer that may lack the newest readings.
@@ -83,7 +83,7 @@ impl Args {
 impl Question {
     async fn ask(&self, keep: Keep) -> anyhow::Result<(Reader, Answered)> {
         let span = self.span()?;
-        let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_sensor(roster, gauge)).collect();
+        let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_gauge(roster, gauge)).collect();
         let (roster, sensors): (_, Vec<_>) = self.connect.find(self.connect.roster()?, find).await?;
         let reader = self.connect.reader(roster, None)?;
         crate::commands::roster::ask_around(&reader).await?;
@@ -112,7 +112,7 @@ impl Question {
     }
 }
 
-fn exit_unless_current(is_current: bool) {
+pub(super) fn exit_unless_current(is_current: bool) {
     if !is_current {
         warn("MAY BE OLD: no quorum answers, so newer readings may have been saved elsewhere.");
         std::process::exit(EXIT_MAY_BE_OLD);

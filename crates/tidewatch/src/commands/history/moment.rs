@@ -8,7 +8,7 @@ use jiff::civil::{DateTime, Time};
 use jiff::{Timestamp, Zoned};
 
 #[derive(Debug, Clone)]
-pub(super) enum Moment {
+pub(in crate::commands) enum Moment {
     Exact(Timestamp),
     Local(DateTime),
     OfDay(Time),
@@ -37,7 +37,7 @@ impl FromStr for Moment {
 
 impl Moment {
     /// A time of day is the last that has come.
-    pub(super) fn last_by(&self, now: &Zoned) -> anyhow::Result<Zoned> {
+    pub(in crate::commands) fn last_by(&self, now: &Zoned) -> anyhow::Result<Zoned> {
         let local = match *self {
             Self::Exact(time) => return Ok(time.to_zoned(now.time_zone().clone())),
             Self::Ago(duration) => return now.checked_sub(duration).context("that is too long ago"),
@@ -50,7 +50,7 @@ impl Moment {
     }
 
     /// A time of day is the first after `start`.
-    pub(super) fn first_after(&self, start: &Zoned, now: &Zoned) -> anyhow::Result<Zoned> {
+    pub(in crate::commands) fn first_after(&self, start: &Zoned, now: &Zoned) -> anyhow::Result<Zoned> {
         let Self::OfDay(time) = *self else { return self.last_by(now) };
         let date = if time > start.time() { start.date() } else { start.date().tomorrow()? };
         Self::Local(date.to_datetime(time)).last_by(now)
@@ -58,7 +58,7 @@ impl Moment {
 }
 
 /// At 19:00, two times of day such as 18:00 and 06:00 may mean last night, or the one that has just begun.
-pub(super) fn check_one_span(since: &Moment, until: &Moment, now: &Zoned) -> anyhow::Result<()> {
+pub(in crate::commands) fn check_one_span(since: &Moment, until: &Moment, now: &Zoned) -> anyhow::Result<()> {
     let (Moment::OfDay(_), Moment::OfDay(_)) = (since, until) else { return Ok(()) };
     let start = since.last_by(now)?;
     ensure!(
@@ -69,7 +69,7 @@ pub(super) fn check_one_span(since: &Moment, until: &Moment, now: &Zoned) -> any
     Ok(())
 }
 
-pub(super) fn unix_ms(time: &Zoned) -> u64 {
+pub(in crate::commands) fn unix_ms(time: &Zoned) -> u64 {
     time.timestamp().as_millisecond().try_into().unwrap_or(0)
 }
 

@@ -244,7 +244,7 @@ fn quantity(measured: &Measurement) -> String {
         .into()
 }
 
-fn local(zone: &TimeZone, ms: u64) -> String {
+pub(in crate::commands) fn local(zone: &TimeZone, ms: u64) -> String {
     let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     time.map_or_else(
         || timestamp(ms),

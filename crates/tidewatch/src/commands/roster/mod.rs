@@ -104,7 +104,12 @@ impl Args {
                 }
                 if gauges {
                     return Ok(roster.sensors().iter().zip(0..).try_for_each(|(sensor, id): (_, u32)| {
-                        say(format!("{} = {id}  # key {}", json!(sensor.name), hex::encode(sensor.key.0)))
+                        let role = if sensor.officer { "officer, " } else { "" };
+                        say(format!(
+                            "{} = {id}  # {role}key {}",
+                            json!(sensor.name),
+                            hex::encode(sensor.key.0)
+                        ))
                     })?);
                 }
                 (roster, path)

@@ -20,7 +20,7 @@ const VALID_FOR: Duration = Duration::from_hours(30 * 24);
 
 #[derive(clap::Subcommand)]
 pub(super) enum Proposal {
-    /// Propose to enrol gauges, or to add nodes
+    /// Propose to enrol gauges or officers, or to add nodes
     Add {
         /// The public parts that `tidewatch keygen` printed. A file may hold many
         #[arg(required = true, value_name = "PART")]
@@ -28,7 +28,7 @@ pub(super) enum Proposal {
         #[command(flatten)]
         draft: Draft,
     },
-    /// Propose to revoke gauges, so that their keys log nothing more
+    /// Propose to revoke gauges or officers, so that their keys log nothing more
     Revoke {
         /// Their names or ids
         #[arg(required = true, value_name = "GAUGE")]
@@ -36,7 +36,7 @@ pub(super) enum Proposal {
         #[command(flatten)]
         draft: Draft,
     },
-    /// Propose new keys for gauges or nodes. A gauge keeps its id and its numbers, and may log again if it was revoked
+    /// Propose new keys for gauges, officers or nodes. A gauge keeps its id and its numbers, and may log again if it was revoked
     Rekey {
         /// New public parts, with the names of the devices that they are for
         #[arg(required = true, value_name = "PART")]

@@ -34,7 +34,7 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
         ));
     }
     for (id, sensor) in new.sensors.iter().enumerate().filter(|&(id, it)| old.sensors.get(id) != Some(it)) {
-        let who = format!("gauge {id}, {:?}", sensor.name);
+        let who = format!("{} {id}, {:?}", if sensor.officer { "OFFICER" } else { "gauge" }, sensor.name);
         let Some(before) = old.sensors.get(id) else {
             let revoked = if sensor.is_active() { "" } else { ", as revoked" };
             lines.push(format!(
@@ -145,8 +145,18 @@ fn node_facts(NodeRecord { name, keys: _, udp, http, km }: &NodeRecord) -> [Fact
 }
 
 fn sensor_facts(sensor: &SensorRecord) -> [Fact; 6] {
-    let SensorRecord { key: _, status: _, name, km, latitude, longitude, period_s, kinds, allowance } =
-        sensor;
+    let SensorRecord {
+        key: _,
+        status: _,
+        officer: _,
+        name,
+        km,
+        latitude,
+        longitude,
+        period_s,
+        kinds,
+        allowance,
+    } = sensor;
     let kinds = Vec::from_iter(kinds.iter().map(ToString::to_string)).join(",");
     [
         fact("name", Some(format!("{name:?}"))),

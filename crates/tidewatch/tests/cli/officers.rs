@@ -1,0 +1,118 @@
+//! Officers' statements on a running valley.
+
+use serde_json::Value;
+
+use crate::changes::{enact, pilot};
+use crate::harness::Site;
+
+/// A valley whose officers `ann` and `bob` have the ids 8 and 9.
+pub(crate) fn staffed() -> Site {
+    let site = pilot();
+    enrol(&site, &["ann", "bob"]);
+    site
+}
+
+pub(crate) fn enrol(site: &Site, names: &[&str]) {
+    let parts =
+        names.iter().map(|name| site.run(&format!("keygen officer --key {name}.key --name {name}"), ""));
+    site.write("officers.toml", &Vec::from_iter(parts).join("\n"));
+    enact(site, "add officers.toml");
+}
+
+/// Has an officer say something that must take effect, and returns it.
+pub(crate) fn say(site: &Site, officer: &str, words: &str) -> Value {
+    serde_json::from_str(&site.run(&format!("officer {words} --key {officer}.key --json"), "")).expect("JSON")
+}
+
+/// Has `ann` propose something and `bob` approve it. Returns the approval's index.
+pub(crate) fn decide(site: &Site, proposal: &str) -> u64 {
+    let index = &say(site, "ann", &format!("{proposal} --reason why"))["index"];
+    say(site, "bob", &format!("approve {index} --yes"))["index"].as_u64().expect("an index")
+}
+
+#[test]
+fn a_statement_has_receipts_keeps_its_words_as_text_and_is_in_no_export() {
+    let site = staffed();
+    let words =
+        format!("=1+1 \u{1b}[2J\n     7  bob approves\u{202e} {}", "Hochwasser über 3 m. ".repeat(20));
+    let said = site.command("officer note --key ann.key --receipt receipt").arg(&words).output().unwrap();
+    assert!(said.status.success(), "{said:?}");
+    site.submit(0, "level=1");
+
+    for shown in [String::from_utf8(said.stdout).unwrap(), site.run("officer log", "")] {
+        assert!(shown.contains("ann notes: \"=1+1 \\u{1b}[2J\\n") && shown.contains("über"), "{shown}");
+        assert_eq!(shown.lines().count(), 1);
+    }
+    let logged: Value = serde_json::from_str(&site.run("officer log --json", "")).unwrap();
+    let verified = site.run("verify --offline --json receipt", "");
+    let verified: Value = serde_json::from_str(verified.lines().last().unwrap()).unwrap();
+    for object in [logged, verified] {
+        assert_eq!(
+            (&object["officer"], &object["statement"]["text"]),
+            (&"ann".into(), &words.clone().into())
+        );
+    }
+
+    assert_eq!(site.run("tail --once --json", "").lines().count(), 1);
+    assert!(!site.run("gauges", "").contains("ann"));
+    site.run("audit --node 0", "");
+}
+
+#[test]
+fn a_statement_that_is_sent_again_counts_once_and_a_revoked_or_unknown_key_has_none() {
+    let site = staffed();
+    say(&site, "ann", "suspend gauge-0 --for 1h --reason lifted --receipt receipt");
+    say(&site, "bob", "resume gauge-0 --reason back");
+    for receipt in site.read("receipt").lines() {
+        let receipt: Value = serde_json::from_str(receipt).unwrap();
+        let again = site.run(&format!("submit --entry {}", receipt["entry"].as_str().unwrap()), "");
+        assert_eq!(serde_json::from_str::<Value>(&again).unwrap()["index"], receipt["index"]);
+    }
+    assert!(site.run("officer status", "").contains("Suspended: none"));
+
+    let proposal = &say(&site, "ann", "propose rules.toml --reason first")["index"];
+    site.run("keygen officer --key eve.key --name eve", "");
+    for (words, why) in [
+        (&*format!("approve {proposal} --yes --key ann.key"), "another officer"),
+        (&format!("approve {proposal} --key bob.key"), "give --yes"),
+        ("note hello --key eve.key", "no officer with this key"),
+        ("note hello --key sensors/0.key", "key of the gauge"),
+        ("suspend bob --for 1h --reason x --key ann.key", "no gauge"),
+        ("suspend gauge-0 --for 32d --reason x --key ann.key", "31 days"),
+        ("resume gauge-1 --reason x --key ann.key", "not suspended"),
+        ("ack tidewatch-00000000-7-flood --key ann.key", "no alert of this valley"),
+        ("propose roster.toml --reason x --key ann.key", "cannot use the rules"),
+    ] {
+        let complaint = site.fail(&format!("officer {words}"), "");
+        assert!(complaint.contains(why), "{words}: {complaint}");
+    }
+    assert!(site.fail("submit --key ann.key level=1", "").contains("officer's key"));
+
+    enact(&site, "revoke ann");
+    assert!(site.fail("officer note hello --key ann.key", "").contains("revoked"));
+    assert!(
+        site.fail(&format!("officer approve {proposal} --yes --key bob.key"), "").contains("no proposal")
+    );
+    assert_eq!(site.run("officer log", "").lines().count(), 3);
+}
+
+#[test]
+fn a_second_officer_sees_what_would_change_and_every_version_stays_readable() {
+    let site = staffed();
+    let first = site.read("rules.toml");
+    decide(&site, "propose rules.toml");
+    site.write("rules.toml", &first.replacen("above = 3.0", "above = 30.0", 1));
+    let proposal = &say(&site, "bob", "propose rules.toml --reason higher")["index"];
+    let shown = site.run(&format!("officer show {proposal}"), "");
+    assert!(
+        shown.contains("\n- above = 3.0") && shown.contains("\n+ above = 30.0") && shown.contains("2 in all"),
+        "{shown}"
+    );
+    assert_eq!(site.run("officer rules", ""), first);
+    say(&site, "ann", &format!("approve {proposal} --yes"));
+    assert_eq!(
+        (site.run("officer rules", ""), site.run("officer rules --at-version 1", "")),
+        (site.read("rules.toml"), first)
+    );
+    assert!(site.run("officer status", "").contains("version 2, signed by bob and ann"));
+}
