@@ -26,6 +26,8 @@ pub struct NodeRecord {
     /// How far down the river it stands.
     #[serde(default)]
     pub km: f64,
+    /// The place whose links to the rest of the valley it shares with other nodes. See [`Sites`](crate::Sites).
+    pub site: Option<String>,
 }
 
 /// What everyone knows of a sensor.
@@ -71,7 +73,7 @@ pub enum SensorStatus {
 
 impl NodeRecord {
     pub(crate) fn check(&self) -> Result<(), &'static str> {
-        self.name.as_deref().map_or(Ok(()), SensorRecord::check_name)?;
+        self.name.iter().chain(&self.site).try_for_each(|name| SensorRecord::check_name(name))?;
         check_km(self.km)
     }
 

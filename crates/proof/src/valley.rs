@@ -60,6 +60,7 @@ impl Valley {
                 udp,
                 http: format!("http://{udp}"),
                 km: Self::km(id, nodes),
+                site: None,
             }
         });
         let sensor_records = sensor_secrets.iter().enumerate().map(|(id, secret)| {

@@ -141,6 +141,7 @@ impl Registry {
             udp: address,
             http: format!("http://{address}"),
             km: Valley::km(site.index(), self.scenario.nodes),
+            site: self.scenario.site_name(site.index()),
         };
         planned.change.nodes.insert(seat, record);
         planned.newcomers.push(Newcomer { site, address, number, secret });

@@ -252,11 +252,17 @@ impl Scenario {
             file.lanes = self.lanes.unwrap_or(file.lanes);
             file.pace_ms = self.pace_ms.unwrap_or(file.pace_ms);
             for (site, node) in file.nodes.iter_mut().enumerate() {
-                node.km = Valley::km(site, self.nodes);
+                (node.km, node.site) = (Valley::km(site, self.nodes), self.site_name(site));
             }
             edit(file);
         });
         valley?.with_authority(&self.key_seed(), 1, None)
+    }
+
+    /// What the roster calls the site of the node at this place.
+    pub(crate) fn site_name(&self, place: usize) -> Option<String> {
+        let sites = self.network.sites;
+        (sites > 1).then(|| format!("site-{}", crate::network::site_at(place, sites, self.nodes)))
     }
 
     /// How long the load lasts.

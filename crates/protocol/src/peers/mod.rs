@@ -11,9 +11,10 @@ pub(crate) mod shares;
 pub(crate) mod wariness;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rand::Rng;
-use tidewatch_proof::{NodeId, Signers};
+use tidewatch_proof::{NodeId, Signers, Sites};
 
 use crate::Time;
 use crate::tuning::{
@@ -23,6 +24,7 @@ use crate::wire::message::Message;
 
 pub(crate) struct Peers {
     me: NodeId,
+    pub(crate) sites: Arc<Sites>,
     heard_at: Vec<Option<Time>>,
     /// When each last sent a message itself. Its signature may arrive long after its death.
     spoke_at: Vec<Option<Time>>,
@@ -45,6 +47,7 @@ impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
         Self {
             me,
+            sites: Arc::new(Sites::numbered(vec![0; nodes])),
             heard_at: vec![None; nodes],
             spoke_at: vec![None; nodes],
             has_deserted: vec![false; nodes],

@@ -40,6 +40,9 @@ enum Device {
         /// What people call it. No other node may have this name
         #[arg(long, value_parser = parse_name)]
         name: Option<String>,
+        /// The place whose links to the rest of the valley it shares with other nodes. Sites lie in the order of their --km
+        #[arg(long, value_parser = parse_name)]
+        site: Option<String>,
     },
     /// A sensor's key
     Sensor {
@@ -132,11 +135,11 @@ impl Args {
                 record.check().map_err(anyhow::Error::msg)?;
                 part.sensors.push(record);
             }
-            Device::Node { key, udp, http, name } => {
+            Device::Node { key, udp, http, name, site } => {
                 let default = || parse_url(&format!("http://{}:{}", udp.host, HTTP_DEFAULT.port()));
                 let http = http.map_or_else(default, Ok).map_err(|why| anyhow!("give --http: {why}"))?;
                 let keys = NodeSecret::from_seed(node_seed_at(&key)?).public();
-                part.nodes.push(NodeRecord { name, keys, udp: udp.address, http, km: self.km });
+                part.nodes.push(NodeRecord { name, keys, udp: udp.address, http, km: self.km, site });
             }
         }
         Ok(say(part.to_toml().trim_end())?)

@@ -107,6 +107,9 @@ pub(super) struct NodeEdit {
     /// How far down the river it stands
     #[arg(long)]
     km: Option<f64>,
+    /// The place whose links to the rest of the valley it shares with other nodes, or "" for none
+    #[arg(long)]
+    site: Option<String>,
     #[command(flatten)]
     draft: Draft,
 }
@@ -254,6 +257,7 @@ impl NodeEdit {
         node.udp = self.udp.unwrap_or(node.udp);
         node.http = self.http.clone().unwrap_or(node.http.clone());
         node.km = self.km.unwrap_or(node.km);
+        node.site = self.site.clone().or(node.site.take()).filter(|site| !site.is_empty());
         Ok(())
     }
 }
@@ -330,7 +334,7 @@ fn rekey(wanted: &mut RosterFile, PublicPart { nodes, sensors, .. }: PublicPart)
                 "no node has the name in that part: use `tidewatch roster add`, and `remove` the old node by its id"
             );
         };
-        *node = NodeRecord { km: node.km, ..part };
+        *node = NodeRecord { km: node.km, site: part.site.or(node.site.take()), ..part };
     }
     Ok(())
 }

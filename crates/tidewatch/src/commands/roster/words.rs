@@ -134,13 +134,14 @@ fn settings(file: &RosterFile) -> [Fact; 3] {
     ]
 }
 
-fn node_facts(NodeRecord { name, keys: _, udp, http, km }: &NodeRecord) -> [Fact; 4] {
+fn node_facts(NodeRecord { name, keys: _, udp, http, km, site }: &NodeRecord) -> [Fact; 5] {
     let name = name.as_ref().map(|name| format!("{name:?}"));
     [
         fact("name", name),
         fact("address", Some(udp)),
         fact("URL", Some(http.escape_debug())),
         fact("km", Some(km)),
+        fact("site", site.as_ref().map(|site| format!("{site:?}"))),
     ]
 }
 
