@@ -146,8 +146,14 @@ impl Measurement {
 
     /// The quantity as a float, for charts and exports.
     pub fn to_f64(&self) -> f64 {
-        // A power of ten past 10^22 is not exact as a float, so scaling by one would round twice.
-        format!("{}e{}", self.value, self.exponent).parse().expect("two integers make a float")
+        match (10u64.checked_pow(self.exponent.unsigned_abs().into()), self.exponent < 0) {
+            (Some(scale), true) => f64::from(self.value) / scale as f64,
+            (Some(scale), false) => f64::from(self.value) * scale as f64,
+            // A power of ten past 10^22 is not exact as a float, so scaling by one would round twice.
+            (None, _) => {
+                format!("{}e{}", self.value, self.exponent).parse().expect("two integers make a float")
+            }
+        }
     }
 
     /// Whether a working instrument can have given it: it is in its kind's valid range, and is not

@@ -20,6 +20,7 @@ mod piece;
 mod reader;
 mod scan;
 mod states;
+mod sweep;
 mod tables;
 mod unwritten;
 mod updates;

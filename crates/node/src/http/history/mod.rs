@@ -1,6 +1,7 @@
 //! One sensor's history: its entries, the past states that prove them, and its readings in a span.
 
 mod archived;
+pub(super) mod series;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -54,10 +55,7 @@ pub(super) async fn history(
     }
     // Earlier pages may have come from another node.
     api.end(recency).await?;
-    let newest = api.read(move |log| log.state_proof(sensor)).await?;
-    let entry_at = |index| api.read_old(move |log| Ok(log.receipt(index)?.entry));
-    let stretches =
-        plan_history(&span, &newest, |point, side| api.past_state(sensor, point, side), entry_at).await?;
+    let stretches = api.plan(sensor, &span).await?;
     let left = |from: u64| {
         stretches.iter().map(Stretch::indices).map(|it| it.start.max(from)..it.end).find(|it| !it.is_empty())
     };
@@ -143,6 +141,13 @@ pub(super) async fn past_state(
 }
 
 impl Api {
+    /// The stretches of the log that take in a sensor's readings of a span.
+    async fn plan(self: &Arc<Self>, sensor: SensorId, span: &TimeSpan) -> Result<Vec<Stretch>, Failure> {
+        let newest = self.read(move |log| log.state_proof(sensor)).await?;
+        let entry_at = |index| self.read_old(move |log| Ok(log.receipt(index)?.entry));
+        plan_history(span, &newest, |point, side| self.past_state(sensor, point, side), entry_at).await
+    }
+
     async fn past_state(
         self: &Arc<Self>,
         sensor: SensorId,
@@ -192,11 +197,17 @@ impl Api {
     }
 }
 
-fn page(api: &Api, span: &TimeSpan, found: &[Dated]) -> Result<HistoryPage, Failure> {
+/// Checks the signatures of those that an archive gave.
+fn check_archived(api: &Api, found: &[Dated]) -> Result<(), Failure> {
     let floor = api.log.floor();
     if !api.roster().check_at(found.iter().filter(|it| it.index < floor).map(|it| (it.index, &it.entry))) {
         return Err(Failure::unavailable("an archive gave forged readings: try again"));
     }
+    Ok(())
+}
+
+fn page(api: &Api, span: &TimeSpan, found: &[Dated]) -> Result<HistoryPage, Failure> {
+    check_archived(api, found)?;
     let mut page = HistoryPage { clock: span.clock, crests: span.crests(found), ..HistoryPage::default() };
     for dated @ &Dated { index, time, .. } in found {
         for payload in span.payloads(dated) {

@@ -1,0 +1,261 @@
+//! Gauges' values at a fixed step, as a table with a column for each gauge. A step without a value stays empty.
+
+use std::io::Write;
+use std::ops::Range;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_proof::{Entry, Kind, Reading, Roster, SensorId, SpanClock, TimeSpan};
+
+use crate::export::{TIME_MS_MAX, as_cell, gauge_name, timestamp};
+
+/// The most steps times gauges in one table.
+const CELLS_MAX: u64 = 100_000_000;
+
+/// What stands for the values of one step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stat {
+    /// The lowest.
+    Least,
+    /// Their mean, with the same weight for each.
+    Mean,
+    /// The highest.
+    Most,
+    /// Their sum.
+    Sum,
+}
+
+/// How a table is written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Layout {
+    /// A header, and a line for each step.
+    Csv,
+    /// An array with an object for each step.
+    Json,
+}
+
+/// A table, as it is asked for.
+pub struct Asked {
+    /// Its gauges. One that is named twice has one column.
+    pub sensors: Vec<SensorId>,
+    /// What is measured.
+    pub kind: Kind,
+    /// See [`Stat`].
+    pub stat: Stat,
+    /// The dates, by the gauges' clocks and in milliseconds since 1970.
+    pub dates: Range<u64>,
+    /// Whether the start is only roughly meant, as in "a day ago". It then goes back to a whole multiple of the step.
+    pub is_rough: bool,
+    /// The length of a row.
+    pub step: Duration,
+    /// See [`Layout`].
+    pub layout: Layout,
+}
+
+/// A table that can be made.
+pub struct Series {
+    asked: Asked,
+    /// Each sensor's column, by its id.
+    columns: Vec<Option<u32>>,
+    /// The columns' names, as the layout has them.
+    names: Vec<String>,
+}
+
+/// Some rows of a series, which take entries in any order.
+pub struct Grid {
+    series: Arc<Series>,
+    rows: Range<u64>,
+    /// Row by row: the figure so far, and how many values it has had. Pages of zeros take no memory.
+    figures: Vec<f64>,
+    counts: Vec<u32>,
+}
+
+impl FromStr for Stat {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "least" | "min" => Ok(Self::Least),
+            "mean" => Ok(Self::Mean),
+            "most" | "max" => Ok(Self::Most),
+            "sum" => Ok(Self::Sum),
+            _ => Err("use least, mean, most or sum"),
+        }
+    }
+}
+
+impl Series {
+    /// The gauges must be the roster's.
+    pub fn new(mut asked: Asked, roster: &Roster) -> Result<Arc<Self>, String> {
+        if asked.step.is_zero() || asked.step.subsec_nanos() > 0 || asked.step.as_secs() > TIME_MS_MAX / 1_000
+        {
+            return Err("the step must be a whole number of seconds, and one at least".into());
+        }
+        if asked.dates.is_empty() || asked.dates.end > TIME_MS_MAX {
+            return Err("the span must end after its start, and before the year 10000".into());
+        }
+        if asked.is_rough {
+            asked.dates.start -= asked.dates.start % asked.step.as_millis() as u64;
+        }
+        let (mut columns, mut names) = (vec![None; roster.sensors().len()], Vec::new());
+        asked.sensors.retain(|sensor| {
+            let Some(column @ None) = columns.get_mut(sensor.index()) else { return false };
+            *column = Some(names.len() as u32);
+            names.push(label(gauge_name(roster, *sensor), *sensor, asked.layout));
+            true
+        });
+        let series = Self { asked, columns, names };
+        match series.rows().saturating_mul(series.width() as u64) {
+            0 => Err("name at least one gauge".into()),
+            1..=CELLS_MAX => Ok(Arc::new(series)),
+            cells => Err(format!(
+                "that is {cells} values, and {CELLS_MAX} is the most: take a longer step or a shorter span"
+            )),
+        }
+    }
+
+    /// Its gauges, in the columns' order.
+    pub fn sensors(&self) -> &[SensorId] {
+        &self.asked.sensors
+    }
+
+    /// Its number of gauges.
+    pub fn width(&self) -> usize {
+        self.names.len()
+    }
+
+    /// Its number of steps. The last may be cut short.
+    pub fn rows(&self) -> u64 {
+        (self.asked.dates.end - self.asked.dates.start).div_ceil(self.step_ms())
+    }
+
+    /// The span whose readings it needs.
+    pub fn span(&self) -> TimeSpan {
+        TimeSpan::new(SpanClock::Gauge, self.asked.dates.start, Some(self.asked.dates.end - 1))
+    }
+
+    fn column(&self, sensor: SensorId) -> Option<usize> {
+        Some((*self.columns.get(sensor.index())?)? as usize)
+    }
+
+    fn step_ms(&self) -> u64 {
+        self.asked.step.as_millis() as u64
+    }
+
+    /// The values that a reading gives. Those that no working instrument gives are left out, as from a crest.
+    fn values(&self, reading: &Reading) -> impl Iterator<Item = f64> {
+        let own = reading.values().iter().filter(|it| it.kind == self.asked.kind);
+        own.filter(|it| it.is_plausible()).map(|it| it.to_f64())
+    }
+}
+
+impl Grid {
+    /// These rows, with no values yet.
+    pub fn new(series: Arc<Series>, rows: Range<u64>) -> Self {
+        let cells = (rows.end - rows.start) as usize * series.width();
+        Self { series, rows, figures: vec![0.0; cells], counts: vec![0; cells] }
+    }
+
+    /// Which rows it holds.
+    pub fn rows(&self) -> Range<u64> {
+        self.rows.clone()
+    }
+
+    /// Takes any entry, and tells `note` the row of each reading that the series has, whether or not it is among these.
+    pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
+        let (series, dates) = (&*self.series, &self.series.asked.dates);
+        let Some(column) = series.column(entry.sensor()) else { return };
+        let mut cell_of = |time_ms| {
+            let row = dates.contains(&time_ms).then(|| (time_ms - dates.start) / series.step_ms())?;
+            note(row);
+            self.rows.contains(&row).then(|| (row - self.rows.start) as usize * series.width() + column)
+        };
+        // To decode a reading costs as much as all else.
+        if !entry.is_pack() && entry.time_ms().and_then(&mut cell_of).is_none() {
+            return;
+        }
+        for reading in entry.readings() {
+            let Some(cell) = cell_of(reading.time_ms) else { continue };
+            let (figure, count) = (&mut self.figures[cell], &mut self.counts[cell]);
+            for value in series.values(&reading) {
+                *figure = match series.asked.stat {
+                    _ if *count == 0 => value,
+                    Stat::Least => figure.min(value),
+                    Stat::Most => figure.max(value),
+                    Stat::Mean | Stat::Sum => *figure + value,
+                };
+                *count = count.saturating_add(1);
+            }
+        }
+    }
+
+    /// Writes one of its rows. The series' first has the start of the text too, and its last the end.
+    pub fn write(&self, row: u64, out: &mut Vec<u8>) {
+        let Series { asked, names, .. } = &*self.series;
+        let (is_json, time) =
+            (asked.layout == Layout::Json, timestamp(asked.dates.start + row * self.series.step_ms()));
+        let start = match (is_json, row) {
+            (true, _) => write!(out, "{}\n{{\"time\":\"{time}\"", if row == 0 { '[' } else { ',' }),
+            (false, 0) => write!(out, "time,{}\n{time}", names.join(",")),
+            (false, _) => write!(out, "{time}"),
+        };
+        start.expect("writing to memory cannot fail");
+        for (cell, name) in ((row - self.rows.start) as usize * names.len()..).zip(names) {
+            out.push(b',');
+            let figure = self.figure(cell);
+            if is_json {
+                out.extend(name.as_bytes());
+                out.push(b':');
+            }
+            if is_json || figure.is_some() {
+                serde_json::to_writer(&mut *out, &figure).expect("writing to memory cannot fail");
+            }
+        }
+        let is_last = row + 1 == self.series.rows();
+        out.extend(
+            if !is_json {
+                "\n"
+            } else if is_last {
+                "}\n]\n"
+            } else {
+                "}"
+            }
+            .as_bytes(),
+        );
+    }
+
+    fn figure(&self, cell: usize) -> Option<f64> {
+        let (figure, count) = (self.figures[cell], self.counts[cell]);
+        match self.series.asked.stat {
+            _ if count == 0 => None,
+            Stat::Mean if count > 1 => Some(tidy(figure / f64::from(count))),
+            Stat::Sum if count > 1 => Some(tidy(figure)),
+            _ => Some(figure),
+        }
+    }
+}
+
+/// To 12 significant digits, which is more than a gauge signs, so that 0.1 and 0.2 make 0.3.
+fn tidy(figure: f64) -> f64 {
+    let places = 11.0 - figure.abs().log10().floor();
+    if !(0.0..=22.0).contains(&places) {
+        return figure;
+    }
+    let scale = 10f64.powi(places as i32);
+    (figure * scale).round() / scale
+}
+
+/// A column's name, quoted as its layout needs.
+fn label(name: &str, sensor: SensorId, layout: Layout) -> String {
+    let name = if name == "time" { format!("time ({sensor})") } else { name.into() };
+    match layout {
+        Layout::Json => serde_json::Value::from(name).to_string(),
+        Layout::Csv => {
+            let mut line = csv::Writer::from_writer(Vec::new());
+            line.write_record([as_cell(&name)]).expect("writing to memory cannot fail");
+            let line = line.into_inner().expect("writing to memory cannot fail");
+            String::from_utf8_lossy(&line[..line.len() - 1]).into()
+        }
+    }
+}

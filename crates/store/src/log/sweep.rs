@@ -1,0 +1,47 @@
+//! Many sensors' entries in one pass over the log.
+
+use std::ops::Range;
+
+use tidewatch_proof::{Entry, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+use super::Reader;
+use super::layout::entries_of;
+use crate::error::ReadError;
+
+/// One call reads at most so many pieces, and looks at so many summaries. Either takes a few milliseconds.
+const READ_PIECES_MAX: usize = 32;
+const PASSED_PIECES_MAX: usize = 4_096;
+
+impl Reader {
+    /// Shows `visit` the first sealed entries among these indices, with none of these sensors' left out. Others' may be among
+    /// them. It gives the index to go on from, which is above the start unless the range is empty.
+    pub fn sweep(
+        &self,
+        sensors: &[SensorId],
+        indices: Range<u64>,
+        mut visit: impl FnMut(&Entry),
+    ) -> Result<u64, ReadError> {
+        if indices.end > self.size() {
+            return Err(ReadError::NotSealed);
+        }
+        let (mut lookup, mut next, mut read) = (self.lookup(), indices.start, 0);
+        for piece in
+            (indices.start / PIECE_ENTRIES..indices.end.div_ceil(PIECE_ENTRIES)).take(PASSED_PIECES_MAX)
+        {
+            if lookup.may_hold(piece, sensors).ok_or_else(|| lookup.failure())? {
+                let entries = lookup.entries_or_loan(piece).ok_or_else(|| lookup.failure())?;
+                entries_of(piece)
+                    .zip(&entries)
+                    .filter(|(index, _)| indices.contains(index))
+                    .for_each(|(_, it)| visit(it));
+                read += 1;
+            }
+            next = entries_of(piece).end.min(indices.end);
+            if read == READ_PIECES_MAX {
+                break;
+            }
+        }
+        Ok(next)
+    }
+}
