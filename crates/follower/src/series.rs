@@ -6,7 +6,9 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_proof::{Entry, Kind, Reading, Roster, SensorId, SpanClock, TimeSpan};
+use tidewatch_proof::{
+    Corrections, Entry, Kind, Measurement, Reading, Roster, SensorId, SpanClock, TimeSpan,
+};
 
 use crate::export::{TIME_MS_MAX, as_cell, gauge_name, timestamp};
 
@@ -49,6 +51,8 @@ pub struct Asked {
     pub is_rough: bool,
     /// The length of a row.
     pub step: Duration,
+    /// What officers have made of the raw values.
+    pub corrections: Corrections,
     /// See [`Layout`].
     pub layout: Layout,
 }
@@ -143,10 +147,12 @@ impl Series {
         self.asked.step.as_millis() as u64
     }
 
-    /// The values that a reading gives. Those that no working instrument gives are left out, as from a crest.
+    /// The corrected values of a reading. Those that no working instrument gives are left out, as from a crest.
     fn values(&self, reading: &Reading) -> impl Iterator<Item = f64> {
         let own = reading.values().iter().filter(|it| it.kind == self.asked.kind);
-        own.filter(|it| it.is_plausible()).map(|it| it.to_f64())
+        let corrected =
+            |raw: &Measurement| self.asked.corrections.apply(reading.sensor, reading.time_ms, *raw);
+        own.filter(|it| it.is_plausible()).filter_map(corrected).map(|it| it.to_f64())
     }
 }
 
@@ -233,6 +239,16 @@ impl Grid {
             Stat::Sum if count > 1 => Some(tidy(figure)),
             _ => Some(figure),
         }
+    }
+}
+
+impl tidewatch_client::Digest for Grid {
+    fn take(&mut self, entry: &Entry) {
+        Self::take(self, entry, |_| {});
+    }
+
+    fn clear(&mut self) {
+        self.counts = vec![0; self.counts.len()];
     }
 }
 

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewatch_proof::{NodeId, Point, Stretch, TimeSpan};
 use tokio::time::timeout;
 
-use super::Keep;
+use super::{Digest, Keep};
 use crate::api::{SENSOR_ENTRIES_MAX, SensorEntries, Side, path};
 use crate::reader::{ASKED_MAX, Needs, PATIENCE};
 use crate::{HttpError, ReadError, Reader};
@@ -28,19 +28,38 @@ pub(super) struct Filler<'a> {
     pub(super) reader: &'a Reader,
     span: TimeSpan,
     keep: Keep,
+    digest: Option<&'a Mutex<dyn Digest>>,
     /// The first few take turns, and one that fails goes last.
     nodes: Mutex<VecDeque<NodeId>>,
 }
 
 impl<'a> Filler<'a> {
     pub(super) fn new(reader: &'a Reader, span: TimeSpan, keep: Keep) -> Self {
-        Self { reader, span, keep, nodes: Mutex::new(reader.order().into()) }
+        Self { reader, span, keep, digest: None, nodes: Mutex::new(reader.order().into()) }
+    }
+
+    /// One that gives the span's entries to a digest, and leaves stretches empty.
+    pub(super) fn feeding(self, digest: &'a Mutex<dyn Digest>) -> Self {
+        Self { digest: Some(digest), ..self }
+    }
+
+    /// Takes word that all will be read again.
+    pub(super) fn begin_again(&self) {
+        if let Some(digest) = self.digest {
+            digest.lock().unwrap_or_else(PoisonError::into_inner).clear();
+        }
     }
 
     /// Gives an empty stretch its entries, verified.
     pub(super) async fn fill(&self, whole: &mut Stretch) -> Result<(), ReadError> {
         let mut parts = stream::iter(self.cut(whole).await?).map(|it| self.read(it)).buffered(PARTS_AT_ONCE);
         while let Some(mut part) = parts.try_next().await? {
+            if let Some(digest) = self.digest {
+                let mut digest = digest.lock().unwrap_or_else(PoisonError::into_inner);
+                let own = part.entries.iter().filter(|dated| self.span.payloads(dated).next().is_some());
+                own.for_each(|dated| digest.take(&dated.entry));
+                continue;
+            }
             let (mut place, unmarked) = (0, part.unmarked);
             part.entries.retain(|dated| {
                 let stays = self.keep == Keep::Proof || self.span.payloads(dated).next().is_some();

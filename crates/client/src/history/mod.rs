@@ -6,9 +6,10 @@ mod plan;
 mod statements;
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewatch_proof::{Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
+use tidewatch_proof::{Entry, Evidence, History, Point, Receipt, SensorId, StateProof, Stretch, TimeSpan};
 
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
@@ -34,6 +35,14 @@ pub enum Keep {
     Span,
 }
 
+/// Takes verified entries as they come, in no order, so that none need be kept.
+pub trait Digest: Send {
+    /// Takes one that has something of the span.
+    fn take(&mut self, entry: &Entry);
+    /// Forgets all so far. They were not shown to be of the present log, and are read again.
+    fn clear(&mut self);
+}
+
 /// A verified answer.
 #[derive(Debug, Clone)]
 pub struct Answered {
@@ -51,7 +60,7 @@ impl Reader {
         span: TimeSpan,
         keep: Keep,
     ) -> Result<Answered, ReadError> {
-        let mut answered = self.gather(sensors, span, keep).await?;
+        let mut answered = self.gather(sensors, span, Filler::new(self, span, keep)).await?;
         for History { stretches, times, .. } in &mut answered.evidence.histories {
             for stretch in stretches {
                 let tied = self.tied_to(stretch.end.mark.seal.head);
@@ -60,6 +69,16 @@ impl Reader {
             }
         }
         Ok(answered)
+    }
+
+    /// The same for a `digest`, which gets the entries in place of the answer.
+    pub async fn digest(
+        &self,
+        sensors: &[SensorId],
+        span: TimeSpan,
+        digest: &Mutex<dyn Digest>,
+    ) -> Result<Answered, ReadError> {
+        self.gather(sensors, span, Filler::new(self, span, Keep::Span).feeding(digest)).await
     }
 
     /// Adds proofs of when the entries of the span were in the log: for each of a few, or for a sample and the crests.
@@ -82,8 +101,13 @@ impl Reader {
     }
 
     /// A nonce waits for a round. So the log is read meanwhile, and what has come since is added.
-    async fn gather(&self, sensors: &[SensorId], span: TimeSpan, keep: Keep) -> Result<Answered, ReadError> {
-        let (epoch, mut filler) = (self.roster().params().epoch, Filler::new(self, span, keep));
+    async fn gather(
+        &self,
+        sensors: &[SensorId],
+        span: TimeSpan,
+        filler: Filler<'_>,
+    ) -> Result<Answered, ReadError> {
+        let (epoch, mut filler) = (self.roster().params().epoch, filler);
         let (first, newest) = tokio::join!(self.known_histories(sensors, span, &filler), self.newest_mark());
         let fresh = newest.as_ref().ok().map(|mark| mark.seal.head);
         let tied = &fresh.map_or_else(|| self.clone(), |head| self.tied_to(head));
@@ -98,6 +122,9 @@ impl Reader {
             }
             _ => fresh.is_none(),
         };
+        if !stands {
+            filler.begin_again();
+        }
         let (mut histories, marks) =
             if stands { first? } else { tied.known_histories(sensors, span, &filler).await? };
         let is_current = newest.is_ok();

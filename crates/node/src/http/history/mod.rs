@@ -1,6 +1,7 @@
 //! One sensor's history: its entries, the past states that prove them, and its readings in a span.
 
 mod archived;
+mod book;
 pub(super) mod series;
 
 use std::ops::Range;

@@ -52,6 +52,8 @@ pub(in crate::http) struct SeriesQuery {
     until: Option<String>,
     /// `csv` or `json`; `csv` if left out.
     format: Option<String>,
+    /// Whether to leave out officers' corrections; false if left out.
+    raw: Option<bool>,
 }
 
 /// A stretch of the log.
@@ -96,11 +98,14 @@ pub(in crate::http) async fn series(
             || failure(StatusCode::NOT_FOUND, format!("the roster has no gauge {}", redact::quoted(name)));
         asked.sensors.push(found.ok_or_else(unknown)?);
     }
+    let end = api.end(recency).await?.head.size;
+    if query.raw != Some(true) {
+        asked.corrections = api.book().await?.corrections().clone();
+    }
     let media = if asked.layout == Layout::Csv { "text/csv; charset=utf-8" } else { "application/json" };
     let series =
         Series::new(asked, &api.roster()).map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?;
-    let (end, span) = (api.end(recency).await?.head.size, series.span());
-    let mut start = end;
+    let (mut start, span) = (end, series.span());
     for &sensor in series.sensors() {
         start = api
             .plan(sensor, &span)
@@ -145,6 +150,7 @@ impl SeriesQuery {
                 .map_err(|why| bad("stat", String::from(why)))?,
             dates: start..end,
             is_rough,
+            corrections: Default::default(),
             step: duration::parse(&self.step).map_err(|why| bad("step", why))?,
             layout: match self.format.as_deref() {
                 None | Some("csv") => Layout::Csv,
@@ -249,7 +255,12 @@ impl Table {
 /// An id goes before a name, as on the command line.
 fn find(roster: &Roster, text: &str) -> Option<SensorId> {
     let by_name = || roster.sensors().iter().position(|it| it.name == text).map(|id| SensorId(id as u32));
-    text.parse().ok().map(SensorId).filter(|id| roster.sensor(*id).is_some()).or_else(by_name)
+    text.parse()
+        .ok()
+        .map(SensorId)
+        .filter(|id| roster.sensor(*id).is_some())
+        .or_else(by_name)
+        .filter(|id| roster.sensor(*id).is_some_and(|it| !it.officer))
 }
 
 /// Milliseconds since 1970, and whether they were given as so long ago.

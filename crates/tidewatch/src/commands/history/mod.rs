@@ -1,15 +1,19 @@
 pub(super) mod evidence;
 pub(super) mod moment;
 pub(super) mod report;
+mod series;
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use clap::builder::ArgPredicate;
 use tidewatch_client::{Answered, Keep, Reader};
-use tidewatch_proof::{Roster, SpanClock, TimeSpan};
+use tidewatch_follower::series::Layout;
+use tidewatch_proof::{Roster, SensorId, SpanClock, TimeSpan};
 
 use self::moment::Moment;
 use self::report::{Format, Report};
+use self::series::Steps;
 use super::connect::{Connect, block_on};
 use super::tail::find_gauge;
 use crate::output::warn;
@@ -29,11 +33,18 @@ pub(crate) struct Args {
     #[arg(long)]
     crest: bool,
     /// A table has this machine's time zone, and the others have UTC
-    #[arg(long, value_enum, default_value = "table")]
+    #[arg(
+        long,
+        value_enum,
+        default_value = "table",
+        default_value_if("step", ArgPredicate::IsPresent, "csv")
+    )]
     format: Format,
     /// The same as --format json
     #[arg(long, conflicts_with = "format")]
     json: bool,
+    #[command(flatten)]
+    steps: Steps,
 }
 
 #[derive(clap::Args)]
@@ -67,12 +78,21 @@ enum Clock {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
+        let format = if self.json { Format::Json } else { self.format };
+        if let Some(step) = self.steps.step {
+            let layout = match format {
+                Format::Csv => Layout::Csv,
+                Format::Json => Layout::Json,
+                Format::Table => bail!("--step gives csv or json"),
+            };
+            return block_on(self.steps.print(&self.question, step, layout));
+        }
         block_on(async {
             let (reader, Answered { evidence, is_current }) = self.question.ask(Keep::Span).await?;
             let report =
                 Report { is_doubted: false, evidence, roster: reader.roster(), is_current: Some(is_current) };
             let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
-            report.write(&mut out, if self.json { Format::Json } else { self.format }, self.crest)?;
+            report.write(&mut out, format, self.crest)?;
             out.flush()?;
             exit_unless_current(is_current);
             Ok(())
@@ -83,12 +103,17 @@ impl Args {
 impl Question {
     async fn ask(&self, keep: Keep) -> anyhow::Result<(Reader, Answered)> {
         let span = self.span()?;
+        let (reader, sensors) = self.connect().await?;
+        let answered = reader.history(&sensors, span, keep).await.context("cannot read the history")?;
+        Ok((reader, answered))
+    }
+
+    async fn connect(&self) -> anyhow::Result<(Reader, Vec<SensorId>)> {
         let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_gauge(roster, gauge)).collect();
         let (roster, sensors): (_, Vec<_>) = self.connect.find(self.connect.roster()?, find).await?;
         let reader = self.connect.reader(roster, None)?;
         crate::commands::roster::ask_around(&reader).await?;
-        let answered = reader.history(&sensors, span, keep).await.context("cannot read the history")?;
-        Ok((reader, answered))
+        Ok((reader, sensors))
     }
 
     fn span(&self) -> anyhow::Result<TimeSpan> {
