@@ -57,7 +57,8 @@ impl Valley {
     pub(crate) fn vote_odds(&mut self) -> f64 {
         let (nodes, route) = (self.params.nodes, self.route(1));
         let peers = Sample { nodes: nodes - 1, size: sample_size(nodes).min(nodes - 1) };
-        let aggregators = (sample_size(nodes) * route.groups()).min(nodes);
+        let groups = if route.is_one_group() { 1 } else { self.schedule.layout(1).groups().len() };
+        let aggregators = (sample_size(nodes) * groups).min(nodes);
         (1.0 - aggregators as f64 / nodes as f64)
             * peers.is_unreached(self.params.faults(), self.vote_loss(&route))
     }
@@ -114,7 +115,7 @@ impl Valley {
 
     /// In a valley of one level, votes go twice on lossy links.
     fn vote_loss(&self, route: &Route) -> f64 {
-        if route.groups() == 1 { self.loss * self.loss } else { self.loss }
+        if route.is_one_group() { self.loss * self.loss } else { self.loss }
     }
 
     fn route(&mut self, round: Round) -> Route {
@@ -128,7 +129,7 @@ impl Valley {
 
 /// In a valley of one level, the aggregators make the certificate themselves.
 fn collectors(route: &Route) -> Vec<NodeId> {
-    if route.groups() == 1 { route.aggregators(NodeId(0), 0).collect() } else { route.roots(0..1).collect() }
+    if route.is_one_group() { route.aggregators(NodeId(0), 0).collect() } else { route.roots(0..1).collect() }
 }
 
 #[cfg(test)]

@@ -1,6 +1,8 @@
 //! What all the liars of a valley know in advance.
 
-use tidewatch_proof::{NodeId, Params, Roster};
+use std::sync::Arc;
+
+use tidewatch_proof::{NodeId, Params, Roster, Sites};
 use tidewatch_protocol::Time;
 
 use crate::network;
@@ -19,6 +21,8 @@ pub struct Band {
     acts: Vec<Option<Act>>,
     /// The correct nodes, in order along the valley.
     correct: Vec<NodeId>,
+    /// Those of the roster that it is under.
+    sites: Option<Arc<Sites>>,
     seed: u64,
     link_mbit: f64,
     /// How much longer the longest link is than the shortest.
@@ -32,6 +36,7 @@ impl Band {
         Self {
             correct: correct(&acts),
             acts,
+            sites: None,
             seed: scenario.seed,
             delay_range: Time::from_secs_f64((far_ms - near_ms).abs() / 1e3),
             link_mbit: if cap > 0.0 { cap } else { UNCAPPED_MBIT },
@@ -41,7 +46,11 @@ impl Band {
     /// The same band by the ids of a roster, where this one goes by sites.
     pub fn under(&self, roster: &Roster) -> Self {
         let acts = Seating::new(roster, self.acts.len()).by_seat(&self.acts);
-        Self { correct: correct(&acts), acts, ..*self }
+        Self { correct: correct(&acts), acts, sites: Some(Sites::new(roster.nodes()).into()), ..*self }
+    }
+
+    pub(super) fn sites(&self, params: &Params) -> Arc<Sites> {
+        self.sites.clone().unwrap_or_else(|| Sites::numbered(vec![0; params.nodes]).into())
     }
 
     /// Each node's act, if it has one.

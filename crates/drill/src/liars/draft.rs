@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rand::seq::IteratorRandom;
 use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::Time;
 use tidewatch_protocol::coding::{self, Coded};
@@ -88,7 +87,7 @@ impl Draft {
         let layout = kit.schedule.layout(slot.round);
         for index in shards {
             let is_relay = |node| node != kit.me && kit.status.live.binary_search(&node).is_ok();
-            let groups = layout.groups().choose_multiple(&mut kit.rng, 2);
+            let groups = layout.first_groups(&mut kit.rng);
             let relays = Vec::from_iter(groups.iter().map(|group| group.relay(slot, index, is_relay)));
             match kit.params.nodes <= DIRECT_NODES_MAX {
                 true => {

@@ -60,7 +60,7 @@ impl Trick for Equivocate {
     fn say(&mut self, kit: &mut Kit, to: NodeId, mut message: Message) {
         let held = match (&message, kit.band.side(to)) {
             (Message::Aggregate(sum) | Message::UnverifiedAggregate(sum), Some(_))
-                if kit.schedule.route(&sum.statement).groups() == 1 =>
+                if kit.schedule.route(&sum.statement).is_one_group() =>
             {
                 return;
             }

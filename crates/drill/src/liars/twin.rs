@@ -48,6 +48,7 @@ impl Twin {
         let store = Store::create(MemoryDisk::new(), Owner::numbered(&setup.params, setup.me))
             .map_err(io::Error::other)?;
         let mut copy = Machine::start(setup, Box::new(store), Recovered::Sound(Vec::new()), now)?;
+        copy.handle(now, Input::Sites(self.band.sites(&self.setup.params)));
         copy.handle(now, Input::ActAsTwin);
         self.copies.push(Box::new(copy));
         Ok(())

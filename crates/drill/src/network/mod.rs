@@ -32,6 +32,8 @@ pub const HEADER_BYTES: usize = 28;
 pub struct Network {
     seed: u64,
     usual: Weather,
+    /// Each node's site.
+    sites: Vec<u16>,
     /// For each node, what `weather` events have changed.
     changes: Vec<WeatherChange>,
     /// For each backhaul, the worst of those in the two sites that it joins.
@@ -44,7 +46,8 @@ impl Network {
     pub fn new(scenario: &Scenario) -> Self {
         let changes = vec![WeatherChange::default(); scenario.nodes];
         let backhauls = vec![WeatherChange::default(); scenario.network.sites - 1];
-        Self { seed: scenario.seed, usual: scenario.network, changes, backhauls, cuts: Vec::new() }
+        let sites = (0..scenario.nodes).map(|place| scenario.site_at(place)).collect();
+        Self { seed: scenario.seed, usual: scenario.network, sites, changes, backhauls, cuts: Vec::new() }
     }
 
     /// Replaces the faults in force.
@@ -92,7 +95,7 @@ impl Network {
     }
 
     fn site(&self, node: NodeId) -> u16 {
-        site_at(node.index(), self.usual.sites, self.changes.len())
+        self.sites[node.index()]
     }
 
     /// The way over the backhauls for a datagram of this length.
@@ -140,11 +143,6 @@ impl Network {
         let [a, b, c, d, ..] = *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes();
         f64::from(u32::from_le_bytes([a, b, c, d])) / 2f64.powi(32)
     }
-}
-
-/// Which of so many sites the node at this place stands in.
-pub(crate) fn site_at(place: usize, sites: usize, nodes: usize) -> u16 {
-    (place * sites / nodes) as u16
 }
 
 /// How far apart two of so many nodes are: 0 for neighbours, and 1 for the valley's two ends.

@@ -59,9 +59,11 @@ impl PublicState {
         let term = self.terms.get(usize::from(lane)).copied().unwrap_or(0);
         let route = Schedule::new(params).route(&Statement::Timeout { lane, term, round });
         let mut ranking = self.authors.clone();
-        match route.groups() {
-            1 => ranking.extend((0..params.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
-            _ => ranking.extend(
+        match route.is_one_group() {
+            true => {
+                ranking.extend((0..params.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt)))
+            }
+            false => ranking.extend(
                 route
                     .roots(0..2)
                     .chain((2..).flat_map(|attempt| route.further_roots(attempt)).take(params.nodes)),

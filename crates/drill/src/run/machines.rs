@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tidewatch_proof::{NodeId, RosterFile, Valley};
 
-use crate::network::site_at;
 use crate::scenario::Scenario;
 
 /// A host's first port, unless its name carries another. It serves the bulletin and the router; the nodes take those after it, and then as many again for CoAP or newcomers.
@@ -107,7 +106,7 @@ impl Machines {
         let mut routers = Vec::new();
         for (machine, &router) in self.routers.iter().enumerate() {
             let last = share(machine, self.count(), nodes).end - 1;
-            routers.resize(usize::from(site_at(last, scenario.network.sites, nodes)) + 1, router);
+            routers.resize(usize::from(scenario.site_at(last)) + 1, router);
         }
         routers
     }

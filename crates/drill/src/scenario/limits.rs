@@ -25,6 +25,13 @@ impl Scenario {
         self.validate_liars()?;
         let needs_backhaul = self.expect.backhaul_mbit.is_some();
         within("sites", self.network.sites as f64, 1.0 + f64::from(needs_backhaul)..=self.nodes as f64)?;
+        within("named_share", self.named_share.unwrap_or(1.0), 0.0..=1.0)?;
+        if let Some(shares) = &self.site_shares {
+            let sites = self.network.sites as f64;
+            within("the number of site_shares", shares.len() as f64, sites..=sites)?;
+            shares.iter().try_for_each(|&share| within("site_shares", share as f64, 1.0..=4096.0))?;
+            within("the sum of site_shares", shares.iter().sum::<usize>() as f64, 1.0..=self.nodes as f64)?;
+        }
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
         self.validate_sizes()?;

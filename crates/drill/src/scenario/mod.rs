@@ -32,6 +32,10 @@ pub struct Scenario {
     pub nodes: usize,
     /// How many of them, from upstream, are in the first roster, if not all. The other sites are vacant.
     pub founders: Option<usize>,
+    /// How the nodes are shared among the network's `sites`, from upstream, if not equally.
+    pub site_shares: Option<Vec<usize>>,
+    /// The share of the nodes whose site the roster names, if not all.
+    pub named_share: Option<f64>,
     /// How long the load lasts.
     pub seconds: f64,
     /// Fixes the keys, the load, the faults and every choice of nodes.
@@ -261,8 +265,16 @@ impl Scenario {
 
     /// What the roster calls the site of the node at this place.
     pub(crate) fn site_name(&self, place: usize) -> Option<String> {
-        let sites = self.network.sites;
-        (sites > 1).then(|| format!("site-{}", crate::network::site_at(place, sites, self.nodes)))
+        let named = |places: usize| (places as f64 * self.named_share.unwrap_or(1.0)) as usize;
+        (self.network.sites > 1 && named(place + 1) > named(place))
+            .then(|| format!("site-{}", self.site_at(place)))
+    }
+
+    /// Which of the network's sites the node at this place stands in.
+    pub(crate) fn site_at(&self, place: usize) -> u16 {
+        let Some(shares) = &self.site_shares else { return (place * self.network.sites / self.nodes) as u16 };
+        let mut left = place * shares.iter().sum::<usize>() / self.nodes;
+        shares.iter().map_while(|&share| left.checked_sub(share).map(|rest| left = rest)).count() as u16
     }
 
     /// How long the load lasts.

@@ -320,6 +320,9 @@ impl World {
                 self.traffic.add(&traffic, usage.up);
             }
         }
+        if !at.is_zero() && at <= self.scenario.duration() {
+            self.traffic.pass(SECOND);
+        }
         if at.is_zero() {
             self.backhauls.take_offered();
         } else if at.as_secs_f64() == self.scenario.seconds.ceil() {

@@ -1,7 +1,7 @@
 //! Adding up the votes for one statement, and finding whoever spoiled the aggregate.
 //!
 //! Two aggregates can be added only if they have no signer in common. So a tally takes one aggregate from each group, and
-//! extends that of its own group by the single votes that it lacks. Every part then has one sender who answers for it.
+//! extends that of its own group by the single votes that it lacks, or any by its strays. Every part then has one sender who answers for it.
 //!
 //! A pairing costs a millisecond, so parts are verified together. Only a total that fails is searched, by halves,
 //! and the sender of each bad part is banned. An unverified aggregate is nobody's fault: see [`crate::peers::wariness`].
@@ -21,6 +21,8 @@ pub(super) struct Tally {
     group: usize,
     /// The single votes of that group.
     votes: BTreeMap<NodeId, VoteSignature>,
+    /// Single votes of other groups, whose own sites have not passed them on.
+    strays: BTreeMap<NodeId, VoteSignature>,
     /// Each aggregator's best aggregate, this node's included, by group. All are kept, since the largest may be a lie.
     aggregates: BTreeMap<(usize, NodeId), Part>,
     /// Whether anything has come since the tally last fell short of a certificate.
@@ -39,7 +41,8 @@ struct Part {
 
 impl Tally {
     pub(super) fn new(statement: Statement, group: usize) -> Self {
-        Self { statement, group, votes: BTreeMap::new(), aggregates: BTreeMap::new(), has_changed: false }
+        let (votes, strays, aggregates) = Default::default();
+        Self { statement, group, votes, strays, aggregates, has_changed: false }
     }
 
     /// The single votes that have come here.
@@ -55,6 +58,11 @@ impl Tally {
     /// Takes the vote of a member of this node's group.
     pub(super) fn add_vote(&mut self, voter: NodeId, signature: VoteSignature) {
         self.has_changed |= self.votes.insert(voter, signature).is_none();
+    }
+
+    /// Takes the vote of a member of another group.
+    pub(super) fn add_stray(&mut self, voter: NodeId, signature: VoteSignature) {
+        self.has_changed |= self.strays.insert(voter, signature).is_none();
     }
 
     /// Takes an aggregate whose sender and signers all belong to `group`.
@@ -99,13 +107,16 @@ impl Tally {
         while std::mem::take(&mut self.has_changed) {
             let foreign = self.largest_of_other_groups(cx);
             let own = self.base(cx, Check::Unverified).map_or(self.votes.len(), |base| self.reach(base));
-            if own + foreign.iter().map(|part| part.count).sum::<usize>()
+            let is_lacking = |voter| !foreign.iter().any(|part| part.signers.contains(voter));
+            let strays = Vec::from_iter(self.strays.iter().filter(|&(&voter, _)| is_lacking(voter)));
+            if own + strays.len() + foreign.iter().map(|part| part.count).sum::<usize>()
                 < self.statement.signers_needed(&cx.params)
             {
                 break;
             }
             let mut parts = self.group_parts(cx, Check::Unverified);
             parts.extend(foreign.into_iter().cloned());
+            parts.extend(strays.into_iter().map(|(&from, &signature)| Part::single(cx, from, signature)));
             let total =
                 add_up(cx, &parts, Check::Unverified).map(|total| total.into_aggregate(&self.statement));
             if let Some(Ok(certificate)) =
@@ -140,10 +151,7 @@ impl Tally {
         let base = self.base(cx, least);
         let lacking =
             self.votes.iter().filter(|&(&voter, _)| !base.is_some_and(|base| base.signers.contains(voter)));
-        let singles = lacking.map(|(&from, &signature)| {
-            let signers = Signers::of(cx.params.nodes, [from]);
-            Part { from, signers, count: 1, signature, check: Check::Verified }
-        });
+        let singles = lacking.map(|(&from, &signature)| Part::single(cx, from, signature));
         base.cloned().into_iter().chain(singles).collect()
     }
 
@@ -175,11 +183,22 @@ impl Tally {
         let mut valid = Vec::new();
         search(cx, &self.statement.message(&cx.params), parts, &mut valid);
         self.votes.retain(|&voter, _| !cx.peers.is_banned(voter, cx.now));
+        self.strays.retain(|&voter, _| !cx.peers.is_banned(voter, cx.now));
         if valid.len() == 1 { valid.pop() } else { add_up(cx, &valid, Check::Verified) }
     }
 }
 
 impl Part {
+    fn single(cx: &Context, from: NodeId, signature: VoteSignature) -> Self {
+        Self {
+            from,
+            signers: Signers::of(cx.params.nodes, [from]),
+            count: 1,
+            signature,
+            check: Check::Verified,
+        }
+    }
+
     fn into_aggregate(self, statement: &Statement) -> Aggregate {
         Aggregate { statement: statement.clone(), signers: self.signers, signature: self.signature }
     }

@@ -6,7 +6,7 @@ use super::tally::Tally;
 use crate::context::Context;
 use crate::peers::schedule::Route;
 use crate::peers::wariness::Check;
-use crate::tuning::{MISSING_SHARE_MAX, SHORTCUT_NODES_MAX, VOTE_REPEAT_PAUSE};
+use crate::tuning::*;
 use crate::wire::message::Message;
 use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Rejected, Time};
@@ -65,10 +65,14 @@ impl Track {
         from: NodeId,
         signature: VoteSignature,
     ) -> Result<(), Rejected> {
-        if self.route.group_number(from) != self.route.group_number(cx.me) {
+        if self.route.group_number(from) == self.route.group_number(cx.me) {
+            self.add_vote(cx.now, from, signature);
+        } else if !cx.has_sites() {
             return Err(Rejected::Malformed);
+        } else if self.vote.is_some() {
+            // Liars could otherwise have every node hold a vote of each for every statement that they open.
+            self.tally.add_stray(from, signature);
         }
-        self.add_vote(cx.now, from, signature);
         Ok(())
     }
 
@@ -118,7 +122,10 @@ impl Track {
         let aggregators = self.route.aggregators(cx.me, self.attempts);
         let mut aggregators =
             Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
-        let is_one_level = self.route.groups() == 1;
+        if cx.has_sites() && self.attempts == 0 {
+            aggregators.truncate(AGGREGATORS_OF_SITES);
+        }
+        let is_one_level = self.route.is_one_group();
         if aggregators.contains(&cx.me) {
             self.add_vote(cx.now, cx.me, signature);
             // An aggregate takes so many paths to the root aggregators that the second attempt is left to look for lost
@@ -138,12 +145,17 @@ impl Track {
         // it can spare a fifth of them.
         let is_copied = match is_one_level {
             true => cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()),
+            false if cx.has_sites() => cx.lossy,
             false => self.attempts == 0 && cx.needs_the_unlucky(),
         };
         if is_copied {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
+        if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
+            let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
+            cx.outbox.send_all(self.route.roots(0..1).chain(further), &vote);
+        }
         (self.attempts, self.attempted_at) = (self.attempts + 1, cx.now);
         cx.after(self.patience(cx));
     }
@@ -151,17 +163,17 @@ impl Track {
     /// How long an attempt gets: a little more than a certificate takes, and after some failures a few times that.
     fn patience(&self, cx: &Context) -> Time {
         let retry = cx.timers.retry();
-        let usual = match self.route.groups() {
-            1 if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
-            1 => retry * 2,
-            _ => retry * 7 / 2,
+        let usual = match self.route.is_one_group() {
+            true if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
+            true => retry * 2,
+            false => retry * 7 / 2,
         };
         // Under overload a vote is more likely to wait in a queue than to be lost. Liars can slow the quorum, hence the cap.
         let queued = usual.max((cx.timers.voting() * 3 / 2).min(retry * 8)) + cx.timers.lateness() * 2;
         let first = if cx.is_overloaded() { queued } else { usual };
         // With two levels, a third attempt costs several times what the first did, and a slow voter is the likelier cause.
         let failures =
-            if self.route.groups() == 1 { self.attempts / 2 } else { (2 * self.attempts).saturating_sub(1) };
+            if self.route.is_one_group() { self.attempts / 2 } else { (2 * self.attempts).saturating_sub(1) };
         first * (failures as u32).clamp(1, 4)
     }
 
@@ -196,12 +208,17 @@ impl Track {
         let (times, shared) = self.sent.map_or((0, 0), |sent| (sent.times, sent.shared));
         // One or two late votes have probably reached a fellow that had all the rest.
         let is_worth_sharing = (attempt > 0 || self.is_short(cx, count)) && votes > shared + 2;
-        let is_shared = self.route.groups() == 1 || is_repeat || is_worth_sharing;
+        let is_shared = self.route.is_one_group() || is_repeat || is_worth_sharing;
         let mut peers = Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared));
-        if self.route.groups() > 1 {
+        if !self.route.is_one_group() {
             // Later attempts use a second sample of root aggregators, and their repeats go through all the others in
             // turn.
-            peers.extend(self.route.roots(0..1 + usize::from(attempt > 1)));
+            match cx.has_sites() && attempt == 0 {
+                true => peers.extend(
+                    self.route.roots(0..4).filter(|&it| cx.is_active(it)).take(self.route.roots_each()),
+                ),
+                false => peers.extend(self.route.roots(0..1 + usize::from(attempt > 1))),
+            }
             peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));

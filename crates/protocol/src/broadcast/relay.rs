@@ -1,10 +1,12 @@
 //! A shard's way: from the author to the relays of two groups, from those to the relay of every other group, and
 //! from each relay to its group. Relays pass a shard on as it comes, without waiting for the vertex.
 //!
+//! With sites, the author has one first relay in each reach, which serves that reach's groups. So a link between sites
+//! carries a shard about √s times at most, and since each shard has other relays, no site stands between two others.
+//!
 //! The header and the Merkle path are a quarter of a shard's datagram, and serve only to find a forger. So most shards make
 //! their last hop *bare*, until the valley turns [wary](crate::peers::wariness).
 
-use rand::seq::IteratorRandom;
 use tidewatch_proof::NodeId;
 
 use crate::Time;
@@ -12,12 +14,14 @@ use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
 use crate::peers::wariness::Check;
-use crate::tuning::{DOUBLED_SHARDS_MAX, FIRST_RELAYS, HEADERS_AMPLE, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
+use crate::tuning::{
+    DOUBLED_SHARDS_MAX, FIRST_RELAY_CANDIDATES, HEADERS_AMPLE, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX,
+};
 use crate::wire::message::{Bare, Hop, Message};
 use crate::wire::vertex::Header;
 
 /// Starts each shard of this node's own vertex on its way. The author alone knows in which groups, so where there
-/// are more than two, nobody can attack the first relays in advance.
+/// are more than two and no sites, nobody can attack the first relays in advance.
 pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     let Header { slot, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
@@ -30,7 +34,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
         && shape.needed <= DOUBLED_SHARDS_MAX
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
-        let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
+        let groups = layout.first_groups(&mut cx.rng);
         let relays =
             groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
         send(
@@ -66,7 +70,8 @@ fn bypass(cx: &mut Context, assembly: &Assembly) {
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
     let Header { slot, author, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
-    let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
+    let is_live = |it| it != author && cx.is_active(it);
+    let relay_of = |group: Group| group.relay(slot, index, is_live);
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely =
         cx.now <= assembly.first_at + cx.inflow.retry(&cx.timers) * 2 + cx.timers.lateness() + queueing(cx);
@@ -75,14 +80,33 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
     let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
-    if relay != cx.me || !matches!(hop, Hop::FirstRelay | Hop::GroupRelay) || is_stale {
+    let is_import = hop != Hop::Push && !cx.is_home(from);
+    if !is_import && !matches!(hop, Hop::FirstRelay | Hop::GroupRelay) || is_stale {
         return;
     }
-    if hop == Hop::FirstRelay && from == author && assembly.relayed.insert(index) {
-        let relays = Vec::from_iter(layout.groups().map(relay_of));
+    let mut relays = Vec::new();
+    if hop == Hop::FirstRelay && from == author {
+        let (reach, groups) = layout.reach_of(cx.me);
+        let mut first = reach.candidates(slot, index).filter(|&it| is_live(it)).take(FIRST_RELAY_CANDIDATES);
+        let is_first = if layout.has_sites() { first.any(|it| it == cx.me) } else { relay == cx.me };
+        if is_first && assembly.relayed.insert(index) {
+            relays.extend(groups.into_iter().map(relay_of));
+        }
+    }
+    // What has crossed the shared links must not be wasted, even if its sender took another node for the relay.
+    if is_import && relays.is_empty() && assembly.imported.insert(index) {
+        relays.push(relay);
+    }
+    // Parity crosses the shared links, and a copy at home does not.
+    if cx.has_sites() && cx.lossy && !cx.is_uplink_full() {
+        relays.extend(Vec::from_iter(relays.iter().copied().filter(|&it| cx.is_home(it))));
+    }
+    if !relays.is_empty() {
         send(cx, assembly, index, Hop::GroupRelay, relays);
     }
-    push(cx, assembly, index);
+    if relay == cx.me {
+        push(cx, assembly, index);
+    }
 }
 
 /// How long a shard may wait in the queues on its way, if other links are as full as this node's. Such a shard must not

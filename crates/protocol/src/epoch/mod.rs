@@ -304,6 +304,7 @@ impl Member {
             now,
         )?;
         machine.handle(now, Input::Roster(roster.clone()));
+        machine.handle(now, Input::Sites(tidewatch_proof::Sites::new(roster.nodes()).into()));
         if self.is_rebooted {
             machine.handle(now, Input::Rebooted);
         }

@@ -116,6 +116,11 @@ impl Machine {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
+        if from == cx.me {
+            let abroad =
+                Vec::from_iter(cx.peers.all().filter(|&peer| !cx.is_home(peer) && cx.is_active(peer)));
+            cx.outbox.send_all(abroad, &message);
+        }
         // One node that misses it can split a bare quorum, and a small valley has few paths to that node.
         if cx.lossy && cx.congestion.has_headroom() && cx.params.nodes <= ONE_HOP_NODES_MAX {
             match from == cx.me {

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewatch_proof::{NodeId, Params, Round};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewatch_proof::{NodeId, Params, Round, Sites};
 
-use crate::tuning::{GROUP_NODES_MIN, LAYOUTS_MAX, ONE_HOP_NODES_MAX, ROOT_AGGREGATORS};
+use crate::tuning::*;
 use crate::wire::encode;
 use crate::wire::vote::{Slot, Stage, Statement, Topic};
 
@@ -16,13 +18,19 @@ use crate::wire::vote::{Slot, Stage, Statement, Topic};
 #[derive(Debug, Clone)]
 pub struct Schedule {
     params: Params,
+    sites: Arc<Sites>,
     layouts: BTreeMap<u64, Arc<Layout>>,
 }
 
 impl Schedule {
-    /// The schedule of a valley.
+    /// The schedule of a valley that is one site.
     pub fn new(params: Params) -> Self {
-        Self { params, layouts: BTreeMap::new() }
+        Self::with_sites(params, Arc::new(Sites::numbered(vec![0; params.nodes])))
+    }
+
+    /// The schedule of any valley.
+    pub fn with_sites(params: Params, sites: Arc<Sites>) -> Self {
+        Self { params, sites, layouts: BTreeMap::new() }
     }
 
     /// The groups and samples of a round.
@@ -30,7 +38,7 @@ impl Schedule {
         if self.layouts.len() > LAYOUTS_MAX {
             self.layouts.pop_first();
         }
-        let draw = || Arc::new(Layout::new(shuffle(&self.params, "round", round)));
+        let draw = || Arc::new(Layout::new(shuffle(&self.params, "round", round), Arc::clone(&self.sites)));
         Arc::clone(self.layouts.entry(round).or_insert_with(draw))
     }
 
@@ -44,62 +52,112 @@ impl Schedule {
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
         let first_root = u32::from_le_bytes([a, b, c, d]) as usize % self.params.nodes;
-        let groups = if self.params.nodes <= ONE_HOP_NODES_MAX { 1 } else { layout.groups };
-        Route { layout, groups, turn, first_root }
+        let is_one_group = !layout.has_sites() && self.params.nodes <= ONE_HOP_NODES_MAX;
+        Route { layout, is_one_group, turn, first_root }
     }
 }
 
-/// One shuffle of the valley, dealt out in turn into about √n groups.
+/// One shuffle of the valley. Each site's part of it is dealt out in turn into groups, so no group spans two sites.
 #[derive(Debug)]
 pub struct Layout {
     order: Vec<NodeId>,
+    sites: Arc<Sites>,
+    /// Each site's part of the order, and each node's place there.
+    homes: Vec<Vec<NodeId>>,
     place: Vec<u16>,
-    groups: usize,
+    /// How many groups each site has.
+    groups: Vec<usize>,
+    /// The same parts for each *reach*, which is a run of about √s of the s sites.
+    reaches: Vec<Vec<NodeId>>,
 }
 
 impl Layout {
-    fn new(order: Vec<NodeId>) -> Self {
-        let mut place = vec![0; order.len()];
-        for (at, node) in (0..).zip(&order) {
-            place[node.index()] = at;
+    fn new(order: Vec<NodeId>, sites: Arc<Sites>) -> Self {
+        let count = sites.count();
+        let mut reaches = vec![Vec::new(); reaches(count)];
+        let (mut homes, mut place) = (vec![Vec::new(); count], vec![0; order.len()]);
+        for &node in &order {
+            let (site, reach) = (sites.of(node), sites.of(node) * reaches.len() / count);
+            place[node.index()] = homes[site].len() as u16;
+            homes[site].push(node);
+            reaches[reach].push(node);
         }
-        let groups = (order.len() / GROUP_NODES_MIN).clamp(1, order.len().isqrt());
-        Self { order, place, groups }
+        // With several sites, each group costs the links between them its own copies, so groups are few.
+        let groups_in = |nodes: usize| match count {
+            1 => (nodes / GROUP_NODES_MIN).clamp(1, nodes.isqrt()),
+            _ => nodes.div_ceil(ONE_HOP_NODES_MAX),
+        };
+        let groups = homes.iter().map(|home| groups_in(home.len())).collect();
+        Self { order, sites, homes, place, groups, reaches }
+    }
+
+    /// Whether the valley has several sites.
+    pub fn has_sites(&self) -> bool {
+        self.homes.len() > 1
     }
 
     /// All the groups.
-    pub fn groups(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
-        (0..self.groups).map(|number| self.group(number, self.groups))
+    pub fn groups(&self) -> Vec<Group<'_>> {
+        self.groups_of(0..self.homes.len())
     }
 
     /// A node's group.
     pub fn group_of(&self, node: NodeId) -> Group<'_> {
-        self.group(usize::from(self.place[node.index()]), self.groups)
+        self.group(self.sites.of(node), self.place(node))
     }
 
-    /// The peers to which a node forwards each new certificate. They lie at the same offsets in the shuffle for
-    /// all nodes, so every node hears from equally many, which independent samples would not give.
+    /// The groups from each of which an author takes one first relay for a shard: every reach, or with no sites, a few groups
+    /// that the author alone knows.
+    pub fn first_groups(&self, rng: &mut impl Rng) -> Vec<Group<'_>> {
+        match self.has_sites() {
+            true => self.reaches.iter().map(|order| Group { order, step: 1 }).collect(),
+            false => self.groups().into_iter().choose_multiple(rng, FIRST_RELAYS),
+        }
+    }
+
+    /// A node's reach as one group, and the groups that it consists of.
+    pub fn reach_of(&self, node: NodeId) -> (Group<'_>, Vec<Group<'_>>) {
+        let (sites, reaches) = (self.homes.len(), self.reaches.len());
+        let reach = self.sites.of(node) * reaches / sites;
+        let first = |reach: usize| (reach * sites).div_ceil(reaches);
+        (Group { order: &self.reaches[reach], step: 1 }, self.groups_of(first(reach)..first(reach + 1)))
+    }
+
+    /// A site's nodes, in the order of the shuffle.
+    pub fn home(&self, site: usize) -> &[NodeId] {
+        &self.homes[site]
+    }
+
+    /// A node's place among those of its site.
+    pub fn place(&self, node: NodeId) -> usize {
+        self.place[node.index()].into()
+    }
+
+    /// The peers of its own site to which a node forwards each new certificate. They lie at the same offsets in the shuffle
+    /// for all nodes, so every node hears from equally many, which independent samples would not give.
     pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        self.offsets().map(move |offset| self.after(node, offset))
+        let home = self.home(self.sites.of(node));
+        offsets(home).map(move |offset| home[(self.place(node) + offset) % home.len()])
     }
 
-    /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
-    /// The first is 1, since offsets with a common factor would split the valley into parts.
-    fn offsets(&self) -> impl Iterator<Item = usize> + '_ {
-        let peers = self.order.len() - 1;
-        let count = sample_size(self.order.len()).min(peers);
-        let bound = move |part: usize| part * peers / count;
-        let draw = move |part: usize| self.order[part].index() % (bound(part + 1) - bound(part));
-        (0..count).map(move |part| if part == 0 { 1 } else { 1 + bound(part) + draw(part) })
+    fn groups_of(&self, sites: Range<usize>) -> Vec<Group<'_>> {
+        sites.flat_map(|site| (0..self.groups[site]).map(move |number| self.group(site, number))).collect()
     }
 
-    fn after(&self, node: NodeId, offset: usize) -> NodeId {
-        self.order[(usize::from(self.place[node.index()]) + offset) % self.order.len()]
+    fn group(&self, site: usize, place: usize) -> Group<'_> {
+        let step = self.groups[site];
+        Group { order: &self.homes[site][place % step..], step }
     }
+}
 
-    fn group(&self, place: usize, groups: usize) -> Group<'_> {
-        Group { order: &self.order[place % groups..], step: groups }
-    }
+/// One offset from each equal part of a shuffle, which also serves as the source of randomness.
+/// The first is 1, since offsets with a common factor would split the nodes into parts.
+fn offsets(order: &[NodeId]) -> impl Iterator<Item = usize> + '_ {
+    let peers = order.len() - 1;
+    let count = sample_size(order.len()).min(peers);
+    let bound = move |part: usize| part * peers / count;
+    let draw = move |part: usize| order[part].index() % (bound(part + 1) - bound(part));
+    (0..count).map(move |part| if part == 0 { 1 } else { 1 + bound(part) + draw(part) })
 }
 
 /// The members of one group.
@@ -122,9 +180,19 @@ impl<'a> Group<'a> {
 
     /// The member that hands a shard to the others: the first that is live, from the shard's own place on.
     pub fn relay(self, slot: Slot, index: u16, is_live: impl Fn(NodeId) -> bool) -> NodeId {
-        let first = usize::from(index) + usize::from(slot.lane) * 11;
-        let mut candidates = (first..first + self.size()).map(|rank| self.member(rank));
-        candidates.find(|&member| is_live(member)).unwrap_or(self.member(first))
+        self.candidates(slot, index)
+            .find(|&member| is_live(member))
+            .unwrap_or(self.member(self.first(slot, index)))
+    }
+
+    /// All members, from a shard's own place on.
+    pub fn candidates(self, slot: Slot, index: u16) -> impl Iterator<Item = NodeId> + 'a {
+        let first = self.first(slot, index);
+        (first..first + self.size()).map(move |rank| self.member(rank))
+    }
+
+    fn first(self, slot: Slot, index: u16) -> usize {
+        usize::from(index) + usize::from(slot.lane) * (self.size() / 6).max(11)
     }
 
     fn member(self, rank: usize) -> NodeId {
@@ -136,7 +204,7 @@ impl<'a> Group<'a> {
 #[derive(Debug, Clone)]
 pub struct Route {
     layout: Arc<Layout>,
-    groups: usize,
+    is_one_group: bool,
     /// Which of a round's three topics this is. Each burdens different aggregators.
     turn: usize,
     /// It comes from the statement's hash, so the root aggregators of votes for vertices are unknown until those are.
@@ -144,19 +212,25 @@ pub struct Route {
 }
 
 impl Route {
-    /// The number of groups. With one, the aggregators make the certificate themselves.
-    pub fn groups(&self) -> usize {
-        self.groups
+    /// Whether all nodes are one group, whose aggregators make the certificate themselves.
+    pub fn is_one_group(&self) -> bool {
+        self.is_one_group
     }
 
     /// The number of a node's group.
     pub fn group_number(&self, node: NodeId) -> usize {
-        usize::from(self.layout.place[node.index()]) % self.groups
+        let Layout { sites, groups, .. } = &*self.layout;
+        let site = sites.of(node);
+        if self.is_one_group { 0 } else { site * Params::NODES_MAX + self.layout.place(node) % groups[site] }
     }
 
     /// A node's group.
     pub fn group_of(&self, node: NodeId) -> Group<'_> {
-        self.layout.group(self.group_number(node), self.groups)
+        if self.is_one_group {
+            Group { order: &self.layout.order, step: 1 }
+        } else {
+            self.layout.group_of(node)
+        }
     }
 
     /// The aggregators of a voter's attempt, counted from 0. Two attempts in three go to the group's first
@@ -170,21 +244,27 @@ impl Route {
     /// The sample that an aggregator belongs to.
     pub fn fellows(&self, aggregator: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let group = self.group_of(aggregator);
-        let rank = usize::from(self.layout.place[aggregator.index()]) / self.groups;
+        let rank = self.layout.place(aggregator) / group.step;
         self.sample(group, (rank + group.size() - self.first_rank(group)) % group.size() / self.sample_size())
+    }
+
+    /// The root aggregators in one sample.
+    pub fn roots_each(&self) -> usize {
+        if self.layout.has_sites() { ROOT_AGGREGATORS_OF_SITES } else { ROOT_AGGREGATORS }
     }
 
     /// The root aggregators in these samples, counted from 0. The samples go through the whole valley, and round again.
     pub fn roots(&self, samples: Range<usize>) -> impl Iterator<Item = NodeId> + '_ {
-        let ranks = samples.start * ROOT_AGGREGATORS..samples.end * ROOT_AGGREGATORS;
+        let ranks = samples.start * self.roots_each()..samples.end * self.roots_each();
         ranks.map(|rank| self.layout.order[(self.first_root + rank) % self.layout.order.len()])
     }
 
     /// The root aggregators that a repeated aggregate goes to as well. Anyone can work them out and cut them off, so
     /// they double from the third attempt to the fifth. Each attempt has new ones.
     pub fn further_roots(&self, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
-        let samples = 1 << attempt.min(4);
-        let first = samples * attempt.saturating_sub(3).max(1);
+        let doublings = if self.layout.has_sites() { 2 } else { 4 };
+        let samples = 1 << attempt.min(doublings);
+        let first = samples * attempt.saturating_sub(doublings - 1).max(1);
         self.roots(first..first + samples)
     }
 
@@ -206,6 +286,11 @@ impl Route {
 pub fn first_authors(params: &Params) -> Vec<NodeId> {
     let (order, lanes) = (shuffle(params, "rota", 0), usize::from(params.lanes));
     (0..lanes).map(|lane| order[lane * params.nodes / lanes]).collect()
+}
+
+/// How many reaches so many sites form.
+pub(crate) fn reaches(sites: usize) -> usize {
+    if sites < REACHES_FROM_SITES { sites } else { sites.isqrt() }
 }
 
 /// The peers that a message goes to at once. With a third of them faulty and a fifth of the datagrams lost, each

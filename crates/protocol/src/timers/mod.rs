@@ -19,7 +19,8 @@ use crate::tuning::*;
 
 pub(crate) struct Timers {
     pace: Time,
-    has_direct_ways: bool,
+    /// Whether votes and shards take shortcuts on long paths. Between sites they would cost shared links too much.
+    pub(crate) has_direct_ways: bool,
     /// How much longer the host wants rounds to be, for lack of processor time. A dismissal would only add to its work.
     pub(crate) slack: Time,
     pub(crate) trip: RoundTrip,

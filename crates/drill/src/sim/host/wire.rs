@@ -109,10 +109,13 @@ impl Wire for Line<'_> {
         }
         let mut rest =
             if let Ok(Envelope::Messages(_, messages)) = Envelope::open(payload) { messages } else { &[] };
+        let way = self.post.network.way(self.post.me, self.post.homes[to.index()], datagram_bytes(payload));
+        let all = rest.len();
         while let before @ 1.. = rest.len()
             && let Ok(message) = Message::deserialize(&mut rest)
         {
             self.sent.traffic.count(&message, before - rest.len());
+            self.sent.traffic.cross(&message, way, (before - rest.len()) as f64 / all as f64);
             let evidence = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
             self.post.evidence.extend(evidence);
             self.post.trace(self.now(), Event::sent(message));

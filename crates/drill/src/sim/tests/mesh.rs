@@ -36,19 +36,14 @@ fn nodes_start_catch_up_and_are_replaced_through_relays() {
 
 #[test]
 fn a_run_with_backhauls_does_not_depend_on_its_threads() {
-    let scenario =
-        scenario(10, 3, "load.sensors = 100\nnetwork = { loss = 0.1, sites = 3, backhaul_mbit = 2 }");
+    let scenario = scenario(
+        10,
+        3,
+        "named_share = 0.0\nload.sensors = 100\nnetwork = { loss = 0.1, sites = 3, backhaul_mbit = 2 }",
+    );
     let alone = simulate(&scenario, &Options::default());
     assert!(alone.report.passed && alone.report.backhaul_dropped_mbit_max > Some(0.0), "{}", alone.report);
     assert_eq!(alone, simulate(&scenario, &Options { threads: 3, ..Options::default() }));
-}
-
-#[test]
-#[should_panic(expected = "backhaul_mbit_max")]
-fn known_issue_what_crosses_a_backhaul_follows_the_logs_rate() {
-    let scenario = Scenario { nodes: 40, seconds: 3.0, ..shipped("mesh/ten-sites") };
-    let report = simulate(&scenario, &Options::default()).report;
-    assert!(report.passed, "{:?}", report.violations);
 }
 
 #[test]

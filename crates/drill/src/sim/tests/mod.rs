@@ -14,6 +14,7 @@ mod packs;
 mod quiet;
 mod radio;
 mod regressions;
+mod sites;
 
 use std::num::NonZero;
 

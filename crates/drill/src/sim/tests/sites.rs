@@ -1,0 +1,49 @@
+//! Valleys whose roster names their sites.
+
+use super::known_issues::shipped;
+use super::*;
+
+#[test]
+fn what_crosses_a_backhaul_follows_the_logs_rate() {
+    let scenario = Scenario { nodes: 40, seconds: 3.0, ..shipped("mesh/ten-sites") };
+    let report = simulate(&scenario, &Options::default()).report;
+    assert!(report.passed, "{:?}", report.violations);
+}
+
+#[test]
+fn four_times_the_nodes_in_the_same_sites_send_about_as_much_across() {
+    let rest = "pace_ms = 160\nlanes = 5\nload.sensors = 400\nnetwork = { loss = 0.15, sites = 2 }";
+    let [few, many] = [30, 120].map(|nodes| {
+        let report = simulate(&scenario(nodes, 3, rest), &Options::default()).report;
+        assert!(report.passed, "{report}");
+        report.backhaul_mbit_max.unwrap()
+    });
+    assert!(many < few * 1.6, "{few} and {many} Mbit/s");
+}
+
+#[test]
+fn sites_of_one_node_and_nodes_with_no_site_keep_their_time_with_a_bare_quorum() {
+    let rest =
+        "site_shares = [1, 11, 1, 2, 4]\nnamed_share = 0.7\nload.sensors = 200\nexpect.longest_ms = 3000
+        network = { loss = 0.15, sites = 5 }\nevent = [{ at = 1, do = 'kill', nodes = 'reach:0.57-0.88' }]";
+    let report = simulate(&scenario(19, 5, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+/// The liars look alive and pass nothing on, so each of their sites' correct nodes must get out by itself.
+#[test]
+fn a_correct_node_in_a_site_that_liars_own_keeps_its_time() {
+    let rest = "load.sensors = 200\nexpect.longest_ms = 3000\nnetwork = { loss = 0.15, sites = 3 }
+        liars = [{ nodes = 'reach:0.35-0.66', act = ['swallow'] }]";
+    let report = simulate(&scenario(39, 5, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn some_storms_in_sites_break_no_promise() {
+    let failures = Vec::from_par_iter((1..25).into_par_iter().filter(|&seed| {
+        let Trial { scenario, options } = Trial::draw(seed, Valleys { sited: true, ..Valleys::default() });
+        !simulate(&scenario, &options).report.passed
+    }));
+    assert!(failures.is_empty(), "{failures:?}");
+}
