@@ -173,3 +173,4 @@ In the order of their writing: the later ones revise the earlier.
 | [plcs-and-webhooks](plcs-and-webhooks.md) | How do a PLC, a pager and a database get what a follower knows? |
 | [what-a-restore-rests-on](what-a-restore-rests-on.md) | How do a restore and a client with an old roster do without one witness's word? |
 | [clocks-that-gain](clocks-that-gain.md) | How does a gate stay shut under a clock that gains, and how far should a follower look for old values and unsaved readings? |
+| [series](series.md) | How does an analyst get a month of 50 gauges as one table? |

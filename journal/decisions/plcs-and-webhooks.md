@@ -47,4 +47,18 @@ If the disk refuses the file, the alert is posted from memory, and the bookmark 
 The feed has a follower of its own, since its place is the database's and not the bookmark's. So a gate's follower can stay light, and never waits. The cost is that a whole-log follower with `--postgres` reads the log twice.
 The test drops the primary key, so that only the place can keep out repeats. It runs the server with `synchronous_commit=off`, so that a crash loses commits which the feed has seen succeed.
 
+The first design stored 167,000 readings a second against an aim of 50,000, so nothing was tuned, and `COPY`'s binary form was not tried.
+
 libpq's default, `prefer`, takes any certificate or none. Here a server on another machine needs verified TLS unless the URL says `disable`.
+
+## A sensor that speaks Modbus
+
+The trial piped `mbpoll` into a gauge, and got bursts of 83 buffered values that were each dated as fresh.
+The gauge now polls by itself, with the client of `tokio-modbus`. It writes each poll as a row of JSON, dated when the request left, into a pipe of its own. So units, failure codes, counters, a full disk and a kill are all handled by the code that handles a logger's pipe.
+A source that handed rows straight to the spool, as MQTT's does, would have needed its own counters' state.
+
+A register's table, address and type have no defaults, since a wrong one gives a plausible number. Each poll makes a new connection, which costs a round trip, and leaves no late answer to pass for a new one.
+
+## Size
+
+About 1,300 lines of source came, and none went.

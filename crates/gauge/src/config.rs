@@ -10,6 +10,7 @@ use tidewatch_proof::redact::{from_toml, quoted};
 use toml::Spanned;
 
 use crate::settings::{Settings, broker, read_text};
+use crate::source::Register;
 
 /// Gauges by their names. Each has a key, a spool of its own and one input.
 pub struct Config(pub BTreeMap<String, Settings>);
@@ -70,11 +71,17 @@ impl File {
         gauge.spool = gauge.spool.take().or_else(|| Some(self.spools.as_ref()?.join(name)));
         gauge.mqtt = gauge.mqtt.take().or_else(|| self.mqtt.clone());
         gauge.pack |= self.pack;
-        if gauge.declaration.is_none() && gauge.columns.is_none() {
+        if gauge.declaration.is_none() && gauge.columns.is_none() && gauge.modbus.is_none() {
             gauge.declaration.clone_from(&self.declaration);
         }
-        let inputs =
-            [gauge.file.is_some(), gauge.follow.is_some(), gauge.port.is_some(), gauge.topic.is_some()];
+        let inputs = [
+            gauge.file.is_some(),
+            gauge.follow.is_some(),
+            gauge.port.is_some(),
+            gauge.topic.is_some(),
+            gauge.modbus.is_some(),
+        ];
+        let polling = [!gauge.register.is_empty(), gauge.poll.is_some()];
         let is_plain = name.starts_with(char::is_alphanumeric)
             && !name.contains(|it: char| it == '/' || it.is_control());
         let demands = [
@@ -83,9 +90,12 @@ impl File {
             (gauge.spool.is_some(), "has no `spool`: give `spools` at the top of the file"),
             (
                 inputs.iter().filter(|&&has| has).count() == 1,
-                "needs just one of `file`, `follow`, `port` and `topic`",
+                "needs just one of `file`, `follow`, `port`, `topic` and `modbus`",
             ),
             (gauge.topic.is_none() || gauge.mqtt.is_some(), "has a `topic`, but no broker in `mqtt`"),
+            (polling == [gauge.modbus.is_some(); 2], "needs all of `modbus`, `register` and `poll`, or none"),
+            (gauge.unit_id.is_none() || gauge.modbus.is_some(), "has `unit_id`, but no `modbus`"),
+            (Register::are_apart(&gauge.register), "must have each kind just once in `register`"),
             (gauge.baud.is_none() || gauge.port.is_some(), "has `baud`, but no `port`"),
             (!gauge.growing || gauge.file.is_some(), "has `growing`, but no `file`"),
         ];

@@ -50,7 +50,7 @@ pub use self::mqtt::Subscription;
 pub use self::notice::Notice;
 use self::restored::Inquiry;
 pub use self::settings::Settings;
-pub use self::source::Source;
+pub use self::source::{Poll, Source};
 pub use self::spool::Backlog;
 use self::spool::{Counts, Spool, is_unreadable};
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer};
 use tidewatch_mqtt::{Broker, is_filter};
 
 use crate::decode::Changes;
+use crate::source::{Device, Every, Poll, Register};
 use crate::{Columns, Declaration, Source, Subscription};
 
 /// The longest declaration or config. A logger's data or a port may have been named by mistake.
@@ -60,6 +61,18 @@ pub struct Settings {
     /// The topic to take them from
     #[arg(long, requires = "mqtt", group = "source")]
     pub(crate) topic: Option<String>,
+    /// Poll this sensor over Modbus TCP
+    #[arg(long, value_name = "HOST[:PORT]", group = "source", requires_all = ["register", "poll"])]
+    pub(crate) modbus: Option<Device>,
+    /// Where that sensor has a value, as in `level=holding:0:i16`, with addresses from 0. Repeat it for each kind
+    #[arg(long, value_name = "KIND=TABLE:ADDRESS:TYPE", requires = "modbus")]
+    pub(crate) register: Vec<Register>,
+    /// How often to poll it, such as 10s
+    #[arg(long, value_name = "TIME", requires = "modbus")]
+    pub(crate) poll: Option<Every>,
+    /// Its unit id [default: 1]
+    #[arg(long, value_name = "ID", requires = "modbus")]
+    pub(crate) unit_id: Option<u8>,
     /// Sign a backlog as packs, which drain about ten times sooner. All programs that read the log must know of packs
     #[arg(long)]
     pub pack: bool,
@@ -92,6 +105,9 @@ impl Settings {
             Self { topic: Some(topic), mqtt: Some(broker), .. } => {
                 Source::Mqtt(Subscription { broker, client_id, topic })
             }
+            Self { modbus: Some(device), poll: Some(every), register, unit_id, .. } => {
+                Source::Modbus(Poll::new(device, unit_id.unwrap_or(1), register, every)?)
+            }
             Self { follow: Some(path), .. } => Source::Follow(path),
             Self { port: Some(path), baud, .. } => Source::Port { path, baud },
             Self { file: Some(path), import: true, .. } => Source::Import(path),
@@ -102,7 +118,7 @@ impl Settings {
 
     /// Whether the input is read until the gauge is stopped.
     pub fn is_endless(&self) -> bool {
-        self.topic.is_some() || self.follow.is_some() || self.port.is_some()
+        self.topic.is_some() || self.follow.is_some() || self.port.is_some() || self.modbus.is_some()
     }
 }
 

@@ -17,6 +17,7 @@ mod target;
 mod tcp;
 mod token;
 
+use std::fmt;
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
@@ -41,6 +42,12 @@ pub type Stream = Box<dyn Duplex>;
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for S {}
+
+impl fmt::Debug for dyn Duplex {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("Stream")
+    }
+}
 
 #[expect(deprecated, reason = "it lacks post-quantum key exchange, which journal/decisions/tls.md weighs")]
 fn provider() -> Arc<CryptoProvider> {

@@ -6,6 +6,7 @@ mod follow;
 pub(crate) mod intake;
 mod lead;
 mod lines;
+mod modbus;
 mod named_pipe;
 mod once;
 mod outlet;
@@ -28,6 +29,8 @@ pub(crate) use self::cursor::{Cursor, FilePlace, Place, boot, input_id};
 use self::follow::Follower;
 pub(crate) use self::lead::Lead;
 pub(crate) use self::lines::{Doubt, Line, Lines};
+pub use self::modbus::Poll;
+pub(crate) use self::modbus::{Device, Every, Register};
 use self::named_pipe::NamedPipe;
 pub(crate) use self::outlet::Outlet;
 use self::pump::Pump;
@@ -62,6 +65,8 @@ pub enum Source {
     },
     /// The messages of an MQTT topic, without end.
     Mqtt(Subscription),
+    /// A sensor that is polled, without end.
+    Modbus(Poll),
 }
 
 /// What a source starts with.
@@ -79,7 +84,7 @@ impl Source {
             Self::Open(_) | Self::File { .. } | Self::Import(_) => {
                 self.metadata().is_some_and(|it| it.is_file())
             }
-            Self::Follow(_) | Self::Port { .. } => false,
+            Self::Follow(_) | Self::Port { .. } | Self::Modbus(_) => false,
             Self::Mqtt(_) => true,
         }
     }
@@ -100,7 +105,7 @@ impl Source {
         let kind = self.metadata().map(|it| it.file_type());
         let is_drivers = |file: &File| once::is_drivers(file).unwrap_or(false);
         match self {
-            Self::Port { .. } | Self::Mqtt(_) => false,
+            Self::Port { .. } | Self::Mqtt(_) | Self::Modbus(_) => false,
             _ if kind.is_some_and(|kind| kind.is_char_device() || kind.is_socket()) => false,
             Self::Open(input) if kind.is_some_and(|kind| kind.is_fifo()) => has_path(input),
             Self::Open(input) => !is_drivers(input),
@@ -125,13 +130,18 @@ impl Source {
             Self::File { path, .. } | Self::Import(path) | Self::Follow(path) | Self::Port { path, .. } => {
                 path.metadata().ok()
             }
-            Self::Mqtt(_) => None,
+            Self::Mqtt(_) | Self::Modbus(_) => None,
         }
     }
 
     /// Delivers until the input ends or the outlet is stopped.
     pub(crate) async fn run(self, start: Start, outlet: Outlet) {
-        if let Err(error) = self.deliver(start, outlet.clone()).await {
+        let deliver = async {
+            let source =
+                if let Self::Modbus(poll) = self { Self::Open(poll.start(outlet.clone())?) } else { self };
+            source.deliver(start, outlet.clone()).await
+        };
+        if let Err(error) = deliver.await {
             outlet.send(Delivery::Failed(error.to_string())).await;
         }
     }
@@ -189,7 +199,7 @@ impl Source {
                         mqtt::listen(subscription, declaration, saved, outlet.gauge, outlet.stop).await;
                         Ok(())
                     }
-                    Self::Port { .. } => unreachable!("it is read above"),
+                    Self::Port { .. } | Self::Modbus(_) => unreachable!("it is read above"),
                 }
             }
         }

@@ -17,7 +17,7 @@ const GAUGES_PER_THREAD: usize = 256;
 /// The most threads that wait for the disk.
 const DISK_THREADS_MAX: usize = 32;
 
-/// Sign values from standard input, a file, a serial port or MQTT, and keep them on disk until they are saved
+/// Sign values from standard input, a file, a serial port, MQTT or Modbus, and keep them on disk until they are saved
 ///
 /// Each line or message is CSV, such as `1.25` or `level=1.25,rain=0.2`, JSON in the same names, or a SenML pack. For
 /// any other output, give a declaration, and try it with --dry-run. The gauge ends once the input has ended and all is
@@ -36,7 +36,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     settings: Settings,
     /// Serve all the gauges that this file lists, each with the settings above
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["key", "spool", "declaration", "declare", "columns", "source", "growing", "import", "baud", "pack"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["key", "spool", "declaration", "declare", "columns", "source", "growing", "import", "baud", "register", "poll", "unit_id", "pack"])]
     config: Option<PathBuf>,
     /// Only print what would be signed. It needs no key, spool or roster
     #[arg(long)]

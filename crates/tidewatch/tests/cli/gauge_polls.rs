@@ -1,0 +1,95 @@
+//! A gauge that polls a sensor, which is `pymodbus`.
+
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tidewatch_follower::state::Clocks;
+use tidewatch_node::free_addresses;
+use tidewatch_proof::Reading;
+
+use crate::harness::{Program, Site, eventually};
+use crate::plcs::Plc;
+
+/// `registers` are the holding ones, a slash, and the input ones.
+fn sensor(port: u16, registers: &str) -> Program {
+    let mut python = Command::new("/usr/bin/python3");
+    let mut sensor = Program::spawn(python.args(["-c", include_str!("sensor.py"), &port.to_string()]));
+    sensor.type_line(registers);
+    sensor
+}
+
+fn logged(site: &Site) -> Vec<Reading> {
+    site.readings(0).iter().flat_map(|(_, entry)| entry.readings()).collect()
+}
+
+fn values(reading: &Reading) -> Vec<f64> {
+    reading.values().iter().map(|it| it.to_f64()).collect()
+}
+
+fn wait_for(site: &Site, wanted: &[f64]) -> Reading {
+    let what = || format!("{wanted:?} in {:?}", logged(site));
+    eventually(what, || logged(site).into_iter().find(|it| values(it) == wanted))
+}
+
+#[test]
+fn a_polled_flood_reaches_a_plc_and_a_sensor_that_is_away_gives_no_reading() {
+    let (site, plc, port) = (Site::start(), Plc::new(), free_addresses(1).unwrap()[0].port());
+    let _follower = site.spawn(&format!("follow {}", plc.options()));
+    let mut gauge = site.spawn(&format!(
+        "gauge --key sensors/0.key --spool spool --modbus 127.0.0.1:{port} --unit-id 7 --poll 1s \
+         --register level=holding:1:i16 --declare level.unit=mm --register battery=input:2:f32-swapped"
+    ));
+    gauge.wait_for("waiting for Modbus unit 7");
+    let mut device = sensor(port, "0 0xff06 / 0 0 0x999a 0x4149");
+    wait_for(&site, &[12.6, -0.25]);
+    plc.wait_for([1, 0, 0]);
+
+    // A failure code costs only its own value.
+    device.type_line("0 32767 / 0 0 0 0x4140");
+    wait_for(&site, &[12.0]);
+    device.signal(Signal::STOP);
+    gauge.wait_for("it does not answer");
+    let hung_ms = Clocks::now().time_ms;
+    sleep(Duration::from_secs(4));
+    drop(device);
+    let back_ms = Clocks::now().time_ms;
+    let _device = sensor(port, "0 3400 / 0 0 0 0x7fc0");
+    assert!(wait_for(&site, &[3.4]).time_ms >= back_ms);
+    plc.wait_for([2, 0, 0]);
+    assert!(logged(&site).iter().all(|it| !(hung_ms..back_ms).contains(&it.time_ms)));
+}
+
+#[test]
+fn a_counter_loses_no_rain_to_a_kill_and_a_refused_register_costs_no_other() {
+    let (site, port) = (Site::start(), free_addresses(1).unwrap()[0].port());
+    let config = format!(
+        "[gauge.hill]\nkey = 'sensors/0.key'\nspool = 'spool'\nmodbus = '127.0.0.1:{port}'\nunit_id = 7\npoll = '1s'\n\
+         register = ['flow=input:900:u16', 'rain=holding:0:u32']\ndeclare.rain = {{ counter = true, scale = 0.2 }}\n"
+    );
+    site.write("gauges.toml", &config);
+    let mut device = sensor(port, "0 100 / 0");
+    let gauge = site.spawn("gauge --config gauges.toml");
+    gauge.wait_until_said("refuses address 900");
+    wait_for(&site, &[0.0]);
+    device.type_line("0 103 / 0");
+    wait_for(&site, &[0.6]);
+    drop(gauge);
+    device.type_line("0 110 / 0");
+    let mut gauge = site.spawn("gauge --config gauges.toml");
+    wait_for(&site, &[1.4]);
+    gauge.stop();
+    assert_eq!(logged(&site).iter().flat_map(values).sum::<f64>(), 2.0);
+
+    for (wrong, right, cause) in [
+        ("poll = '1s'", "", "`poll`"),
+        ("'1s'", "'10ms'", "a second to a day"),
+        ("flow=", "rain=", "once"),
+        (":u32", "", "level=holding:0:i16"),
+    ] {
+        site.write("bad.toml", &config.replace(wrong, right));
+        let said = site.fail("gauge --config bad.toml", "");
+        assert!(said.contains(cause), "{said}");
+    }
+}
