@@ -26,6 +26,9 @@ The two changes were made together. The second shows alone in a day's table, whi
 **The wrong guess was that the notes would spare most later passes.** The benchmark's gauges hand in their month side by side, each at its own pace, and the time was that of reading the whole log for each of nine windows. The notes are of use only where readings came about in order, and that gain was not measured.
 A profile then put about a third of the time into allocating each reading's list of measurements.
 
+The first pass parsed every entry of a piece, which is wasted where few gauges of many are asked for. It now skims, as a gauge's history does. In an hour of 4,000 gauges, or 7.2 million entries, 50 gauges then took 0.19 to 0.24 s in place of 0.52 to 1.9 s, on a machine that was overloaded.
+The month, in which every entry is wanted, stayed as it was: 0.91 to 1.16 s at 1 minute under that load.
+
 `Measurement::to_f64` printed and parsed a string, and a plausible value calls it three times. It now scales by a power of ten wherever that is exact. That came before the first measurement, so its own gain is not known.
 
 ## The command

@@ -97,9 +97,13 @@ impl<'a> Index<'a> {
         self.unless_damaged(piece, self.frame(piece, start)?.entries())
     }
 
-    pub(super) fn skim(&mut self, piece: u64, writers: [SensorId; 2]) -> Option<Vec<(u64, Entry)>> {
+    pub(super) fn skim(
+        &mut self,
+        piece: u64,
+        is_wanted: impl Fn(SensorId) -> bool,
+    ) -> Option<Vec<(u64, Entry)>> {
         let start = self.summary(piece)?.start;
-        self.unless_damaged(piece, self.frame(piece, start)?.skim(entries_of(piece).start, writers))
+        self.unless_damaged(piece, self.frame(piece, start)?.skim(entries_of(piece).start, is_wanted))
     }
 
     /// A piece with its hashes, which must lead to the root that was noted when it was stored.

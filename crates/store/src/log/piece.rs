@@ -96,9 +96,9 @@ impl Piece {
     }
 
     /// The same for two writers, in the log's order.
-    pub(super) fn of_writers(&self, number: u64, writers: [SensorId; 2]) -> Vec<(u64, Entry)> {
+    pub(super) fn of_writers(&self, number: u64, is_wanted: impl Fn(SensorId) -> bool) -> Vec<(u64, Entry)> {
         let all = (number * PIECE_ENTRIES..).zip(&self.sensors).zip(&self.entries);
-        let theirs = all.filter(|((_, writer), _)| writers.contains(writer));
+        let theirs = all.filter(|((_, writer), _)| is_wanted(**writer));
         theirs.map(|((index, _), entry)| (index, entry.clone())).collect()
     }
 

@@ -14,8 +14,8 @@ const READ_PIECES_MAX: usize = 32;
 const PASSED_PIECES_MAX: usize = 4_096;
 
 impl Reader {
-    /// Shows `visit` the first sealed entries among these indices, with none of these sensors' left out. Others' may be among
-    /// them. It gives the index to go on from, which is above the start unless the range is empty.
+    /// Shows `visit` the first of these sensors' sealed entries among these indices. It gives the index to go on from,
+    /// which is above the start unless the range is empty.
     pub fn sweep(
         &self,
         sensors: &[SensorId],
@@ -25,16 +25,16 @@ impl Reader {
         if indices.end > self.size() {
             return Err(ReadError::NotSealed);
         }
+        let mut wanted = vec![false; sensors.iter().max().map_or(0, |last| last.index() + 1)];
+        sensors.iter().for_each(|sensor| wanted[sensor.index()] = true);
+        let is_wanted = |writer: SensorId| wanted.get(writer.index()) == Some(&true);
         let (mut lookup, mut next, mut read) = (self.lookup(), indices.start, 0);
         for piece in
             (indices.start / PIECE_ENTRIES..indices.end.div_ceil(PIECE_ENTRIES)).take(PASSED_PIECES_MAX)
         {
             if lookup.may_hold(piece, sensors).ok_or_else(|| lookup.failure())? {
-                let entries = lookup.entries_or_loan(piece).ok_or_else(|| lookup.failure())?;
-                entries_of(piece)
-                    .zip(&entries)
-                    .filter(|(index, _)| indices.contains(index))
-                    .for_each(|(_, it)| visit(it));
+                let entries = lookup.skim_for(piece, is_wanted).ok_or_else(|| lookup.failure())?;
+                entries.iter().filter(|(index, _)| indices.contains(index)).for_each(|(_, it)| visit(it));
                 read += 1;
             }
             next = entries_of(piece).end.min(indices.end);

@@ -264,13 +264,13 @@ impl Frame {
             as u64
     }
 
-    /// The entries of these writers, with their indices if the piece's first has `start`.
-    pub(super) fn skim(&self, start: u64, writers: [SensorId; 2]) -> Option<Vec<(u64, Entry)>> {
+    /// The entries of the wanted writers, with their indices if the piece's first has `start`.
+    pub(super) fn skim(&self, start: u64, is_wanted: impl Fn(SensorId) -> bool) -> Option<Vec<(u64, Entry)>> {
         let (mut rest, mut found) = (&self.wrapped[..], Vec::new());
         for index in start..start + PIECE_ENTRIES {
             let (writer, length) = Entry::skim(rest)?;
             let bytes = rest.split_off(..length)?;
-            if writers.contains(&writer) {
+            if is_wanted(writer) {
                 found.push((index, Entry::parse(bytes).ok()?));
             }
         }

@@ -7,6 +7,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -21,6 +22,7 @@ use tidewatch_client::api::Problem;
 use tidewatch_follower::series::{Asked, Grid, Layout, Series};
 use tidewatch_proof::{Entry, Roster, SensorId, Stretch, redact};
 use tidewatch_rules::duration;
+use tokio::time::timeout;
 
 use super::super::read::Otherwise;
 use super::super::streamed;
@@ -32,6 +34,8 @@ use crate::service::recency::Recency;
 const WINDOW_CELLS: u64 = 1 << 20;
 /// The log is noted in about so many parts.
 const PARTS: u64 = 2_048;
+/// A longer search is given up, since by default a node closes a connection that has been silent for 40 s.
+const SEARCH_MAX: Duration = Duration::from_secs(30);
 const CHUNK_BYTES: usize = 1 << 17;
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -120,7 +124,8 @@ pub(in crate::http) async fn series(
     let parts = vec![Part { sensor: None, indices: start..end, rows: 0..series.rows() }];
     let mut table = Table { api, series, parts, part_entries: (end - start) / PARTS, row: 0 };
     // Whatever can be refused is, before the answer begins.
-    let first = table.window().await?;
+    let slow = "the search has taken 30 s: give a later `since`, ask an idle node, or use `tidewatch history --step`";
+    let first = timeout(SEARCH_MAX, table.window()).await.map_err(|_| Failure::unavailable(slow))??;
     let chunks = stream::try_unfold((table, first), |(table, grid)| table.chunk(grid));
     Ok(streamed(media, chunks.map_err(|_| io::ErrorKind::ConnectionAborted.into())))
 }
