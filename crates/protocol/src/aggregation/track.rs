@@ -123,14 +123,16 @@ impl Track {
         let mut aggregators =
             Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
         if cx.has_sites() && self.attempts == 0 {
-            aggregators.truncate(AGGREGATORS_OF_SITES);
+            let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
+            aggregators = carriers.take(AGGREGATORS_OF_SITES).collect();
         }
         let is_one_level = self.route.is_one_group();
         if aggregators.contains(&cx.me) {
             self.add_vote(cx.now, cx.me, signature);
             // An aggregate takes so many paths to the root aggregators that the second attempt is left to look for lost
             // votes.
-            self.owes_repeat = self.sent.is_some() && (self.attempts > 1 || is_one_level);
+            self.owes_repeat =
+                self.sent.is_some() && (self.attempts > 1 || is_one_level || self.is_small(cx));
         }
         // A distant peer that holds the votes can make the certificate a hop before an aggregator's could reach it.
         let is_distant = |&peer: &NodeId| cx.is_worth_a_shortcut(peer) && cx.is_active(peer);
@@ -154,10 +156,15 @@ impl Track {
         cx.outbox.send_all(aggregators, &vote);
         if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
             let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
-            cx.outbox.send_all(self.route.roots(0..1).chain(further), &vote);
+            cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
         }
         (self.attempts, self.attempted_at) = (self.attempts + 1, cx.now);
         cx.after(self.patience(cx));
+    }
+
+    /// The root aggregators at which a valley's sites first meet.
+    fn first_roots(&self, cx: &Context) -> Vec<NodeId> {
+        self.route.roots(0..4).filter(|&it| cx.is_carrier(it)).take(self.route.roots_each()).collect()
     }
 
     /// How long an attempt gets: a little more than a certificate takes, and after some failures a few times that.
@@ -166,14 +173,19 @@ impl Track {
         let usual = match self.route.is_one_group() {
             true if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
             true => retry * 2,
+            false if cx.has_sites() => retry * 5 / 2,
             false => retry * 7 / 2,
         };
         // Under overload a vote is more likely to wait in a queue than to be lost. Liars can slow the quorum, hence the cap.
         let queued = usual.max((cx.timers.voting() * 3 / 2).min(retry * 8)) + cx.timers.lateness() * 2;
         let first = if cx.is_overloaded() { queued } else { usual };
         // With two levels, a third attempt costs several times what the first did, and a slow voter is the likelier cause.
-        let failures =
-            if self.route.is_one_group() { self.attempts / 2 } else { (2 * self.attempts).saturating_sub(1) };
+        // With sites, the first attempt is thrifty, so bad luck is.
+        let failures = if self.route.is_one_group() || cx.has_sites() {
+            self.attempts / 2
+        } else {
+            (2 * self.attempts).saturating_sub(1)
+        };
         first * (failures as u32).clamp(1, 4)
     }
 
@@ -213,23 +225,22 @@ impl Track {
         if !self.route.is_one_group() {
             // Later attempts use a second sample of root aggregators, and their repeats go through all the others in
             // turn.
-            match cx.has_sites() && attempt == 0 {
-                true => peers.extend(
-                    self.route.roots(0..4).filter(|&it| cx.is_active(it)).take(self.route.roots_each()),
-                ),
+            match cx.has_sites() {
+                true => peers.extend(self.first_roots(cx)),
                 false => peers.extend(self.route.roots(0..1 + usize::from(attempt > 1))),
             }
             peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
-        cx.outbox.send_all(
-            peers,
-            &if check == Check::Verified {
-                Message::Aggregate(aggregate)
-            } else {
-                Message::UnverifiedAggregate(aggregate)
-            },
-        );
+        let message = match check {
+            Check::Verified => Message::Aggregate(aggregate),
+            Check::Unverified => Message::UnverifiedAggregate(aggregate),
+        };
+        // A small group has few aggregators to make up for a lost sum.
+        if cx.needs_the_unlucky() && self.is_small(cx) {
+            cx.outbox.send_copy(peers.iter().copied(), &message);
+        }
+        cx.outbox.send_all(peers, &message);
         let shared = if is_shared { votes } else { shared };
         self.sent = Some(Sent { at: cx.now, times: times + 1, count, check, shared });
     }
@@ -247,7 +258,12 @@ impl Track {
         (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_SHARE_MAX.min(3.0 * spare))
     }
 
+    /// Whether a site has fewer aggregators than a first attempt would take.
+    fn is_small(&self, cx: &Context) -> bool {
+        cx.has_sites() && self.live_members(cx) < AGGREGATORS_OF_SITES
+    }
+
     fn live_members(&self, cx: &Context) -> usize {
-        self.route.group_of(cx.me).members().filter(|&member| cx.is_active(member)).count()
+        self.route.group_of(cx.me).members().filter(|&member| cx.is_carrier(member)).count()
     }
 }

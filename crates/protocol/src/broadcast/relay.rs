@@ -36,7 +36,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     for index in 0..shape.total {
         let groups = layout.first_groups(&mut cx.rng);
         let relays =
-            groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
+            groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_carrier(it)));
         send(
             cx,
             assembly,
@@ -70,7 +70,7 @@ fn bypass(cx: &mut Context, assembly: &Assembly) {
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
     let Header { slot, author, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
-    let is_live = |it| it != author && cx.is_active(it);
+    let is_live = |it| it != author && cx.is_carrier(it);
     let relay_of = |group: Group| group.relay(slot, index, is_live);
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely =
@@ -125,7 +125,7 @@ pub(super) fn make_up(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
         return;
     }
     for index in 0..shards {
-        if layout.group_of(cx.me).relay(slot, index, |it| it != author && cx.is_active(it)) == cx.me {
+        if layout.group_of(cx.me).relay(slot, index, |it| it != author && cx.is_carrier(it)) == cx.me {
             push(cx, assembly, index);
         }
     }

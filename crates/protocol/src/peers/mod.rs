@@ -10,7 +10,7 @@ pub mod schedule;
 pub(crate) mod shares;
 pub(crate) mod wariness;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -41,6 +41,7 @@ pub(crate) struct Peers {
     /// The signers of the last few certificates, and how many nodes they are in all.
     signers: VecDeque<Signers>,
     voting: usize,
+    voting_sites: BTreeSet<usize>,
 }
 
 impl Peers {
@@ -58,6 +59,7 @@ impl Peers {
             active: nodes,
             signers: VecDeque::new(),
             voting: nodes,
+            voting_sites: BTreeSet::new(),
         }
     }
 
@@ -125,12 +127,27 @@ impl Peers {
     pub(crate) fn voted(&mut self, signers: &Signers) {
         self.signers.truncate(SILENT_CERTIFICATES / 2 - 1);
         self.signers.push_front(signers.clone());
-        self.voting = self.all().filter(|&peer| self.signers.iter().any(|it| it.contains(peer))).count();
+        self.voting = self.all().filter(|&peer| self.is_voter(peer)).count();
+        let has_voter = |&site: &usize| self.sites.members(site).iter().any(|&peer| self.is_voter(peer));
+        self.voting_sites = (0..self.sites.count()).filter(has_voter).collect();
     }
 
     /// How many nodes have lately voted. Liars can be active and cast no votes.
     pub(crate) fn voting(&self) -> usize {
         self.voting
+    }
+
+    /// Whether to send through a peer. Liars who own most of a site can cut off the rest, which costs the valley nothing while
+    /// the liars vote. So once the quorum needs everyone, a site's voters alone carry for it, and all see those in the
+    /// certificates. A site with no voter may only be slow.
+    pub(crate) fn is_carrier(&self, peer: NodeId, quorum: usize, now: Time) -> bool {
+        let is_choosy = self.sites.count() > 1 && self.is_bare(quorum);
+        let is_idler = || !self.is_voter(peer) && self.voting_sites.contains(&self.sites.of(peer));
+        self.is_active(peer, now) && !(is_choosy && is_idler())
+    }
+
+    fn is_voter(&self, peer: NodeId) -> bool {
+        self.signers.iter().any(|it| it.contains(peer))
     }
 
     /// Whether a quorum of those voters needs even the few that are unlucky in each round.
@@ -200,6 +217,17 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sites_voters_alone_carry_for_it_while_the_quorum_is_bare() {
+        let (mut peers, now) = (Peers::new(25, NodeId(0)), Time::ZERO);
+        peers.sites = Arc::new(Sites::numbered((0..25).map(|node| node / 10)));
+        let carriers = |peers: &Peers| peers.all().filter(|&peer| peers.is_carrier(peer, 17, now)).count();
+        peers.voted(&Signers::of(25, (0..17).map(NodeId)));
+        assert_eq!(carriers(&peers), 17 + 5, "the last site has no voter, and may only be slow");
+        peers.voted(&Signers::of(25, (2..19).map(NodeId)));
+        assert_eq!(carriers(&peers), 25);
+    }
 
     /// The next vertices went through the dead author, until eight certificates had come without it.
     #[test]

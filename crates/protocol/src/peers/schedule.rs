@@ -241,6 +241,12 @@ impl Route {
         self.sample(group, if attempt % 3 < 2 || others == 0 { 0 } else { 1 + attempt / 3 % others })
     }
 
+    /// The voter's whole group, from its first sample on.
+    pub fn all_aggregators(&self, voter: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let group = self.group_of(voter);
+        (0..group.size()).map(move |rank| group.member(self.first_rank(group) + rank))
+    }
+
     /// The sample that an aggregator belongs to.
     pub fn fellows(&self, aggregator: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let group = self.group_of(aggregator);
@@ -335,6 +341,27 @@ mod tests {
         let route = Schedule::new(params).route(&Statement::Timeout { lane: 0, term: 0, round: 1 });
         let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_roots(attempt)));
         assert!(tried.len() > 100);
+    }
+
+    #[test]
+    fn reaches_and_groups_hold_every_node_once_and_no_group_spans_two_sites() {
+        for (nodes, count) in [(4, 4), (7, 2), (100, 10), (100, 40), (700, 3), (300, 17)] {
+            let site = |node: usize| if node < count { node } else { node * node % count } as u16;
+            let sites = Arc::new(Sites::numbered((0..nodes).map(site)));
+            let layout = Layout::new((0..nodes as u16).rev().map(NodeId).collect(), Arc::clone(&sites));
+            let mut served = Vec::new();
+            for first in
+                layout.first_groups(&mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1))
+            {
+                for group in layout.reach_of(first.member(0)).1 {
+                    assert!(group.size() <= ONE_HOP_NODES_MAX);
+                    assert!(group.members().all(|node| sites.distance(node, group.member(0)) == 0));
+                    served.extend(group.members());
+                }
+            }
+            served.sort_unstable();
+            assert_eq!(served, Vec::from_iter((0..nodes as u16).map(NodeId)));
+        }
     }
 
     #[test]

@@ -11,7 +11,8 @@ pub(crate) const STRAY_FROM_ATTEMPT: usize = 2;
 /// The nodes of each site to which the maker of a certificate sends it, and those that pass it on to the next sites.
 pub(crate) const SEEDS_OF_SITES: usize = 2;
 
-/// The nodes of a site that first ask other sites for a vertex. They double with each request that brings nothing.
+/// The nodes of a site that first ask other sites for a vertex. They double with each request that brings nothing,
+/// and while the quorum needs every site.
 pub(crate) const SCOUTS: usize = 2;
 
 /// Sites differ on who is live, so any of this many takes a shard from its author as a reach's first relay.

@@ -40,6 +40,23 @@ fn a_correct_node_in_a_site_that_liars_own_keeps_its_time() {
 }
 
 #[test]
+fn a_quorum_that_needs_such_nodes_keeps_its_time() {
+    let mut scenario = Scenario { seconds: 6.0, ..shipped("mesh/captives") };
+    scenario.load.sensors = 400;
+    let report = simulate(&scenario, &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+/// The near site is a quorum by itself, so no certificate shows that the far one votes.
+#[test]
+fn a_far_site_that_no_certificate_needs_keeps_up() {
+    let rest = "site_shares = [7, 3]\nload.sensors = 200\nexpect.longest_ms = 3000\nnetwork = { loss = 0.15, sites = 2 }
+        event = [{ at = 0, do = 'weather', nodes = 'reach:0.7-1', delay_ms = [60, 60] }]";
+    let report = simulate(&scenario(30, 6, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn some_storms_in_sites_break_no_promise() {
     let failures = Vec::from_par_iter((1..25).into_par_iter().filter(|&seed| {
         let Trial { scenario, options } = Trial::draw(seed, Valleys { sited: true, ..Valleys::default() });
