@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Receipt, Roster, SensorId, TimeProof};
 use tidewatch_rules::{
-    Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION, is_not_xml,
+    Alert, Certainty, Limits, Moment, Rule, Rules, Severity, Status, Take, Urgency, VERSION, is_not_xml,
 };
 
 use crate::export::{TIME_MS_MAX, gauge_name, timestamp};
@@ -463,16 +463,23 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
         Take::Sum => format!("The {} over {window}", rule.kind),
     };
     let is_silence = rule.take == Take::Silence;
-    let test = match alert.is_all_clear() {
-        false if is_silence => format!("missing for over {} periods", rule.above),
-        true if is_silence => "reported again".into(),
-        false => format!("above {}{unit}", rule.above),
-        true => format!("back to {}{unit} or less", rule.clear()),
+    let test = |limits: Limits| {
+        let [above, clear] = [limits.above, limits.clear].map(|it| rule.signed(it));
+        match (alert.is_all_clear(), rule.is_below()) {
+            (false, _) if is_silence => format!("missing for over {above} periods"),
+            (true, _) if is_silence => "reported again".into(),
+            (false, false) => format!("above {above}{unit}"),
+            (false, true) => format!("below {above}{unit}"),
+            (true, false) => format!("back to {clear}{unit} or less"),
+            (true, true) => format!("back to {clear}{unit} or more"),
+        }
     };
     let named = |(sensor, figure): &(SensorId, _)| {
         let name =
             roster.sensor_at(*sensor, alert.at.index).map_or(gauge_name(roster, *sensor), |it| &it.name);
-        if is_silence { name.into() } else { format!("{name} ({figure}{unit})") }
+        let own =
+            if rule.shared_limits().is_none() { test(rule.limits(*sensor)) + " at " } else { String::new() };
+        if is_silence { name.into() } else { format!("{own}{name} ({}{unit})", rule.signed(*figure)) }
     };
     let mut gauges = Vec::from_iter(alert.gauges.iter().take(NAMED_MAX).map(named));
     if alert.gauges.len() > NAMED_MAX {
@@ -480,7 +487,8 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
     }
     let tally = rule.agree.filter(|_| alert.is_all_clear());
     let tally = tally.map(|agree| format!(" Fewer than {agree} gauges now agree.")).unwrap_or_default();
-    format!("{subject} is {test} at {}.{tally}", gauges.join(", "))
+    let shared = rule.shared_limits().map(|it| test(it) + " at ").unwrap_or_default();
+    format!("{subject} is {shared}{}.{tally}", gauges.join(", "))
 }
 
 /// CAP wants whole seconds, and writes UTC as `-00:00`.

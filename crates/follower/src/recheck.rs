@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Entry, LogTime, Payload, Receipt, Roster, SensorId};
-use tidewatch_rules::{Alert, Answer, Millionths, Moment, Record, Rule, Rules, Take, VERSION, Watch};
+use tidewatch_rules::{Alert, Answer, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
 use crate::cap::{Draft, NAMESPACE, Received};
 use crate::dating::Dater;
@@ -136,12 +136,12 @@ impl<'a> Case<'a> {
             return Err(not_raised());
         }
         let (at, figure) =
-            (Moment { index, row: claim.at.row, time_ms: reading.time_ms }, Millionths::of(measured));
+            (Moment { index, row: claim.at.row, time_ms: reading.time_ms }, rule.figure(measured));
         let gauge = rule.agree.is_none().then_some(reading.sensor);
         let mut draft = Draft { gauge, at, ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
             let (clears, gauges, evidence) = (vec![at], vec![(reading.sensor, figure)], vec![index]);
-            let all_clear = (figure <= rule.clear()).then_some(Alert {
+            let all_clear = (figure <= rule.limits(reading.sensor).clear).then_some(Alert {
                 gauge,
                 at,
                 clears,

@@ -103,6 +103,12 @@ impl Stretch {
         self.from + self.entries.len() as u64
     }
 
+    /// Leaves it with the entries before this index, and returns the others.
+    pub fn split_off(&mut self, index: u64) -> Self {
+        let entries = self.entries.split_off((index - self.from) as usize);
+        Self { from: index, entries, time: self.time, dated: std::mem::take(&mut self.dated) }
+    }
+
     /// Gives a watch its entries from `from` on, and its time.
     pub fn run(&self, watch: &mut Watch, from: u64) -> Vec<Alert> {
         self.run_and_look(watch, from, |_, _| {})
@@ -121,7 +127,10 @@ impl Stretch {
         }
         // One that only dates earlier entries has a time that no mark may have had, which would hide an outage.
         let is_guess = self.entries.is_empty() && self.dated.1.is_some();
-        let mut alerts = if is_guess { Vec::new() } else { watch.pass(self.time) };
+        let mut alerts = watch.reach(self.from);
+        if !is_guess {
+            alerts.extend(watch.pass(self.time));
+        }
         for (index, entry) in (self.from..).zip(&self.entries).skip_while(|(index, _)| *index < from) {
             if !watch.rule().watches(entry.sensor()) {
                 continue;
@@ -132,6 +141,7 @@ impl Stretch {
                 look(watch, record);
             }
         }
+        alerts.extend(watch.reach(self.end()));
         if let Some(end) = self.dated.1 {
             watch.logged_by(end, later(self.time, LogTime::PERIOD.as_secs()));
         }

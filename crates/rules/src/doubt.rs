@@ -1,14 +1,15 @@
 //! Why a gauge is in doubt, and what would cure that.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use tidewatch_proof::SensorRecord;
+use tidewatch_proof::{LogTime, SensorRecord};
 
 use crate::terms::Terms;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Doubt {
     Revoked,
+    Suspended(LogTime),
     NoTime,
     Ahead,
     Behind,
@@ -22,6 +23,11 @@ impl Doubt {
     pub(crate) fn explain(self, terms: Terms<'_>, is_slow: bool) -> String {
         let what = match self {
             Self::Revoked => return "is revoked".into(),
+            Self::Suspended(until) => {
+                // A later time has no form in RFC 3339.
+                let until = UNIX_EPOCH + Duration::from_secs(until.seconds().unwrap_or(0).min(1 << 37));
+                return format!("is suspended until {}", humantime::format_rfc3339_seconds(until));
+            }
             Self::NoTime => {
                 return "is not known to be alive until the log proves the time, which needs the nodes' clocks".into();
             }

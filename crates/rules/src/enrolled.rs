@@ -82,13 +82,13 @@ impl Rule {
 
     /// With a gauge's period by the roster at this index.
     pub(crate) fn terms(&self, sensor: SensorId, index: u64) -> Terms<'_> {
-        Terms { rule: self, period_ms: self.period_ms(sensor, index) }
+        Terms { rule: self, limits: self.limits(sensor), period_ms: self.period_ms(sensor, index) }
     }
 
     /// For how long a gauge may be silent after its reading at this index.
     pub fn silence_ms(&self, sensor: SensorId, index: u64) -> i64 {
         let period = self.period_ms(sensor, index).or(self.silent_after_ms).unwrap_or(PATIENCE_MS);
-        period.saturating_mul(self.above.0 / 1_000) / 1_000 + LAG_MS
+        period.saturating_mul(self.periods() / 1_000) / 1_000 + LAG_MS
     }
 
     /// The revocations that are in force at this index.

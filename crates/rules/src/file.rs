@@ -6,9 +6,10 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tidewatch_proof::{Kind, LogTime, Measurement, Reading, Roster, SensorId};
 
+use crate::SLACK_MS;
 use crate::enrolled::Enrolled;
 use crate::terms::PATIENCE_MS;
-use crate::{Millionths, SLACK_MS};
+use crate::threshold::Threshold;
 
 const NAME_BYTES_MAX: usize = 64;
 const SECONDS_MAX: u64 = 366 * 86_400;
@@ -56,9 +57,9 @@ pub struct Rule {
     /// Over how long; 0 for [`Take::Latest`].
     #[serde(rename = "window", default, deserialize_with = "millis")]
     pub window_ms: i64,
-    /// A gauge is high once its figure is above this.
-    pub above: Millionths,
-    clear: Option<Millionths>,
+    pub(crate) above: Option<Threshold>,
+    pub(crate) below: Option<Threshold>,
+    pub(crate) clear: Option<Threshold>,
     /// For how long the figure must stay at the clearing level or below, before the gauge is low.
     #[serde(rename = "hold", default, deserialize_with = "millis")]
     pub hold_ms: i64,
@@ -168,11 +169,6 @@ impl Rules {
 }
 
 impl Rule {
-    /// A high gauge stays high until its figure is back at or below this.
-    pub fn clear(&self) -> Millionths {
-        self.clear.unwrap_or(self.above)
-    }
-
     /// How far back in log time its answer depends on readings, given which gauges were high or low.
     pub fn reach_ms(&self) -> i64 {
         let limit_ms = self.silent_after_ms.unwrap_or(PATIENCE_MS.max(self.enrolled.limit_ms_max));
@@ -182,9 +178,11 @@ impl Rule {
     /// All that decides when it holds, as text to compare. Its name and wording are left out.
     pub fn condition(&self) -> String {
         let gauges = Vec::from_iter(self.gauges.keys().map(|id| id.0).filter(|_| !self.enrolled.is_all));
-        let test = (self.above.0, self.clear().0);
+        let shared = self.shared_limits().map(|it| vec![it]);
+        let limits = shared.unwrap_or_else(|| self.gauges.keys().map(|id| self.limits(*id)).collect());
+        let test = Vec::from_iter(limits.iter().map(|it| (it.above.0, it.clear.0)));
         let times = (self.window_ms, self.hold_ms, self.silent_after_ms.unwrap_or(0));
-        format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
+        format!("{:?}", (gauges, self.agree, self.measure(), self.valid, test, times))
     }
 
     /// The value in a reading that it watches. An import of old records has none.
@@ -234,8 +232,8 @@ impl Rule {
             "`valid` is the least value and then the greatest, as in [-1, 12]".into()
         } else if wording.into_iter().flatten().any(|text| text.contains(is_not_xml)) {
             "its wording has a control character, which an alert document cannot hold".into()
-        } else if self.clear() > self.above {
-            "`clear` must not be higher than `above`".into()
+        } else if let Err(why) = self.check_thresholds() {
+            why.into()
         } else if self
             .polygon
             .as_ref()
@@ -244,12 +242,6 @@ impl Rule {
             "a `polygon` is three corners or more, each a latitude and then a longitude".into()
         } else if !(0.0..=1_000.0).contains(&self.radius_km) {
             "`radius_km` is from 0 to 1000".into()
-        } else if self.take == Take::Silence
-            && (!(1_000_000..=1_000_000_000).contains(&self.above.0)
-                || self.clear.is_some()
-                || self.hold_ms > 0)
-        {
-            "a silence is `above` 1 to 1000 of a gauge's periods, and has no `clear` or `hold`".into()
         } else if matches!(self.take, Take::Rise | Take::Sum) == (self.window_ms == 0) {
             "a rise or a sum needs a `window`, and a `window` needs one of those as its `take`".into()
         } else {

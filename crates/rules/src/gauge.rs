@@ -9,7 +9,7 @@ use crate::low::Low;
 use crate::order::{Order, Row};
 use crate::terms::Terms;
 use crate::window::{Sample, Window};
-use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
+use crate::{Record, Rule, SLACK_MS, Vote};
 
 /// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
 const READINGS: usize = 1 << 18;
@@ -85,7 +85,7 @@ impl Gauge {
             self.gap();
         }
         let measured = rule.measured(reading)?;
-        let sample = Sample { value: Millionths::of(measured).0, index, at: date(reading.time_ms) };
+        let sample = Sample { value: rule.figure(measured).0, index, at: date(reading.time_ms) };
         if std::mem::take(&mut self.is_joined_late) {
             self.gap();
         }
@@ -111,6 +111,12 @@ impl Gauge {
             None if is_low => self.window(terms).map(|it| Shown::Low(it.vote())),
             None => self.low.has_fallen().then_some(Shown::Fallen),
         }
+    }
+
+    /// Takes word that what it has read up to this log time is not to be trusted.
+    pub(crate) fn suspend(&mut self, logged: LogTime) {
+        self.low.hole(millis(logged).unwrap_or(0));
+        self.high.follows_gap = true;
     }
 
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
@@ -143,7 +149,7 @@ impl Gauge {
 
     /// Whether it remembers taking this reading.
     pub(crate) fn has_taken(&self, rule: &Rule, reading: &Reading) -> bool {
-        let value = rule.measured(reading).map(|it| Millionths::of(it).0);
+        let value = rule.measured(reading).map(|it| rule.figure(it).0);
         self.order.values_at(date(reading.time_ms)).any(|it| Some(it) == value)
     }
 
@@ -206,8 +212,7 @@ impl Gauge {
 
     /// A reading is lost, and may have been made just now.
     fn gap(&mut self) {
-        self.low.hole(millis(self.logged).unwrap_or(0));
-        self.high.follows_gap = true;
+        self.suspend(self.logged);
     }
 }
 

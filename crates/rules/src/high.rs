@@ -59,7 +59,7 @@ impl High {
     pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, present: i64) -> Option<Vote> {
         let (rule, sample, before) = (terms.rule, it.sample, self.last.replace(*it));
         let vote = if rule.take == Take::Latest {
-            Some(self.by_date().window(terms, sample)).filter(|it| it.figure() > rule.above)?.vote()
+            Some(self.by_date().window(terms, sample)).filter(|it| it.figure() > terms.limits.above)?.vote()
         } else {
             let placed = self.add(terms, it, before.unwrap_or(*it));
             let windows = rule.share(WINDOWS, sample.index).clamp(1, SHARE_MAX);
@@ -143,7 +143,7 @@ impl High {
             later.chain([sample]).map(|end| (end.at, series.window(terms, end)))
         });
         let figures = came.into_iter().chain(dated).map(|(end, window)| (window.least_figure(), end, window));
-        let high = Vec::from_iter(figures.filter(|(figure, ..)| *figure > terms.rule.above));
+        let high = Vec::from_iter(figures.filter(|(figure, ..)| *figure > terms.limits.above));
         let vote = high.iter().max_by_key(|(figure, ..)| *figure)?.2.vote();
         for end in Vec::from_iter(high.iter().map(|(_, end, _)| *end)) {
             self.by_date.as_mut().unwrap_or(&mut self.as_they_came).mark_high(end);

@@ -20,7 +20,9 @@ mod moment;
 mod order;
 mod quantity;
 mod silence;
+mod suspended;
 mod terms;
+mod threshold;
 mod unsealed;
 mod watch;
 mod window;
@@ -28,6 +30,7 @@ mod window;
 pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency, is_not_xml};
 pub use self::moment::Moment;
 pub use self::quantity::Millionths;
+pub use self::threshold::Limits;
 pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.

@@ -157,7 +157,7 @@ impl Low {
         if let Some(value) = it.earlier.filter(|_| step == 0 && rule.take == Take::Sum && !terms.is_tip(it)) {
             self.allow_for(terms, &Row { sample: Sample { value, ..it.sample }, ..*it }, high);
         }
-        let is_down = !is_high && figure <= rule.clear() && date > self.crest;
+        let is_down = !is_high && figure <= terms.limits.clear && date > self.crest;
         let has_fallen =
             self.fall.take(rule, date, is_down, &Gain::default()) && self.fall.whole < Some(date);
         self.fell = self.fell.or(Some(it.logged).filter(|_| !shares_date)).filter(|_| has_fallen);
@@ -165,8 +165,8 @@ impl Low {
         let is_after = date > self.crest || it.logged - self.untimely > terms.limit_ms() + SLACK_MS;
         let serve = |proof: &mut Proof| {
             let most = proof.most(terms, it.sample, it.logged, high, &self.gain).max(figure);
-            proof.is_low &= !is_high && most <= rule.above;
-            let is_down = !is_high && most <= rule.clear() && date >= proof.down_from;
+            proof.is_low &= !is_high && most <= terms.limits.above;
+            let is_down = !is_high && most <= terms.limits.clear && date >= proof.down_from;
             !it.is_late && date >= proof.whole_from && proof.spell.take(rule, date, is_down, &self.gain)
         };
         let is_served = serve(&mut self.proof);
@@ -220,8 +220,8 @@ impl Low {
         }
         let top = if rule.take == Take::Latest { value } else { value.max(newest.value) };
         let most = self.proof.most(terms, Sample { value: top, ..newest }, it.logged, high, &self.gain);
-        self.proof.is_low &= most <= rule.above;
-        if most > rule.clear() {
+        self.proof.is_low &= most <= terms.limits.above;
+        if most > terms.limits.clear {
             (self.proof.spell.down, self.proof.down_from) = (None, it.logged + LAG_MS + 1);
         }
     }

@@ -29,7 +29,7 @@ impl Heard {
 
     /// Whether it is on time, by the default period if it has none, and with no allowance for short outages.
     pub(crate) fn is_alive(&self, rule: &Rule, sensor: SensorId, now: LogTime) -> bool {
-        let (terms, missed) = (rule.terms(sensor, NEWEST), (rule.above.0 + 999_999) / 1_000_000);
+        let (terms, missed) = (rule.terms(sensor, NEWEST), (rule.periods() + 999_999) / 1_000_000);
         let by_default = if terms.are_stated() { i64::MAX } else { terms.time_to_miss_ms(missed) };
         let most = by_default.min(rule.silence_ms(sensor, self.at.index));
         millis(now).is_some_and(|now| millis(self.since).is_none_or(|since| now - since <= most))

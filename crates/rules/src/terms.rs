@@ -3,7 +3,7 @@
 use tidewatch_proof::SensorRecord;
 
 use crate::order::Row;
-use crate::{Rule, SLACK_MS, Take};
+use crate::{Limits, Rule, SLACK_MS, Take};
 
 /// What a gauge may take beyond its periods, for its reading to be logged and for the time to be proved.
 const GRACE_MS: i64 = 30_000;
@@ -11,10 +11,11 @@ const GRACE_MS: i64 = 30_000;
 pub(crate) const PATIENCE_MS: i64 = 20 * 60_000;
 const DEFAULT_PERIOD_MS: i64 = SensorRecord::DEFAULT_PERIOD.as_millis() as i64;
 
-/// A rule, with the period of one of its gauges at some index.
+/// A rule, with the thresholds and the period of one of its gauges at some index.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms<'a> {
     pub(crate) rule: &'a Rule,
+    pub(crate) limits: Limits,
     /// As the roster states it.
     pub(crate) period_ms: Option<i64>,
 }

@@ -48,7 +48,8 @@ impl Watch {
             }
             let logged = LogTime::new(now.era(), reading.time_ms / 1_000).unwrap_or(now);
             let record = Record { index: u64::MAX - 1, logged, payload: &Payload::Reading(reading.clone()) };
-            if let Some(Shown::High(vote)) = gauge.take(terms, record)
+            if !self.hides(record)
+                && let Some(Shown::High(vote)) = gauge.take(terms, record)
                 && date >= now_ms - leeway_ms
             {
                 high = Some((place, vote.figure));

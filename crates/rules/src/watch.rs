@@ -5,12 +5,13 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{LogTime, Payload, Roster, SensorId};
+use tidewatch_proof::{Book, LogTime, Payload, Roster, SensorId};
 
 use crate::doubt::Doubt;
 use crate::enrolled::NEWEST;
 use crate::gauge::{Gauge, Shown};
 use crate::silence::Heard;
+use crate::suspended::Suspended;
 use crate::{Millionths, Moment, Rule, Take};
 
 /// The most readings that an alert cites.
@@ -124,6 +125,7 @@ struct Known {
     fallen: BTreeMap<SensorId, Vote>,
     /// The subjects whose documents rest on what was taken over.
     inherited: BTreeSet<Option<SensorId>>,
+    suspended: Suspended,
 }
 
 impl Record<'_> {
@@ -191,6 +193,13 @@ impl Watch {
         Ok(rule.map(|rule| Self { rule: rule.clone(), gauges, holdouts: Vec::new(), last: None, known }))
     }
 
+    /// Goes on under whichever of these rules has its name and its condition, if any has.
+    pub fn reworded(self, rules: &[Rule]) -> Option<Self> {
+        let rule =
+            rules.iter().find(|it| it.name == self.rule.name && it.condition() == self.rule.condition())?;
+        Some(Self { rule: rule.clone(), ..self })
+    }
+
     /// Its rule.
     pub fn rule(&self) -> &Rule {
         &self.rule
@@ -202,13 +211,45 @@ impl Watch {
         self.rule.follow(roster);
     }
 
+    /// Takes in a book's suspensions. It must know of one before it goes past that, and later ones change no document.
+    pub fn heed(&mut self, book: &Book) {
+        self.known.suspended.heed(book);
+    }
+
+    /// Takes word that the log has come as far as this index, and so puts the suspensions before that in force.
+    pub fn reach(&mut self, index: u64) -> Vec<Alert> {
+        let mut alerts = Vec::new();
+        while let Some(it) = self.known.suspended.next_before(index) {
+            if !self.rule.watches(it.gauge) {
+                continue;
+            }
+            let is_new = it.index >= self.known.start;
+            if is_new && it.logged > self.known.time {
+                alerts.extend(self.pass(it.logged));
+            }
+            self.known.suspended.begin(it);
+            self.known.fallen.remove(&it.gauge);
+            if self.known.high.get(&it.gauge).is_some_and(|vote| is_new || self.is_void(it.gauge, vote)) {
+                self.known.high.remove(&it.gauge);
+            }
+            self.gauges.entry(it.gauge).and_modify(|gauge| gauge.suspend(it.logged));
+        }
+        alerts
+    }
+
+    /// Whether an officer has this gauge out of use, as of its log time.
+    pub fn is_suspended(&self, sensor: SensorId) -> bool {
+        self.known.suspended.until(sensor, self.known.time).is_some()
+    }
+
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
     pub fn take(&mut self, record: Record<'_>) -> Vec<Alert> {
         let sensor = record.sensor();
         if !self.rule.watches(sensor) {
             return Vec::new();
         }
-        let mut alerts = self.pass(record.logged);
+        let mut alerts = self.reach(record.index);
+        alerts.extend(self.pass(record.logged));
         let time_ms = if let Payload::Reading(reading) = record.payload { reading.time_ms } else { 0 };
         let before = self.last.filter(|last| last.index == record.index);
         let at =
@@ -218,6 +259,9 @@ impl Watch {
             None
         } else if self.rule.take == Take::Silence {
             self.hear(sensor, at, record)
+        } else if self.hides(record) {
+            self.gauges.entry(sensor).or_default().suspend(record.logged);
+            None
         } else {
             self.show(sensor, record)
         } {
@@ -243,14 +287,14 @@ impl Watch {
         let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
             heard.pass(&self.rule, *sensor, before, time);
-            heard.is_overdue(&self.rule, *sensor, time)
+            heard.is_overdue(&self.rule, *sensor, time) && self.known.suspended.until(*sensor, time).is_none()
         };
         if before != time {
             let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
             // In this order it makes no difference which times in between a light follower has missed.
             silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor));
             for (sensor, Heard { at, .. }) in silent {
-                let figure = Millionths(self.rule.above.0 + 1);
+                let figure = Millionths(self.rule.periods() + 1);
                 alerts.extend(self.go_up(sensor, at, Vote { figure, evidence: vec![at.index] }));
             }
         }
@@ -340,7 +384,10 @@ impl Watch {
     /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
         for (&sensor, inherited) in &told.high {
-            if !self.known.high.contains_key(&sensor) && !self.is_low(sensor) {
+            if !self.known.high.contains_key(&sensor)
+                && !self.is_low(sensor)
+                && !self.is_void(sensor, inherited)
+            {
                 self.known.high.insert(sensor, inherited.clone());
                 self.known.ending.remove(&self.subject(sensor));
                 self.known.inherited.insert(self.subject(sensor));
@@ -374,6 +421,15 @@ impl Watch {
 
     pub(crate) fn gauge(&self, sensor: SensorId) -> Option<&Gauge> {
         self.gauges.get(&sensor)
+    }
+
+    pub(crate) fn hides(&self, record: Record<'_>) -> bool {
+        self.known.suspended.hides(record)
+    }
+
+    /// A silence is raised long after the reading that it cites, and so may be newer than a suspension.
+    fn is_void(&self, sensor: SensorId, vote: &Vote) -> bool {
+        self.rule.take != Take::Silence && self.known.suspended.voids(sensor, vote)
     }
 
     fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
@@ -435,6 +491,7 @@ impl Watch {
     fn doubt(&self, sensor: SensorId, now: LogTime) -> Option<Doubt> {
         match (self.gauges.get(&sensor), self.known.heard.get(&sensor)) {
             _ if self.rule.enrolled.revoked.contains(&sensor) => Some(Doubt::Revoked),
+            _ if let Some(until) = self.known.suspended.until(sensor, now) => Some(Doubt::Suspended(until)),
             (Some(gauge), _) => gauge.doubt(self.rule.terms(sensor, NEWEST), now),
             (_, Some(heard)) if heard.is_alive(&self.rule, sensor, now) => None,
             _ => Some(Doubt::Overdue),
@@ -462,7 +519,8 @@ impl Watch {
         let (gauge, is_new) = (self.subject(sensor), !self.known.high.contains_key(&sensor));
         // A gauge's own alert has the figure of the reading that tips it, even if the gauge was taken over as high.
         // So has one that was taken over with a figure under another threshold.
-        let is_stale = self.known.high.get(&sensor).is_none_or(|it| it.figure <= self.rule.above);
+        let is_stale =
+            self.known.high.get(&sensor).is_none_or(|it| it.figure <= self.rule.limits(sensor).above);
         if is_stale || gauge.is_some() && !self.known.raised.contains_key(&gauge) {
             self.known.high.insert(sensor, vote);
         }
@@ -523,7 +581,7 @@ impl Watch {
                 let terms = self.rule.terms(*id, at.index);
                 it.is_low_at(terms, at.time_ms) && !it.is_lost_at(terms, logged)
             };
-            !(self.known.heard.contains_key(id)
+            !(self.known.heard.contains_key(id) && self.known.suspended.until(*id, logged).is_none()
                 || self.gauges.get(id).is_some_and(is_low)
                 || self.rule.is_excused(*id, at.index))
         };

@@ -242,7 +242,7 @@ impl Window<'_> {
 
     /// The first row of rain, and the time before its date over which that fell, if there is any telling.
     fn first_row(&self) -> Option<(Sample, i64)> {
-        let (Terms { rule, period_ms }, mut inside) = (self.terms, self.inside.clone());
+        let (Terms { rule, period_ms, .. }, mut inside) = (self.terms, self.inside.clone());
         let Bucket { first, follows_gap, .. } = inside.next().filter(|it| it.first.at >= self.start())?;
         let step = self.before.map_or(i64::MAX, |before| first.at - before.at);
         let follows_on =

@@ -50,12 +50,12 @@ fn simply(
     } - 1e-7;
     let is_held = |breaks: &dyn Fn(usize) -> bool, since: &mut Option<f64>| {
         let is_whole = !inside().any(|at| rows[at].0 > now - rule.window_ms as f64 && breaks(at));
-        let is_down = is_whole && figure <= rule.clear().0 as f64 / 1e6;
+        let is_down = is_whole && figure <= rule.limits(SensorId(0)).clear.0 as f64 / 1e6;
         *since = since.filter(|_| !breaks(last)).or(Some(now)).filter(|_| is_down);
         since.is_some_and(|since| now - since >= rule.hold_ms as f64)
     };
     match [is_held(&is_hole, &mut down_since[0]), is_held(&breaks_fall, &mut down_since[1])] {
-        _ if figure > rule.above.0 as f64 / 1e6 => Alert,
+        _ if figure > rule.limits(SensorId(0)).above.0 as f64 / 1e6 => Alert,
         [true, _] => Clear,
         [_, true] => Unknown,
         _ if is_hole(last) => was.max(Unknown),

@@ -119,7 +119,9 @@ fn moment((index, time_ms): At) -> Moment {
 
 fn fingerprint(rules: &[Rule]) -> Hash {
     let conditions = rules.iter().map(|rule| {
-        let (gauges, test) = (Vec::from_iter(rule.gauges.keys()), (rule.kind, rule.above.0, rule.clear().0));
+        let limits = rule.limits(SensorId(0));
+        let (gauges, test) =
+            (Vec::from_iter(rule.gauges.keys()), (rule.kind, limits.above.0, limits.clear.0));
         let times = (rule.window_ms, rule.hold_ms, rule.silent_after_ms.unwrap_or(20 * 60_000));
         (&rule.name, gauges, rule.agree, rule.take as u8, test, times)
     });

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, stream};
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
-use tidewatch_proof::{Entry, LogTime, Payload, SensorId, Steps};
+use tidewatch_proof::{Book, Entry, LogTime, Payload, SensorId};
 use tidewatch_rules::{Alert, Record, Rule, Standing, Vote, Watch};
 use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
 
+use super::officers::{self, Scope};
 use super::outputs::{RETRY_AFTER, give_way};
 use crate::dating::{Dater, Stretch};
 use crate::pages::Pages;
@@ -73,12 +74,12 @@ pub(super) struct Rebuild {
 /// The log, and how the follower is getting on with its head.
 pub(super) struct Source {
     reader: Reader,
-    /// The only gauges to read, if not the whole log.
-    gauges: Option<(BTreeSet<SensorId>, Steps)>,
+    scope: Scope,
+    book: Receiver<Book>,
     /// Whether the head waits for it, so that it need leave no room on the link.
     is_awaited: bool,
     pages: Pages,
-    /// Where the head was at the follower's start, and where it is.
+    /// Where the stand-ins began, and where the head is.
     start: u64,
     head: Receiver<u64>,
     is_at_ease: Receiver<bool>,
@@ -159,6 +160,7 @@ impl Rebuild {
         let roster = self.source.reader.roster();
         for (watch, found) in &mut self.watches {
             watch.follow(&roster);
+            watch.heed(&self.source.book.borrow());
             for alert in
                 stretch.run_and_look(watch, self.next, |it, record| found.cited.look_at(it.rule(), record))
             {
@@ -175,23 +177,19 @@ impl Rebuild {
 impl Source {
     pub(super) fn new(
         reader: Reader,
-        gauges: Option<(BTreeSet<SensorId>, Steps)>,
+        (scope, book): (Scope, Receiver<Book>),
         is_awaited: bool,
-        head: Receiver<u64>,
+        (start, head): (u64, Receiver<u64>),
         is_at_ease: Receiver<bool>,
     ) -> Self {
-        let start = *head.borrow();
-        Self { start, pages: Pages::new(reader.clone()), reader, gauges, is_awaited, head, is_at_ease }
+        Self { start, pages: Pages::new(reader.clone()), reader, scope, book, is_awaited, head, is_at_ease }
     }
 
     /// A follower of its own, unless it must read the whole log in pages that give way to the head.
     fn follower(&self, from: u64) -> Option<Follower> {
         let (reader, options) =
             (self.reader.clone(), FollowOptions { from: Some(from), ..FollowOptions::default() });
-        match &self.gauges {
-            Some((gauges, steps)) => Some(Follower::light(reader, options, gauges).in_steps(*steps)),
-            None => self.is_awaited.then(|| Follower::new(reader, options)),
-        }
+        (self.scope.is_some() || self.is_awaited).then(|| officers::follower(reader, options, &self.scope))
     }
 
     /// Where the earliest figure begins that cites an invalid value, if that is before `from`. An entry that no node gives

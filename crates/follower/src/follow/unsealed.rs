@@ -80,12 +80,8 @@ impl High {
 
     /// Whether it concerns the rule as that now is. No edit of its numbers lowers a gauge.
     fn holds_under(&self, rule: &Rule) -> bool {
-        self.measure.is_none_or(|it| it == measure(rule)) && rule.watches(self.reading.sensor)
+        self.measure.is_none_or(|it| it == rule.measure()) && rule.watches(self.reading.sensor)
     }
-}
-
-fn measure(rule: &Rule) -> (u8, u8) {
-    (rule.kind.0, rule.take as u8)
 }
 
 impl Told {
@@ -150,7 +146,7 @@ impl Lookout {
             else {
                 continue;
             };
-            high.retain(|_, it| it.holds_under(watch.rule()));
+            high.retain(|sensor, it| it.holds_under(watch.rule()) && !watch.is_suspended(*sensor));
             high.retain(|sensor, High { reading, .. }| {
                 let is_reached =
                     self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
@@ -171,7 +167,7 @@ impl Lookout {
 
     fn hold(&mut self, signed: &Unsealed) {
         let sensor = signed.entry().sensor();
-        let is_watched = self.outputs.rules().iter().any(|rule| rule.watches(sensor));
+        let is_watched = self.outputs.wordings().rules().iter().any(|rule| rule.watches(sensor));
         for reading in signed
             .entry()
             .readings()
@@ -186,7 +182,8 @@ impl Lookout {
     }
 
     fn judge(&mut self, watches: &Watches, now: LogTime, highs: &mut Highs) {
-        let reach_ms = self.outputs.rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
+        let reach_ms =
+            self.outputs.wordings().rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
         let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
         for sensor in std::mem::take(&mut self.unjudged) {
             let (held, saved) = (self.held.entry(sensor).or_default(), self.saved.get(&sensor));
@@ -214,7 +211,7 @@ impl Lookout {
                         signed: signed[place].clone(),
                         reading: readings[place].clone(),
                         millionths,
-                        measure: Some(measure(watch.rule())),
+                        measure: Some(watch.rule().measure()),
                     };
                     highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);
                 }
@@ -233,7 +230,7 @@ impl Lookout {
             let told = told.entry(gauge).or_default();
             if self.tasks.len() < TASKS_MAX
                 && watch.answer_for(sensor) != Answer::Alert
-                && subject.iter().any(|it| it.millionths > rule.above.0)
+                && subject.iter().any(|it| it.millionths > rule.limits(it.reading.sensor).above.0)
                 && date.is_some_and(|date| told.admits(date, not_saved::life_ms(rule) / 2))
             {
                 let shown = subject.iter().map(|it| Showing {
@@ -242,7 +239,8 @@ impl Lookout {
                     figure: Millionths(it.millionths),
                     made_ms: it.made_ms(),
                 });
-                let rules = self.outputs.rules.as_ref().expect("only rules raise alerts");
+                let wordings = self.outputs.wordings();
+                let rules = wordings.present.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());
                 self.tasks.spawn(self.outputs.clone().send_not_saved((rule.name.clone(), gauge), message));
             }
@@ -250,18 +248,22 @@ impl Lookout {
     }
 }
 
-/// It begins again with each roster, since a rule over all gauges takes in those that are enrolled.
+/// It begins again with each roster and each version of the rules, since either can bring further gauges.
 async fn listen(outputs: Arc<Outputs>, found: mpsc::Sender<Vec<Unsealed>>, is_needed: watch::Receiver<bool>) {
     loop {
-        let params = outputs.reader.roster().params();
-        let is_watched = |sensor: &SensorId| outputs.rules().iter().any(|rule| rule.watches(*sensor));
-        let gauges = Vec::from_iter((0..params.sensors as u32).map(SensorId).filter(is_watched));
+        let (params, wordings) = (outputs.reader.roster().params(), outputs.wordings());
+        let is_watched = |sensor: &SensorId| wordings.rules().iter().any(|rule| rule.watches(*sensor));
+        let gauges = Vec::from_iter(outputs.reader.roster().gauges().map(|(id, _)| id).filter(is_watched));
         let change = async {
-            while outputs.reader.roster().params().epoch == params.epoch {
+            while outputs.reader.roster().params().epoch == params.epoch
+                && Arc::ptr_eq(&wordings, &outputs.wordings())
+            {
                 tokio::time::sleep(super::BEAT).await;
             }
         };
-        tokio::select! { () = outputs.reader.listen_ahead(&gauges, found.clone(), || *is_needed.borrow()) => {}, () = change => {} }
+        let listen =
+            async { outputs.reader.listen_ahead(&gauges, found.clone(), || *is_needed.borrow()).await };
+        tokio::select! { () = listen, if !gauges.is_empty() => {}, () = change => {} }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tidewatch_proof::{Cursor, LogTime};
+use tidewatch_proof::{Book, Cursor, LogTime, Roster};
 use tidewatch_rules::{Alert, Rule, Standing, Take, Watch};
 
 use super::bookmark::{Bookmark, Told};
@@ -66,6 +66,19 @@ impl Watches {
     pub(super) fn cache(&self, bookmark: &Bookmark, next: u64) -> Option<Cache> {
         let settled = self.all.iter().filter(|it| !self.stand_ins.contains(&it.rule().name));
         (!self.needs_cache()).then(|| Cache { id: bookmark.id, next, watches: settled.cloned().collect() })
+    }
+
+    /// The same for the rules that follow these, with the watches that can go on under them.
+    pub(super) fn into_cache(self, bookmark: &Bookmark, next: u64, rules: &[Rule]) -> Cache {
+        let settled = self.all.into_iter().filter(|it| !self.stand_ins.contains(&it.rule().name));
+        Cache { id: bookmark.id, next, watches: settled.filter_map(|it| it.reworded(rules)).collect() }
+    }
+
+    pub(super) fn follow(&mut self, roster: &Roster, book: &Book) {
+        for watch in &mut self.all {
+            watch.follow(roster);
+            watch.heed(book);
+        }
     }
 
     /// Whether a rebuild that goes on from the cache is under way.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use tidewatch_proof::Roster;
-use tidewatch_rules::Rules;
+use tidewatch_rules::{Rule, Rules};
 
 use crate::cap::Draft;
 
@@ -14,17 +14,18 @@ type Key = (String, u64, bool);
 /// As a bookmark has them: each file's text, with its documents.
 pub(super) type Kept = Vec<(String, Vec<Key>)>;
 
-/// Those from before this run.
+/// The file in force, and those from before it.
 #[derive(Default)]
 pub(super) struct Wordings {
+    pub(super) present: Option<Rules>,
     files: Vec<Rules>,
     places: BTreeMap<Key, usize>,
 }
 
 impl Wordings {
     /// A file that can no longer be read is left out.
-    pub(super) fn open(kept: Option<&Kept>, roster: &Roster) -> Self {
-        let mut all = Self::default();
+    pub(super) fn open(present: Option<Rules>, kept: Option<&Kept>, roster: &Roster) -> Self {
+        let mut all = Self { present, ..Self::default() };
         for (text, keys) in kept.into_iter().flatten() {
             let Ok(file) = Rules::from_toml(text, roster) else { continue };
             let own = keys.iter().filter(|(name, ..)| file.rules.iter().any(|rule| rule.name == *name));
@@ -34,22 +35,46 @@ impl Wordings {
         all
     }
 
-    /// The file of a document that an earlier run raised.
+    /// Those after a change of the rules, while these documents wait.
+    pub(super) fn succeeded_by<'a>(
+        &self,
+        present: Option<Rules>,
+        drafts: impl Iterator<Item = &'a Draft>,
+    ) -> Self {
+        let mut all = Self { present, ..Self::default() };
+        for (file, keys) in self.by_file(drafts) {
+            all.places.extend(keys.into_iter().map(|key| (key, all.files.len())));
+            all.files.push(file.clone());
+        }
+        all
+    }
+
+    /// The rules in force.
+    pub(super) fn rules(&self) -> &[Rule] {
+        self.present.as_ref().map_or(&[], |it| &it.rules)
+    }
+
+    /// The file of a document that earlier rules raised.
     pub(super) fn of(&self, draft: &Draft) -> Option<&Rules> {
         self.places.get(&key(draft)).map(|place| &self.files[*place])
     }
 
     /// What a bookmark needs for these drafts, if anything.
-    pub(super) fn to_keep<'a>(
-        &self,
-        drafts: impl Iterator<Item = &'a Draft>,
-        present: Option<&Rules>,
-    ) -> Option<Kept> {
-        let mut keys = BTreeMap::<_, Vec<_>>::new();
-        drafts.map(key).for_each(|key| keys.entry(self.places.get(&key)).or_default().push(key));
-        let file = |place: Option<&usize>| place.map(|it| &self.files[*it]).or(present);
-        let kept = keys.into_iter().filter_map(|(place, keys)| Some((file(place)?.text.clone(), keys)));
+    pub(super) fn to_keep<'a>(&self, drafts: impl Iterator<Item = &'a Draft>) -> Option<Kept> {
+        let kept = self.by_file(drafts).into_iter().map(|(file, keys)| (file.text.clone(), keys));
         Some(Kept::from_iter(kept)).filter(|it| !it.is_empty())
+    }
+
+    fn by_file<'a>(&self, drafts: impl Iterator<Item = &'a Draft>) -> Vec<(&Rules, Vec<Key>)> {
+        let mut keys = BTreeMap::<_, Vec<_>>::new();
+        let has_rule =
+            |key: &Key| self.places.contains_key(key) || self.rules().iter().any(|it| it.name == key.0);
+        drafts
+            .map(key)
+            .filter(has_rule)
+            .for_each(|key| keys.entry(self.places.get(&key)).or_default().push(key));
+        let file = |place: Option<&usize>| place.map(|it| &self.files[*it]).or(self.present.as_ref());
+        keys.into_iter().filter_map(|(place, keys)| Some((file(place)?, keys))).collect()
     }
 }
 

@@ -43,7 +43,7 @@ impl Floods {
         let inherit = |watch: &mut Watch| {
             let (rule, mut told) = (watch.rule(), watch.standing());
             let (flood, own) =
-                (all.remove(&rule.name).filter(|it| it.measure == measure(rule))?, told.high.len());
+                (all.remove(&rule.name).filter(|it| it.measure == rule.measure())?, told.high.len());
             for (sensor, figure, evidence) in flood.high {
                 if rule.watches(sensor)
                     && !told.high.contains_key(&sensor)
@@ -62,7 +62,7 @@ impl Floods {
     pub(crate) fn keep<'a>(&mut self, watches: impl Iterator<Item = &'a Watch> + Clone) {
         let floods = watches.map(|watch| {
             let high = watch.standing().high.into_iter().map(|(id, it)| (id, it.figure.0, it.evidence));
-            (watch.rule().name.clone(), Flood { measure: measure(watch.rule()), high: high.collect() })
+            (watch.rule().name.clone(), Flood { measure: watch.rule().measure(), high: high.collect() })
         });
         let mut digest = DefaultHasher::new();
         floods.clone().for_each(|it| it.hash(&mut digest));
@@ -82,10 +82,6 @@ impl Floods {
     fn read(&self) -> BTreeMap<String, Flood> {
         std::fs::read(&self.path).ok().and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default()
     }
-}
-
-fn measure(rule: &Rule) -> (u8, u8) {
-    (rule.kind.0, rule.take as u8)
 }
 
 /// Whether a figure rests on an invalid value. The rule must be able to read all its readings, and so to see what the others show.

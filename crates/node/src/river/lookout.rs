@@ -12,13 +12,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tidewatch_follower::follow::Cache;
-use tidewatch_proof::{Kind, LogTime, Payload, Roster, SensorId};
+use tidewatch_proof::{Book, Kind, LogTime, Payload, Roster, SensorId};
 use tidewatch_rules::dating::Dater;
-use tidewatch_rules::{Answer, Record, Rule, RuleState, Rules, Status, Take, Watch};
+use tidewatch_rules::{Answer, Limits, Record, Rule, RuleState, Rules, Status, Take, Watch};
 use tidewatch_store::newest::Newest;
 use tidewatch_store::{ReadError, Reader};
+use tokio::runtime::Handle;
 
 use super::floods::Floods;
+use super::minutes::Minutes;
 use crate::{Config, heap};
 
 /// How far from the log's end a rule begins, and how many times further back each further run does.
@@ -42,10 +44,11 @@ pub(crate) struct Setting {
     memory_bytes: usize,
 }
 
-/// The rules file, and the runs of its rules.
+/// The rules file, or else the log's rules, and their runs.
 pub(crate) struct Lookout {
     setting: Setting,
     log: Reader,
+    minutes: Minutes,
     /// The file as the runs know it.
     text: Option<String>,
     pub(crate) status: Status,
@@ -81,7 +84,7 @@ impl Setting {
 
     /// Whether the rules were at work before the node's start.
     pub(crate) fn is_resumed(&self) -> bool {
-        self.rules.is_some() && self.cache.exists()
+        self.cache.exists()
     }
 
     /// Whether the survey holds more than the rest of the node leaves it.
@@ -91,8 +94,9 @@ impl Setting {
 }
 
 impl Lookout {
-    pub(crate) fn new(setting: Setting, log: Reader) -> Self {
+    pub(crate) fn new(setting: Setting, log: Reader, runtime: Handle) -> Self {
         Self {
+            minutes: Minutes::new(runtime),
             floods: Floods::at(setting.cache.with_extension("high")),
             is_heir: false,
             heirs: BTreeSet::new(),
@@ -111,10 +115,22 @@ impl Lookout {
 
     /// Takes in any change of the file or the roster, and the log up to `size`. Tells whether more could be read at once.
     pub(crate) fn follow(&mut self, roster: &Roster, size: u64) -> bool {
-        let Some(path) = self.setting.rules.clone() else { return false };
-        let loaded = std::fs::read_to_string(&path).map_err(|error| error.to_string());
+        if let Err(why) = self.minutes.follow(&self.log, roster, size) {
+            self.fault = Some(format!("The officers' statements are not yet read: {why}."));
+            return false;
+        }
+        let (source, loaded) = match (&self.setting.rules, self.minutes.book.rules()) {
+            (Some(path), _) => {
+                (path.display().to_string(), std::fs::read_to_string(path).map_err(|it| it.to_string()))
+            }
+            (None, Some((text, _))) => (format!("version {}", self.minutes.book.version()), Ok(text.clone())),
+            (None, None) => {
+                self.fault = None;
+                return false;
+            }
+        };
         let loaded = loaded.and_then(|text| self.load(text, roster, size));
-        self.fault = loaded.err().map(|why| format!("The rules cannot be run: {}: {why}", path.display()));
+        self.fault = loaded.err().map(|why| format!("The rules cannot be run: {source}: {why}"));
         self.give_way(size);
         if self.head.dater.end() < self.log.floor() {
             self.begin_anew(size, |_| true);
@@ -122,7 +138,7 @@ impl Lookout {
         for run in [&mut self.head].into_iter().chain(&mut self.back) {
             run.watches.iter_mut().for_each(|(_, watch)| watch.follow(roster));
         }
-        let has_caught_up = self.head.step(&self.log, size, &self.setting);
+        let has_caught_up = self.head.step(&self.log, &self.minutes.book, size, &self.setting);
         if has_caught_up == Ok(true) {
             self.keep_floods();
         } else {
@@ -142,7 +158,7 @@ impl Lookout {
         if self.is_heir {
             return false;
         } else if let Some(back) = &mut self.back {
-            match back.step(&self.log, end, &self.setting) {
+            match back.step(&self.log, &self.minutes.book, end, &self.setting) {
                 Ok(true) => self.take_back(),
                 Err(_) if back.dater.end() < self.log.floor() => self.begin_back_anew(),
                 outcome => return outcome.is_ok(),
@@ -189,7 +205,10 @@ impl Lookout {
 
     /// The lowest level above which some rule takes this gauge for high, in metres.
     pub(crate) fn warning_level(&self, sensor: SensorId) -> Option<f64> {
-        self.rules().filter(|rule| rule.watches(sensor)).filter_map(level_above).reduce(f64::min)
+        self.rules()
+            .filter(|rule| rule.watches(sensor))
+            .filter_map(|rule| level_above(rule, rule.limits(sensor)))
+            .reduce(f64::min)
     }
 
     fn rules(&self) -> impl Iterator<Item = &Rule> {
@@ -345,8 +364,12 @@ impl Run {
     }
 
     /// Reads for a moment, and tells whether it has reached `end`.
-    fn step(&mut self, log: &Reader, end: u64, setting: &Setting) -> Result<bool, ReadError> {
+    fn step(&mut self, log: &Reader, book: &Book, end: u64, setting: &Setting) -> Result<bool, ReadError> {
         let began = Instant::now();
+        for (from, watch) in &mut self.watches {
+            watch.heed(book);
+            watch.reach(*from);
+        }
         while self.dater.end() < end {
             let entries = log.range(self.dater.end()..end.min(self.dater.end() + BATCH_ENTRIES))?.entries;
             let ends_round = self.dater.end() + entries.len() as u64 == end;
@@ -364,9 +387,10 @@ impl Run {
     }
 }
 
-/// The threshold of a rule on the latest level, in metres.
-pub(crate) fn level_above(rule: &Rule) -> Option<f64> {
-    (rule.kind == Kind::LEVEL && rule.take == Take::Latest).then(|| rule.above.0 as f64 / 1e6)
+/// A threshold in metres, if its rule is on a latest level that is too high.
+pub(crate) fn level_above(rule: &Rule, limits: Limits) -> Option<f64> {
+    (rule.kind == Kind::LEVEL && rule.take == Take::Latest && !rule.is_below())
+        .then(|| limits.above.0 as f64 / 1e6)
 }
 
 /// A watch that begins at `from`, and for which the other's high gauges stay high until it knows better.

@@ -6,6 +6,7 @@ mod floods;
 pub(crate) mod gauges;
 mod lookout;
 mod metrics;
+mod minutes;
 mod overview;
 mod seeker;
 pub(crate) mod surveyor;

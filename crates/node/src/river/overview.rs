@@ -63,7 +63,7 @@ fn shown((watch, RuleState { answer, high, why, .. }): (&Watch, RuleState)) -> S
         name: &rule.name,
         condition: in_words(rule),
         is_silence: rule.take == Take::Silence,
-        level_above: level_above(rule),
+        level_above: rule.shared_limits().and_then(|limits| level_above(rule, limits)),
         headline: rule.headline.as_deref(),
         instruction: rule.instruction.as_deref(),
         area: rule.area.as_deref(),
@@ -74,14 +74,18 @@ fn shown((watch, RuleState { answer, high, why, .. }): (&Watch, RuleState)) -> S
     }
 }
 
-fn in_words(Rule { kind, above, take, window_ms, agree, .. }: &Rule) -> String {
-    let unit = kind.unit().unwrap_or_default();
+fn in_words(rule @ Rule { kind, take, window_ms, agree, .. }: &Rule) -> String {
+    let (above, unit) = match rule.shared_limits() {
+        Some(limits) => (rule.signed(limits.above).to_string(), kind.unit().unwrap_or_default()),
+        None => ("its gauge's".into(), "threshold"),
+    };
     let window = match window_ms / 1_000 {
         seconds if seconds % 3_600 == 0 => format!("{} h", seconds / 3_600),
         seconds if seconds % 60 == 0 => format!("{} min", seconds / 60),
         seconds => format!("{seconds} s"),
     };
     let test = match take {
+        Take::Latest if rule.is_below() => format!("{kind} under {above} {unit}"),
         Take::Latest => format!("{kind} over {above} {unit}"),
         Take::Rise => format!("{kind} up by over {above} {unit} in {window}"),
         Take::Sum => format!("{kind} over {above} {unit} in {window}"),

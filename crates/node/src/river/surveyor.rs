@@ -114,7 +114,7 @@ impl Surveyor {
 
 impl Shift {
     fn new(sources: Sources, runtime: Handle) -> Self {
-        let lookout = Lookout::new(sources.setting.clone(), sources.log.clone());
+        let lookout = Lookout::new(sources.setting.clone(), sources.log.clone(), runtime.clone());
         let seeker = Seeker::new(&sources.log, sources.archives.clone(), runtime);
         Self { sources, lookout, seeker, waiting: Vec::new(), seeking_since: None }
     }

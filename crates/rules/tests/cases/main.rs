@@ -13,5 +13,7 @@ mod plain;
 mod repeats;
 mod silences;
 mod slow_gauges;
+mod suspensions;
+mod thresholds;
 mod unsealed;
 mod window_starts;

@@ -1,5 +1,7 @@
 //! Officers' statements on a running valley.
 
+mod gates;
+
 use serde_json::Value;
 
 use crate::changes::{enact, pilot};

@@ -17,14 +17,14 @@ const MODBUS_PORT: u16 = 5020;
 pub(super) struct Outlets {
     /// Serve a heartbeat and each --register over Modbus TCP, which has no login [default: 127.0.0.1:5020]
     #[arg(long, help_heading = HEADING, value_name = "ADDRESS:PORT", num_args = 0..=1)]
-    #[arg(default_missing_value = "127.0.0.1", value_parser = parse_address, requires_all = ["rules", "register"])]
+    #[arg(default_missing_value = "127.0.0.1", value_parser = parse_address, requires_all = ["any_rules", "register"])]
     modbus: Option<SocketAddr>,
     /// Serve this rule at this Modbus address, from 1 up: 0 for unknown, 1 for clear, 2 for an alert. Repeat it for each rule
     #[arg(long, help_heading = HEADING, value_name = "NUMBER=RULE", value_delimiter = ',')]
     #[arg(value_parser = parse_register, requires = "modbus")]
     register: Vec<(u16, String)>,
     /// Post each alert and all-clear to this URL as JSON, until it answers 2xx. Give a secret one in the environment
-    #[arg(long, help_heading = HEADING, value_name = "URL", requires_all = ["rules", "bookmark"])]
+    #[arg(long, help_heading = HEADING, value_name = "URL", requires_all = ["any_rules", "bookmark"])]
     #[arg(env = "TIDEWATCH_WEBHOOK", hide_env_values = true)]
     webhook: Option<String>,
     /// Put each reading into this database exactly once: `postgresql://user@host/database`. The password is PGPASSWORD

@@ -1,0 +1,144 @@
+//! A follower that changes course at an officer's word: to other rules, and so to other gauges.
+//!
+//! New rules are an edit and a restart, done in place and at one index. Those that are unchanged go on, and the others read the
+//! log again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewatch_client::{FollowOptions, Follower, ReadError, Reader};
+use tidewatch_proof::{Book, Roster, SensorId, Steps, Update};
+use tidewatch_rules::Rules;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::desk::Kept;
+use super::watches::{Behind, Watches};
+use super::{Gate, Notify, STATES_APART};
+use crate::dating::Dater;
+
+/// The only sensors that a follower reads, and how closely it sees log time move. `None` is the whole log.
+pub(super) type Scope = Option<(BTreeSet<SensorId>, Steps)>;
+
+/// A light follower reads the gauges that it was `given`, those of its rules, and the officers, unless those are too many.
+pub(super) fn scope(given: Option<&BTreeSet<SensorId>>, rules: Option<&Rules>, roster: &Roster) -> Scope {
+    let mut sensors = given?.clone();
+    sensors.extend(rules.map_or(Some(BTreeSet::new()), Rules::named_gauges)?);
+    sensors.extend(roster.officers());
+    (1..=Update::SENSORS_MAX)
+        .contains(&sensors.len())
+        .then(|| (sensors, rules.map(Rules::steps).unwrap_or_default()))
+}
+
+pub(super) fn follower(reader: Reader, options: FollowOptions, scope: &Scope) -> Follower {
+    match scope {
+        Some((sensors, steps)) => Follower::light(reader, options, sensors).in_steps(*steps),
+        None => Follower::new(reader, options),
+    }
+}
+
+/// Rules that this release cannot run leave it with none, since the last ones might say `clear` where other followers do not.
+pub(super) fn rules_in(book: &Book, roster: &Roster, notify: &Notify) -> Option<Rules> {
+    let Some((text, decision)) = book.rules() else {
+        notify(
+            "the log has no rules up to here, so every gate is unknown: see `tidewatch officer status`"
+                .into(),
+        );
+        return None;
+    };
+    let (rules, version) = (Rules::from_toml(text, roster), book.version());
+    notify(match &rules {
+        Ok(_) => format!("version {version} of the rules is in force after index {}", decision.index),
+        Err(why) => format!("version {version} of the rules cannot be run, so every gate is unknown: {why}"),
+    });
+    rules.ok()
+}
+
+impl Gate {
+    /// Takes in a roster before any entry is read under it.
+    pub(super) fn follow_officers(&mut self, roster: &Roster) {
+        let Some(next) = self.bookmark.next else { return };
+        if self.outputs.has_rules {
+            self.desk.follow(roster, next, || self.follower.tied_reader());
+        }
+        if self.scoped_in != roster.params().epoch {
+            self.rescope(roster);
+        }
+    }
+
+    /// What has been read under another scope and not yet taken is read again.
+    pub(super) fn rescope(&mut self, roster: &Roster) {
+        let scope = scope(self.given.as_ref(), self.outputs.wordings().present.as_ref(), roster);
+        self.scoped_in = roster.params().epoch;
+        if let Some(next) = self.bookmark.next.filter(|_| scope != self.scope) {
+            let options = FollowOptions { from: Some(next), stale_after: self.stale_after };
+            let reader = self.outputs.reader.asking_first(self.follower.node());
+            self.follower = follower(reader, options, &scope).resuming(self.follower.held(), None);
+            (self.scope, self.dater) = (scope, Some(Dater::new(next)));
+            self.waiting.clear();
+        }
+    }
+
+    pub(super) fn take_book(&mut self, read: Result<Kept, ReadError>) {
+        let read = match read {
+            Ok(read) => read,
+            Err(why) => {
+                let notice = format!("the officers' statements cannot be read, so no gate is clear: {why}");
+                return self.unread.tell(&self.outputs.notify, notice);
+            }
+        };
+        self.unread.end();
+        let (roster, next) = (self.outputs.reader.roster(), *self.read.borrow());
+        let old = self.desk.replace(&roster, read);
+        let [same_rules, same_gauges] = {
+            let book = self.desk.book.borrow();
+            [old.rules() == book.rules(), old.suspensions(0).eq(book.suspensions(0))]
+        };
+        self.note_news();
+        if same_gauges && (same_rules || !self.takes_logged_rules) {
+            return self.warn_of_logged_rules();
+        }
+        let behind = self.begin_anew(&roster, next, same_gauges);
+        self.rescope(&roster);
+        self.start_rebuilds(behind, next);
+    }
+
+    /// Puts the book's rules to work at `next`. Watches `go_on` if their conditions are the same.
+    pub(super) fn begin_anew(&mut self, roster: &Roster, next: u64, go_on: bool) -> Behind {
+        if self.takes_logged_rules {
+            let rules = rules_in(&self.desk.book.borrow(), roster, &self.outputs.notify);
+            let unpublished = self.outputs.unpublished.drafts();
+            let waiting =
+                self.bookmark.outbox.drafts().chain(self.bookmark.unfiled.drafts()).chain(&unpublished);
+            self.outputs
+                .wordings
+                .send_replace(Arc::new(self.outputs.wordings().succeeded_by(rules, waiting)));
+        }
+        let wordings = self.outputs.wordings();
+        self.bookmark.told.extend(self.watches.told());
+        self.bookmark.orphans(wordings.rules()).into_iter().for_each(&*self.outputs.notify);
+        let old = std::mem::take(&mut self.watches);
+        let time = old.time;
+        let cache = old.into_cache(&self.bookmark, next, if go_on { wordings.rules() } else { &[] });
+        let (watches, behind) = Watches::open(wordings.rules(), &self.bookmark, next, cache);
+        (self.watches, self.rebuilds) = (watches, JoinSet::new());
+        (self.watches.time, self.served_at, self.issue_after) = (time, Some(Instant::now()), STATES_APART);
+        self.watches.follow(roster, &self.desk.book.borrow());
+        self.note_news();
+        behind
+    }
+
+    /// Followers that run a file of their own go on doing so, and their operator should know.
+    pub(super) fn warn_of_logged_rules(&self) {
+        let (book, wordings) = (self.desk.book.borrow(), self.outputs.wordings());
+        let differs =
+            book.rules().zip(wordings.present.as_ref()).is_some_and(|((text, _), own)| *text != own.text);
+        if differs && !self.takes_logged_rules {
+            (self.outputs.notify)(format!(
+                "OTHER RULES: the log has version {} of the rules, and this follower's file differs. To run those, give \
+                 --logged-rules in place of --rules",
+                book.version()
+            ));
+        }
+    }
+}

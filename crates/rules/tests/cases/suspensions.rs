@@ -1,0 +1,180 @@
+//! Gauges that an officer takes out of use, or the thief of an officer's key does.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_proof::{Book, Dated, Entry, LogTime, Roster, SensorId, Sheet, Statement, Valley};
+use tidewatch_rules::Answer::{self, Alert, Clear, Unknown};
+use tidewatch_rules::dating::Stretch;
+use tidewatch_rules::{Rules, Watch};
+
+use crate::log::{one_rule, reading};
+
+const OFFICER: SensorId = SensorId(3);
+const ONE: &str = "gauges = { gauge-0 = 0 }; kind = 'level'; above = 3; clear = 2";
+const AGREED: &str = "kind = 'level'; above = 3; clear = 2; agree = 2";
+
+/// Three gauges that report each minute, under a rule that heeds the officer and one that does not.
+struct Night {
+    roster: Roster,
+    book: Book,
+    watches: [Watch; 2],
+    log: Vec<Stretch>,
+    documents: Vec<tidewatch_rules::Alert>,
+    minute: u64,
+}
+
+impl Night {
+    fn new(keys: &str) -> Self {
+        let valley = Valley::with([1; 32], 4, 4, |file| {
+            file.sensors.iter_mut().for_each(|it| it.period_s = 60.try_into().ok());
+            file.sensors[OFFICER.index()].officer = true;
+        });
+        let roster = valley.expect("a sound valley").roster;
+        let watch =
+            Watch::new(Rules::from_toml(&one_rule(keys), &roster).expect("a sound rule").rules.remove(0), 0);
+        let (book, log, documents) = Default::default();
+        Self { roster, book, watches: [watch.clone(), watch], log, documents, minute: 0 }
+    }
+
+    fn now(&self) -> LogTime {
+        LogTime::new(0, 1_800_000_000 + 60 * self.minute).expect("a time")
+    }
+
+    fn append(&mut self, entries: Vec<Entry>) {
+        let (from, time) = (self.log.last().map_or(1, Stretch::end), self.now());
+        for (index, entry) in (from..).zip(entries.clone()) {
+            self.book.take(&self.roster, &Dated { index, time, entry });
+        }
+        let stretch = Stretch { from, entries, time, dated: (0, None) };
+        self.watches[0].heed(&self.book);
+        self.documents.extend(stretch.run(&mut self.watches[0], 0));
+        stretch.run(&mut self.watches[1], 0);
+        self.log.push(stretch);
+    }
+
+    /// For so many minutes, where 0 ends a suspension.
+    fn suspend(&mut self, gauge: u32, minutes: u32) -> Answer {
+        let (gauge, reason) = (SensorId(gauge), "why".into());
+        let statement = match minutes {
+            0 => Statement::Resumption { gauge, reason },
+            _ => Statement::Suspension { gauge, seconds: 60 * minutes, reason },
+        };
+        let (bytes, time_ms) =
+            (statement.to_bytes().expect("it fits"), self.now().unix_ms().expect("a time"));
+        let sheets = Sheet::cut(&bytes, OFFICER, self.book.last_number(OFFICER), time_ms);
+        self.append(sheets.map(|it| Entry::new(&it, [0; 64]).expect("it fits")).collect());
+        self.answer()
+    }
+
+    fn report(&mut self, gauge: u32, minute: u64, value: f64) {
+        let values = format!("{}={value:.2}", self.watches[0].rule().kind);
+        self.append(vec![Entry::new(&reading(gauge, 60 * minute, &values), [0; 64]).expect("a reading")]);
+    }
+
+    /// The next minute, in which the first gauges give these values.
+    fn tick(&mut self, values: &[f64]) -> Answer {
+        for second in (5..60).step_by(5) {
+            let time = LogTime::from_bits(self.now().to_bits() + second);
+            let step = Stretch {
+                from: self.log.last().map_or(1, Stretch::end),
+                entries: Vec::new(),
+                time,
+                dated: (0, None),
+            };
+            self.documents.extend(step.run(&mut self.watches[0], 0));
+            step.run(&mut self.watches[1], 0);
+            self.log.push(step);
+        }
+        self.minute += 1;
+        self.append(Vec::new());
+        (0..).zip(values).for_each(|(gauge, value)| self.report(gauge, self.minute, *value));
+        self.answer()
+    }
+
+    fn answer(&self) -> Answer {
+        self.watches[0].state(self.now()).answer
+    }
+}
+
+#[test]
+fn a_lifted_probe_raises_nothing_even_if_its_readings_come_later_and_is_in_doubt_meanwhile() {
+    let mut night = Night::new(ONE);
+    assert_eq!(
+        [night.tick(&[1.0]), night.suspend(0, 3), night.tick(&[9.0]), night.tick(&[1.0])],
+        [Clear, Unknown, Unknown, Unknown]
+    );
+    assert!(
+        night.watches[0]
+            .state(night.now())
+            .why
+            .unwrap()
+            .contains("gauge-0 is suspended until 2027-01-15T08:04:00Z")
+    );
+    night.tick(&[]);
+    night.report(0, 3, 9.0);
+    assert_eq!([night.answer(), night.tick(&[1.0])], [Unknown, Clear]);
+    assert_eq!(night.documents, []);
+    assert_eq!(night.tick(&[4.0]), Alert);
+}
+
+#[test]
+fn suspending_a_high_gauge_gives_doubt_and_only_low_readings_give_the_all_clear() {
+    let mut night = Night::new(ONE);
+    assert_eq!([night.tick(&[4.0]), night.suspend(0, 60), night.suspend(0, 0)], [Alert, Unknown, Unknown]);
+    assert_eq!([night.tick(&[2.5]), night.tick(&[2.0]), night.tick(&[2.0])], [Unknown, Clear, Clear]);
+    assert_eq!(Vec::from_iter(night.documents.iter().map(|it| it.is_all_clear())), [false, true]);
+}
+
+#[test]
+fn two_sound_gauges_keep_a_gate_open_while_the_third_is_suspended() {
+    let mut night = Night::new(AGREED);
+    assert_eq!(
+        [night.tick(&[1.0, 1.0, 1.0]), night.suspend(0, 60), night.tick(&[9.0, 1.0, 1.0])],
+        [Clear; 3]
+    );
+    assert_eq!([night.tick(&[0.0, 4.0, 1.0]), night.tick(&[0.0, 4.0, 4.0])], [Unknown, Alert]);
+}
+
+#[test]
+fn a_suspended_gauge_has_no_alert_of_silence_until_its_time_is_up() {
+    let mut night = Night::new("gauges = { gauge-0 = 0 }; kind = 'level'; take = 'silence'; above = 2");
+    assert_eq!([night.tick(&[1.0]), night.suspend(0, 10)], [Clear, Unknown]);
+    assert_eq!([(); 9].map(|()| night.tick(&[])), [Unknown; 9]);
+    assert_eq!((night.tick(&[]), night.documents.len()), (Alert, 1));
+}
+
+/// A rule that reads the log again has the whole book from the start, and may have none of the officer's entries.
+#[test]
+fn no_suspension_ever_opens_a_gate_and_a_later_reader_has_the_same_documents() {
+    let windows = ["take = 'rise'; window = '5m'", "hold = '3m'"].map(|more| format!("{AGREED}; {more}"));
+    let sum = "kind = 'rain'; take = 'sum'; window = '4m'; above = 9; clear = 6; agree = 2";
+    let mut clears = 0;
+    for (seed, keys) in (0..200).zip([ONE, AGREED, &windows[0], &windows[1], sum].into_iter().cycle()) {
+        let (mut night, mut random) = (Night::new(keys), StdRng::seed_from_u64(seed));
+        let (mut later, mut levels) = (night.watches[0].clone(), [1.0f64; 3]);
+        for _ in 0..120 {
+            levels = levels.map(|it| (it + random.random_range(-1.3..1.2)).clamp(0.0, 6.0));
+            let mut answers = vec![night.tick(&levels[..random.random_range(2..40).min(3)])];
+            if random.random_ratio(1, 6) {
+                answers.push(night.suspend(random.random_range(0..3), random.random_range(0..4)));
+            }
+            if answers.contains(&Clear) {
+                assert_eq!(
+                    night.watches[1].state(night.now()).answer,
+                    Clear,
+                    "seed {seed}, minute {}",
+                    night.minute
+                );
+                clears += 1;
+            }
+        }
+        later.heed(&night.book);
+        let of_gauges = night.log.iter().filter(|it| !it.entries.iter().any(Entry::is_sheet));
+        assert_eq!(
+            Vec::from_iter(of_gauges.flat_map(|it| it.run(&mut later, 0))),
+            night.documents,
+            "seed {seed}"
+        );
+    }
+    assert!(clears > 2_000, "{clears}");
+}

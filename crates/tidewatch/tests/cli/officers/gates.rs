@@ -1,0 +1,170 @@
+//! Gates and the page under rules and suspensions that officers put in the log.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{decide, enrol, say, staffed};
+use crate::changes::{enact, pilot};
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
+use crate::harness::{Program, Site, eventually};
+
+/// Has two officers sign one rule called `r`, with these keys. Returns the index after which it holds.
+pub(super) fn adopt(site: &Site, keys: &str) -> u64 {
+    let keys = keys.replace("; ", "\n");
+    site.write("next.toml", &format!("sender = 'a@b'\n[[rule]]\nname = 'r'\nsilent_after = '1h'\n{keys}\n"));
+    decide(site, "propose next.toml")
+}
+
+pub(super) fn level(gauge: u32, above: u32) -> String {
+    format!("gauges = {{ gauge-{gauge} = {gauge} }}; kind = 'level'; above = {above}")
+}
+
+/// Its state, bookmark and documents bear its name.
+pub(super) fn follow(site: &Site, name: &str, options: &str) -> Program {
+    site.spawn(&format!("follow --state {name}.state --bookmark {name}.bookmark --alerts {name} {options}"))
+}
+
+pub(super) fn expect(site: &Site, names: &[&str], code: i32, text: &str) {
+    names.iter().for_each(|name| wait_for_answer(site, &format!("r --state {name}.state"), code, text));
+}
+
+pub(super) fn documents(site: &Site, name: &str, count: usize) -> Vec<String> {
+    let list = || {
+        let files =
+            fs::read_dir(site.path(name)).ok()?.filter_map(|it| it.ok()?.file_name().into_string().ok());
+        let mut files = Vec::from_iter(files.filter(|it| it.ends_with(".xml")));
+        files.sort_by_key(|it| it.split('-').nth(2).and_then(|index| index.parse::<u64>().ok()));
+        Some(files)
+    };
+    eventually(
+        || format!("{count} documents in {name}: {:?}", list()),
+        || list().filter(|it| it.len() >= count),
+    )
+}
+
+pub(super) fn expect_on_the_page(site: &Site, node: usize, answer: &str) {
+    let river = || site.get(node, "/page/river.json");
+    let fits = |it: &Value| it["fault"].is_null() && it["rules"][0]["answer"] == answer;
+    eventually(|| format!("{answer} in {}", river()), || Some(river()).filter(fits));
+}
+
+#[test]
+fn every_follower_and_the_page_switch_rules_at_one_index_and_one_officer_changes_nothing() {
+    let site = staffed();
+    let names = ["light", "whole"];
+    let followers =
+        [follow(&site, "light", "--logged-rules"), follow(&site, "whole", "--logged-rules --whole-log")];
+    followers.iter().for_each(|it| it.wait_until_said("fresh"));
+    expect(&site, &names, UNKNOWN, "");
+
+    adopt(&site, &level(0, 3));
+    site.submit(0, "level=2.5");
+    site.submit(1, "level=2.5");
+    expect(&site, &names, CLEAR, "");
+    expect_on_the_page(&site, 0, "clear");
+
+    // The new rule is over a gauge that the light follower has never read.
+    let index = adopt(&site, &level(1, 2));
+    for follower in &followers {
+        follower.wait_until_said(&format!("version 2 of the rules is in force after index {index}"));
+    }
+    expect(&site, &names, ALERT, "gauge-1");
+    expect_on_the_page(&site, 0, "alert");
+
+    site.write("next.toml", &site.read("next.toml").replace("above = 2", "above = 99"));
+    say(&site, "ann", "propose next.toml --reason stolen");
+    site.submit(1, "level=2.6");
+    let _late = [follow(&site, "first", "--logged-rules"), follow(&site, "end", "--logged-rules --from end")];
+    expect(&site, &["end"], UNKNOWN, "gauge-1");
+    site.submit(1, "level=2.7");
+    expect(&site, &["light", "whole", "first", "end"], ALERT, "gauge-1");
+    assert_eq!(serde_json::from_str::<Value>(&site.read("end.state")).unwrap()["rules_version"], 2);
+
+    site.submit(1, "level=1");
+    expect(&site, &["light", "whole", "first", "end"], CLEAR, "");
+    let all = ["light", "whole", "first"].map(|name| documents(&site, name, 2));
+    assert!(all.iter().all(|it| *it == all[0] && it.len() == 2), "{all:?}");
+}
+
+#[test]
+fn a_follower_that_was_killed_goes_through_the_versions_it_has_missed_and_keeps_a_drowned_gauge_high() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=5");
+    expect(&site, &["gate"], ALERT, "gauge-0");
+    documents(&site, "gate", 1);
+    drop(follower);
+
+    adopt(&site, "kind = 'level'; above = 4");
+    adopt(
+        &site,
+        "gauges = { gauge-0 = 0, gauge-1 = 1 }; kind = 'level'; above = { gauge-0 = 4, gauge-1 = 1 }; clear = 0.5",
+    );
+    site.submit(1, "level=1.5");
+    let follower = follow(&site, "gate", "--logged-rules");
+    follower.wait_until_said("version 3 of the rules");
+    follower.wait_until_said("The level is above 1 m at gauge-1 (1.5 m).");
+    expect(&site, &["gate"], ALERT, "gauge-0");
+    site.submit(0, "level=0");
+    site.submit(1, "level=0");
+    expect(&site, &["gate"], CLEAR, "");
+    assert_eq!(documents(&site, "gate", 4).len(), 4);
+}
+
+#[test]
+fn a_file_of_rules_heeds_the_suspension_of_an_officer_who_is_enrolled_later_through_restarts() {
+    let site = pilot();
+    site.write(
+        "own.toml",
+        &format!(
+            "sender = 'a@b'\n[[rule]]\nname = 'r'\nsilent_after = '1h'\n{}",
+            level(0, 3).replace("; ", "\n")
+        ),
+    );
+    let mut light = follow(&site, "light", "--rules own.toml");
+    let _whole = follow(&site, "whole", "--rules own.toml --whole-log");
+    site.submit(0, "level=4");
+    expect(&site, &["light", "whole"], ALERT, "gauge-0");
+
+    enrol(&site, &["ann", "bob"]);
+    say(&site, "ann", "suspend gauge-0 --for 1h --reason lifted");
+    site.submit(0, "level=1");
+    site.submit(0, "level=9");
+    expect(&site, &["light", "whole"], UNKNOWN, "gauge-0 is suspended until");
+    light.stop();
+    fs::remove_file(site.path("light.bookmark.cache")).unwrap();
+    let followers =
+        [follow(&site, "light", "--rules own.toml"), follow(&site, "end", "--rules own.toml --from end")];
+    adopt(&site, &level(0, 5));
+    followers.iter().for_each(|it| it.wait_until_said("OTHER RULES"));
+    let names = ["light", "whole", "end"];
+    expect(&site, &names, UNKNOWN, "gauge-0 is suspended until");
+    expect_on_the_page(&site, 1, "unknown");
+    assert_eq!(site.get(1, "/page/river.json")["gauges"].as_array().map(Vec::len), Some(8));
+    assert_eq!(site.get(1, "/page/valley.json")["officers"], json!([8, 9]));
+
+    enact(&site, "revoke ann");
+    say(&site, "bob", "resume gauge-0 --reason back");
+    site.submit(0, "level=1");
+    expect(&site, &names, CLEAR, "");
+    expect_on_the_page(&site, 1, "clear");
+    assert_eq!(documents(&site, "light", 2), documents(&site, "whole", 2));
+}
+
+#[test]
+fn a_rule_on_a_low_value_says_so_and_takes_over_no_flood_from_its_mirror() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=4");
+    expect(&site, &["gate"], ALERT, "gauge-0");
+    adopt(&site, "gauges = { gauge-0 = 0 }; kind = 'level'; below = 0.4; clear = 0.6");
+    site.submit(0, "level=0.9");
+    expect(&site, &["gate"], CLEAR, "");
+    site.submit(0, "level=0.3");
+    follower.wait_until_said("The level is below 0.4 m at gauge-0 (0.3 m).");
+    site.submit(0, "level=0.7");
+    follower.wait_until_said("The level is back to 0.6 m or more at gauge-0 (0.7 m).");
+}
