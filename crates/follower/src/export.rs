@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
-use tidewatch_proof::{Entry, Kind, Payload, Roster, SensorId};
+use tidewatch_proof::{Corrections, Entry, Kind, Payload, Roster, SensorId};
 
 /// The last millisecond of the year 9999. A sensor can sign a later time, which no date format can write.
 pub(crate) const TIME_MS_MAX: u64 = 253_402_300_799_999;
@@ -104,6 +104,13 @@ impl<'a> Logged<'a> {
     /// The same for entries that follow each other in the log.
     pub(crate) fn run(roster: &'a Roster, from: u64, entries: &'a [Entry]) -> Vec<Self> {
         (from..).zip(entries).flat_map(|(index, entry)| Self::all(roster, index, entry)).collect()
+    }
+
+    /// With its values as these corrections have them, unless that changes none. Its entry stays as it was signed.
+    pub fn corrected(&self, corrections: &Corrections) -> Option<Self> {
+        let Payload::Reading(raw) = &self.payload else { return None };
+        let reading = (!corrections.of(raw.sensor).is_empty()).then(|| corrections.apply_to(raw.clone()))?;
+        (reading != *raw).then_some(Self { payload: Payload::Reading(reading), ..*self })
     }
 
     /// What to tell whoever exports it, if its index has decimals. No format can make a program that rounds those fail.

@@ -10,11 +10,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Entry, LogTime, Payload, Receipt, Roster, SensorId};
+use tidewatch_proof::{Book, Dated, Entry, Evidence, Extract, LogTime, Payload, Receipt, Roster, SensorId};
 use tidewatch_rules::{Alert, Answer, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
 use crate::cap::{Draft, NAMESPACE, Received};
-use crate::dating::Dater;
+use crate::dating::{Dater, Stretch};
 use crate::pages::Pages;
 use crate::xml::{self, Element};
 
@@ -163,6 +163,11 @@ impl<'a> Case<'a> {
         self.compare(&draft).map(|()| Support::Wording)
     }
 
+    /// Whether its gauge had been suspended by then, so that its one reading may have raised nothing.
+    pub fn follows_suspension(&self, book: &Book) -> bool {
+        book.suspensions(0).any(|it| it.gauge == self.tipping.entry.sensor() && it.index < self.tipping.index)
+    }
+
     /// The run that it is compared with.
     fn run(&self, from: u64) -> (String, u64) {
         (self.rule.name.clone(), self.received.claim.from().unwrap_or(from))
@@ -218,6 +223,33 @@ impl Replay {
         Self { dater: Dater::new(runs.keys().map(|(.., start)| *start).min().unwrap_or(from)), from, runs }
     }
 
+    /// Takes the suspensions that the followers knew of.
+    #[must_use]
+    pub fn heeding(mut self, book: &Book) -> Self {
+        self.runs.values_mut().for_each(|run| run.watch.heed(book));
+        self
+    }
+
+    /// Takes verified evidence in place of the log, if that has the rules' gauges. Returns the index from which it has them all.
+    pub fn take_evidence(&mut self, evidence: &Evidence) -> Option<u64> {
+        let gauges = BTreeSet::from_iter(self.runs.values().flat_map(|run| run.watch.rule().gauges.keys()));
+        let stretch =
+            |gauge: &SensorId| match &evidence.histories.iter().find(|it| it.sensor == *gauge)?.stretches[..]
+            {
+                [only] => Some(only),
+                _ => None,
+            };
+        let all = gauges.into_iter().map(stretch).collect::<Option<Vec<_>>>()?;
+        let from = all.iter().map(|it| it.indices().start).max()?;
+        let end = &all.iter().map(|it| &it.end).min_by_key(|it| it.mark.index)?;
+        let mut entries = Vec::from_iter(all.iter().flat_map(|it| &it.entries).cloned());
+        entries.retain(|it| (from..end.mark.index).contains(&it.index));
+        entries.sort_by_key(|it| it.index);
+        entries.push(Dated { index: end.mark.index, time: end.time(), entry: end.mark.entry.clone() });
+        self.run(Stretch::all_in(Extract { from, time_before: LogTime::NONE, entries }));
+        Some(from)
+    }
+
     /// Reads the log up to `end`, which is a seal's size. Every entry is checked against a seal, so the nodes can
     /// withhold an answer but not change it.
     pub async fn read(&mut self, reader: &Reader, end: u64) -> Result<(), ReadError> {
@@ -232,7 +264,12 @@ impl Replay {
 
     /// Takes the log's next entries, and whether they are known to end a round.
     pub fn take(&mut self, entries: Vec<Entry>, ends_round: bool) {
-        for stretch in self.dater.push(entries, ends_round) {
+        let stretches = self.dater.push(entries, ends_round);
+        self.run(stretches);
+    }
+
+    fn run(&mut self, stretches: Vec<Stretch>) {
+        for stretch in stretches {
             for ((.., start), Run { watch, latest, disordered, found }) in &mut self.runs {
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
                     let (rule, sensor) = (watch.rule(), record.sensor());

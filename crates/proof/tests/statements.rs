@@ -258,3 +258,30 @@ fn one_key_never_changes_the_rules_or_a_value_and_cannot_fill_a_book() {
         assert!(borsh::object_length(&room.book).unwrap() < 5_000);
     }
 }
+
+/// `REWRITE=1 cargo test` writes them anew.
+#[test]
+fn the_published_vectors_are_those_of_the_code() {
+    let mut room = Room::new();
+    let file = RosterFile { salt: Some(tidewatch_proof::Salt([1; 16])), ..room.valley.roster.file().clone() };
+    room.valley.roster = tidewatch_proof::Roster::new(file).unwrap();
+    let proposal = correction([START_S * 1_000, START_S * 2_000], Some("-0.35"));
+    let approval = room.propose(ANN, &proposal);
+    room.say(BOB, &approval);
+    let mut wrong_length = room.log[0].bytes().to_vec();
+    wrong_length[21] -= 1;
+    let whole = room.log[0].bytes();
+    let empty = [&whole[..21], &[68], &whole[22..26], &[0; 64]].concat();
+    let malformed = [wrong_length, empty].map(|bytes| {
+        assert!(Entry::parse(&bytes).is_err());
+        hex::encode(bytes)
+    });
+    let vectors = serde_json::json!({
+        "rosters": [room.valley.roster.to_toml()], "statements": [proposal, approval], "sheets": room.log, "malformed": malformed,
+    });
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors/statements.json");
+    if std::env::var_os("REWRITE").is_some() {
+        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+    }
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&std::fs::read(path).unwrap()).unwrap(), vectors);
+}

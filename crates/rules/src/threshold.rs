@@ -13,7 +13,7 @@ use crate::{Millionths, Rule, Take};
 #[derive(Debug, Clone, Deserialize)]
 #[serde(
     untagged,
-    expecting = "give a number of up to a billion, or one for each gauge, as in { weir = 3.0, mill = 2.4 }"
+    expecting = "it is out of range, or no number: give a number, or one for each gauge, as in { weir = 3.0, mill = 2.4 }"
 )]
 pub(crate) enum Threshold {
     All(Millionths),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Dated;
-use crate::{Kind, LogTime, Measurement, Payload, TimeProof};
+use crate::{Corrections, Kind, LogTime, Measurement, Payload, TimeProof};
 
 /// By the log's clock, the search begins so long before the span.
 const LEEWAY_MS: u64 = 120_000;
@@ -96,11 +96,21 @@ impl TimeSpan {
     /// The crest of each kind among these entries' readings in the span. Values that no working instrument gives, and
     /// batteries, have none.
     pub fn crests<'a>(&self, entries: impl IntoIterator<Item = &'a Dated>) -> Vec<Crest> {
+        self.corrected_crests(entries, &Corrections::default())
+    }
+
+    /// The same by their corrected values.
+    pub fn corrected_crests<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a Dated>,
+        corrections: &Corrections,
+    ) -> Vec<Crest> {
         let mut crests = BTreeMap::<Kind, (f64, Crest)>::new();
         for (index, payload) in
             entries.into_iter().flat_map(|it| self.payloads(it).map(|row| (it.index, row)))
         {
             let Payload::Reading(reading) = payload else { continue };
+            let reading = corrections.apply_to(reading);
             for measurement in reading.values().iter().copied().filter(|it| it.kind != Kind::BATTERY) {
                 let (value, time_ms, number) = (measurement.to_f64(), reading.time_ms, reading.number);
                 let beats = |(best, crest): &(f64, Crest)| (value, crest.time_ms) > (*best, time_ms);

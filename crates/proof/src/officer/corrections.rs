@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Decision, Kind, Measurement, SensorId};
+use crate::{Decision, Kind, Measurement, Reading, SensorId};
 
 /// The finest digit of a corrected value.
 const PLACES_MAX: i8 = 9;
@@ -63,6 +63,14 @@ impl Corrections {
     pub fn apply(&self, gauge: SensorId, time_ms: u64, raw: Measurement) -> Option<Measurement> {
         let covers = |it: &&Correction| it.kind == raw.kind && (it.since_ms..=it.until_ms).contains(&time_ms);
         self.of(gauge).iter().map(|(it, _)| it).rfind(covers).map_or(Some(raw), |it| it.apply(raw))
+    }
+
+    /// The same for all of a reading's values. It may have none left.
+    pub fn apply_to(&self, mut reading: Reading) -> Reading {
+        let (gauge, time_ms) = (reading.sensor, reading.time_ms);
+        let read = |raw| if raw == Reading::IMPORT { Some(raw) } else { self.apply(gauge, time_ms, raw) };
+        reading.measurements = reading.measurements.into_iter().filter_map(read).collect();
+        reading
     }
 
     /// All of one gauge's.

@@ -112,7 +112,7 @@ fn a_lifted_probe_raises_nothing_even_if_its_readings_come_later_and_is_in_doubt
     );
     night.tick(&[]);
     night.report(0, 3, 9.0);
-    assert_eq!([night.answer(), night.tick(&[1.0])], [Unknown, Clear]);
+    assert_eq!([night.answer(), night.tick(&[1.0]), night.tick(&[1.0])], [Unknown, Unknown, Clear]);
     assert_eq!(night.documents, []);
     assert_eq!(night.tick(&[4.0]), Alert);
 }

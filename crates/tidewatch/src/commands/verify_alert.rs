@@ -6,7 +6,7 @@ use anyhow::Context;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_follower::cap::Received;
 use tidewatch_follower::recheck::{Case, Replay, Support};
-use tidewatch_proof::Roster;
+use tidewatch_proof::{Book, Evidence, Roster};
 use tidewatch_rules::Rules;
 
 /// A document whose receipts are verified.
@@ -14,6 +14,8 @@ pub(super) struct Alert {
     name: String,
     pub(super) received: Received,
     checked: Checked,
+    /// What is said of the log's own rules, if those were tried.
+    pub(super) under: Option<String>,
 }
 
 /// How much of it has been found true.
@@ -26,18 +28,28 @@ enum Checked {
     /// All of it follows from its one reading, and the log was not read.
     Alone,
     Whole,
+    /// The same by evidence, which holds its gauges' entries from this index on.
+    Evident(u64),
 }
 
-/// Checks each as far as it can, and fails if any is false. There is no `reader` if no node may be asked.
+/// Where the log comes from.
+pub(super) struct Sources<'a> {
+    /// There is none if no node may be asked.
+    pub(super) reader: Option<Reader>,
+    pub(super) evidence: Vec<&'a Evidence>,
+    /// Where followers began whose documents do not say.
+    pub(super) from: u64,
+}
+
+/// Checks each as far as it can, and fails if any is false. Without the officers' `book`, it has why that was not read.
 pub(super) async fn recheck(
     alerts: Vec<&mut Alert>,
-    (roster, rules): (&Arc<Roster>, &Rules),
-    reader: Option<Reader>,
-    from: u64,
+    (roster, rules, book): (&Arc<Roster>, &Rules, Result<&Book, &String>),
+    Sources { reader, evidence, from }: &Sources<'_>,
 ) -> anyhow::Result<()> {
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
-    for Alert { name, received, checked } in
+    for Alert { name, received, checked, .. } in
         alerts.into_iter().filter(|it| !it.received.claim.is_of_earlier_rules())
     {
         let tipping =
@@ -48,7 +60,14 @@ pub(super) async fn recheck(
     for (name, received, tipping, checked) in &mut tipped {
         let why = || format!("{name}: the alert does not follow from these rules");
         let case = Case::new(roster, rules, received, tipping).with_context(why)?;
-        if case.alone().with_context(why)? == Support::Whole {
+        let is_alone = case.alone().with_context(why)? == Support::Whole;
+        let by_evidence = |evidence: &&Evidence| {
+            let mut replay = Replay::new(&[case], *from).heeding(book.ok()?);
+            replay.take_evidence(evidence).filter(|_| replay.judge(&case) == Ok(Support::Whole))
+        };
+        if let Some(start) = evidence.iter().find_map(by_evidence) {
+            **checked = Checked::Evident(start);
+        } else if is_alone && !book.is_ok_and(|book| case.follows_suspension(book)) {
             **checked = Checked::Alone;
         } else {
             cases.push(case);
@@ -56,8 +75,12 @@ pub(super) async fn recheck(
             sealed = sealed.max(tipping.seal.head.size);
         }
     }
-    let mut replay = Replay::new(&cases, from);
-    let read = async { read(&mut replay, reader?, sealed).await.map_err(|it| it.to_string()) }.await;
+    let mut replay = Replay::new(&cases, *from).heeding(book.unwrap_or(&Book::default()));
+    let read = async {
+        let reader = reader.and_then(|it| book.map(|_| it).map_err(Clone::clone))?;
+        read(&mut replay, reader, sealed).await.map_err(|it| it.to_string())
+    };
+    let read = read.await;
     for (case, (name, checked)) in cases.iter().zip(open) {
         let why = || {
             format!("{name}: the alert does not follow from the log, read from index {}", replay.start(case))
@@ -81,14 +104,24 @@ async fn read(replay: &mut Replay, reader: &Reader, sealed: u64) -> Result<(), R
 
 impl Alert {
     pub(super) fn parse(name: &str, xml: &str) -> anyhow::Result<Self> {
-        Ok(Self { name: name.into(), received: Received::parse(xml)?, checked: Checked::Receipts })
+        Ok(Self {
+            name: name.into(),
+            received: Received::parse(xml)?,
+            checked: Checked::Receipts,
+            under: None,
+        })
     }
 
     pub(super) fn is_verified(&self) -> bool {
-        matches!(self.checked, Checked::Alone | Checked::Whole)
+        matches!(self.checked, Checked::Alone | Checked::Whole | Checked::Evident(_))
     }
 
     pub(super) fn verdict(&self, are_seals_in_doubt: bool) -> String {
+        let verdict = self.finding(are_seals_in_doubt);
+        self.under.as_ref().map_or_else(|| verdict.clone(), |under| format!("{verdict} {under}"))
+    }
+
+    fn finding(&self, are_seals_in_doubt: bool) -> String {
         let (name, claim) = (&self.name, &self.received.claim);
         let (rule, index, kind) =
             (&claim.rule, claim.at.index, if claim.clears.is_empty() { "alert" } else { "all-clear" });
@@ -119,6 +152,10 @@ impl Alert {
             Checked::Alone => format!(
                 "verified {name}: the rule {rule} gives this very alert at index {index}, unless its alert stood already. \
                  Earlier and later readings were not looked at.{link}"
+            ),
+            Checked::Evident(start) => format!(
+                "verified {name}: the rule {rule} gives this very {kind} at index {index}, over the evidence, which holds \
+                 all that its gauges logged from index {start}. Earlier readings were not looked at.{link}"
             ),
             Checked::Whole => format!(
                 "verified {name}: the rule {rule} gives this very {kind} at index {index}{from}. \

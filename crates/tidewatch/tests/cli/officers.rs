@@ -1,6 +1,7 @@
 //! Officers' statements on a running valley.
 
 mod gates;
+mod proofs;
 
 use serde_json::Value;
 

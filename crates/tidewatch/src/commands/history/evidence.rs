@@ -1,9 +1,11 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use tidewatch_client::{Answered, Keep};
-use tidewatch_proof::{Evidence, Roster};
+use tidewatch_proof::{Evidence, Roster, SensorId};
+use tidewatch_rules::Rules;
 
 use super::report::Report;
 use super::{Question, exit_unless_current};
@@ -17,6 +19,7 @@ pub(in crate::commands) const BYTES_MAX: u64 = 256 << 20;
 
 /// Write one file that proves what gauges reported in a span, that none of it is left out, and when it was logged
 ///
+/// A rule of the log stands for its gauges. The file also holds all that officers have said.
 /// `tidewatch verify FILE` checks and prints it with no node, under any roster that the valley has had.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -33,10 +36,13 @@ impl Args {
             bail!("{} exists, and may be earlier evidence: give another --out, or remove it", path.display());
         }
         block_on(async {
-            let (reader, Answered { mut evidence, is_current }) = self.question.ask(Keep::Proof).await?;
+            let question = self.question.with_gauges_of_rules().await?;
+            let (reader, Answered { mut evidence, is_current }) = question.ask(Keep::Proof).await?;
             for history in &mut evidence.histories {
                 reader.add_times(history, &evidence.span).await.context("cannot prove when it was logged")?;
             }
+            let statements = reader.statements_as_of(evidence.as_of.clone()).await;
+            evidence.histories.extend(statements.context("cannot read the officers' statements")?.histories);
             let roster = reader.roster();
             evidence.changes = roster.transitions().cloned().collect();
             let text = serde_json::to_string(&evidence)?;
@@ -50,10 +56,47 @@ impl Args {
                     .with_context(|| format!("cannot write {}", path.display()))?,
                 None => say(text)?,
             }
-            warn(Report { is_doubted: false, evidence, roster, is_current: Some(is_current) }.summary());
+            warn(Report::new(evidence, roster, Some(is_current)).summary());
             exit_unless_current(is_current);
             Ok(())
         })
+    }
+}
+
+impl Question {
+    /// A name that is no gauge's may be that of a rule, in any version that the log has had.
+    async fn with_gauges_of_rules(mut self) -> anyhow::Result<Self> {
+        let is_gauge = |roster: &Roster, name: &String| {
+            roster.gauges().any(|(id, it)| it.name == *name || id.to_string() == *name)
+        };
+        let roster = self.connect.roster()?;
+        if self.gauges.iter().all(|name| is_gauge(&roster, name)) {
+            return Ok(self);
+        }
+        let reader = self.connect.reader(self.connect.newest_roster(roster).await, None)?;
+        if reader.roster().officers().next().is_none() {
+            return Ok(self);
+        }
+        let statements = reader.statements().await.context("cannot read the log's rules")?;
+        let roster = reader.roster();
+        let (_, acts) = statements.read(&roster, u64::MAX);
+        let versions = acts.iter().filter_map(|act| Rules::from_toml(act.rules()?, &roster).ok());
+        let rules = Vec::from_iter(
+            versions
+                .flat_map(|it| it.rules)
+                .filter(|it| self.gauges.contains(&it.name) && !is_gauge(&roster, &it.name)),
+        );
+        self.gauges.retain(|name| rules.iter().all(|it| it.name != *name));
+        let is_named = |id: &SensorId| {
+            self.gauges
+                .iter()
+                .any(|it| *it == id.to_string() || roster.sensor(*id).is_some_and(|gauge| gauge.name == *it))
+        };
+        let more = BTreeSet::from_iter(
+            rules.iter().flat_map(|it| it.gauges.keys().copied()).filter(|id| !is_named(id)),
+        );
+        self.gauges.extend(more.iter().map(SensorId::to_string));
+        Ok(self)
     }
 }
 
@@ -68,5 +111,5 @@ pub(in crate::commands) fn verify(text: &str, roster: &Roster) -> anyhow::Result
         bail!("the evidence has a field {field:?}, which no signature covers");
     }
     let roster = Arc::new(evidence.verify(roster).context("the evidence is false")?);
-    Ok(Report { is_doubted: false, evidence, roster, is_current: None })
+    Ok(Report::new(evidence, roster, None))
 }

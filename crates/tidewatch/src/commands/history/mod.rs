@@ -1,3 +1,4 @@
+mod acts;
 pub(super) mod evidence;
 pub(super) mod moment;
 pub(super) mod report;
@@ -89,8 +90,13 @@ impl Args {
         }
         block_on(async {
             let (reader, Answered { evidence, is_current }) = self.question.ask(Keep::Span).await?;
-            let report =
-                Report { is_doubted: false, evidence, roster: reader.roster(), is_current: Some(is_current) };
+            let mut report = Report::new(evidence, reader.roster(), Some(is_current));
+            if !self.steps.raw && report.roster.officers().next().is_some() {
+                let statements = reader.statements_as_of(report.evidence.as_of.clone()).await;
+                let statements =
+                    statements.context("cannot read the corrections: give --raw to do without")?;
+                report.corrections = statements.read(&reader.roster(), u64::MAX).0.corrections().clone();
+            }
             let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
             report.write(&mut out, format, self.crest)?;
             out.flush()?;

@@ -7,8 +7,13 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use tidewatch_follower::export::{Logged, timestamp};
-use tidewatch_proof::{Crest, Evidence, History, Measurement, Payload, Roster, SpanClock};
+use tidewatch_proof::{
+    Correction, Corrections, Crest, Decision, Evidence, History, Measurement, Payload, Roster, SpanClock,
+    TimeSpan,
+};
 
+use super::acts::Acts;
+use crate::commands::officer::words;
 use crate::output::warn;
 
 /// A reading counts as late if the log's time was this far past its date.
@@ -28,18 +33,33 @@ pub(in crate::commands) struct Report {
     /// Whether only keys that have retired, or may have, vouch for it.
     pub(in crate::commands) is_doubted: bool,
     /// A file cannot show that.
-    pub(super) is_current: Option<bool>,
+    is_current: Option<bool>,
+    acts: Option<Acts>,
+    pub(super) corrections: Corrections,
 }
 
 /// A reading or a gap of the span, and the bounds on when it was logged.
 struct Row<'a> {
     index: u64,
     logged: Logged<'a>,
+    /// As it was signed, if `logged` is corrected.
+    raw: Option<Logged<'a>>,
     after_ms: Option<u64>,
     before_ms: Option<u64>,
 }
 
 impl Report {
+    /// It has the corrections among the evidence's own statements.
+    pub(super) fn new(evidence: Evidence, roster: Arc<Roster>, is_current: Option<bool>) -> Self {
+        let acts = Acts::of(&evidence, &roster);
+        let corrections = acts.as_ref().map(|it| it.last.corrections().clone()).unwrap_or_default();
+        Self { evidence, roster, is_doubted: false, is_current, acts, corrections }
+    }
+
+    fn gauges(&self) -> impl Iterator<Item = &History> {
+        self.evidence.histories.iter().filter(|it| self.roster.sensor(it.sensor).is_none_or(|it| !it.officer))
+    }
+
     pub(in crate::commands) fn write(
         &self,
         out: &mut dyn Write,
@@ -54,7 +74,7 @@ impl Report {
             }
             rows
         };
-        let histories = self.evidence.histories.iter();
+        let histories = self.gauges();
         match format {
             Format::Table => {
                 write_table(out, &Vec::from_iter(histories.flat_map(rows)))?;
@@ -69,9 +89,9 @@ impl Report {
 
     /// The crests, and just what has been proved.
     pub(super) fn summary(&self) -> String {
-        let (Evidence { span, as_of, histories, .. }, zone) = (&self.evidence, TimeZone::system());
+        let (Evidence { span, as_of, .. }, zone) = (&self.evidence, TimeZone::system());
         let (time, mut lines) = (|ms| local(&zone, ms), Vec::new());
-        for history in histories {
+        for history in self.gauges() {
             let rows = self.rows(history);
             let dated =
                 Vec::from_iter(rows.iter().filter_map(|row| Some((row.logged.time_ms()?, row.after_ms))));
@@ -83,10 +103,16 @@ impl Report {
                 let (value, time) = (quantity(&measurement), time(time_ms));
                 lines.push(format!("  crest: {value} at {time} (number {number}, index {index})"));
             }
+            lines.extend(self.corrections_of(history).map(|(it, decision)| {
+                let (what, by) =
+                    (words::correction(&self.roster, it), words::decision(&self.roster, decision));
+                format!("  CORRECTED: {what}, {by}")
+            }));
             if history.rests_on_numbers() {
                 lines.push("  Some of its entries are older than the log's time. Only the gauge's own numbers show that none of those is left out.".into());
             }
         }
+        lines.extend(self.officers());
         let bound = |word, ms: Option<u64>| ms.map(|ms| format!(" {word} {}", time(ms))).unwrap_or_default();
         let times = format!("from {}{}", time(span.since_ms), bound("to", span.until_ms));
         let (what, earliest) = match span.clock {
@@ -97,7 +123,7 @@ impl Report {
         };
         // Any earlier reading may have a date in the span, and only a search of all of them could tell.
         let has_earlier = |it: &History| it.stretches.iter().any(|stretch| stretch.first_state().last > 0);
-        let searched_from = earliest.filter(|_| histories.iter().any(has_earlier));
+        let searched_from = earliest.filter(|_| self.gauges().any(has_earlier));
         let verdict = match searched_from {
             _ if self.is_doubted => "UNVERIFIED, as retired nodes may have sealed it",
             Some(_) => "verified",
@@ -125,6 +151,29 @@ impl Report {
         lines.join("\n")
     }
 
+    /// Evidence that lacks an officer's entries must not pass for that of a span in which nobody acted.
+    fn officers(&self) -> Option<String> {
+        let is_lacking = self.is_current.is_none()
+            && self
+                .roster
+                .officers()
+                .any(|id| self.roster.sensor_at(id, self.evidence.as_of.index).is_some());
+        let lack = || {
+            is_lacking.then(|| {
+                "It LACKS officers' statements, so it shows none of their acts or corrections.".into()
+            })
+        };
+        self.acts.as_ref().map(|it| it.text(&self.roster)).or_else(lack)
+    }
+
+    /// Those that may concern the span.
+    fn corrections_of(&self, history: &History) -> impl Iterator<Item = &(Correction, Decision)> {
+        let TimeSpan { clock, since_ms, until_ms, .. } = self.evidence.span;
+        self.corrections.of(history.sensor).iter().filter(move |(it, _)| {
+            clock == SpanClock::Log || it.until_ms >= since_ms && it.since_ms <= until_ms.unwrap_or(u64::MAX)
+        })
+    }
+
     /// In the order of the span's clock. A gap stays after the reading that it followed.
     fn rows<'a>(&'a self, history: &'a History) -> Vec<Row<'a>> {
         let (span, mut rows, mut date) = (&self.evidence.span, Vec::new(), 0);
@@ -137,7 +186,11 @@ impl Report {
                 .filter(|it| span.holds(after, it.payload()))
             {
                 date = logged.time_ms().filter(|_| span.clock == SpanClock::Gauge).unwrap_or(date);
-                rows.push((date, Row { index: dated.index, logged, after_ms, before_ms }));
+                let (logged, raw) = match logged.corrected(&self.corrections) {
+                    Some(corrected) => (corrected, Some(logged)),
+                    None => (logged, None),
+                };
+                rows.push((date, Row { index: dated.index, logged, raw, after_ms, before_ms }));
             }
         }
         rows.sort_by_key(|(date, _)| *date);
@@ -157,6 +210,9 @@ impl Report {
         if self.is_doubted {
             report["rests_on_retired_keys"] = true.into();
         }
+        if let Some(acts) = &self.acts {
+            report["officers"] = acts.json(&self.roster);
+        }
         report["gauges"] = gauges;
         report
     }
@@ -168,6 +224,9 @@ impl Report {
         });
         let object = |row: &Row| {
             let mut object = json!(row.logged.object());
+            if let Some(raw) = &row.raw {
+                object["raw"] = json!(raw.object())["measurements"].take();
+            }
             object["logged_after"] = json!(row.after_ms.map(timestamp));
             object["logged_before"] = json!(row.before_ms.map(timestamp));
             object
@@ -180,7 +239,7 @@ impl Report {
     }
 
     fn crests(&self, history: &History) -> Vec<Crest> {
-        self.evidence.span.crests(history.entries())
+        self.evidence.span.corrected_crests(history.entries(), &self.corrections)
     }
 
     fn name(&self, history: &History) -> &str {
@@ -195,14 +254,9 @@ impl Report {
 fn write_table(out: &mut dyn Write, rows: &[Row]) -> io::Result<()> {
     let zone = TimeZone::system();
     let time = |ms: Option<u64>| ms.map(|ms| local(&zone, ms)).unwrap_or_default();
-    let cells = Vec::from_iter(rows.iter().map(|Row { index, logged, after_ms, before_ms }| {
-        let values = match logged.payload() {
-            Payload::Reading(reading) => {
-                let import = reading.is_import().then(|| "imported".into());
-                Vec::from_iter(reading.values().iter().map(quantity).chain(import)).join(", ")
-            }
-            Payload::Gap(gap) => format!("gap from number {}", gap.from),
-        };
+    let cells = Vec::from_iter(rows.iter().map(|Row { index, logged, raw, after_ms, before_ms }| {
+        let raw = raw.as_ref().map(|raw| format!("  (raw: {})", values(raw))).unwrap_or_default();
+        let values = values(logged) + &raw;
         [
             logged.gauge().into(),
             logged.number().to_string(),
@@ -236,6 +290,17 @@ fn write_csv<'a>(out: &mut dyn Write, rows: impl Iterator<Item = Row<'a>>) -> io
         row.logged.write_csv(&mut table, &[row.after_ms, row.before_ms].map(|ms| ms.map(timestamp)))?;
     }
     out.write_all(&table.into_inner().map_err(|error| error.into_error())?)
+}
+
+fn values(logged: &Logged) -> String {
+    match logged.payload() {
+        Payload::Reading(reading) if reading.values().is_empty() => "rejected".into(),
+        Payload::Reading(reading) => {
+            let import = reading.is_import().then(|| "imported".into());
+            Vec::from_iter(reading.values().iter().map(quantity).chain(import)).join(", ")
+        }
+        Payload::Gap(gap) => format!("gap from number {}", gap.from),
+    }
 }
 
 fn quantity(measured: &Measurement) -> String {

@@ -24,9 +24,9 @@ pub(super) struct Steps {
     /// Which kind of measurement the steps are of
     #[arg(long, default_value = "level", requires = "step")]
     kind: Kind,
-    /// Make the steps of the values as the gauges signed them, without officers' corrections
-    #[arg(long, requires = "step")]
-    raw: bool,
+    /// Take the values as the gauges signed them, without officers' corrections
+    #[arg(long)]
+    pub(super) raw: bool,
 }
 
 impl Steps {

@@ -1,0 +1,153 @@
+//! What can be shown afterwards, and the guide's own night.
+
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use serde_json::{Value, json};
+
+use super::gates::{adopt, documents, expect, expect_on_the_page, follow, level};
+use super::{decide, say, staffed};
+use crate::changes::pilot;
+use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
+use crate::harness::{Program, Site};
+
+const GUIDE: &str = include_str!("../../../../../docs/officers.md");
+
+/// The blocks of commands in a section of the guide, each as a shell that would run it.
+fn blocks(site: &Site, section: &str) -> Vec<Command> {
+    let (_, rest) = GUIDE.split_once(&format!("\n## {section}\n")).expect("the guide has that section");
+    let shell = |block: &str| {
+        let script = block.split("```").next().unwrap_or_default().trim_end();
+        let script = script.strip_suffix('&').map_or(script.into(), |it| format!("exec {it}"));
+        let mut command = Command::new("sh");
+        command.args(["-ec", &script.replace("tidewatch ", "\"$0\" "), env!("CARGO_BIN_EXE_tidewatch")]);
+        command.current_dir(site.path("")).env("TIDEWATCH_ROSTER", "roster.toml");
+        command
+    };
+    rest.split("\n## ").next().unwrap_or(rest).split("```sh\n").skip(1).map(shell).collect()
+}
+
+fn run(blocks: &mut [Command]) -> String {
+    let run = |command: &mut Command| {
+        let output = command.output().expect("a shell");
+        let said = String::from_utf8_lossy(&output.stdout).into_owned();
+        assert!(output.status.success(), "{command:?}: {said}{}", String::from_utf8_lossy(&output.stderr));
+        said
+    };
+    blocks.iter_mut().map(run).collect()
+}
+
+#[test]
+fn a_night_from_the_guide_is_proved_offline_though_a_node_is_down() {
+    let mut site = pilot();
+    let mut set_up = blocks(&site, "Set up");
+    run(&mut set_up[..2]);
+    let mut follower = Program::spawn(&mut set_up[2]);
+    site.nodes[2] = None;
+    let report =
+        |levels: [f64; 3]| (1..).zip(levels).for_each(|(id, it)| _ = site.submit(id, &format!("level={it}")));
+    let ask = |code, text| wait_for_answer(&site, "close-the-gate --state state", code, text);
+    assert!(run(&mut blocks(&site, "Begin the shift")).contains("version 1, signed by ann and bob"));
+
+    let mut faulty = blocks(&site, "A gauge is faulty");
+    run(&mut faulty[..1]);
+    report([2.9, 2.9, 9.0]);
+    ask(UNKNOWN, "");
+    run(&mut blocks(&site, "Change a threshold"));
+    ask(ALERT, "gauge-2");
+    follower.wait_for("-close-the-gate: ");
+    run(&mut faulty[1..]);
+    run(&mut blocks(&site, "An alert comes"));
+
+    let proof = run(&mut blocks(&site, "Prove it"));
+    for said in [
+        "ann suspends gauge-3 for 2h",
+        "bob acknowledges \"tidewatch-",
+        "bob has moved the gate \"Town sluice\" to \"closed\"",
+        "level 2.9 m",
+        "gives this very alert",
+        "over the evidence",
+        "The rules are the log's version 2, signed by ann and bob",
+    ] {
+        assert!(proof.contains(said), "{said}: {proof}");
+    }
+    assert!(run(&mut blocks(&site, "Correct the record")).contains("level 2.55 m  (raw: level 2.9 m)"));
+}
+
+#[test]
+fn an_old_alert_verifies_with_no_file_and_no_evidence_can_hide_a_statement() {
+    let mut site = staffed();
+    adopt(&site, "gauges = { gauge-0 = 0, gauge-1 = 1, gauge-2 = 2 }; kind = 'level'; above = 3; agree = 2");
+    let _follower = follow(&site, "gate", "--logged-rules");
+    say(&site, "ann", "suspend gauge-2 --for 1h --reason lifted");
+    [2, 0, 1].into_iter().for_each(|gauge| _ = site.submit(gauge, "level=4"));
+    let alert = format!("gate/{}", documents(&site, "gate", 1)[0]);
+    site.write("own.toml", &site.read("next.toml"));
+    adopt(&site, &level(0, 5));
+    assert!(site.run(&format!("verify {alert}"), "").contains("the log's version 1"));
+    site.run(&format!("verify --rules own.toml {alert}"), "");
+    site.run("evidence r --out night.json", "");
+    site.nodes.clear();
+
+    site.write("forged.xml", &site.read(&alert).replace("above 3 m", "above 2 m"));
+    let mut evidence: Value = serde_json::from_str(&site.read("night.json")).unwrap();
+    let histories = evidence["histories"].as_array_mut().unwrap();
+    assert_eq!(Vec::from_iter(histories.iter().map(|it| it["sensor"].clone())), [0, 1, 2, 8, 9]);
+    let anns = histories.remove(3);
+    site.write("without-ann.json", &evidence.to_string());
+    evidence["histories"].as_array_mut().unwrap().push(anns);
+    evidence["histories"][4]["stretches"][0]["entries"].as_array_mut().unwrap().pop();
+    site.write("cut.json", &evidence.to_string());
+    for (files, code, text) in [
+        (format!("night.json {alert}"), 0, "the log's version 1"),
+        (format!("--rules own.toml night.json {alert}"), 0, "over the evidence"),
+        ("night.json forged.xml".into(), 3, "UNVERIFIED forged.xml"),
+        (alert.clone(), 3, "--offline"),
+        (format!("without-ann.json {alert}"), 3, "LACKS officers' statements"),
+        ("cut.json".into(), 1, ""),
+    ] {
+        let output = site.output(&format!("verify --offline {files}"), "");
+        assert!(
+            output.status.code() == Some(code) && String::from_utf8_lossy(&output.stdout).contains(text),
+            "{files}: {output:?}"
+        );
+    }
+}
+
+#[test]
+fn a_correction_takes_two_officers_keeps_the_raw_values_and_moves_no_gate() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    let hour = UNIX_EPOCH.elapsed().unwrap().as_secs() / 3_600;
+    for (hours_ago, level) in [(9, 1.5), (6, 2.8)] {
+        let date = humantime::format_rfc3339(UNIX_EPOCH + std::time::Duration::from_hours(hour - hours_ago));
+        site.submit(0, &format!("--import {date} level={level} rain=1"));
+    }
+    site.submit(0, "level=2");
+    expect(&site, &["gate"], CLEAR, "");
+    let levels = |words: &str| {
+        let report: Value = serde_json::from_str(&site.run(&format!("{words} --json"), "")).unwrap();
+        let (gauge, level) =
+            (
+                &report["gauges"][0],
+                |it: &Value| if it["kind"] == "level" { it["value"].clone() } else { json!(null) },
+            );
+        let all = gauge["readings"].as_array().unwrap().iter().map(|it| level(&it["measurements"][0]));
+        json!([Vec::from_iter(all), level(&gauge["crests"][0])])
+    };
+    say(&site, "bob", "correct gauge-0 --since 24h --reject --reason stolen");
+    assert_eq!(levels("history gauge-0"), json!([[1.5, 2.8, 2.0], 2.8]));
+
+    decide(&site, "correct gauge-0 --since 24h --offset 1.25");
+    decide(&site, "correct gauge-0 --since 8h --until 5h --reject");
+    site.run("evidence gauge-0 --out night.json", "");
+    for words in ["history gauge-0", "verify --offline night.json"] {
+        assert_eq!(levels(words), json!([[2.75, null, 3.25], 3.25]));
+    }
+    assert_eq!(levels("history gauge-0 --raw"), json!([[1.5, 2.8, 2.0], 2.8]));
+    site.submit(0, "level=2.1");
+    expect(&site, &["gate"], CLEAR, "");
+    expect_on_the_page(&site, 3, "clear");
+    assert_eq!(documents(&site, "gate", 0), [""; 0]);
+}
