@@ -80,6 +80,11 @@ impl MadeUpLog {
         );
     }
 
+    /// Logs a round with these entries, which are signed already.
+    pub fn log_signed(&mut self, entries: Vec<Entry>) {
+        self.end_round(entries, Mark { roster: self.valley.roster.hash(), ..Mark::default() });
+    }
+
     /// Logs rounds a second apart, with a reading of each of these sensors, until it has at least this many entries.
     pub fn grow_to(&mut self, size: u64, sensors: Range<u32>) {
         while self.size() < size {

@@ -141,13 +141,9 @@ impl SensorRecord {
         }
     }
 
-    /// An active officer.
+    /// An active officer. Its allowance is small, since all that a thief signs with its key is read again for ever.
     pub fn of_officer(key: SensorPublic, name: String) -> Self {
-        Self {
-            officer: true,
-            allowance: NonZeroU32::new(Self::DEFAULT_ALLOWANCE),
-            ..Self::new(key, name, 0.0)
-        }
+        Self { officer: true, allowance: NonZeroU32::new(360), ..Self::new(key, name, 0.0) }
     }
 
     /// Whether it may write.

@@ -112,6 +112,19 @@ fn rules_take_two_officers_and_no_approval_counts_twice() {
 }
 
 #[test]
+fn a_slip_that_is_withdrawn_or_proposed_anew_is_left_for_no_thief_to_approve() {
+    let mut room = Room::new();
+    let (slip, other) =
+        (room.propose(ANN, &rules("above = 30")), room.propose(ANN, &correction([0, 9], None)));
+    let mended @ Statement::Approval { proposal } = room.propose(ANN, &rules("above = 3.0")) else {
+        panic!()
+    };
+    assert!(is_void(room.say(BOB, &slip)) && is_void(room.say(BOB, &Statement::Withdrawal { proposal })));
+    assert!(!is_void(room.say(ANN, &Statement::Withdrawal { proposal })) && is_void(room.say(BOB, &mended)));
+    assert!(room.text().is_none() && !is_void(room.say(BOB, &other)));
+}
+
+#[test]
 fn a_proposal_ends_with_its_officers_key_or_after_a_week() {
     let edits: [fn(&mut SensorRecord); 2] =
         [|it| it.status = SensorStatus::Revoked, |it| it.key = SensorSecret::from_seed([9; 32]).public()];

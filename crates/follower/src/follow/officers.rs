@@ -61,9 +61,14 @@ impl Gate {
         if self.outputs.has_rules {
             self.desk.follow(roster, next, || self.follower.tied_reader());
         }
-        if self.scoped_in != roster.params().epoch {
-            self.rescope(roster);
+        if self.scoped_in == roster.params().epoch {
+            return;
         }
+        // The rules may name a gauge that only this roster has.
+        let is_unrun = self.outputs.wordings().present.is_none() && self.desk.book.borrow().rules().is_some();
+        let behind = (self.takes_logged_rules && is_unrun).then(|| self.begin_anew(roster, next, true));
+        self.rescope(roster);
+        behind.into_iter().for_each(|behind| self.start_rebuilds(behind, next));
     }
 
     /// What has been read under another scope and not yet taken is read again.

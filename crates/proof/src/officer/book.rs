@@ -68,6 +68,8 @@ pub enum Effect {
     Waits,
     /// It has put this proposal in force.
     Enacts(Box<Proposal>),
+    /// It has ended the proposal at this index.
+    Withdraws(u64),
     /// Nothing, for this reason.
     Void(&'static str),
 }
@@ -226,11 +228,21 @@ impl Book {
         }
         let (gauge, seconds) = match said.statement {
             Statement::Rules { .. } | Statement::Correction { .. } => {
+                // A second try must leave no first one, with its slip, for a thief to approve.
+                let is_rules = |it: &Proposal| matches!(it.statement, Statement::Rules { .. });
+                self.proposals.retain(|it| !(it.officer == officer && is_rules(it) && is_rules(&said)));
                 drop_oldest(&mut self.proposals, |it| it.officer == officer);
                 self.proposals.push(said);
                 return Ok(Effect::Waits);
             }
             Statement::Approval { proposal } => return self.approve(roster, &said, proposal),
+            Statement::Withdrawal { proposal } => {
+                let place =
+                    self.proposals.iter().position(|it| it.digest == proposal && it.officer == officer);
+                let proposal =
+                    self.proposals.remove(place.ok_or("no such proposal of that officer's was waiting")?);
+                return Ok(Effect::Withdraws(proposal.index));
+            }
             Statement::Suspension { gauge, seconds, .. } => (gauge, seconds),
             Statement::Resumption { gauge, .. } if self.suspension(gauge, logged).is_some() => (gauge, 0),
             Statement::Resumption { .. } => return Err("that gauge was not suspended"),

@@ -29,6 +29,12 @@ pub enum Statement {
         #[serde(with = "hex")]
         proposal: Hash,
     },
+    /// Ends an officer's own proposal, which one stolen key could otherwise put in force.
+    Withdrawal {
+        /// Its digest.
+        #[serde(with = "hex")]
+        proposal: Hash,
+    },
     /// Has the rules take a gauge for one in doubt, from now on. It replaces any earlier suspension of that gauge.
     Suspension {
         /// Which.
@@ -100,7 +106,7 @@ impl Statement {
             Self::Correction { correction, reason } => correction.check().and(reasoned(reason)),
             Self::Suspension { seconds: 1..=Self::SUSPENSION_SECONDS_MAX, reason, .. } => reasoned(reason),
             Self::Suspension { .. } => Err("a suspension lasts from a second to 31 days"),
-            Self::Approval { .. } => Ok(()),
+            Self::Approval { .. } | Self::Withdrawal { .. } => Ok(()),
             Self::Acknowledgement { alert, .. } => said(alert, "it names no alert"),
             Self::Movement { gate, position, .. } => {
                 said(gate, "it names no gate").and(said(position, "it names no position"))

@@ -78,7 +78,7 @@ async fn statements(roster: &Roster, sources: &Sources<'_>, index: u64) -> Resul
             Err("they were not read, since --offline was given with no evidence that reaches it".into())
         }
         (None, Some(reader)) => {
-            let read = reader.statements_before(index + 1).await;
+            let read = reader.statements_before(index.saturating_add(1)).await;
             let Statements { histories, as_of, .. } =
                 read.map_err(|why| format!("the officers' statements cannot be read: {why}"))?;
             let mut all = Vec::from_iter(

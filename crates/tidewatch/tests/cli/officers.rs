@@ -1,6 +1,7 @@
 //! Officers' statements on a running valley.
 
 mod gates;
+mod old_history;
 mod proofs;
 
 use serde_json::Value;
@@ -73,11 +74,17 @@ fn a_statement_that_is_sent_again_counts_once_and_a_revoked_or_unknown_key_has_n
     }
     assert!(site.run("officer status", "").contains("Suspended: none"));
 
+    site.write("long.toml", &(site.read("rules.toml") + &"# padding\n".repeat(5_500)));
+    let slip = &say(&site, "ann", "propose long.toml --reason slip")["index"];
+    assert_eq!(say(&site, "ann", &format!("withdraw {slip}"))["withdraws"], *slip);
+    site.write("long.toml", &(site.read("long.toml") + &"# padding\n".repeat(500)));
     let proposal = &say(&site, "ann", "propose rules.toml --reason first")["index"];
     site.run("keygen officer --key eve.key --name eve", "");
     for (words, why) in [
         (&*format!("approve {proposal} --yes --key ann.key"), "another officer"),
         (&format!("approve {proposal} --key bob.key"), "give --yes"),
+        (&format!("approve {slip} --yes --key bob.key"), "no proposal"),
+        ("propose long.toml --reason x --key ann.key", "over 64 KiB"),
         ("note hello --key eve.key", "no officer with this key"),
         ("note hello --key sensors/0.key", "key of the gauge"),
         ("suspend bob --for 1h --reason x --key ann.key", "no gauge"),
@@ -96,7 +103,7 @@ fn a_statement_that_is_sent_again_counts_once_and_a_revoked_or_unknown_key_has_n
     assert!(
         site.fail(&format!("officer approve {proposal} --yes --key bob.key"), "").contains("no proposal")
     );
-    assert_eq!(site.run("officer log", "").lines().count(), 3);
+    assert_eq!(site.run("officer log", "").lines().count(), 5);
 }
 
 #[test]

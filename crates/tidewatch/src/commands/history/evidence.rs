@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// The file to write, which must not exist [default: standard output]
     #[arg(long, value_name = "FILE", value_parser = not_a_key)]
     out: Option<PathBuf>,
+    /// Leave out what officers have said, and so their corrections too
+    #[arg(long)]
+    no_statements: bool,
 }
 
 impl Args {
@@ -41,8 +44,12 @@ impl Args {
             for history in &mut evidence.histories {
                 reader.add_times(history, &evidence.span).await.context("cannot prove when it was logged")?;
             }
-            let statements = reader.statements_as_of(evidence.as_of.clone()).await;
-            evidence.histories.extend(statements.context("cannot read the officers' statements")?.histories);
+            if !self.no_statements && reader.roster().officers().next().is_some() {
+                let statements = reader.statements_as_of(evidence.as_of.clone()).await;
+                evidence
+                    .histories
+                    .extend(statements.context("cannot read the officers' statements")?.histories);
+            }
             let roster = reader.roster();
             evidence.changes = roster.transitions().cloned().collect();
             let text = serde_json::to_string(&evidence)?;

@@ -75,6 +75,13 @@ pub(super) enum Draft {
     },
     /// Propose to correct or reject a gauge's values in a span. Raw values stay, and no rule is affected
     Correct(Correct),
+    /// End a proposal of your own, so that nobody can approve it
+    Withdraw {
+        /// Its index
+        proposal: u64,
+        #[command(flatten)]
+        signer: Signer,
+    },
     /// Put another officer's proposal in force
     Approve {
         /// Its index, as `tidewatch officer status` lists it
@@ -125,6 +132,7 @@ impl Draft {
             Self::Ack { signer, .. }
             | Self::Gate { signer, .. }
             | Self::Note { signer, .. }
+            | Self::Withdraw { signer, .. }
             | Self::Approve { signer, .. } => signer,
             Self::Suspend { reasoned, .. }
             | Self::Resume { reasoned, .. }
@@ -167,6 +175,9 @@ impl Draft {
                 correction: it.correction(find_gauge(roster, &it.gauge)?)?,
                 reason: it.reasoned.reason.clone(),
             },
+            Self::Withdraw { proposal, .. } => {
+                Statement::Withdrawal { proposal: minutes.proposal(*proposal)?.digest }
+            }
             Self::Approve { proposal, yes, .. } => approval(minutes, *proposal, *yes)?,
         })
     }

@@ -75,7 +75,7 @@ impl Minutes {
     fn proposal(&self, index: u64) -> anyhow::Result<&Proposal> {
         self.waiting().find(|it| it.index == index).with_context(|| {
             format!(
-                "no proposal {index} is waiting: see `tidewatch officer status`. One ends when it is approved, after 7 \
+                "no proposal {index} is waiting: see `tidewatch officer status`. One ends when it is approved or withdrawn, after 7 \
                  days, with its officer's key, or when other rules come into force"
             )
         })

@@ -28,6 +28,7 @@ pub(in crate::commands) fn sentence(roster: &Roster, act: &Act) -> String {
                 says(roster, &it.statement)
             )
         }
+        (_, Effect::Withdraws(index)) => format!("withdraws {index}"),
         (Some(said @ Statement::Suspension { seconds, .. }), Effect::Holds) => {
             let until_ms = act.logged.unix_ms().unwrap_or(0) + 1_000 * u64::from(*seconds);
             format!("{}  (until {})", says(roster, said), date(until_ms))
@@ -45,10 +46,12 @@ pub(in crate::commands) fn json(roster: &Roster, act: &Act) -> Value {
         Effect::Holds => "holds",
         Effect::Waits => "proposed",
         Effect::Enacts(_) => "enacts",
+        Effect::Withdraws(_) => "withdraws",
         Effect::Void(_) => "none",
     });
     match &act.effect {
         Effect::Enacts(proposal) => object["enacts"] = json!(proposal.index),
+        Effect::Withdraws(index) => object["withdraws"] = json!(index),
         Effect::Void(why) => object["why"] = json!(why),
         _ => {}
     }
@@ -100,16 +103,12 @@ pub(super) fn proposal(roster: &Roster, book: &Book, it: &Proposal) -> String {
     let head = format!("{} {}", plain(name(roster, it.officer)), says(roster, &it.statement));
     let Statement::Rules { text, .. } = &it.statement else { return head };
     let old = book.rules().map_or("", |(text, _)| text);
-    let [old, new] = [old, text].map(|it| Vec::from_iter(it.lines().map(plain)));
-    let front = old.iter().zip(&new).take_while(|(old, new)| old == new).count();
-    let back =
-        old[front..].iter().rev().zip(new[front..].iter().rev()).take_while(|(old, new)| old == new).count();
-    let (gone, come) = (&old[front..old.len() - back], &new[front..new.len() - back]);
-    let parts = [(' ', &new[..front]), ('-', gone), ('+', come), (' ', &new[new.len() - back..])];
-    let lines =
-        parts.iter().flat_map(|(mark, lines)| lines.iter().map(move |line| format!("{mark} {line}\n")));
-    let (lines, count) = (String::from_iter(lines), gone.len() + come.len());
-    format!("{head}\n{lines}Lines marked - go, and those marked + come: {count} in all.")
+    let [old, new] = [old, text].map(|it| String::from_iter(it.lines().map(|line| plain(line) + "\n")));
+    // With every line as context, each change is seen under its rule's name.
+    let difference = similar::TextDiff::from_lines(&old, &new);
+    let lines = difference.iter_all_changes().map(|change| format!("{} {}", change.tag(), change.value()));
+    let count = difference.iter_all_changes().filter(|it| it.tag() != similar::ChangeTag::Equal).count();
+    format!("{head}\n{}Lines marked - go, and those marked + come: {count} in all.", String::from_iter(lines))
 }
 
 pub(in crate::commands) fn name(roster: &Roster, id: SensorId) -> &str {
@@ -135,6 +134,9 @@ fn says(roster: &Roster, statement: &Statement) -> String {
         }
         Statement::Approval { proposal } => {
             return format!("approves the proposal {}", hex::encode(&proposal[..8]));
+        }
+        Statement::Withdrawal { proposal } => {
+            return format!("withdraws the proposal {}", hex::encode(&proposal[..8]));
         }
         Statement::Suspension { gauge: id, seconds, reason } => {
             let time = humantime::format_duration(Duration::from_secs((*seconds).into()));

@@ -1,0 +1,65 @@
+//! Statements that came through a restore, and that only the archives still hold.
+
+use tidewatch_archive::MadeUpLog;
+use tidewatch_proof::{Book, Change, Dated, LogTime, SensorId, SensorRecord, SensorSecret, Sheet, Statement};
+
+use super::gates::{expect, expect_on_the_page, follow};
+use crate::gates::{ALERT, UNKNOWN};
+use crate::retention::Guided;
+
+const RULES: &str = "sender = 'a@b'
+[[rule]]\nname = 'r'\ngauges = { gauge-7 = 7, gauge-0 = 0 }\nkind = 'level'\nabove = 3\nsilent_after = '1h'";
+const OFFICERS: [SensorId; 2] = [SensorId(8), SensorId(9)];
+
+fn secret(officer: SensorId) -> SensorSecret {
+    SensorSecret::from_seed([officer.0 as u8; 32])
+}
+
+fn say(log: &mut MadeUpLog, book: &mut Book, officer: SensorId, statement: &Statement) {
+    let (bytes, roster) = (statement.to_bytes().expect("it fits"), log.valley.roster.clone());
+    let sheets = Sheet::cut(&bytes, officer, book.last_number(officer), 1_000 * log.seconds);
+    let entries = Vec::from_iter(
+        sheets.map(|it| secret(officer).sign(&roster.params().network, &it).expect("it fits")),
+    );
+    for (index, entry) in (log.size()..).zip(entries.clone()) {
+        book.take(&roster, &Dated { index, time: LogTime::from_bits(log.seconds), entry });
+    }
+    log.log_signed(entries);
+}
+
+#[test]
+fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_dropped() {
+    let (mut guided, ..) = Guided::with_history(|log| {
+        let (mut change, mut book) = (Change::to(&log.valley.roster), Book::default());
+        let record =
+            |id: SensorId| (id, SensorRecord::of_officer(secret(id).public(), format!("officer-{id}")));
+        change.sensors.extend(OFFICERS.map(record));
+        log.grow_to(100, 1..7);
+        log.enact(&change);
+        say(log, &mut book, OFFICERS[0], &Statement::Rules { text: RULES.into(), reason: "why".into() });
+        let now = LogTime::from_bits(log.seconds);
+        let proposal = book.proposals(&log.valley.roster, log.size(), now).next().unwrap().digest;
+        say(log, &mut book, OFFICERS[1], &Statement::Approval { proposal });
+        let suspension =
+            Statement::Suspension { gauge: SensorId(7), seconds: 30 * 86_400, reason: "why".into() };
+        say(log, &mut book, OFFICERS[1], &suspension);
+        log.grow_to(6_000, 1..7);
+        log.seconds += 9 * 86_400;
+        log.grow_to(7_000, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..4, 1_000);
+    let site = &guided.site;
+    let _followers =
+        [follow(site, "end", "--logged-rules --from end"), follow(site, "first", "--logged-rules")];
+    expect(site, &["end"], UNKNOWN, "gauge-");
+    site.submit(0, "level=1");
+    site.submit(7, "level=9");
+    expect(site, &["end", "first"], UNKNOWN, "gauge-7 is suspended");
+    expect_on_the_page(site, 0, "unknown");
+    assert!(site.run("officer status", "").contains("officer-9 suspends gauge-7"));
+    site.submit(0, "level=4");
+    expect(site, &["end", "first"], ALERT, "gauge-0");
+    expect_on_the_page(site, 0, "alert");
+    assert_eq!(site.get(0, "/page/river.json")["rules"][0]["high"], serde_json::json!([0]));
+}
