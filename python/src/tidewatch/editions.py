@@ -130,10 +130,7 @@ def _salted(devices: bytes, table: Any, authority: bytes) -> bytes:
     salt = bytes.fromhex(table["salt"])
     require(len(salt) == 16, "a salt has 16 bytes")
     require("authority" in table and "retention" not in table, "it needs an authority, and no retention")
-    sensors = (
-        struct.pack("<BI", _flags(it), it.get("allowance", 0))
-        for it in table.get("sensor", [])
-    )
+    sensors = (struct.pack("<BI", _flags(it), it.get("allowance", 0)) for it in table.get("sensor", []))
     protocol = struct.pack("<H", table.get("protocol", 1))
     return _digest(tag("tidewatch/2/network"), devices, salt, protocol, authority, *sensors)
 
