@@ -199,7 +199,9 @@ impl Decoder {
             *self = next;
             return decoded;
         }
-        Decoded::refused(BadInput::CutShort, record.bytes, record.now_ms)
+        // All of a file in another encoding can look like one line with no end.
+        let why = wrong_encoding(self.declaration.encoding(), record.bytes).unwrap_or(BadInput::CutShort);
+        Decoded::refused(why, record.bytes, record.now_ms)
     }
 
     /// Notes that a message without a time, which was decoded as any other, has turned out to be retained.
@@ -221,21 +223,29 @@ impl Decoder {
     }
 }
 
+/// Why these bytes cannot be in the declared encoding.
+fn wrong_encoding(declared: &'static Encoding, bytes: &[u8]) -> Option<BadInput> {
+    let marked = Encoding::for_bom(bytes).map_or(declared, |(marked, _)| marked);
+    // Read as UTF-16, any other text has neither digits nor line ends, and would pass for a title.
+    let is_garbled = !declared.is_ascii_compatible()
+        && bytes.iter().any(u8::is_ascii_digit)
+        && !declared.decode(bytes).0.contains(|letter: char| letter.is_ascii());
+    (marked != declared || is_garbled).then(|| {
+        let hint = if is_garbled { String::new() } else { format!(" as {}", marked.name()) };
+        BadInput::Form(format!("it is not in {}: declare its `encoding`{hint}", declared.name()))
+    })
+}
+
 impl Pass<'_> {
     fn read_bytes(&mut self, bytes: &[u8]) {
         let declared = self.declaration.encoding();
         let marked = Encoding::for_bom(bytes).map_or(declared, |(marked, _)| marked);
         // A byte that the encoding lacks spoils only its own cell, which may well be ignored.
         let text = declared.decode(bytes).0;
-        // Read as UTF-16, any other text has neither digits nor line ends, and would pass for a title.
-        let is_garbled = !declared.is_ascii_compatible()
-            && bytes.iter().any(u8::is_ascii_digit)
-            && !text.contains(|letter: char| letter.is_ascii());
-        let is_other = marked != declared || is_garbled;
-        if is_other {
-            let why = format!("it is not in {}: declare its `encoding`", declared.name());
-            let hint = if is_garbled { String::new() } else { format!(" as {}", marked.name()) };
-            self.decoded.refuse(SetAside::whole(BadInput::Form(why + &hint), bytes, self.record.now_ms));
+        let why = wrong_encoding(declared, bytes);
+        let is_other = why.is_some();
+        if let Some(why) = why {
+            self.decoded.refuse(SetAside::whole(why, bytes, self.record.now_ms));
         }
         // A header must not be lost if the rows under it will be read.
         if !is_other || marked.is_ascii_compatible() && declared.is_ascii_compatible() {
