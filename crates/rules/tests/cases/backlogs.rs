@@ -65,11 +65,12 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_open_no_gate() {
 fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        let mut log = Log::new(rule);
-        assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
-        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        for mut log in [Log::with_period(10, rule), Log::new(rule)] {
+            assert_eq!(log.at_minute(100).minutes(&[(100, high), (400, low)]), "!.");
+            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        }
     }
 }
 
@@ -77,11 +78,12 @@ fn a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear() {
 fn a_wild_timestamp_among_readings_that_were_held_back_gives_no_all_clear() {
     for (rule, high, low, due) in [(SUM, 35.0, 0.0, 165), (&format!("{LEVEL}; hold = '30m'"), 4.0, 1.0, 135)]
     {
-        let mut log = Log::new(rule);
-        assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
-        log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
-        let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
-        assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        for mut log in [Log::with_period(10, rule), Log::new(rule)] {
+            assert_eq!(log.at_minute(100).minutes(&[(100, high), (5, low), (400, low)]), "!..");
+            log.minutes(&[10, 30, 50, 70, 90].map(|minute| (minute, low)));
+            let story = log.live(0, &Vec::from_iter((105..=due).step_by(10).map(|minute| (minute, low))));
+            assert_eq!(story.trim_start_matches('.'), "o", "the all-clear came too soon, or never: {story}");
+        }
     }
 }
 
@@ -152,15 +154,13 @@ fn a_level_that_comes_newest_first_shows_the_rise_of_one_that_came_before_it() {
 fn a_rise_that_only_late_levels_show_has_its_alert_though_another_followed_it() {
     let (late, rest) =
         ([(103, 1.0), (102, 1.0), (101, 0.8)], [(104, 1.4), (106, 1.0), (108, 2.0), (110, 1.0)]);
-    for step in [1, 10] {
-        let mut log = Log::new(RISE);
+    for (mut log, step) in [(Log::with_period(2, RISE), 1), (Log::new(RISE), 1), (Log::new(RISE), 10)] {
         log.minutes(&Vec::from_iter((90..=100).step_by(step).map(|minute| (minute, 1.0))));
         log.minutes(&[(101, 0.8), (102, 1.0), (103, 1.0)]);
         assert_eq!(log.minutes(&rest), "!o!o");
     }
 
-    for step in [2, 10] {
-        let mut log = Log::new(RISE);
+    for (mut log, step) in [(Log::with_period(2, RISE), 2), (Log::new(RISE), 2), (Log::new(RISE), 10)] {
         log.at_minute(110).minutes(&Vec::from_iter((90..=100).step_by(step).map(|minute| (minute, 1.0))));
         assert_eq!(log.minutes(&rest), "..!o");
         let marks = log.minutes(&late);

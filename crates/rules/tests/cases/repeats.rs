@@ -227,8 +227,8 @@ fn rain_that_looks_like_a_copy_is_not_aged_by_the_history_that_follows_it() {
 
 #[test]
 fn a_wild_reading_among_forgotten_ones_is_not_aged_by_the_history_that_follows_it() {
-    for step in [2, 14] {
-        let mut log = Log::new(&format!("{LEVEL}; hold = '15m'"));
+    let keys = &format!("{LEVEL}; hold = '15m'");
+    for (mut log, step) in [(Log::with_period(2, keys), 2), (Log::new(keys), 2), (Log::new(keys), 14)] {
         log.minutes(&every_two_minutes(0..361, |_| 1.0));
         // The first was made at minute 364.
         assert_eq!(log.minutes(&[(119, 4.0), (350, 1.0), (360, 1.0)]), "!..");
@@ -515,7 +515,7 @@ fn rain_that_is_corrected_back_to_its_first_value_looks_like_a_copy_and_is_not_c
     log.live(0, &Vec::from_iter((0..=100).step_by(5).map(|at| (at, if at == 90 { 18.0 } else { 0.0 }))));
     log.at_minute(101).minutes(&[(90, 0.0), (90, 18.0)]);
     log.live(0, &[(105, 13.0)]);
-    assert_ne!(log.answer(), Answer::Clear);
+    assert_eq!(log.answer(), Answer::Unknown);
 }
 
 #[test]
@@ -523,6 +523,21 @@ fn rain_that_a_clock_puts_on_the_very_dates_of_earlier_rows_has_its_alert() {
     let mut log = Log::new(SUM);
     log.at_minute(20).minutes(&[(5, 0.0), (10, 7.0), (15, 7.0), (20, 7.0)]);
     assert_eq!(log.live(-15, &[(10, 6.0), (15, 6.0), (20, 6.0)]), "..!");
+}
+
+/// They may as well be three corrections. As new rain they make 39 mm.
+#[test]
+fn rain_that_a_clock_puts_on_the_very_dates_of_earlier_rows_is_unknown_if_it_comes_in_one_upload() {
+    for mut log in [Log::with_period(5, SUM), Log::new(SUM)] {
+        let rain = |at| (at, if at > 105 { 7.0 } else { 0.0 });
+        log.live(0, &Vec::from_iter((0..=120).step_by(5).map(rain)));
+        assert_eq!(log.answer(), Answer::Clear);
+        log.at_minute(135).minutes(&[(110, 6.0), (115, 6.0), (120, 6.0)]);
+        for minute in (140..=160).step_by(5) {
+            log.live(0, &[(minute, 0.0)]);
+            assert_eq!(log.answer(), Answer::Unknown, "at minute {minute}");
+        }
+    }
 }
 
 #[test]

@@ -305,6 +305,26 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
     assert_eq!(std::iter::repeat_with(|| broker.packet().0).find(|&kind| kind != PINGREQ), Some(PUBACK));
 }
 
+/// The broker has yet to read the request to leave. Three rows come by the earlier topic, and the last two by the new one too.
+#[test]
+fn a_message_in_the_instant_of_a_change_of_topic_is_logged_once_or_set_aside_behind_a_gap() {
+    for is_dated in [true, false] {
+        let site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        take_topic(&site, "+");
+        let (mut gauge, (mut broker, new)) = (site.spawn(&command), Scripted::welcome(&listener, true));
+        let (leave, old) = (broker.expect(UNSUBSCRIBE), vec![2, 0x0b, 7]);
+        for (id, (label, level)) in (1..).zip([(&old, 1), (&new, 2), (&old, 2), (&old, 3), (&new, 3)]) {
+            broker.deliver_labelled(id, label, &if is_dated { timed(level) } else { level.to_string() });
+        }
+        broker.send(0xb0, &[leave[0], leave[1], 0, 0]);
+        let mut broker = if is_dated { broker } else { broker.renew(&listener) };
+        let all = logged_in_all(&site, &mut broker, &mut gauge);
+        assert_eq!(all, if is_dated { counted(3) } else { vec!["gap 1-1".into()] });
+        assert!(is_dated || site.read("spool/skipped").lines().count() == 5);
+    }
+}
+
 /// As rumqttd 0.20 does, this broker ignores a request to leave a topic of a resumed session.
 #[test]
 fn a_session_whose_earlier_topic_cannot_be_left_is_emptied_and_begun_anew_behind_a_gap() {

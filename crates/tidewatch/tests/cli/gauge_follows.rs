@@ -13,7 +13,7 @@ use crate::gauge_lines::{last_reading, serial_port};
 use crate::gauges::{GAUGE, counted, logged, timed_lines};
 use crate::harness::{Program, Site, eventually};
 
-fn append(site: &Site, name: &str, text: &str) {
+pub(crate) fn append(site: &Site, name: &str, text: &str) {
     let file = File::options().append(true).create(true).open(site.path(name));
     file.and_then(|mut file| file.write_all(text.as_bytes())).expect("room on the disk");
 }

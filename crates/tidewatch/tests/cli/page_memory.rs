@@ -41,6 +41,8 @@ fn rules_that_may_outgrow_the_memory_limit_keep_an_old_flood() {
     let (river, _) = river_under(16);
     assert_eq!(river["rules"][0]["high"], json!([0, 7]));
     assert_eq!(river["rules"][0]["answer"], "alert");
+    let fault = &river["fault"];
+    assert!(fault.as_str().is_none_or(|it| it.contains("memory_mb")), "{fault}");
 }
 
 #[test]

@@ -260,11 +260,15 @@ fn restored_nodes_get_a_snapshot_with_one_disk_and_one_archive_left() {
     (0..4).for_each(|node| site.node(node).stop());
     site.shell("rm -r node-[012]/data");
     site.restore_stopped(&["south"]);
-    site.lose_disks([0]);
-    (0..4).for_each(|node| site.start_node(node));
-    site.node(0).wait_for("from a snapshot");
-    site.submit(1, "level=1");
-    assert!((1..3).all(|node| floor(site, node) > 8000));
+    site.start_all();
+    for node in 0..3 {
+        assert!(floor(site, node) > 8000);
+        site.lose_disks([node]);
+        site.start_node(node as u16);
+        site.node(node).wait_for("from a snapshot");
+        site.submit(1, "level=1");
+        site.wait_for_status(node, |it| !it.protocol.journal_lost);
+    }
 }
 
 #[test]
