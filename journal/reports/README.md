@@ -34,3 +34,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [loosened-tests-of-the-protocol](loosened-tests-of-the-protocol.md) | Tests of the protocol that had been loosened |
 | [three-cures-on-trial](three-cures-on-trial.md) | Three cures for late readings were held back for a fault that was not theirs |
 | [three-unexplained-events](three-unexplained-events.md) | Three unexplained events, tried again |
+| [second-reading-of-the-changed-tests](second-reading-of-the-changed-tests.md) | Do the scripts of the earlier bugs pass, and are the changed tests as strict as they were? |
