@@ -42,6 +42,7 @@ The nearest correct node in reach of both has only liars and unreachable nodes b
 ## A reading that is dated days ahead
 
 A history can still miss one. No proof can leave out the earlier log unless something sealed bounds its dates, and a sensor's state holds only numbers and hash chains. Searching all by default would read 16 million entries for a year of 2 s readings. A node's own index of such readings would prove nothing.
-The cure is the latest date so far in `SensorState`. It changes the state tree, and so every verifier, and has not been tried.
+We tried the search of the whole log, which is one constant. It finds the reading. But a day of 4,000 gauges takes 2 to 4 s to search, so a year would take 12 to 24 minutes by arithmetic, where a day's history is promised in 5 s. Every history would need the archives, and evidence would pass its million entries after 23 days. So we took it back.
+The cure is the latest date so far in `SensorState`. It changes the state tree, and so every verifier, and has not been tried. Meanwhile the answer says what it may lack, and such a date is provably false, since the reading was sealed a day before it.
 
 The source gained about 120 lines, apart from tests.

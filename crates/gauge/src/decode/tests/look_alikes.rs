@@ -228,3 +228,19 @@ fn an_amount_that_comes_again_just_when_the_next_is_due_is_known_only_by_its_fra
     // The spool knows a row that is read again.
     assert_eq!(rain("time.from = 1", "@0000,1,7 @0600,1,7 @0000,1,7 @0600,1,7"), "7 7");
 }
+
+#[test]
+#[should_panic(expected = "feet are signed as metres")]
+fn known_issue_a_unit_counts_in_prose_that_names_no_column_and_is_not_english() {
+    let values = read(KEYS, "# Wasserstand am Wehr in ft\nt,h\n1800000000,5\n").values();
+    assert_ne!(values, "level=5", "feet are signed as metres");
+}
+
+#[test]
+#[should_panic(expected = "the rain counts twice")]
+fn known_issue_an_amount_with_an_undeclared_frame_number_counts_once() {
+    let rows = "t,f_cnt,r\n1799990000,1,7\n1799990600,1,7\n";
+    let rain = read("time.from = 't'\nrain = { from = 'r', period = '10m' }", rows).rain;
+    assert_eq!(rain[0], "7");
+    assert!(!rain[1..].contains(&"7".into()), "the rain counts twice");
+}

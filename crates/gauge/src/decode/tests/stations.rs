@@ -103,3 +103,13 @@ fn a_counter_begins_anew_with_another_declared_station() {
     }
     assert_eq!(outcome.rain, ["1", "gap", "2"]);
 }
+
+#[test]
+#[should_panic(expected = "two stations are merged")]
+fn known_issue_a_second_station_that_only_a_title_names_is_not_signed() {
+    let files =
+        [("Weir", 1), ("Ford", 2)].map(|(name, h)| format!("# Location: {name}\nt,h\n180000000{h},{h}\n"));
+    let values = read_each(KEYS, &files).values();
+    assert!(values.starts_with("level=1"), "{values}");
+    assert_eq!(values, "level=1", "two stations are merged");
+}
