@@ -131,6 +131,18 @@ impl Puppet {
         self.receive(from, &message.encode())
     }
 
+    /// Hands the node a message, and steps it only if it asks for that. Returns whether a skim was enough.
+    pub fn skim(&mut self, from: NodeId, message: &Message) -> bool {
+        let (node, mut wire) = (self.node.as_mut().expect("the node has power"), Vec::new());
+        _ = node.receive(self.now, from, &message.encode());
+        let was_enough = node.skim(self.now, &mut wire);
+        self.note_sent(wire);
+        if !was_enough {
+            self.step();
+        }
+        was_enough
+    }
+
     /// Hands the node a client's entry, and steps it.
     pub fn submit(&mut self, entry: Entry) -> Result<(), Refusal> {
         let outcome =
@@ -172,6 +184,13 @@ impl Puppet {
         }
     }
 
+    /// Steps the node at its deadline and no sooner, and returns the time then.
+    pub fn wait_for_deadline(&mut self) -> Time {
+        self.now = self.now.max(self.node.as_ref().expect("the node has power").deadline());
+        self.step();
+        self.now
+    }
+
     /// Lets time pass in which the node does not run.
     pub fn pause_ms(&mut self, ms: u64) {
         self.now += Time::from_millis(ms);
@@ -210,6 +229,10 @@ impl Puppet {
         if let Some(Err(error)) = self.node.as_mut().map(|node| node.step(self.now, &mut wire)) {
             (self.node, self.fork) = (None, error.downcast().ok());
         }
+        self.note_sent(wire);
+    }
+
+    fn note_sent(&mut self, wire: Vec<(NodeId, Vec<u8>)>) {
         for (to, payload) in wire {
             assert!(to != self.me && to.index() < PARAMS.nodes, "a datagram for node {to}");
             for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {

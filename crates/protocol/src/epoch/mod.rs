@@ -143,6 +143,8 @@ pub struct Member {
     /// What the host was last told of [`Standing::is_prepared`], unless it must be told again anyway.
     announced: Option<bool>,
     is_stopping: bool,
+    /// Whether a datagram has come since the last step that was not for its machine.
+    has_news: bool,
     wake: Time,
 }
 
@@ -202,6 +204,7 @@ impl Member {
             follow_at: now,
             announced: None,
             is_stopping: false,
+            has_news: false,
             wake: now,
             public,
             host,
@@ -452,7 +455,9 @@ impl Engine for Member {
         if from.index() >= self.chain.directory().peers().len() {
             return Err(Rejected::Unauthentic);
         }
-        match Envelope::open(payload)? {
+        let envelope = Envelope::open(payload)?;
+        self.has_news |= !matches!(envelope, Envelope::Messages(epoch, _) if epoch == self.chain.epoch());
+        match envelope {
             Envelope::Messages(epoch, messages) => self.on_messages(now, from, epoch, messages),
             Envelope::Letter(letter) => self.on_letter(now, from, letter),
         }
@@ -488,6 +493,7 @@ impl Engine for Member {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        self.has_news = false;
         self.announce(now, wire);
         loop {
             self.work(now, wire)?;
@@ -507,6 +513,15 @@ impl Engine for Member {
         }
         self.wake = post.wake;
         Ok(())
+    }
+
+    fn skim(&mut self, now: Time, wire: &mut dyn Wire) -> bool {
+        let (epoch, seated) = (self.chain.epoch(), self.chain.directory().seated());
+        let Some(Role::Seated(seat)) = &mut self.role else { return false };
+        !self.has_news
+            && now < self.wake
+            && self.chain.closing().is_none()
+            && seat.engine.skim(now, &mut EpochWire { wire, epoch, seated })
     }
 
     fn deadline(&self) -> Time {

@@ -68,6 +68,10 @@ impl Engine for Shared {
         self.lock().step(now, wire)
     }
 
+    fn skim(&mut self, now: Time, wire: &mut dyn Wire) -> bool {
+        self.lock().skim(now, wire)
+    }
+
     fn deadline(&self) -> Time {
         self.lock().deadline()
     }

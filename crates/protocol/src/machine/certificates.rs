@@ -15,6 +15,7 @@ use crate::{Rejected, Time};
 impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
     pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
+        self.agenda.press();
         if let Some(seal) = certificate.to_seal() {
             match self.contradicted_by(from, certificate.aggregate()) {
                 Some(own) => return self.on_fork(own, seal),

@@ -12,7 +12,7 @@ impl Machine {
         for vertex in self.broadcast.finish(&mut self.cx, &self.dag) {
             match vertex.is_well_formed(&self.cx.params) {
                 true => self.batch.add(vertex, self.cx.now),
-                false => self.broadcast.condemn(&vertex),
+                false => self.condemn(&vertex),
             }
         }
         let vertices = self.batch.take(&mut self.cx, &self.dag);
@@ -23,14 +23,20 @@ impl Machine {
             for vertex in vertices {
                 match finding {
                     Finding::Signed => self.accept(vertex),
-                    Finding::Forged => self.broadcast.condemn(&vertex),
+                    Finding::Forged => self.condemn(&vertex),
                     Finding::Suspect => self.begin_check(vec![vertex]),
                 }
             }
         }
     }
 
+    fn condemn(&mut self, vertex: &Vertex) {
+        self.agenda.press();
+        self.broadcast.condemn(vertex);
+    }
+
     fn accept(&mut self, vertex: Vertex) {
+        self.agenda.press();
         self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
         if let Some(at) = self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at) {
             self.blame.time(&self.cx, &self.dag, vertex.header(), at, self.prober.quick_at());

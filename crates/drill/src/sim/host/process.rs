@@ -127,12 +127,15 @@ impl Process {
         }
     }
 
-    pub(super) fn step(&mut self, line: &mut Line, sync_time: &mut SyncTime) -> io::Result<()> {
+    pub(super) fn step(&mut self, line: &mut Line, sync_time: &mut SyncTime, skims: bool) -> io::Result<()> {
         let woken = line.now();
         line.meter.charge(STEP_NS);
         if let Some(conduct) = &mut line.sent.conduct {
             conduct.decided = self.decided.last().map(|head| head.round).max(self.answered).unwrap_or(0);
         }
+        let may_skim = skims
+            && self.synced_at == Duration::MAX
+            && self.inputs.iter().all(|input| matches!(input, Input::Datagram(..)));
         for input in self.inputs.drain(..) {
             line.meter.charge_datagram();
             match input {
@@ -161,7 +164,8 @@ impl Process {
             }
         }
         self.desk.review(woken, &mut *self.engine, &self.log, line.post);
-        let stepped = self.engine.step(line.now(), line);
+        let is_skimmed = may_skim && self.engine.skim(line.now(), line);
+        let stepped = if is_skimmed { Ok(()) } else { self.engine.step(line.now(), line) };
         // A host may send as soon as it is handed a payload, so even a step that fails has sent all.
         line.flush();
         self.synced_at = Duration::MAX;

@@ -15,6 +15,7 @@ mod quiet;
 mod radio;
 mod regressions;
 mod sites;
+mod skims;
 
 use std::num::NonZero;
 

@@ -1,0 +1,18 @@
+//! Nodes that skim their datagrams, as real ones do.
+
+use super::*;
+
+fn median_ms(scenario: &Scenario, skims: bool) -> u32 {
+    let report = simulate(scenario, &Options { skims, ..Options::default() }).report;
+    assert!(report.passed, "{report}");
+    report.saved_ms.p50
+}
+
+#[test]
+fn skimming_costs_a_busy_valley_no_time_in_a_bad_night() {
+    let night = scenario(10, 4, &BAD_NIGHT.replace("sensors = 50", "sensors = 500"));
+    let total =
+        |skims| (1..=6).map(|seed| median_ms(&Scenario { seed, ..night.clone() }, skims)).sum::<u32>();
+    let (stepped, skimmed) = (total(false), total(true));
+    assert!(skimmed != stepped && skimmed < stepped * 11 / 10, "{skimmed} ms against {stepped}");
+}
