@@ -80,7 +80,7 @@ impl Chart {
         self.nodes.get(&node).and_then(|it| it.map.as_ref()).map_or(0, |&(_, digest)| digest)
     }
 
-    fn map(&self, node: NodeId) -> Option<&Map> {
+    pub(super) fn map(&self, node: NodeId) -> Option<&Map> {
         Some(&self.nodes.get(&node)?.map.as_ref()?.0)
     }
 

@@ -57,6 +57,7 @@ impl Mesh {
         let to = frame.hops[next].node;
         self.note_sent(to, now);
         self.forwarded_bytes += bytes.len() as u64;
+        self.forwarded_at = Some(now);
         self.outgoing.push((to, Outgoing::Frame(Frame::passed_on(bytes, next))));
         Ok(())
     }

@@ -14,6 +14,7 @@
 
 mod chart;
 mod contact;
+mod cuts;
 mod frames;
 mod neighbours;
 mod notes;
@@ -31,6 +32,7 @@ use tidewatch_proof::{Directory, NodeId, NodePublic};
 
 use self::chart::{Chart, Tree};
 use self::contact::Contact;
+pub use self::cuts::Cut;
 use self::neighbours::Neighbours;
 use self::toll::Rate;
 use crate::tuning::{TICK_MIN, TICK_PER_NODE, TRIAL_TICKS};
@@ -74,6 +76,9 @@ pub struct Mesh {
     own_rate: Rate,
     outgoing: Vec<(NodeId, Outgoing)>,
     forwarded_bytes: u64,
+    /// When it last passed a frame on, and when it last asked for all maps anew.
+    forwarded_at: Option<Time>,
+    refreshed_at: Option<Time>,
     rng: ChaCha8Rng,
 }
 
@@ -99,6 +104,8 @@ impl Mesh {
             own_rate: Rate::default(),
             outgoing: Vec::new(),
             forwarded_bytes: 0,
+            forwarded_at: None,
+            refreshed_at: None,
             rng,
         };
         mesh.set_directory(directory);

@@ -128,7 +128,7 @@ impl Mesh {
         self.tree.relays(peer).filter(|relays| !relays.is_empty())
     }
 
-    fn standing(&self, peer: NodeId) -> Standing {
+    pub(super) fn standing(&self, peer: NodeId) -> Standing {
         let is_neighbour = self.neighbours.has(peer);
         let is_in_reach = is_neighbour || self.contacts.get(&peer).is_some_and(|it| it.route.is_some());
         Standing { is_neighbour, is_in_reach, is_leaving: self.is_leaving(peer) }

@@ -505,3 +505,45 @@ fn a_route_counts_for_a_change_only_once_it_has_answered() {
         assert_eq!(net.relayed_under(0, &[1], &[]), [0; 0]);
     }
 }
+
+/// The maps stay as they are while every peer has a route, so the closed ring would show only by chance.
+#[test]
+fn each_node_knows_what_holds_a_chain_together_until_it_becomes_a_ring() {
+    let mut net = Net::line(7, 1, 1);
+    let cuts = |net: &mut Net| {
+        let (voters, now) = (Vec::from_iter((0..7).map(id)), net.now);
+        assert!((0..7).all(|node| net.mesh(node).refresh(now)));
+        net.run(300);
+        let now = net.now;
+        BTreeSet::from_iter((0..7).map(|node| net.mesh(node).cuts(&voters, now)))
+    };
+    net.run(4000);
+    let node = |node: usize| Cut { node: id(node), other_end: None, voters_left: node.max(6 - node) };
+    let link = |node: usize| Cut {
+        node: id(node),
+        other_end: Some(id(node + 1)),
+        voters_left: (node + 1).max(6 - node),
+    };
+    let expected = BTreeSet::from_iter((1..6).map(node).chain((0..6).map(link)));
+    assert_eq!(cuts(&mut net), BTreeSet::from([Vec::from_iter(expected)]));
+
+    net.is_linked = Box::new(|a, b| [1, 6].contains(&a.abs_diff(b)));
+    net.run(5000);
+    assert_eq!(cuts(&mut net), BTreeSet::from([Vec::new()]));
+}
+
+#[test]
+fn a_hub_knows_that_all_hang_on_it_and_a_full_mesh_asks_for_no_maps() {
+    let voters = Vec::from_iter((0..4).map(id));
+    let mut star = Net::new(4, 1, |a, b| a == 0 || b == 0);
+    star.run(3000);
+    let now = star.now;
+    star.mesh(0).refresh(now);
+    star.run(300);
+    assert!(star.mesh(0).cuts(&voters, now).contains(&Cut { node: id(0), other_end: None, voters_left: 1 }));
+
+    let mut full = Net::new(4, 1, |_, _| true);
+    full.run(1000);
+    let now = full.now;
+    assert!(!full.mesh(0).refresh(now) && full.mesh(0).cuts(&voters, now).is_empty());
+}

@@ -37,3 +37,8 @@ pub(crate) const CARRIED_TIMES_OWN: f64 = 3.0;
 pub(crate) const CARRIED_MIN: f64 = 250e3;
 /// The time over which both are measured.
 pub(crate) const CARRIED_SPAN: Duration = Duration::from_millis(500);
+
+/// A node counts as a relay for this long after it has passed a frame on, which outlasts a valley's rest.
+pub(crate) const RELAYING_FOR: Duration = Duration::from_secs(60);
+/// A status waits this long for new maps.
+pub(crate) const CHARTING_TIME: Duration = Duration::from_millis(300);
