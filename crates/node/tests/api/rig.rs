@@ -290,6 +290,7 @@ pub(crate) fn well() -> Status {
         patience: Default::default(),
         send_rate: 0.0,
         shard_yield: 1.0,
+        shared_queue: None,
         dag: vec![],
     }
 }

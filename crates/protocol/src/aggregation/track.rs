@@ -150,7 +150,7 @@ impl Track {
             false if cx.has_sites() => cx.lossy,
             false => self.attempts == 0 && cx.needs_the_unlucky(),
         };
-        if is_copied {
+        if is_copied && !(is_one_level && cx.is_throttled()) {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);

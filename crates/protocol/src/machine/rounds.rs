@@ -20,6 +20,11 @@ impl Machine {
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
             self.lag.entered(round, self.cx.now);
+            let closed = self.dag.slots(round.saturating_sub(OVERLAP));
+            let bytes =
+                closed.filter_map(|slot| self.dag.certified_vertex(slot)).map(|it| it.header().entry_bytes);
+            let of_lane = bytes.sum::<u32>() / u32::from(self.cx.params.lanes);
+            self.cx.congestion.throttle.note_round(of_lane as usize, self.cx.now);
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
             for (_, own) in last.filter(|(_, vertex)| vertex.header().author == self.cx.me) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewatch_proof::NodeId;
 
 use crate::Time;
-use crate::tuning::{FAR_MIN, PANEL_MAX, ROUND_TRIP_FIRST, ROUND_TRIP_SLACK, SAMPLE_LIFE, SPELL_MIN};
+use crate::tuning::*;
 
 struct Sample {
     peer: NodeId,
@@ -38,6 +38,8 @@ pub(crate) struct RoundTrip {
     peers_trip: Time,
     /// When the node last went on after a pause of its own.
     resumed_at: Time,
+    /// What more than f nodes take while a queue holds them up, and when that was noted. Every quorum has to wait for it.
+    across: (Time, Time),
 }
 
 impl RoundTrip {
@@ -51,6 +53,7 @@ impl RoundTrip {
             fell_at: Time::ZERO,
             peers_trip: ROUND_TRIP_FIRST,
             resumed_at: Time::ZERO,
+            across: Default::default(),
         }
     }
 
@@ -68,7 +71,7 @@ impl RoundTrip {
 
     /// The median over the panel, which liars can stretch only to about three of the quickest replies.
     pub(super) fn usual(&self) -> Time {
-        self.round_trip
+        self.round_trip.max(self.across.0)
     }
 
     /// What it may well be. When all links turn slow as peers die, old samples from the dead keep the estimate too low
@@ -93,7 +96,7 @@ impl RoundTrip {
 
     /// The one that timeouts and elections follow. A quorum that needs a far node must not wait for its timers too.
     pub(super) fn common(&self) -> Time {
-        if self.is_far() { self.peers_trip } else { self.round_trip }
+        if self.is_far() { self.peers_trip } else { self.round_trip }.max(self.across.0)
     }
 
     /// The latest to one peer, or the usual one if that peer has never replied.
@@ -104,6 +107,13 @@ impl RoundTrip {
     /// Whether most nodes are much nearer to each other than to this one. It would then be late for every election.
     pub(crate) fn is_far(&self) -> bool {
         self.round_trip.saturating_sub(FAR_MIN) / 2 > self.peers_trip
+    }
+
+    /// Notes the round trip across a shared queue, or zero. One that `is_recurring` comes back with each round, so it fades slowly.
+    pub(crate) fn note_across(&mut self, round_trip: Time, is_recurring: bool, now: Time) {
+        let (last, at) = self.across;
+        let faded = last.mul_f64((-(now - at).div_duration_f64(ACROSS_HALF_LIFE)).exp2());
+        self.across = (if is_recurring { round_trip.max(faded) } else { round_trip }, now);
     }
 
     /// Notes that the node runs, and that a step was due at `due_at`. Replies that waited out a pause come before that step.

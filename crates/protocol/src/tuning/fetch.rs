@@ -57,3 +57,19 @@ pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// Once a fetch has brought nothing for this long, the node also asks for vertices. The entries may be in no log yet.
 pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(8);
+
+// ---- Catch-up within a site: `sync/fetch/home` ----
+
+/// The entries from one milestone to the next. A node trails its source at home by about so many, and each milestone costs it
+/// a datagram from beyond the backhaul.
+pub(crate) const MILESTONE_ENTRIES: u64 = 16 * crate::PIECE_ENTRIES;
+
+/// The milestones ahead of its log up to which a node asks at home. A peer that lacks them would only decline.
+pub(crate) const MILESTONES_MAX: usize = 2;
+
+/// The first of a site's nodes asks beyond it after this long without a gain, and each further wave that much later.
+pub(crate) const HOME_FIRST_WAIT: Duration = Duration::from_millis(500);
+pub(crate) const HOME_WAIT: Duration = Duration::from_secs(4);
+
+/// The entries that count as a gain on the newest seal, unless an eighth of what is lacking is fewer.
+pub(crate) const HOME_GAIN_MIN: u64 = MILESTONE_ENTRIES / 2;

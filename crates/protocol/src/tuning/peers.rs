@@ -77,7 +77,10 @@ pub(crate) const CERTIFICATES_BURST_BYTES: f64 = 16e3;
 /// costs nearly two, and it cannot be spread quite evenly over the peers.
 pub(crate) const LOG_COPIES: f64 = 3.0;
 
-/// What it may need besides, each second. It may have spent the rest on a link that lost everything.
+/// The peers in a node's site may together ask it for as much history as so many peers can need.
+pub(crate) const HOME_LINKS: usize = 2;
+
+/// What a peer may need besides, each second. It may have spent the rest on a link that lost everything.
 pub(crate) const TRICKLE_BYTES_PER_S: f64 = 100e3;
 
 /// The least that a reply takes from a peer's share, since even a short one may cost a datagram.

@@ -34,3 +34,46 @@ pub(crate) const DOUBT_MAX: Duration = Duration::from_secs(1);
 
 /// The least time from one survey of the whole panel to the next, since a survey adds to the queue that it measures.
 pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
+
+// ---- Shared queues: `peers/bottleneck`, `peers/throttle` ----
+
+/// A shorter wait, there and back, is no shared queue. The bursts of rounds cause as much on a link that has room.
+pub(crate) const SHARED_QUEUE_MIN: Duration = Duration::from_millis(150);
+
+/// Each finding takes one of so many parts of a wait for the path's own delay. With fewer, a standing queue would soon pass
+/// for a long path.
+pub(crate) const LONGER_PATH_PARTS: u32 = 6;
+
+/// A peer that is held up counts as held up for longer once it has left so many probes unanswered. A site needs more.
+pub(crate) const UNANSWERED_MAX: usize = 4;
+
+/// A wide survey asks about so many peers, and this many of each site at least.
+pub(crate) const WIDE_SURVEY_PEERS: usize = 24;
+pub(crate) const SITE_SPEAKERS_MIN: usize = 3;
+
+/// A node that has no lane waits this long for each node of the valley between two wide surveys. What they add to a
+/// backhaul then does not grow with the valley.
+pub(crate) const WIDE_SURVEY_PER_NODE: Duration = Duration::from_millis(30);
+
+/// The pause between two surveys while the log is throttled, since they add to the queue.
+pub(crate) const THROTTLED_SURVEY_EVERY: Duration = Duration::from_secs(2);
+
+/// A node goes on leaving out copies for this long after a shared queue.
+pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
+
+/// The pace after a first cut; the slowest while vertices have room, since a reading takes about three of these; and the
+/// slowest of all.
+pub(crate) const THROTTLED_PACE: [Duration; 3] =
+    [Duration::from_millis(400), Duration::from_millis(800), Duration::from_millis(2000)];
+
+/// The round trip across the queue is forgotten at this pace, since each round's burst fills the queue again.
+pub(crate) const ACROSS_HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// A wait this long or longer halves a lane's rate.
+pub(crate) const HALVING_WAIT: Duration = Duration::from_secs(1);
+
+/// The rate has doubled this long after a cut, and is sixteen times as high after twice as long.
+pub(crate) const REGROWTH: Duration = Duration::from_secs(10);
+
+/// The time over which a lane's rate is measured.
+pub(crate) const LANE_RATE_SPAN: Duration = Duration::from_secs(2);

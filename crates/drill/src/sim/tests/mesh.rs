@@ -46,10 +46,11 @@ fn a_run_with_backhauls_does_not_depend_on_its_threads() {
     assert_eq!(alone, simulate(&scenario, &Options { threads: 3, ..Options::default() }));
 }
 
+/// They do slow down, but in about half of the seeds the queue has filled by then.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_nodes_slow_down_for_a_thin_backhaul_with_a_long_queue() {
     let mut scenario = shipped("mesh/thin-backhaul");
     scenario.network.backhaul_queue_ms = 1000.0;
-    assert_timely_with(&scenario, &Options::default(), 3);
+    assert_timely_with(&scenario, &Options::default(), 15);
 }

@@ -1,3 +1,4 @@
+mod backhauls;
 mod breakdown;
 mod ceiling;
 mod changing_links;

@@ -6,6 +6,7 @@
 //! idle while a loss is made good.
 
 mod copies;
+mod home;
 mod piece;
 mod slack;
 mod sources;
@@ -18,6 +19,7 @@ use std::io;
 use tidewatch_proof::{Head, NodeId, Seal};
 
 use self::copies::Copies;
+use self::home::{Home, Where};
 use self::piece::{Piece, State};
 use self::slack::Slack;
 use self::sources::Sources;
@@ -44,6 +46,7 @@ pub(crate) struct Fetch {
     is_mend_retried: bool,
     /// A target that was given up, because its log does not begin with this node's.
     foreign: Option<Seal>,
+    home: Home,
     sources: Sources,
     slack: Slack,
 }
@@ -121,7 +124,10 @@ impl Fetch {
             self.progress_at = cx.now;
             is_reached = self.publish(log)?;
         }
-        self.plan(log.frontier().size());
+        let size = log.frontier().size();
+        self.plan(size);
+        let behind = newest.map_or(0, |head| head.size.saturating_sub(size));
+        self.home.step(cx, &self.targets, (size, behind), self.progress_at);
         self.ask(cx);
         Ok(is_reached)
     }
@@ -150,7 +156,7 @@ impl Fetch {
 
     fn take(&mut self, cx: &mut Context, from: NodeId, fragment: Fragment) -> Result<(), Rejected> {
         let mut asked = None;
-        for piece in self.pieces.iter_mut().chain(&mut self.mending) {
+        for piece in self.pieces.iter_mut().chain(&mut self.mending).chain(&mut self.home.milestones) {
             // A peer sends one piece after another, so it is not silent on those that wait their turn.
             if let State::Asked(transfer) = &mut piece.state
                 && transfer.peer == from
@@ -256,18 +262,25 @@ impl Fetch {
         };
         let (mut is_full, mut has_sources) = (false, true);
         let mut loads = BTreeMap::new();
-        for transfer in self.pieces.iter().chain(&self.mending).filter_map(Piece::transfer) {
+        let all = self.pieces.iter().chain(&self.mending).chain(&self.home.milestones);
+        for transfer in all.filter_map(Piece::transfer) {
             *loads.entry(transfer.peer).or_default() += 1;
         }
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
-        for (place, piece) in self.mending.iter_mut().enumerate().chain(self.pieces.iter_mut().enumerate()) {
+        let wheres = Vec::from_iter(self.pieces.iter().map(|it| self.home.place(it.span.end, &self.targets)));
+        let milestones = self.home.milestones.iter_mut().map(|piece| (0, piece));
+        let others = self.mending.iter_mut().enumerate().chain(milestones).map(|it| (it, Where::Anywhere));
+        for ((place, piece), at) in others.chain(self.pieces.iter_mut().enumerate().zip(wheres)) {
             if let Some(transfer) = piece.expire(cx, self.slack.time()) {
                 loads.entry(transfer.peer).and_modify(|load| *load -= 1);
                 self.slack.note_timeout(cx.now);
                 self.sources.failed(transfer.peer, transfer.since, cx.now);
             }
             let is_assigned = piece.transfer().is_some();
-            let Some(need) = piece.need(cx).filter(|_| is_assigned || has_sources) else { continue };
+            let Some(need) = piece.need(cx).filter(|_| is_assigned || has_sources && at != Where::Undecided)
+            else {
+                continue;
+            };
             let room = if is_full { 0 } else { cx.inflow.room_for(need, &cx.timers, cx.now) };
             // Each request costs its peer a read, so none is made for a sliver of the window.
             is_full = place > 0 && room < need.min(cx.inflow.window() / 4 + 2);
@@ -277,9 +290,19 @@ impl Fetch {
             }
             if !is_assigned {
                 let target = covering(&self.targets, piece.span.end);
-                match self.sources.choose(cx, target.map(|seal| &seal.signers), piece, place == 0, &loads) {
+                let (only, head) = match at {
+                    Where::Home(head) => (Some(&self.home.sources[..]), Some(head)),
+                    _ => (None, target.map(|seal| seal.head)),
+                };
+                match self.sources.choose(
+                    cx,
+                    (target.map(|seal| &seal.signers), only),
+                    piece,
+                    place == 0,
+                    &loads,
+                ) {
                     Some(peer) => {
-                        piece.assign(peer, target.map(|seal| seal.head), cx.now);
+                        piece.assign(peer, head, cx.now);
                         *loads.entry(peer).or_default() += 1;
                     }
                     None => has_sources = false,

@@ -34,10 +34,11 @@ impl Sources {
     ///
     /// The `holders` signed the log's seal. The first piece holds up the others, and so does one that has failed, so
     /// those go to a peer that is answering. `loads` says how many pieces are awaited from each peer.
+    /// Some pieces may go `only` to a few peers at home.
     pub(super) fn choose(
         &mut self,
         cx: &mut Context,
-        holders: Option<&Signers>,
+        (holders, only): (Option<&Signers>, Option<&[NodeId]>),
         piece: &Piece,
         is_first: bool,
         loads: &BTreeMap<NodeId, usize>,
@@ -58,10 +59,10 @@ impl Sources {
             let doubts = u8::from(!has_log || !source.rest.is_zero()) + u8::from(is_urgent && !is_answering);
             let has_given = piece.copies.as_ref().is_some_and(|copies| copies.has_one_from(source.peer));
             let turn = source.free_at().max(source.asked_at);
-            (source.free_at().max(cx.now), has_given, is_full(source), doubts, turn)
+            (source.free_at().max(cx.now), has_given, is_full(source), doubts, !cx.is_home(source.peer), turn)
         };
-        let candidates =
-            self.0.iter().enumerate().filter(|(_, source)| cx.peers.seems_up(source.peer, cx.now));
+        let is_fit = |peer| cx.peers.seems_up(peer, cx.now) && only.is_none_or(|only| only.contains(&peer));
+        let candidates = self.0.iter().enumerate().filter(|(_, source)| is_fit(source.peer));
         let (place, best) = candidates.min_by_key(|(_, source)| rank(source))?;
         if is_full(best) || !cx.is_due(best.failed_at + best.rest.min(TARGET_EXPIRY)) {
             return None;

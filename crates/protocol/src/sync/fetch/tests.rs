@@ -21,7 +21,7 @@ fn far_fetch() -> (Context, Fetch) {
     }
     fetch.aim(&cx, seal_of(1));
     fetch.plan(0);
-    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new());
+    fetch.sources.choose(&mut cx, (None, None), &fetch.pieces[0], true, &BTreeMap::new());
     (cx, fetch)
 }
 
@@ -68,8 +68,9 @@ fn a_longer_round_trip_does_not_stretch_an_old_rest() {
     (0..30).for_each(|_| tick(&mut cx, &mut fetch));
     (1..7).for_each(|peer| _ = cx.timers.trip.measured(NodeId(peer), ms(600), ms(2), cx.now));
     cx.now += ms(3000);
-    let turns =
-        (1..7).filter_map(|_| fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new()));
+    let turns = (1..7).filter_map(|_| {
+        fetch.sources.choose(&mut cx, (None, None), &fetch.pieces[0], true, &BTreeMap::new())
+    });
     assert_eq!(std::collections::BTreeSet::from_iter(turns).len(), 6);
 }
 
@@ -173,7 +174,8 @@ fn signers_that_have_failed_are_not_preferred_once_they_have_rested() {
     let signers = Signers::of(7, [1, 2].map(NodeId));
     wear_out(&cx, &mut fetch, 1..3);
     cx.now += *SOURCE_REST.end();
-    let chosen = fetch.sources.choose(&mut cx, Some(&signers), &fetch.pieces[0], true, &BTreeMap::new());
+    let chosen =
+        fetch.sources.choose(&mut cx, (Some(&signers), None), &fetch.pieces[0], true, &BTreeMap::new());
     assert!(!signers.contains(chosen.unwrap()));
 }
 
@@ -213,7 +215,7 @@ fn wide_fetch(trip_ms: u64) -> (Context, Fetch) {
     (0..20_000).for_each(|_| cx.inflow.arrived(subject, &cx.timers, cx.now));
     fetch.aim(&cx, seal_of(1000 * PIECE_ENTRIES));
     fetch.plan(0);
-    fetch.sources.choose(&mut cx, None, &fetch.pieces[0], true, &BTreeMap::new());
+    fetch.sources.choose(&mut cx, (None, None), &fetch.pieces[0], true, &BTreeMap::new());
     wear_out(&cx, &mut fetch, 2..7);
     tick(&mut cx, &mut fetch);
     (cx, fetch)

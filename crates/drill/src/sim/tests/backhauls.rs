@@ -1,0 +1,68 @@
+//! Backhauls that are full, liars that say so falsely, and sites that come back behind one.
+
+use super::known_issues::shipped;
+use super::*;
+use crate::report::Report;
+
+/// The report, and for how many seconds in all the nodes had a shared queue in their status.
+fn watched(scenario: &Scenario) -> (Report, usize) {
+    let mut throttled = 0;
+    let mut note =
+        |scene: Scene| throttled += scene.statuses().filter(|(_, it)| it.shared_queue.is_some()).count();
+    (run(scenario, &Options::default(), &mut note).unwrap().report, throttled)
+}
+
+/// The median wait was half a minute, and the link was offered five times what it carried.
+#[test]
+fn nodes_slow_down_for_a_shared_queue_though_the_roster_names_no_sites() {
+    for seed in 1..=3 {
+        let mut scenario = Scenario { seed, named_share: Some(0.0), ..shipped("mesh/thin-backhaul") };
+        scenario.network.backhaul_queue_ms = 1000.0;
+        let (report, throttled) = watched(&scenario);
+        assert!(report.saved_ms.p50 < 2000 && report.backhaul_mbit_max < Some(0.6), "{report}");
+        assert!(throttled > 200, "{throttled}");
+    }
+}
+
+#[test]
+fn a_backhaul_that_cannot_carry_the_load_slows_the_log_and_does_not_stop_it() {
+    let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";
+    let (report, _) = watched(&scenario(20, 8, rest));
+    assert!(report.readings.saved == report.readings.signed && report.saved_ms.p99 < 25_000, "{report}");
+}
+
+#[test]
+fn neither_loss_nor_liars_that_answer_late_throttle_any_node() {
+    for (nodes, sites, act) in [(7, 1, "drag"), (10, 2, "drag"), (22, 1, "fickle"), (31, 3, "drag")] {
+        let rest = format!(
+            "load.sensors = 50\nnetwork = {{ loss = 0.2, sites = {sites} }}\nliars = [{{ nodes = 'f', act = ['{act}'] }}]"
+        );
+        assert_eq!(watched(&scenario(nodes, 8, &rest)).1, 0, "{nodes} nodes");
+    }
+}
+
+/// The five nodes of the last site miss 30,000 entries, which are 2.4 MB. Returns the MB of history that the backhaul carried.
+fn returning_site(liars: &str) -> (Report, f64) {
+    let rest = format!(
+        "site_shares = [3, 1]\nload.sensors = 4000\nnetwork = {{ loss = 0.1, sites = 2 }}\n{liars}
+        event = [{{ at = 1, do = 'kill', nodes = 'reach:0.75-1', for = 15 }}]"
+    );
+    let Outcome { report, traffic } = simulate(&scenario(20, 22, &rest), &Options::default());
+    let table = traffic.to_string();
+    let (_, crossing) = table.rsplit_once("fetch, fragment").unwrap();
+    let mbit: f64 = crossing.split_whitespace().next().unwrap().parse().unwrap();
+    (report, mbit * 22.0 / 8.0)
+}
+
+#[test]
+fn the_history_of_a_site_that_comes_back_crosses_its_backhaul_about_once() {
+    let (report, mb) = returning_site("");
+    assert!(report.passed && report.faults["kill"] == 5, "{report}");
+    assert!((2.0..5.0).contains(&mb), "{mb} MB");
+}
+
+#[test]
+fn liars_at_home_only_put_a_catch_up_off() {
+    let (report, _) = returning_site("liars = [{ nodes = 'reach:0.75-0.9', act = ['withhold'] }]");
+    assert!(report.passed && report.catch_up_s_max.is_some_and(|took| took < 15.0), "{report}");
+}

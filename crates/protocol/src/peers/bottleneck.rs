@@ -1,0 +1,360 @@
+//! Finds a queue that lies on the way to some peers and not to others: at a backhaul, or at a relay.
+//!
+//! Whatever delays all [probes](crate::sync::probe) is this node's own link, or a slow spell. So a peer is *held up* only if
+//! its reply takes several times as long as the quickest just before it and just after. That counts once it is true of more
+//! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all.
+//!
+//! Each peer speaks for itself. If the roster names sites, a *wide* survey asks a few members of each, and a site's first
+//! reply counts for all its nodes: a liar can answer late, but no sooner than the path allows.
+
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewatch_proof::{NodeId, Params, Sites};
+
+use crate::tuning::*;
+use crate::{SharedQueue, Time};
+
+pub(crate) struct Bottleneck {
+    /// The sites, or the nodes of a valley that has none.
+    places: Vec<Place>,
+    place_of: Vec<usize>,
+    faults: usize,
+    /// When the latest wide surveys were sent, oldest first.
+    surveys: Vec<Time>,
+    /// When the probes were sent that have lately been answered, and their round trips.
+    replies: VecDeque<(Time, Time)>,
+    /// The last queue that was found.
+    found: SharedQueue,
+    /// When that will have drained. Earlier probes say nothing of what followed.
+    drained_at: Time,
+    /// Whether any reply has been held up since the last wide survey.
+    has_sign: bool,
+}
+
+struct Place {
+    members: Vec<NodeId>,
+    /// The round trip with no queue, as far as is known.
+    least: Time,
+    /// Its latest round trip, or zero if that was not held up, and when that probe was sent.
+    held: Time,
+    asked_at: Time,
+    /// When the probes were sent, from that one on, that it has not answered.
+    unanswered: Vec<Time>,
+    /// When it last sent anything, and its last long silence.
+    heard_at: Time,
+    silence: Range<Time>,
+    /// Whether more of them were lost before that one than a lossy link explains.
+    is_dropping: bool,
+    /// The round trip with which it began to be held up, and when, while all later ones have been the same.
+    steady: Option<(Time, Time)>,
+    /// Whether its last delay was the path's.
+    is_lengthened: bool,
+}
+
+impl Place {
+    /// Takes the round trip of a later probe.
+    ///
+    /// A longer path shows as one delay from the first, and loses no more than before. A queue stays at one length only when
+    /// it is full, and then it drops probes. A queue that passed for a path would never be found again, so doubt goes against that.
+    fn note(&mut self, held: Time, sent_at: Time) {
+        let lost = self.unanswered.iter().filter(|&at| (self.asked_at..sent_at).contains(at)).count();
+        self.is_dropping = lost > self.members.len().min(WIDE_SURVEY_PEERS / 2) / 3;
+        self.steady.take_if(|(first, _)| self.is_dropping || held.abs_diff(*first) > held / 16);
+        if self.held.is_zero() {
+            self.steady = Some((held, sent_at));
+        }
+        (self.held, self.asked_at) = (held, sent_at);
+        if !held.is_zero() {
+            self.is_lengthened =
+                self.steady.is_some_and(|(_, since)| sent_at >= since + held.max(SURVEY_EVERY));
+        }
+        if self.is_lengthened && !held.is_zero() {
+            (self.least, self.held) = (held, Time::ZERO);
+        }
+    }
+
+    /// Notes a probe. If a place that is held up has stopped answering, its queue has probably grown until it overflows.
+    fn ask(&mut self, now: Time) {
+        self.unanswered.retain(|&at| now < at + SAMPLE_LIFE * 2);
+        let is_overdue = |&&at: &&Time| at > self.asked_at && now > at + self.held * 2;
+        let overdue = self.unanswered.iter().filter(is_overdue).count();
+        if !self.held.is_zero()
+            && overdue >= UNANSWERED_MAX + self.members.len().min(WIDE_SURVEY_PEERS / 2) / 2
+        {
+            self.held = (self.held * 2).min(QUEUE_HISTORY * 2).max(self.held);
+            (self.asked_at, self.is_dropping, self.steady) = (now, true, None);
+        }
+        self.unanswered.push(now);
+    }
+}
+
+impl Bottleneck {
+    pub(crate) fn new(params: &Params, sites: &Sites) -> Self {
+        let is_flat = sites.count() == 1;
+        let place_of = (0..params.nodes).map(|at| if is_flat { at } else { sites.of(NodeId(at as u16)) });
+        let size = if is_flat { 1 } else { params.nodes };
+        let places = (0..sites.count()).flat_map(|site| sites.members(site).chunks(size));
+        let place = |members: &[_]| Place {
+            members: members.to_vec(),
+            least: Time::MAX,
+            held: Time::ZERO,
+            asked_at: Time::ZERO,
+            unanswered: Vec::new(),
+            heard_at: Time::ZERO,
+            silence: Range::default(),
+            is_dropping: false,
+            steady: None,
+            is_lengthened: false,
+        };
+        Self {
+            places: places.map(place).collect(),
+            place_of: place_of.collect(),
+            faults: params.faults(),
+            surveys: Vec::new(),
+            replies: VecDeque::new(),
+            found: SharedQueue::default(),
+            drained_at: Time::ZERO,
+            has_sign: false,
+        }
+    }
+
+    /// Whether only wide surveys can show a queue.
+    pub(crate) fn has_sites(&self) -> bool {
+        self.places.len() < self.place_of.len()
+    }
+
+    /// Whether more than f nodes may be held up, by the few that are known to be.
+    pub(crate) fn has_hint(&self, now: Time) -> bool {
+        self.has_sign
+            || self.held(now).map(|it| it.members.len()).sum::<usize>() > self.faults.min(PANEL_MAX / 2) / 2
+    }
+
+    /// Whether a survey may be wide. Authors decide how much the log carries, so they ask often in a valley of any size.
+    pub(crate) fn may_widen(&self, is_author: bool, now: Time) -> bool {
+        let pause = if is_author { SURVEY_EVERY } else { self.pause().max(SURVEY_EVERY) };
+        self.surveys.last().is_none_or(|&at| now >= at + pause)
+    }
+
+    /// Begins a wide survey, and returns the nodes to ask. Places that have waited longest for their turn come first.
+    pub(crate) fn widen(&mut self, now: Time, rng: &mut impl Rng) -> Vec<NodeId> {
+        self.surveys.retain(|&at| now < at + SAMPLE_LIFE);
+        self.surveys.push(now);
+        self.has_sign = false;
+        let mut places = Vec::from_iter(&self.places);
+        places.sort_by_cached_key(|place| (place.asked_at, rng.random::<u16>()));
+        places.truncate(WIDE_SURVEY_PEERS);
+        let each = (WIDE_SURVEY_PEERS / places.len()).max(SITE_SPEAKERS_MIN);
+        places.into_iter().flat_map(|place| place.members.choose_multiple(rng, each).copied()).collect()
+    }
+
+    /// Notes any datagram.
+    pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
+        let place = &mut self.places[self.place_of[peer.index()]];
+        let last = std::mem::replace(&mut place.heard_at, now);
+        if now >= last + SHARED_QUEUE_MIN / 2 {
+            place.silence = last..now;
+        }
+    }
+
+    /// Notes a probe to a peer that is alive.
+    pub(crate) fn asked(&mut self, peer: NodeId, now: Time) {
+        self.places[self.place_of[peer.index()]].ask(now);
+    }
+
+    /// Notes the first reply to one.
+    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, now: Time) {
+        while self.replies.pop_front_if(|(at, _)| *at + SAMPLE_LIFE < now).is_some() {}
+        let quickest = |span: RangeInclusive<Time>| {
+            self.replies.iter().filter(|(at, _)| span.contains(at)).map(|&(_, trip)| trip).min()
+        };
+        let [before, after] =
+            [sent_at.saturating_sub(PROBE_PAUSE * 3)..=sent_at, sent_at..=now].map(quickest);
+        let (trip, place) = (now - sent_at, &mut self.places[self.place_of[peer.index()]]);
+        let is_held = before.zip(after).map(|(before, after)| trip > before.max(after) * 3 + SPELL_MIN);
+        let speaks_for_all = place.members.len() == 1 || self.surveys.contains(&sent_at);
+        self.replies.push_back((sent_at, trip));
+        place.unanswered.iter().position(|&at| at == sent_at).map(|at| place.unanswered.remove(at));
+        // A queue lets other datagrams through meanwhile. A peer that was paused sends none.
+        let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
+        if is_held == Some(true) && place.members.len() == 1 && silent > trip * 2 / 3 {
+            return;
+        }
+        // A place's first reply may have waited too.
+        let is_doubtful = place.least == Time::MAX && is_held == Some(true);
+        place.least = if is_doubtful { before.max(after).unwrap_or(trip) * 3 } else { place.least.min(trip) };
+        let is_held = is_held.map(|is_held| is_held && trip >= place.least + SHARED_QUEUE_MIN / 2);
+        self.has_sign |= !speaks_for_all && is_held == Some(true) && trip >= place.least + SHARED_QUEUE_MIN;
+        let held = match is_held.filter(|_| speaks_for_all) {
+            Some(true) => trip,
+            Some(false) => Time::ZERO,
+            // The first reply to a survey has none before it.
+            None if trip < place.held / 2 || self.surveys.contains(&sent_at) => Time::ZERO,
+            None => return,
+        };
+        if sent_at > place.asked_at {
+            place.note(held, sent_at);
+        }
+    }
+
+    /// The round trip that more than f nodes take, if so many are held up, and otherwise zero.
+    pub(crate) fn round_trip(&self, now: Time) -> Time {
+        self.beyond_faults(now, |place| place.held)
+    }
+
+    /// How long more than f nodes have waited since the last queue that was found, if that is `queue_min` or more.
+    ///
+    /// The wait may be a path that has turned longer. So each finding adds a part of it to the round trip with no queue,
+    /// which the first quick reply takes back.
+    pub(crate) fn find_queue(&mut self, queue_min: Time, now: Time) -> Option<Time> {
+        let waited = |place: &Place| place.held.saturating_sub(place.least);
+        let wait = self
+            .beyond_faults(now, |it| if it.asked_at >= self.drained_at { waited(it) } else { Time::ZERO });
+        (wait >= queue_min).then(|| {
+            let beyond = self.held(now).filter(|place| waited(place) >= queue_min);
+            let nodes = beyond.flat_map(|place| place.members.iter().copied()).collect();
+            self.found = SharedQueue { wait_ms: wait.as_millis() as u64, nodes };
+            self.drained_at = now + wait;
+            for place in &mut self.places {
+                place.is_lengthened = false;
+                place.least += if place.is_dropping { Time::ZERO } else { waited(place) / LONGER_PATH_PARTS };
+            }
+            wait
+        })
+    }
+
+    pub(crate) fn last_found(&self) -> &SharedQueue {
+        &self.found
+    }
+
+    /// Whether what was last found has turned out to be a longer path, for more than f nodes.
+    pub(crate) fn was_path(&self) -> bool {
+        let places = self.places.iter().filter(|place| place.is_lengthened);
+        places.map(|place| place.members.len()).sum::<usize>() > self.faults
+    }
+
+    fn pause(&self) -> Time {
+        WIDE_SURVEY_PER_NODE * self.place_of.len() as u32
+    }
+
+    fn held(&self, now: Time) -> impl Iterator<Item = &Place> {
+        let life = SAMPLE_LIFE * 2 + self.pause() * 2;
+        self.places.iter().filter(move |place| !place.held.is_zero() && now < place.asked_at + life)
+    }
+
+    /// The longest time that more than f nodes have, among those that are held up.
+    fn beyond_faults(&self, now: Time, time: impl Fn(&Place) -> Time) -> Time {
+        let mut times = Vec::from_iter(self.held(now).map(|place| (time(place), place.members.len())));
+        times.sort_unstable();
+        let mut nodes = 0;
+        let is_beyond = |&(_, more): &(Time, usize)| {
+            nodes += more;
+            nodes > self.faults
+        };
+        times.into_iter().rev().find(is_beyond).map_or(Time::ZERO, |(time, _)| time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::context::Context;
+
+    /// Node 0 of a valley, which makes a wide survey every two seconds.
+    struct Surveyor {
+        bottleneck: Bottleneck,
+        rng: ChaCha8Rng,
+        now: Time,
+    }
+
+    impl Surveyor {
+        /// It has found each peer 20 ms away.
+        fn new(nodes: usize, sites: usize) -> Self {
+            let params = Context::first_of(nodes, Time::ZERO).params;
+            let sites = Sites::numbered((0..nodes).map(|node| (node * sites / nodes) as u16));
+            let bottleneck = Bottleneck::new(&params, &sites);
+            let mut surveyor = Self { bottleneck, rng: ChaCha8Rng::seed_from_u64(1), now: Time::ZERO };
+            assert_eq!(surveyor.survey(|_| Some(20)), None);
+            surveyor
+        }
+
+        /// Returns the milliseconds of the queue that it finds, if each peer answers after so many.
+        fn survey(&mut self, mut trip_ms: impl FnMut(u16) -> Option<u64>) -> Option<u128> {
+            self.now += Time::from_secs(2);
+            let peers = self.bottleneck.widen(self.now, &mut self.rng).into_iter().filter(|peer| peer.0 > 0);
+            let mut replies = Vec::from_iter(peers.map(|peer| (trip_ms(peer.0), peer)));
+            replies.sort_unstable();
+            replies.iter().for_each(|&(_, peer)| self.bottleneck.asked(peer, self.now));
+            let found = replies.into_iter().filter_map(|(trip_ms, peer)| {
+                let now = self.now + Time::from_millis(trip_ms?);
+                self.bottleneck.answered(peer, self.now, now);
+                self.bottleneck.find_queue(SHARED_QUEUE_MIN, now)
+            });
+            found.last().map(|wait| wait.as_millis())
+        }
+    }
+
+    fn beyond(first: u16, trip_ms: u64) -> impl FnMut(u16) -> Option<u64> {
+        move |peer| Some(if peer >= first { trip_ms } else { 20 })
+    }
+
+    #[test]
+    fn a_queue_counts_once_more_than_f_nodes_lie_beyond_it() {
+        for (nodes, sites, first) in [(10, 1, 6), (16, 1, 10), (100, 10, 60)] {
+            assert_eq!(Surveyor::new(nodes, sites).survey(beyond(first, 520)), Some(500));
+            let of_f = first + if sites == 1 { 1 } else { 10 };
+            assert_eq!(Surveyor::new(nodes, sites).survey(beyond(of_f, 520)), None);
+        }
+    }
+
+    #[test]
+    fn liars_that_are_spread_over_the_sites_feign_no_queue_even_with_a_fifth_lost() {
+        let (mut surveyor, mut rng) = (Surveyor::new(100, 10), ChaCha8Rng::seed_from_u64(2));
+        let mut trip_ms = |peer: u16| match peer % 3 {
+            1 => Some(rng.random_range(300..900)),
+            // A probe goes twice, and it or its reply may be lost each time.
+            _ => rng.random_bool(1.0 - 0.36 * 0.36).then_some(20),
+        };
+        assert_eq!((0..100).filter_map(|_| surveyor.survey(&mut trip_ms)).count(), 0);
+    }
+
+    #[test]
+    fn loss_and_a_delay_of_all_peers_are_no_shared_queue() {
+        let mut surveyor = Surveyor::new(10, 1);
+        assert_eq!(surveyor.survey(|peer| (peer < 5).then_some(20)), None);
+        assert_eq!(surveyor.survey(|peer| Some(400 + 40 * u64::from(peer))), None);
+    }
+
+    #[test]
+    fn peers_that_were_paused_show_no_queue() {
+        let mut surveyor = Surveyor::new(10, 1);
+        let woken_at = surveyor.now + Time::from_millis(2500);
+        (5..10).for_each(|peer| surveyor.bottleneck.heard(NodeId(peer), woken_at));
+        assert_eq!(surveyor.survey(beyond(5, 520)), None);
+    }
+
+    #[test]
+    fn a_steady_delay_is_the_paths_unless_probes_are_dropped() {
+        let was_path = |is_dropped: bool| {
+            let mut surveyor = Surveyor::new(10, 1);
+            assert_eq!(surveyor.survey(beyond(5, 620)), Some(600));
+            if is_dropped {
+                surveyor.survey(|peer| (peer < 5).then_some(20));
+            }
+            (surveyor.survey(beyond(5, 625)).is_none(), surveyor.bottleneck.was_path())
+        };
+        assert_eq!([false, true].map(was_path), [(true, true), (false, false)]);
+    }
+
+    #[test]
+    fn a_longer_path_that_jitters_passes_for_a_queue_only_for_a_while() {
+        let mut surveyor = Surveyor::new(10, 1);
+        let found = Vec::from_iter((0..30).map(|turn| surveyor.survey(beyond(5, 600 + 50 * (turn % 2)))));
+        assert!(found[0].is_some() && found[15..].iter().all(Option::is_none), "{found:?}");
+    }
+}

@@ -1,0 +1,113 @@
+//! Catch-up within a site, so that its history crosses the backhaul about once, however many of its nodes lack it.
+//!
+//! A peer at home that is catching up too cannot prove a piece under the seal. It can prove one in any shorter log that it
+//! holds. So the node asks in the log up to the next *milestone*, and learns that log's root from the proof of one entry,
+//! which any peer that has the seal's log can give.
+//!
+//! A node that gains too little at home asks the whole valley. The members go in waves that double, in the roster's order,
+//! so the first soon feeds the rest. Liars and laggards at home can therefore only put a fetch off.
+
+use std::collections::VecDeque;
+
+use tidewatch_proof::{Head, NodeId, Seal};
+
+use super::covering;
+use super::piece::{Piece, State};
+use crate::Time;
+use crate::context::Context;
+use crate::tuning::{HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX};
+
+#[derive(Default)]
+pub(super) struct Home {
+    /// The entry that follows each of the next milestones. Its proof holds the root of all before it.
+    pub(super) milestones: VecDeque<Piece>,
+    /// The peers at home to ask.
+    pub(super) sources: Vec<NodeId>,
+    stay: Option<Stay>,
+}
+
+/// Whom to ask for a piece.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Where {
+    Anywhere,
+    /// A peer at home, who is to prove it in this log.
+    Home(Head),
+    /// Nobody, until its milestone's root is known.
+    Undecided,
+}
+
+#[derive(Clone, Copy)]
+enum Stay {
+    /// When the node last gained enough, by how many entries it was then behind, and whether it has gained at all.
+    Home {
+        since: Time,
+        behind: u64,
+        has_gained: bool,
+    },
+    Away,
+}
+
+impl Home {
+    /// Decides where to ask, for a log of `size` entries that is `behind` the newest seal by so many, and last grew then.
+    pub(super) fn step(
+        &mut self,
+        cx: &mut Context,
+        targets: &VecDeque<Seal>,
+        (size, behind): (u64, u64),
+        grown_at: Time,
+    ) {
+        let Some(target) = covering(targets, milestone(size + 1) + 1).filter(|_| cx.has_sites()) else {
+            return *self = Self::default();
+        };
+        let (signers, laggards) = members_up(cx, target);
+        let rank = laggards.partition_point(|&peer| peer < cx.me);
+        // If all asked the first, its one link would have to feed the whole site.
+        let is_fed = rank > 0 && !cx.is_due(grown_at + HOME_FIRST_WAIT);
+        self.sources =
+            [&signers[..], if is_fed { &laggards[(rank - 1) / 2..rank] } else { &laggards[..] }].concat();
+
+        let stay = self.stay.get_or_insert(Stay::Home { since: cx.now, behind, has_gained: false });
+        if let Stay::Home { since, behind: before, has_gained } = *stay {
+            let waves = (rank + 1).next_power_of_two().ilog2() + u32::from(has_gained);
+            let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + HOME_WAIT * waves;
+            if behind + HOME_GAIN_MIN.min(before / 8) < before {
+                *stay = Stay::Home { since: cx.now, behind, has_gained: true };
+            } else if self.sources.is_empty() || cx.is_due(since + patience) {
+                *stay = Stay::Away;
+            }
+        }
+        self.milestones.retain(|piece| piece.span.start > size);
+        if matches!(stay, Stay::Away) {
+            return self.milestones.clear();
+        }
+        while self.milestones.len() < MILESTONES_MAX
+            && let next = milestone(self.milestones.back().map_or(size, |piece| piece.span.start) + 1)
+            && let Some(target) = covering(targets, next + 1)
+        {
+            self.milestones.push_back(Piece::new(next, next + 1, target.head, None));
+        }
+    }
+
+    /// Where to ask for a piece that ends here.
+    pub(super) fn place(&self, end: u64, targets: &VecDeque<Seal>) -> Where {
+        let size = milestone(end);
+        if !matches!(self.stay, Some(Stay::Home { .. })) || covering(targets, size + 1).is_none() {
+            return Where::Anywhere;
+        }
+        match self.milestones.iter().find(|piece| piece.span.start == size).map(|piece| &piece.state) {
+            Some(&State::Checked(_, _, Some(root))) => Where::Home(Head { round: 0, size, root }),
+            _ => Where::Undecided,
+        }
+    }
+}
+
+fn milestone(size: u64) -> u64 {
+    size.next_multiple_of(MILESTONE_ENTRIES)
+}
+
+/// The peers at home that are up, in the roster's order: those that have signed the seal, and those that may be behind too.
+fn members_up(cx: &Context, target: &Seal) -> (Vec<NodeId>, Vec<NodeId>) {
+    let members = cx.peers.sites.members(cx.peers.sites.of(cx.me)).iter().copied();
+    let members_up = members.filter(|&peer| peer != cx.me && cx.peers.seems_up(peer, cx.now));
+    members_up.partition(|&peer| target.signers.contains(peer))
+}
