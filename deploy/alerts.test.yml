@@ -48,6 +48,24 @@ tests:
             exp_annotations: { summary: "Over three quarters of the nodes that the valley can spare are not voting." }
   - interval: 1m
     input_series:
+      - { series: 'tidewatch_weak_points{job="tidewatch", instance="a"}', values: "3x30" }
+      - { series: 'tidewatch_weak_points{job="tidewatch", instance="b"}', values: "0x14 3x15" }
+      - { series: 'tidewatch_shared_queue_seconds{job="tidewatch", instance="a"}', values: "0x5 0.3x1 0x10 0.4x12" }
+    alert_rule_test:
+      - { alertname: QuorumHangsOnOneRelay, eval_time: 12m, exp_alerts: [] }
+      - { alertname: BackhaulFull, eval_time: 12m, exp_alerts: [] }
+      - alertname: QuorumHangsOnOneRelay
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch }
+            exp_annotations: { summary: "The loss of one node or link would cut off the quorum. The nodes' status names it." }
+      - alertname: BackhaulFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch }
+            exp_annotations: { summary: "A backhaul or a relay is full, and the log runs slower. The nodes' status says where." }
+  - interval: 1m
+    input_series:
       - { series: 'tidewatch_wait_seconds_count{job="tidewatch", instance="a"}', values: "0+1000x30" }
       - { series: 'tidewatch_wait_seconds_bucket{job="tidewatch", instance="a", le="3.0"}', values: "0+995x10 10930+980x19" }
     alert_rule_test:

@@ -53,6 +53,15 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "More than 1% of readings wait over 3 s for their seal." }
+      - alert: QuorumHangsOnOneRelay
+        expr: count by (job) (tidewatch_weak_points > 0) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The loss of one node or link would cut off the quorum. The nodes' status names it." }
+      - alert: BackhaulFull
+        expr: max by (job) (avg_over_time((tidewatch_shared_queue_seconds > bool 0)[10m:])) > 0.5
+        labels: { severity: ticket }
+        annotations: { summary: "A backhaul or a relay is full, and the log runs slower. The nodes' status says where." }
       - alert: NodeCaughtForging
         expr: max by (job) (max_over_time(tidewatch_banned_nodes[15m])) > 0
         labels: { severity: ticket }

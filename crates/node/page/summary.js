@@ -61,8 +61,9 @@ function showLog({ status, history, unheardMs, isStale }) {
   tile("log", count(status.log_size), isStale ? `last ${sealed}` : `${count(rate)} a second · ${sealed}`, isStale ? "bad" : "");
 }
 
-function showMargin({ status: { margin, nodes, quorum }, condition }) {
-  const voting = quorum + margin;
+function showMargin({ status: { margin, nodes, quorum, protocol }, condition }) {
+  // Voters that hang on one relay make the margin less than their count does.
+  const voting = margin < 0 ? quorum + margin : Math.max(protocol.voters.length, quorum + margin);
   const atMost = margin < 0 ? "at most " : "";
   const tone = margin < 0 ? "bad" : margin <= (nodes - quorum) / 3 ? "warn" : "good";
   if (condition === "unreachable") tile("margin", "?", "The node does not say");

@@ -64,6 +64,7 @@ pub use release::{PROTOCOL_COMMAND, Program, Release};
 pub use retention::owe_all_checks;
 pub use running::Parts;
 pub use service::intake::Waits;
+pub use service::links::WeakPoints;
 pub use service::run::refusal_reason;
 pub use service::status::{DiskCounts, NodeStatus};
 pub use service::updates::answers as light_answers;

@@ -101,6 +101,13 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
         "Peers that are reached only through other nodes",
         status.counts.relayed_peers as f64,
     );
+    let weak_points = status.weak_points.nodes.len() + status.weak_points.links.len();
+    gauge("weak_points", "Nodes and links whose loss alone would cut off the quorum", weak_points as f64);
+    gauge(
+        "shared_queue_seconds",
+        "The wait at a full backhaul or relay for which the node slows the log, or 0",
+        protocol.shared_queue.as_ref().map_or(0.0, |queue| queue.wait_ms as f64 / 1e3),
+    );
     gauge("banned_nodes", "Peers caught forging", protocol.banned.len() as f64);
     gauge(
         "equivocating_sensors",

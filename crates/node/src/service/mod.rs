@@ -8,6 +8,7 @@ pub(crate) mod comparison;
 pub(crate) mod enrolment;
 pub(crate) mod group;
 pub(crate) mod intake;
+pub(crate) mod links;
 pub(crate) mod nonces;
 pub(crate) mod pace;
 pub(crate) mod recency;

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::intake::Waits;
+use super::links::{WeakPoints, margin_within, queue_alarm};
 use super::recency::Recency;
 use crate::archives::RetentionStatus;
 use crate::bridge::{ROLL_CALL_EVERY, Request, STUCK_AFTER, Snapshot, Viewer};
@@ -55,8 +56,11 @@ pub struct NodeStatus {
     pub nodes: usize,
     /// How many of them make a quorum.
     pub quorum: usize,
-    /// How many of the nodes whose votes count now could be lost: below 0, there is no quorum.
+    /// How many of the nodes whose votes count now could be lost, allowing for those that hang on one relay: below 0, there is no quorum.
     pub margin: i64,
+    /// The nodes and links whose loss alone would cut off the quorum.
+    #[serde(default)]
+    pub weak_points: WeakPoints,
     /// Its wall clock, in milliseconds since 1970.
     pub time_ms: u64,
     /// Time since its start.
@@ -171,6 +175,10 @@ impl Api {
         summary.extend(snapshot.strangers.iter().map(|sentence| format!(" {sentence}")));
         let (health, retention) = (self.log.health(), self.archives.status());
         summary.extend(retention.iter().filter_map(RetentionStatus::alarm).map(|alarm| format!(" {alarm}")));
+        let weak_points = WeakPoints::among(&snapshot.cuts, params.quorum());
+        let roster = &snapshot.place.standing.roster;
+        let queue = protocol.shared_queue.as_ref().and_then(|queue| queue_alarm(queue, roster));
+        summary.extend(weak_points.alarm().into_iter().chain(queue).map(|alarm| format!(" {alarm}")));
         let outdated = (params.protocol == 1).then(|| PROTOCOL_1.to_owned());
         let roster_faults = Vec::from_iter(outdated.into_iter().chain(self.comparison.alarm()));
         summary.extend(self.archives.waits().map(|sentence| format!(" {sentence}")));
@@ -197,7 +205,8 @@ impl Api {
             epoch: params.epoch,
             nodes: params.nodes,
             quorum: params.quorum(),
-            margin: margin(&protocol, &params),
+            margin: margin_within(&snapshot.cuts, params.quorum(), margin(&protocol, &params)),
+            weak_points,
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,
             waits: self.intake.waits(),

@@ -5,7 +5,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tidewatch_client::api::path;
 use tidewatch_client::{Http, HttpError};
-use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
+use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus, WeakPoints};
 use tidewatch_proof::{NodeId, Roster, address};
 
 use crate::output::say;
@@ -137,18 +137,24 @@ fn as_table(asked: &[Asked]) -> Vec<String> {
     let width = asked.iter().map(|(url, _)| url.len()).max().unwrap_or(0);
     let header = format!("{:width$}  node  condition          entries  seal age  margin", "url");
     let rows = asked.iter().map(|(url, status)| match status {
-        Ok(NodeStatus { status, condition, margin, summary, .. }) => format!(
+        Ok(all @ NodeStatus { status, condition, margin, summary, .. }) => format!(
             "{url:width$}  {:>4}  {:13}  {:>11}  {:>6.1} s  {margin:>+6}{}",
             seat(status.node),
             condition.name(),
             status.log_size,
             status.seal_age_ms as f64 / 1000.0,
-            if *condition == Condition::Healthy { String::new() } else { format!("  {summary}") }
+            if is_remarkable(all) { format!("  {summary}") } else { String::new() }
         ),
         Err(error @ HttpError::OtherNetwork { .. }) => format!("{url:width$}     -  {error}"),
         Err(error) => format!("{url:width$}     -  no answer: {error}"),
     });
     std::iter::once(header).chain(rows).collect()
+}
+
+fn is_remarkable(status: &NodeStatus) -> bool {
+    status.condition != Condition::Healthy
+        || status.weak_points != WeakPoints::default()
+        || status.protocol.shared_queue.is_some()
 }
 
 /// The roster also names the nodes that do not answer.
