@@ -52,7 +52,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		seed      = flags.Uint64("seed", 1, "draws the faults and the load")
 		spells    = flags.Int("spells", 8, "how many spells of faults chaos, lull, dry, ailing, handover and wayout have")
 		period    = flags.Duration("period", 2*time.Second, "the time between a gauge's readings in outages and power")
-		hold      = flags.Duration("hold", 6*time.Second, "how long each fault lasts in outages, power and quiet")
+		hold      = flags.Duration("hold", 6*time.Second, "how long each fault lasts in outages, power, quiet and mesh")
 		wire      = flags.Bool("wire", false, "replay datagrams, and in the plans with spells also delay them")
 		erratic   = flags.Bool("erratic", false, "slow the nodes' disks by fits and starts, and make their clocks jump about")
 		office    = flags.Bool("office", false, "add packs, light and unsealed followers, histories and an archive, as the plan flood has")
@@ -66,6 +66,8 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		return fmt.Errorf("there is no plan %q", *name)
 	case *nodes < 4 || *nodes > 200 || plan.HasTwins && *nodes%3 != 1:
 		return errors.New("a valley has 4 to 200 nodes, and one with twins has 3f + 1")
+	case plan.Sites > 0 && *nodes < 7:
+		return errors.New("a valley with sites has 7 nodes or more")
 	case plan.Upgrade && site.Earlier == "":
 		return errors.New("the plan upgrade needs -earlier")
 	case *doctoring && !doctor.HasLies(*name):

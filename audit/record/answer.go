@@ -28,9 +28,12 @@ type Answer struct {
 	Readings []ListedReading `json:",omitzero"`
 	Gaps     []ListedGap     `json:",omitzero"`
 
-	Condition, Summary string                `json:",omitzero"`
-	Protocol           *Protocol             `json:",omitzero"`
-	Retention          struct{ Floor int64 } `json:",omitzero"`
+	Condition, Summary string                    `json:",omitzero"`
+	Protocol           *Protocol                 `json:",omitzero"`
+	Margin             int                       `json:",omitzero"`
+	LogSize            int64                     `json:"log_size,omitzero"`
+	WeakPoints         *struct{ Links [][2]int } `json:"weak_points,omitzero"`
+	Retention          struct{ Floor int64 }     `json:",omitzero"`
 }
 
 // Outcome is what became of one entry.
@@ -65,7 +68,8 @@ type ListedGap struct {
 type Protocol struct {
 	Authors     []*int // A lane has none during an election.
 	Banned      []int
-	JournalLost bool `json:"journal_lost"`
+	JournalLost bool                   `json:"journal_lost"`
+	SharedQueue *struct{ Nodes []int } `json:"shared_queue,omitzero"`
 }
 
 // Flat moves the answer's main receipt, if it is nested, to where other answers have theirs.

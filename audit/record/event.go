@@ -227,15 +227,24 @@ type Weather struct {
 	Mute   []int // processes that nobody hears
 	Aloof  []int // nodes that hear only each other, and are heard by all
 	Hidden []int // nodes whose API the project's own programs cannot reach
+
+	Reach        int   // if not 0, a node hears only those that are at most so many places away
+	Swallow      []int // nodes that pass on only the small packets of others, so that a route through them seems to work
+	BackhaulKbit int   // if not 0, the rate of the link between each site and the next, in each direction
 }
 
+// BackhaulQueueMs is the longest wait at a backhaul.
+const BackhaulQueueMs = 400
+
 // LongestMs is the most that a datagram is delayed.
-func (w *Weather) LongestMs() int { return w.Delay + w.Jitter + SatelliteMs*min(1, len(w.Far)) }
+func (w *Weather) LongestMs() int {
+	return w.Delay + w.Jitter + SatelliteMs*min(1, len(w.Far)) + 2*BackhaulQueueMs*min(1, w.BackhaulKbit)
+}
 
 // Parts says whether some node cannot hear another.
 func (w *Weather) Parts() bool { return w.Cut || len(w.Deaf)+len(w.Mute)+len(w.Aloof) > 0 }
 
 // IsFair says whether nothing at all is amiss.
 func (w *Weather) IsFair() bool {
-	return !w.Parts() && !w.Mixed && w.Loss+w.LongestMs()+len(w.Thin)+len(w.Side)+len(w.Hidden) == 0
+	return !w.Parts() && !w.Mixed && w.Loss+w.LongestMs()+len(w.Thin)+len(w.Side)+len(w.Hidden)+w.Reach+len(w.Swallow) == 0
 }

@@ -44,6 +44,7 @@ type Setup struct {
 	Seed         uint64
 	Size, Gauges int // how many nodes, and how many honest gauges
 	Load         Load
+	Sites        int  // how many stretches of the valley the roster names, if any
 	PeriodMs     int  // between the readings of a gauge, under a bulk load
 	Untimed      bool // only the promises in which time has no part are judged
 
@@ -122,3 +123,6 @@ func (s *Setup) SignsUnseen(sensor int) bool {
 	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Office, 1, 0) + kit.If(s.Liars, len(Tools), 0)
 	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()
 }
+
+// SiteOf numbers a node's site, from upstream.
+func (s *Setup) SiteOf(node int) int { return node % s.Size * s.Sites / s.Size }

@@ -126,8 +126,11 @@ func (v *Valley) assembleRoster() {
 	program, parts := v.version(&v.NodesAreEarlier), v.File("parts")
 	kit.Check(os.Mkdir(parts, 0o755))
 	for node := range v.Size {
-		front := kit.If(slices.Contains(v.Fronted(), node), "--http http://"+FrontHTTP(node), "")
-		kit.Sh(`'%s' keygen node --key %s/node.key --udp %s --km %d %s > %s/%[4]d.toml`, program, v.Home(node), v.UDP(node), node, front, parts)
+		more := kit.If(slices.Contains(v.Fronted(), node), "--http http://"+FrontHTTP(node), "")
+		if v.Sites > 0 {
+			more += fmt.Sprint(" --site site-", v.SiteOf(node))
+		}
+		kit.Sh(`'%s' keygen node --key %s/node.key --udp %s --km %d %s > %s/%[4]d.toml`, program, v.Home(node), v.UDP(node), node, more, parts)
 	}
 	v.GaugesPart("parts/gauges.toml", 0, v.Keys...)
 	if v.Changes {

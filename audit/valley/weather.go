@@ -56,6 +56,11 @@ func (v *Valley) filter(p int, w record.Weather) []string {
 	isSecond := func(p int) bool { return kit.If(v.IsTwin(p), p >= v.Size, slices.Contains(w.Side, p)) }
 	for _, peer := range v.hostsInUse() {
 		isParted := isSecond(p) != isSecond(peer) && (w.Cut || v.IsTwin(peer) && !w.Mixed)
+		isParted = isParted || w.Reach > 0 && max(p-peer, peer-p) > w.Reach
+		if slices.Contains(w.Swallow, peer) {
+			// A forwarded packet begins with 0xffff, and has its source's number, low byte first, two bytes further on.
+			add("in", "ip saddr %s udp length > 200 @th,64,16 == 0xffff @th,96,16 != %d drop", address(peer), peer<<8)
+		}
 		if isParted || slices.Contains(w.Mute, peer) || slices.Contains(w.Aloof, p) && !slices.Contains(w.Aloof, peer) {
 			add("in", "ip saddr %s drop", address(peer))
 		}

@@ -2,6 +2,7 @@ package valley
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -49,11 +50,12 @@ type wire struct {
 	socket int
 	ports  []int
 	lock   sync.Mutex
-	kept   [][2][]frame // for each receiver: any frames, and those that came just after one of its starts
+	kept   [][2][]frame       // for each receiver: any frames, and those that came just after one of its starts
+	freeAt map[[2]int]float64 // when the backhaul from one site to the next will have sent all that it holds
 }
 
 func (v *Valley) tapWire() {
-	w := &wire{Valley: v, socket: openTap(), kept: make([][2][]frame, len(v.hosts))}
+	w := &wire{Valley: v, socket: openTap(), kept: make([][2][]frame, len(v.hosts)), freeAt: map[[2]int]float64{}}
 	for _, p := range v.Processes() {
 		w.ports = append(w.ports, kit.Must(net.InterfaceByName(fmt.Sprint("v", p))).Index)
 	}
@@ -71,6 +73,21 @@ func (w *wire) inject(f frame) {
 
 func (w *wire) ageMs(p int) int64 { return int64(record.Now()) - w.hosts[p].startedAt.Load() }
 
+// cross queues a frame at each backhaul on its way, and says how long it takes, unless one of them is full.
+func (w *wire) cross(f frame, kbit int) (ms float64, passes bool) {
+	now, site, goal := record.Now(), w.SiteOf(f.sender()), w.SiteOf(f.receiver())
+	at := now
+	for kbit > 0 && site != goal {
+		link := [2]int{site, site + cmp.Compare(goal, site)}
+		if w.freeAt[link] > at+record.BackhaulQueueMs {
+			return 0, false
+		}
+		at = max(at, w.freeAt[link]) + float64(8*len(f))/float64(kbit)
+		w.freeAt[link], site = at, link[1]
+	}
+	return at - now, true
+}
+
 func (w *wire) listen() {
 	for dice, buffer := w.Dice(9020), make([]byte, 2000); ; {
 		size, _, err := unix.Recvfrom(w.socket, buffer, 0)
@@ -83,7 +100,9 @@ func (w *wire) listen() {
 			if slices.Contains(weather.Far, f.sender()) || slices.Contains(weather.Far, f.receiver()) {
 				ms += record.SatelliteMs
 			}
-			time.AfterFunc(time.Duration(ms*1e6), func() { w.inject(f) })
+			if waitMs, passes := w.cross(f, weather.BackhaulKbit); passes {
+				time.AfterFunc(time.Duration((ms+waitMs)*1e6), func() { w.inject(f) })
+			}
 		}
 		w.lock.Lock()
 		if kept := &w.kept[f.receiver()][kit.If(w.ageMs(f.receiver()) < 200, 1, 0)]; len(*kept) < 2000 {
