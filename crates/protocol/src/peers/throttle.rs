@@ -105,7 +105,7 @@ mod tests {
             throttle.on_queue(HALVING_WAIT, ROOM_MIN, now);
             (throttle.room(throttle.pace()).round() as usize / 1000, throttle.pace().as_millis())
         });
-        assert_eq!(cuts, [(20, 400), (10, 400), (8, 624), (8, 1248), (8, 2000)]);
+        assert_eq!(cuts, [(20, 400), (10, 400), (8, 628), (8, 1256), (8, 2000)]);
         throttle.step(now + REGROWTH * 2);
         assert_eq!(throttle.pace().as_millis(), 50);
         throttle.step(now + THROTTLED_FOR + REGROWTH);

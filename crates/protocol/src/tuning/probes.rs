@@ -47,9 +47,10 @@ pub(crate) const LONGER_PATH_PARTS: u32 = 6;
 /// A peer that is held up counts as held up for longer once it has left so many probes unanswered. A site needs more.
 pub(crate) const UNANSWERED_MAX: usize = 4;
 
-/// A wide survey asks about so many peers, and this many of each site at least.
+/// A wide survey asks about so many peers, and this many of each site at least. With a third lying and a fifth lost, one
+/// site in a hundred then seems held up.
 pub(crate) const WIDE_SURVEY_PEERS: usize = 24;
-pub(crate) const SITE_SPEAKERS_MIN: usize = 3;
+pub(crate) const SITE_SPEAKERS_MIN: usize = 5;
 
 /// A node that has no lane waits this long for each node of the valley between two wide surveys. What they add to a
 /// backhaul then does not grow with the valley.
