@@ -177,3 +177,4 @@ In the order of their writing: the later ones revise the earlier.
 | [shared-queues](shared-queues.md) | What should nodes do when a link that they share is full? |
 | [catching-up-at-home](catching-up-at-home.md) | How does a site that comes back fetch its history only once? |
 | [weak-points](weak-points.md) | How can the margin count links? |
+| [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
