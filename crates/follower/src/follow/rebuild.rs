@@ -102,7 +102,7 @@ impl Rebuild {
         rules: Vec<(Rule, Standing)>,
     ) -> Box<Self> {
         let (end, reach_ms) =
-            (*source.head.borrow(), rules.iter().map(|(rule, _)| rule.reach_ms()).max().unwrap_or(0));
+            (source.start, rules.iter().map(|(rule, _)| rule.reach_ms()).max().unwrap_or(0));
         let mut from = end.saturating_sub(ENTRIES_MIN).max(start);
         let ruled_out = source.first_ruled_out(&rules, from).await;
         for anchor in [end].into_iter().chain(ruled_out.map(|index| index + 1)) {

@@ -22,6 +22,8 @@ pub(super) struct Watches {
     /// Those among them whose rebuild goes on from the cache.
     cached: Vec<String>,
     recent: VecDeque<Stretch>,
+    /// What the stand-ins are to take only if their rebuild is late.
+    deferred: Vec<Stretch>,
     /// The log time at the head. A light rebuild may have passed over the mark that brought it.
     pub(super) time: LogTime,
 }
@@ -95,7 +97,24 @@ impl Watches {
     }
 
     pub(super) fn take(&mut self, stretch: &Stretch, mut raise: impl FnMut(&Rule, Alert)) {
-        for watch in &mut self.all {
+        let deferred = std::mem::take(&mut self.deferred);
+        for watch in self.all.iter_mut().filter(|it| self.stand_ins.contains(&it.rule().name)) {
+            for stretch in deferred.iter().chain([stretch]) {
+                stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
+            }
+        }
+        self.take_settled(stretch, raise);
+    }
+
+    /// The same for entries that cannot wait for a rebuild's head start, since it has yet to begin. A stand-in that took them
+    /// would raise alerts which other followers lack.
+    pub(super) fn defer(&mut self, stretch: &Stretch, raise: impl FnMut(&Rule, Alert)) {
+        self.deferred.push(stretch.clone());
+        self.take_settled(stretch, raise);
+    }
+
+    fn take_settled(&mut self, stretch: &Stretch, mut raise: impl FnMut(&Rule, Alert)) {
+        for watch in self.all.iter_mut().filter(|it| !self.stand_ins.contains(&it.rule().name)) {
             stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
         }
         self.time = self.time.max(stretch.time);

@@ -118,7 +118,9 @@ impl Alert {
 
     pub(super) fn verdict(&self, are_seals_in_doubt: bool) -> String {
         let verdict = self.finding(are_seals_in_doubt);
-        self.under.as_ref().map_or_else(|| verdict.clone(), |under| format!("{verdict} {under}"))
+        self.under
+            .as_ref()
+            .map_or_else(|| verdict.clone(), |under| format!("{}. {under}", verdict.trim_end_matches('.')))
     }
 
     fn finding(&self, are_seals_in_doubt: bool) -> String {

@@ -34,6 +34,7 @@ pub(super) async fn check(
         let (book, mut refusal) = (book_at(index), entries.as_ref().err().cloned());
         for act in &versions[first..] {
             match under(alert, roster, act, book.as_ref().map_err(|why| *why), sources).await {
+                Ok(()) if alert.under.is_some() && !alert.is_verified() => {}
                 Ok(()) => {
                     alert.under = book_at(act.index + 1).ok().map(|it| origin(roster, &it, act.index > index))
                 }

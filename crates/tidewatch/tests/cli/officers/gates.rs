@@ -168,3 +168,21 @@ fn a_rule_on_a_low_value_says_so_and_takes_over_no_flood_from_its_mirror() {
     site.submit(0, "level=0.7");
     follower.wait_until_said("The level is back to 0.6 m or more at gauge-0 (0.7 m).");
 }
+
+/// A light follower gets the readings after the approval together with it, and a whole one in a later round.
+#[test]
+fn a_river_that_is_above_a_new_threshold_has_the_same_one_alert_from_every_follower() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    site.submit(0, "level=2.5");
+    adopt(&site, &level(0, 2));
+    site.submit(0, "level=2.6");
+    let _followers =
+        [follow(&site, "light", "--logged-rules"), follow(&site, "whole", "--logged-rules --whole-log")];
+    expect(&site, &["light", "whole"], ALERT, "gauge-0");
+    site.submit(0, "level=1");
+    expect(&site, &["light", "whole"], CLEAR, "");
+    let [light, whole] = ["light", "whole"].map(|name| documents(&site, name, 2));
+    assert!(light == whole && light.len() == 2, "{light:?} {whole:?}");
+    site.run(&format!("verify light/{} light/{}", light[0], light[1]), "");
+}
