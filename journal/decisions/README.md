@@ -178,3 +178,4 @@ In the order of their writing: the later ones revise the earlier.
 | [catching-up-at-home](catching-up-at-home.md) | How does a site that comes back fetch its history only once? |
 | [weak-points](weak-points.md) | How can the margin count links? |
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
+| [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |

@@ -68,6 +68,9 @@ pub(super) struct Rebuild {
     /// The first index that its watches have not seen.
     pub(super) next: u64,
     pub(super) watches: Vec<(Watch, Found)>,
+    /// What it has read past a switch of the rules, and holds back. A take-over at the switch's own index gives every
+    /// follower the same documents, wherever its head was.
+    pub(super) rest: Option<Vec<Stretch>>,
     source: Source,
 }
 
@@ -90,6 +93,7 @@ impl Rebuild {
         Box::new(Self {
             next,
             watches: watches.into_iter().map(|it| (it, Found::default())).collect(),
+            rest: None,
             source,
         })
     }
@@ -117,7 +121,8 @@ impl Rebuild {
         let begin = |(rule, told)| {
             (Watch::new(rule, from), Found { cited: Cited::new(&told, from), ..Found::default() })
         };
-        Box::new(Self { next: from, watches: rules.into_iter().map(begin).collect(), source })
+        let rest = (end < *source.head.borrow()).then(Vec::new);
+        Box::new(Self { next: from, watches: rules.into_iter().map(begin).collect(), rest, source })
     }
 
     /// Reads as far as the follower has by now.
@@ -157,12 +162,32 @@ impl Rebuild {
     }
 
     pub(super) fn take(&mut self, stretch: &Stretch) {
+        let start = self.source.start;
+        match self.rest.as_mut().filter(|_| stretch.end() > start) {
+            Some(rest) => {
+                let mut before = stretch.clone();
+                rest.push(before.split_off(start.max(stretch.from)));
+                if stretch.from < start {
+                    self.run(&before, self.next);
+                }
+            }
+            None => self.run(stretch, self.next),
+        }
+        self.next = stretch.end();
+    }
+
+    /// Takes what it has held back, and holds back no more.
+    pub(super) fn take_rest(&mut self) {
+        self.rest.take().into_iter().flatten().for_each(|stretch| self.run(&stretch, 0));
+    }
+
+    fn run(&mut self, stretch: &Stretch, from: u64) {
         let roster = self.source.reader.roster();
         for (watch, found) in &mut self.watches {
             watch.follow(&roster);
             watch.heed(&self.source.book.borrow());
             for alert in
-                stretch.run_and_look(watch, self.next, |it, record| found.cited.look_at(it.rule(), record))
+                stretch.run_and_look(watch, from, |it, record| found.cited.look_at(it.rule(), record))
             {
                 if alert.at.index >= self.source.start && found.since_start.len() < MISSED_MAX {
                     found.since_start.push(alert.clone());
@@ -170,7 +195,6 @@ impl Rebuild {
                 found.last.insert(alert.gauge, alert);
             }
         }
-        self.next = stretch.end();
     }
 }
 

@@ -137,11 +137,16 @@ impl Watches {
         outbox: &Outbox,
         mut raise: impl FnMut(&Rule, Alert),
     ) {
+        if self.deferred.is_empty() {
+            rebuild.take_rest();
+        }
+        let rest = rebuild.rest.take().unwrap_or_default();
+        let time = self.deferred.first().filter(|_| !rest.is_empty()).map_or(self.time, |it| it.time);
         let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
         for (mut watch, Found { mut last, mut since_start, cited }) in rebuild.watches {
-            if self.time != LogTime::NONE {
-                last.extend(watch.pass(self.time).into_iter().map(|alert| (alert.gauge, alert)));
+            if time != LogTime::NONE {
+                last.extend(watch.pass(time).into_iter().map(|alert| (alert.gauge, alert)));
             }
             // A silence shares its place with the all-clear before it, under another identifier.
             let (name, is_silence) = (watch.rule().name.clone(), watch.rule().take == Take::Silence);
@@ -165,6 +170,9 @@ impl Watches {
             Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
                 .iter()
                 .for_each(|it| watch.withdraw(it));
+            for stretch in &rest {
+                stretch.run(&mut watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
+            }
             *stand_in = watch;
             self.stand_ins.retain(|it| *it != name);
         }

@@ -186,3 +186,18 @@ fn a_river_that_is_above_a_new_threshold_has_the_same_one_alert_from_every_follo
     assert!(light == whole && light.len() == 2, "{light:?} {whole:?}");
     site.run(&format!("verify light/{} light/{}", light[0], light[1]), "");
 }
+
+#[test]
+fn the_all_clear_that_a_higher_threshold_brings_is_at_the_first_reading_after_it_for_every_follower() {
+    let site = staffed();
+    adopt(&site, &level(0, 2));
+    site.submit(0, "level=2.5");
+    adopt(&site, &level(0, 3));
+    let first = site.submit(0, "level=2.6")["index"].clone();
+    site.submit(0, "level=2.7");
+    let _followers =
+        [follow(&site, "light", "--logged-rules"), follow(&site, "whole", "--logged-rules --whole-log")];
+    for name in ["light", "whole"] {
+        assert!(documents(&site, name, 2)[1].ends_with(&format!("-{first}-r.xml")), "{name}");
+    }
+}
