@@ -35,6 +35,7 @@ The rule is that one officer can add only doubt or words.
 - I gave officers a gauge's allowance, thinking that a rules file needs the burst. But a silent writer saves up a day's worth, and every command and every evidence reads all statements. A thief could have added 864,000 entries a day for ever. It is now 8,640.
 - I meant followers to switch at the end of the approval's round. A light follower does not see most marks, so that is no index that all know. They switch at the approval itself, and only the reading back waits for a mark.
 - I thought that switching at one index gave one set of documents. On seven nodes with readings flowing, a light and a whole follower shared 6 of their 8 and 7, for two reasons. A light follower gets later readings together with the approval, and its stand-in raised an alert of its own on them. With that mended they had 8 each and shared only 3, since each took over the standing alerts wherever its own head was. They now take over at the approval's index, and share 8 of 8.
+- I let a light follower go on to its next mark after a switch. While it catches up, that mark can lie past the next version too, and it then had no alert at all under the one between. It now stops at the approval.
 - I expected `clear` at the first reading after a suspension. The engine asks for a second upload after any long silence, which is right here too.
 
 ## How a follower switches

@@ -71,9 +71,13 @@ impl Gate {
         behind.into_iter().for_each(|behind| self.start_rebuilds(behind, next));
     }
 
+    pub(super) fn wanted_scope(&self, roster: &Roster) -> Scope {
+        scope(self.given.as_ref(), self.outputs.wordings().present.as_ref(), roster)
+    }
+
     /// What has been read under another scope and not yet taken is read again.
     pub(super) fn rescope(&mut self, roster: &Roster) {
-        let scope = scope(self.given.as_ref(), self.outputs.wordings().present.as_ref(), roster);
+        let scope = self.wanted_scope(roster);
         self.scoped_in = roster.params().epoch;
         if let Some(next) = self.bookmark.next.filter(|_| scope != self.scope) {
             let options = FollowOptions { from: Some(next), stale_after: self.stale_after };
