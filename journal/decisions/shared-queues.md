@@ -54,6 +54,7 @@ And a survey whose few near replies were lost cut the node's own rate to its lea
 | The ten nodes, queue of 1 s, no site named | 53, 61, 60 s | 2.2, 4.1, 5.2, 2.9 s, with a median of 1.1 s |
 | The same, with sites named | | 4.0, 4.0, 1.9, 3.1 s, with a median of 0.6 s |
 | Ten real nodes behind `tc` at 500 kbit/s and 250 ms, no site named, on a machine seven times overloaded | nothing saved | 3.02 and 2.85 s in two runs, with medians of 1.7 and 1.3 s |
+| `thin-backhaul` on real nodes on that machine, with sites named | 4.5 s, and about 60 s with a queue of 1 s | 1.6 s, and 7.0 s with a median of 0.8 s |
 | A chain of seven on uplinks of 2 Mbit/s | 6.4, 5.8, 10.8 s | 2.4 to 6.1 s in ten seeds |
 | 20 nodes in four sites on 3 Mbit/s with a queue of 1 s, at 1,000 readings a second | | 13 to 18 s, and all saved |
 
