@@ -18,7 +18,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, USER_AGENT};
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewatch_disk::durable;
 use tidewatch_net::{Dialer, Target, is_local};
 use tidewatch_proof::Roster;
@@ -70,6 +70,8 @@ struct Queue {
 #[derive(Clone)]
 struct Parcel {
     identifier: String,
+    /// Its rule and gauge, as its body has them.
+    about: Option<[Value; 2]>,
     /// Its body, until its file has that.
     unfiled: Option<Bytes>,
     refused_at: Option<Instant>,
@@ -154,7 +156,8 @@ impl Courier {
             let parts = name.strip_suffix(".json").and_then(|it| it.split_once('-'));
             if let Some((Ok(number), identifier)) = parts.map(|(number, rest)| (number.parse(), rest.into()))
             {
-                queue.waiting.insert(number, Parcel { identifier, unfiled: None, refused_at: None });
+                let about = fs::read(file.path()).ok().and_then(|body| about(&body));
+                queue.waiting.insert(number, Parcel { identifier, about, unfiled: None, refused_at: None });
             }
         }
         Ok(Self { to, folder, queue: queue.into(), arrival: Default::default(), filing: Default::default() })
@@ -180,8 +183,9 @@ impl Courier {
         let filed = blocking(write).await;
         let mut queue = self.queue();
         if filed.is_ok() || queue.waiting.values().filter(|it| it.unfiled.is_some()).count() < IN_MEMORY_MAX {
-            let unfiled = filed.is_err().then_some(body);
-            queue.waiting.insert(number, Parcel { identifier, unfiled, refused_at: None });
+            let (about, unfiled) = (about(&body), filed.is_err().then_some(body));
+            queue.waiting.insert(number, Parcel { identifier, about, unfiled, refused_at: None });
+            queue.earlier(number).for_each(|(_, it)| it.refused_at = None);
             self.arrival.notify_one();
         }
         filed
@@ -195,7 +199,7 @@ impl Courier {
                 timeout(PAUSES.1, self.arrival.notified()).await.ok();
                 continue;
             };
-            match self.deliver(number, &parcel).await {
+            match self.deliver(number, &parcel, notify).await {
                 Ok(()) => {
                     pause = PAUSES.0;
                     if trouble.end() {
@@ -218,11 +222,14 @@ impl Courier {
         }
     }
 
-    async fn deliver(&self, number: u64, parcel: &Parcel) -> Result<(), Failure> {
+    async fn deliver(&self, number: u64, parcel: &Parcel, notify: &Notify) -> Result<(), Failure> {
         let (path, unfiled) = (self.file(number, &parcel.identifier), parcel.unfiled.clone());
         let file = path.clone();
         match blocking(move || unfiled.map_or_else(|| fs::read(file).map(Bytes::from), Ok)).await {
-            Ok(body) => self.to.post(&parcel.identifier, body).await?,
+            Ok(body) => {
+                self.to.post(&parcel.identifier, body).await?;
+                self.set_aside_before(number, notify).await;
+            }
             // The operator has withdrawn it.
             Err(why) if why.kind() == io::ErrorKind::NotFound => {}
             Err(why) => return Err(Failure::Refused(why.to_string())),
@@ -232,6 +239,21 @@ impl Courier {
         blocking(move || fs::remove_file(path)).await.ok();
         self.queue().finish(number);
         Ok(())
+    }
+
+    /// Gives up the refused alerts that this one has passed. The receiver would take the last to arrive for the present.
+    async fn set_aside_before(&self, number: u64, notify: &Notify) {
+        let _filing = self.filing.lock().await;
+        let passed =
+            Vec::from_iter(self.queue().earlier(number).map(|(at, it)| (*at, it.identifier.clone())));
+        for (number, identifier) in passed {
+            let path = self.file(number, &identifier);
+            blocking(move || fs::rename(&path, path.with_added_extension("passed"))).await.ok();
+            self.queue().finish(number);
+            notify(format!(
+                "{identifier} is posted no more, since the webhook refused it and took a later one"
+            ));
+        }
     }
 
     fn file(&self, number: u64, identifier: &str) -> PathBuf {
@@ -253,6 +275,12 @@ impl Queue {
         }
     }
 
+    /// Those that wait before this one, and are of its rule and gauge.
+    fn earlier(&mut self, number: u64) -> impl Iterator<Item = (&u64, &mut Parcel)> {
+        let about = self.waiting.get(&number).and_then(|it| it.about.clone());
+        self.waiting.range_mut(..number).filter(move |(_, it)| about.is_some() && it.about == about)
+    }
+
     fn next(&self) -> Option<(u64, Parcel)> {
         let is_due = |it: &Parcel| it.refused_at.is_none_or(|at| at.elapsed() >= REFUSED_PAUSE);
         self.waiting.iter().find(|(_, it)| is_due(it)).map(|(number, it)| (*number, it.clone()))
@@ -271,6 +299,11 @@ fn make(folder: &Path) -> io::Result<()> {
         fs::File::open(folder.join(".."))?.sync_all()?;
     }
     Ok(())
+}
+
+fn about(body: &[u8]) -> Option<[Value; 2]> {
+    let body: Value = serde_json::from_slice(body).ok()?;
+    Some(["rule", "gauge"].map(|field| body[field].clone()))
 }
 
 fn body(roster: &Roster, (rule, gauge): &Subject, message: &Message, draft: Option<&Draft>) -> Bytes {

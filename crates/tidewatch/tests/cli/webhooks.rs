@@ -14,6 +14,15 @@ use tokio::runtime::Runtime;
 use crate::gates::{ALERT, CLEAR, FORD, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 
+const BOTH: &str = r#"sender = "floods@valley.example"
+[[rule]]
+name = "high"
+gauges = { gauge-0 = 0, gauge-1 = 1 }
+kind = "level"
+above = 2.0
+headline = "High water"
+"#;
+
 struct Receiver {
     /// Each body, with the status that it got.
     posts: Arc<Mutex<Vec<(Value, u16)>>>,
@@ -114,15 +123,53 @@ fn alerts_wait_in_order_through_kills_for_a_receiver_that_hangs_is_down_and_fail
 #[test]
 fn an_alert_whose_body_is_refused_holds_up_no_later_one_and_is_not_dropped() {
     let (site, address) = start();
-    let receiver = Receiver::start(address, |body, _| if body["event"] == "alert" { 413 } else { 200 });
+    let receiver = Receiver::start(address, |body, _| if body["gauge"] == "gauge-0" { 413 } else { 200 });
+    site.write("ford.toml", BOTH);
     let mut follower = follow(&site, address);
-    flood_and_ebb(&site, &mut follower);
-    assert_eq!(events(&receiver.taken(1)), ["all-clear"]);
+    site.submit(0, "level=3");
+    site.submit(1, "level=3");
+    assert_eq!(receiver.taken(1)[0]["gauge"], "gauge-1");
     follower.wait_until_said("413");
     follower.stop();
     drop(receiver);
     let (receiver, _follower) = (Receiver::start(address, |_, _| 200), follow(&site, address));
-    assert_eq!(events(&receiver.taken(1))[0], "alert");
+    assert_eq!(receiver.taken(1)[0]["gauge"], "gauge-0");
+}
+
+#[test]
+fn a_refused_all_clear_never_arrives_after_the_next_alert() {
+    let (site, address) = start();
+    let receiver = Receiver::start(address, |body, _| if body["event"] == "alert" { 200 } else { 409 });
+    let mut follower = follow(&site, address);
+    flood_and_ebb(&site, &mut follower);
+    follower.wait_until_said("409");
+    site.submit(0, "level=4");
+    assert_eq!(events(&receiver.taken(2)), ["alert", "alert"]);
+    let endings = || {
+        let files = fs::read_dir(site.path("place.webhook")).unwrap().flatten();
+        Vec::from_iter(files.filter_map(|it| Some(it.path().extension()?.to_owned())))
+    };
+    eventually(
+        || format!("only a passed file in {:?}", endings()),
+        || (endings() == ["passed"]).then_some(()),
+    );
+    follower.stop();
+    drop(receiver);
+
+    let (receiver, _follower) = (Receiver::start(address, |_, _| 200), follow(&site, address));
+    site.submit(0, "level=1");
+    let ended =
+        || (1..3).map(|count| receiver.taken(count).remove(count - 1)).find(|it| it["event"] != "alert");
+    assert!(ended().unwrap()["index"].as_u64() > Some(site.index(2)));
+}
+
+#[test]
+fn an_alert_that_was_refused_once_still_comes_before_its_all_clear() {
+    let (site, address) = start();
+    let receiver = Receiver::start(address, |_, count| if count == 0 { 400 } else { 200 });
+    let mut follower = follow(&site, address);
+    flood_and_ebb(&site, &mut follower);
+    assert_eq!(events(&receiver.taken(2)), ["alert", "all-clear"]);
 }
 
 #[test]
