@@ -59,6 +59,12 @@ A source that handed rows straight to the spool, as MQTT's does, would have need
 
 A register's table, address and type have no defaults, since a wrong one gives a plausible number. Each poll makes a new connection, which costs a round trip, and leaves no late answer to pass for a new one.
 
+## What a second person's check found
+
+- A receiver refused an all-clear once with 409, took the next alert, and then got the old all-clear last, in a flood. The test of refusals had asserted only that nothing is dropped. To hold later alerts back would let one bad body silence a gauge. So a refused one is tried before each later one of its rule and gauge, and is set aside once such a one is taken.
+- A running feed made new tables between `createdb` and the restore of a dump. The dump's readings then failed to load, and its place became a second row. A feed that looked between a restore's tables and its rows ended for good. The test had imitated a restore with `update` and `delete`. A run now makes tables only once, and waits for a place.
+- After a restore of the valley that lost entries, the feed stopped, and nothing named a cure. The manual now has one. The feed does not delete those rows by itself, since they may be the last copy.
+
 ## Size
 
 About 1,300 lines of source came, and none went.

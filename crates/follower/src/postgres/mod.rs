@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::SinkExt;
-use tidewatch_client::{Event, FollowOptions, Follower, Reader};
+use tidewatch_client::{Event, FollowOptions, Follower, Reader, Stale};
 use tidewatch_proof::{Entry, Head, Seal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -46,6 +46,8 @@ enum Lapse {
     Silent(#[from] tokio::time::error::Elapsed),
     #[error("another feed has moved the place in `tidewatch_feed`")]
     Overtaken,
+    #[error("its tables are gone or have no place: restore them, or drop all three and start the feed again")]
+    Emptied,
     #[error("{0}")]
     Unfit(&'static str),
 }
@@ -69,9 +71,9 @@ struct Batch {
 ///
 /// It ends only if the database is another valley's. It waits through all else, and tells why.
 pub async fn feed(reader: Reader, database: Database, options: FollowOptions, notify: Notify) -> FollowError {
-    let mut trouble = Trouble::default();
+    let (mut trouble, mut may_create) = (Trouble::default(), true);
     loop {
-        let Err(lapse) = session(&reader, &database, options, &notify, &mut trouble).await;
+        let Err(lapse) = session(&reader, &database, options, &notify, &mut trouble, &mut may_create).await;
         match lapse {
             Lapse::Unfit(why) => return FollowError::Postgres(why),
             lapse => trouble.tell(&notify, format!("readings wait for PostgreSQL: {lapse}")),
@@ -86,9 +88,11 @@ async fn session(
     options: FollowOptions,
     notify: &Notify,
     trouble: &mut Trouble,
+    may_create: &mut bool,
 ) -> Result<Infallible, Lapse> {
     let (mut client, _connection) = timeout(PATIENCE, database.connect()).await??;
-    let place = timeout(PATIENCE, open(&mut client, reader)).await??;
+    let place = timeout(PATIENCE, open(&mut client, reader, *may_create)).await??;
+    *may_create = false;
     let (held, seal) = place.held.unwrap_or_default();
     seal.iter().for_each(|seal| reader.recall_seal(seal));
     let options = FollowOptions { from: place.next.or(options.from), ..options };
@@ -141,6 +145,10 @@ async fn read_log(mut follower: Follower, reader: &Reader, pages: mpsc::Sender<B
         }
         match follower.next().await {
             Event::Entries { from, entries: page, .. } => entries = (from, page),
+            Event::Stale(why @ Stale::Forked(_)) => notify(format!(
+                "PostgreSQL gets no more readings, since {why}. After a restore of the valley, set the database back as \
+                 docs/exports.md says"
+            )),
             Event::Stale(why) => {
                 trouble.tell(notify, format!("PostgreSQL may lack the newest readings: {why}"))
             }
@@ -151,17 +159,26 @@ async fn read_log(mut follower: Follower, reader: &Reader, pages: mpsc::Sender<B
 }
 
 /// Makes the tables unless they are there, and reads the place.
-async fn open(client: &mut Client, reader: &Reader) -> Result<Place, Lapse> {
+///
+/// A backup is restored into a database without tables, and new ones would make that fail. So a run makes them only once.
+async fn open(client: &mut Client, reader: &Reader, may_create: bool) -> Result<Place, Lapse> {
     let (work, network) = (begin(client).await?, hex::encode(reader.roster().params().network));
     // A role that may only write must not be asked to create anything.
     if work.query_one("select to_regclass('tidewatch_feed') is null", &[]).await?.try_get(0)? {
+        if !may_create {
+            return Err(Lapse::Emptied);
+        }
         work.batch_execute(include_str!("tables.sql")).await?;
         work.execute("insert into tidewatch_feed (network) values ($1)", &[&network]).await?;
     }
     let rows = work.query("select network, next, held from tidewatch_feed", &[]).await?;
     work.commit().await?;
     let damaged = || Lapse::Unfit("`tidewatch_feed` is damaged: drop the three tables, to fill them anew");
-    let [row] = &rows[..] else { return Err(damaged()) };
+    let row = match &rows[..] {
+        [] => return Err(Lapse::Emptied),
+        [row] => row,
+        _ => return Err(damaged()),
+    };
     if row.try_get::<_, &str>(0)? != network {
         return Err(Lapse::Unfit(
             "its tables are of another valley: give this one its own database or schema",

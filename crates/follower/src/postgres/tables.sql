@@ -1,5 +1,5 @@
 create table tidewatch_feed (
-  network text not null,
+  network text primary key,
   next bigint,
   held bytea
 );

@@ -16,8 +16,10 @@ use tidewatch_node::free_addresses;
 use tidewatch_proof::{Gap, Payload, Reading, SensorId};
 
 use crate::bookmarks::log_levels;
+use crate::changes::pilot;
 use crate::gates::{ALERT, FORD, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
+use crate::retention::Guided;
 
 const PASSWORD: &str = "hunter2";
 const NOBODY: u32 = 65_534;
@@ -224,4 +226,51 @@ fn tls_is_verified_and_no_password_is_taken_from_a_command_line_or_shown() {
         "select ssl from pg_stat_ssl join pg_stat_activity using (pid) where application_name = 'tidewatch'",
         "t",
     );
+}
+
+#[test]
+fn a_running_feed_waits_while_a_backup_is_restored() {
+    let site = Site::start();
+    let database = Postgres::start(&site);
+    let feed = database.feed(&site, "");
+    site.submit(0, "level=1");
+    database.wait_for(COUNTS, "1|1|1");
+    let run = |tool, words: &str| {
+        let mut command = database.tool(tool, &format!("-d {} {words}", database.url()));
+        let output = command.env("PGPASSWORD", PASSWORD).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    run("pg_dump", "-Fc -f backup");
+    site.submit(0, "level=2");
+    database.wait_for(COUNTS, "2|2|2");
+
+    assert_eq!(database.ask("drop table tidewatch_feed, tidewatch_readings, tidewatch_gaps"), "");
+    feed.wait_until_said("its tables are gone");
+    run("pg_restore", "--section=pre-data backup");
+    database.feed(&site, "").wait_until_said("have no place");
+    run("pg_restore", "--section=data --section=post-data backup");
+    database.wait_for(COUNTS, "2|2|2");
+}
+
+#[test]
+fn the_manual_sets_a_database_back_after_a_restore_that_has_lost_entries() {
+    let mut guided = Guided::new(pilot());
+    let (site, values) = (&mut guided.site, "select value from tidewatch_readings order by index");
+    let database = Postgres::start(site);
+    let feed = database.feed(site, "");
+    let end = site.submit(0, "level=1")["index"].as_u64().unwrap() + 1;
+    site.run("archive copy --once north", "");
+    site.submit(0, "level=2");
+    database.wait_for(values, "1\n2");
+    site.nodes.fill_with(|| None);
+    guided.restore();
+    guided.site.submit(1, "level=3");
+    feed.wait_until_said("set the database back");
+    drop(feed);
+
+    let manual = include_str!("../../../../docs/exports.md");
+    let sql = manual.split("```sql\n").nth(1).and_then(|it| it.split("```").next()).unwrap();
+    assert_eq!(database.ask(&sql.replace(":end", &end.to_string())), "");
+    let _feed = database.feed(&guided.site, "");
+    database.wait_for(values, "1\n3");
 }
