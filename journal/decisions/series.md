@@ -43,4 +43,16 @@ It also holds the whole table, at 12 bytes a value, since a window would cost it
 A step without a value is empty, and a sum of no rain is empty too, where pandas would give 0. Failure codes are judged before a correction, so that -9999 plus an offset cannot pass for a level.
 An exact start is the first row's start, so that days can run from 09:00. `until` does not count, or a month would end with a row of one reading.
 
-About 750 lines of source came, and none went.
+## Values that are logged again
+
+A check found that a gauge which has lost its spool, and so logs its file again, doubled its sums of rain. The manual had only warned of that, and the tests compared with pandas on the same raw rows, which doubles them too.
+
+| Design | Why, or why not |
+|---|---|
+| Remember each value | Memory grows with the span. Not built |
+| Remember runs of regular dates | Polled readings have no regular dates, and an edited row would be dropped for a repeat. Not built |
+| **Count again only the steps that got a value out of order, in shares of 200,000 values chosen by a hash** | It is exact and bounded, and a log in order costs no further pass. A late reading costs a mean or a sum one further pass |
+
+An edited row has another value for the same time, as a second instrument's row has, so both count.
+
+About 810 lines of source came, and none went.

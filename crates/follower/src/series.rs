@@ -1,5 +1,10 @@
 //! Gauges' values at a fixed step, as a table with a column for each gauge. A step without a value stays empty.
+//!
+//! A gauge that has lost its spool logs its file again, which would double a sum. To remember each value would take memory
+//! for the whole span, so only the cells that got a value out of order are counted again, in further passes.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Write;
 use std::ops::Range;
 use std::str::FromStr;
@@ -73,6 +78,18 @@ pub struct Grid {
     /// Row by row: the figure so far, and how many values it has had. Pages of zeros take no memory.
     figures: Vec<f64>,
     counts: Vec<u32>,
+    /// Each column's latest date so far, and the cells that have had a value which was not later than that.
+    latest: Vec<Option<u64>>,
+    is_doubtful: Vec<bool>,
+    recount: Option<Recount>,
+}
+
+/// A further pass, which counts one share of the doubtful cells' values.
+struct Recount {
+    share: u64,
+    shares: u64,
+    /// Each value's column, its place among its reading's values, its date and its bits.
+    seen: HashSet<(u32, u32, u64, u64)>,
 }
 
 impl FromStr for Stat {
@@ -160,7 +177,25 @@ impl Grid {
     /// These rows, with no values yet.
     pub fn new(series: Arc<Series>, rows: Range<u64>) -> Self {
         let cells = (rows.end - rows.start) as usize * series.width();
-        Self { series, rows, figures: vec![0.0; cells], counts: vec![0; cells] }
+        let (figures, counts, is_doubtful) = (vec![0.0; cells], vec![0; cells], vec![false; cells]);
+        Self { latest: vec![None; series.width()], series, rows, figures, counts, is_doubtful, recount: None }
+    }
+
+    /// Ends a pass, and tells whether the grid needs all entries once more. A pass remembers about `values_max` at most.
+    pub fn needs_pass(&mut self, values_max: u64) -> bool {
+        if let Some(Recount { share, shares, seen }) = &mut self.recount {
+            (*share, *seen) = (*share + 1, HashSet::new());
+            return share < shares;
+        }
+        let shares = self.empty_doubtful().div_ceil(values_max);
+        self.recount = Some(Recount { share: 0, shares, seen: HashSet::new() });
+        shares > 0
+    }
+
+    /// It tells how many values those cells had.
+    fn empty_doubtful(&mut self) -> u64 {
+        let doubtful = self.counts.iter_mut().zip(&self.is_doubtful).filter(|(_, it)| **it);
+        doubtful.map(|(count, _)| u64::from(std::mem::take(count))).sum()
     }
 
     /// Which rows it holds.
@@ -184,7 +219,18 @@ impl Grid {
         for reading in entry.readings() {
             let Some(cell) = cell_of(reading.time_ms) else { continue };
             let (figure, count) = (&mut self.figures[cell], &mut self.counts[cell]);
-            for value in series.values(&reading) {
+            for (place, value) in (0..).zip(series.values(&reading)) {
+                if let Some(Recount { share, shares, seen }) = &mut self.recount {
+                    let key = (column as u32, place, reading.time_ms, value.to_bits());
+                    let own = || BuildHasherDefault::<DefaultHasher>::new().hash_one(key) % *shares;
+                    if !(self.is_doubtful[cell] && own() == *share && seen.insert(key)) {
+                        continue;
+                    }
+                } else if place == 0 && Some(reading.time_ms) > self.latest[column] {
+                    self.latest[column] = Some(reading.time_ms);
+                } else if place == 0 && matches!(series.asked.stat, Stat::Mean | Stat::Sum) {
+                    self.is_doubtful[cell] = true;
+                }
                 *figure = match series.asked.stat {
                     _ if *count == 0 => value,
                     Stat::Least => figure.min(value),
@@ -248,7 +294,14 @@ impl tidewatch_client::Digest for Grid {
     }
 
     fn clear(&mut self) {
-        self.counts = vec![0; self.counts.len()];
+        match &mut self.recount {
+            Some(recount) => {
+                assert_eq!(recount.shares, 1, "a digest is counted again in one pass");
+                recount.seen.clear();
+                self.empty_doubtful();
+            }
+            None => *self = Self::new(self.series.clone(), self.rows()),
+        }
     }
 }
 

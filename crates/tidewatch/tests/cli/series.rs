@@ -1,10 +1,12 @@
 //! Tables of gauges' values, as pandas reads them from a node, and as `history --step` proves them.
 
 use std::process::Command;
+use std::time::Duration;
 
 use tidewatch_archive::MadeUpLog;
 use tidewatch_follower::export::timestamp;
-use tidewatch_proof::SensorId;
+use tidewatch_follower::series::{Asked, Grid, Layout, Series, Stat};
+use tidewatch_proof::{Payload, Reading, SensorId};
 
 use crate::bookmarks::log_levels;
 use crate::harness::{Site, eventually};
@@ -131,5 +133,56 @@ fn corrections_apply_unless_the_raw_values_are_asked_for() {
         );
         let ask = || site.curl(&format!("'{url}'"));
         eventually(ask, || (ask() == format!("{proved}200")).then_some(()));
+    }
+}
+
+#[test]
+fn a_value_that_is_logged_again_counts_once() {
+    let site = Site::start();
+    // The second row is late. Then the file is logged again, with one row edited.
+    let rows = [(0, 1), (120, 4), (60, 2), (3_600, 8), (0, 1), (60, 2), (120, 5), (3_600, 8), (7_200, 9)];
+    log_levels(&site, rows.map(|(second, level)| (1_699_999_200 + second, level)));
+    let (since, until) = ("2023-11-14T22:00Z", "2023-11-15T01:00Z");
+    for (stat, wanted) in [("sum", ["12.0", "8.0", "9.0"]), ("mean", ["3.0", "8.0", "9.0"])] {
+        let proved =
+            site.run(&format!("history 0 --step 1h --stat {stat} --since {since} --until {until}"), "");
+        assert!(proved.lines().skip(1).map(|row| row.split_once(',').unwrap().1).eq(wanted), "{proved}");
+        let query = format!("gauges=0&step=1h&stat={stat}&since={since}&until={until}");
+        let ask = || site.curl(&format!("'http://{}/v1/series?{query}'", site.address(0)));
+        eventually(ask, || (ask() == format!("{proved}200")).then_some(()));
+    }
+}
+
+#[test]
+fn repeats_are_dropped_alike_in_any_number_of_passes() {
+    let valley = &Site::laid_out().valley;
+    let sign = |(number, second): (u64, u64)| {
+        let measurements = vec![format!("rain={}", second % 7).parse().unwrap()];
+        let reading = Reading { sensor: SensorId(0), number, time_ms: 1_000 * second, measurements };
+        valley.sensors[0].sign(&valley.roster.params().network, &Payload::Reading(reading)).unwrap()
+    };
+    let entries = Vec::from_iter((1..).zip((0..140).chain(100..210).chain(90..110)).map(sign));
+    for (values_max, wanted_passes) in [(u64::MAX, 2), (50, 4), (1, 131)] {
+        let asked = Asked {
+            sensors: vec![SensorId(0)],
+            kind: "rain".parse().unwrap(),
+            stat: Stat::Sum,
+            dates: 0..210_000,
+            is_rough: false,
+            step: Duration::from_secs(70),
+            corrections: Default::default(),
+            layout: Layout::Csv,
+        };
+        let (mut grid, mut passes) = (Grid::new(Series::new(asked, &valley.roster).unwrap(), 0..3), 0);
+        while passes == 0 || grid.needs_pass(values_max) {
+            entries.iter().for_each(|entry| grid.take(entry, |_| {}));
+            passes += 1;
+        }
+        let mut text = Vec::new();
+        (0..3).for_each(|row| grid.write(row, &mut text));
+        assert_eq!(
+            (String::from_utf8(text).unwrap().matches(",210.0\n").count(), passes),
+            (3, wanted_passes)
+        );
     }
 }

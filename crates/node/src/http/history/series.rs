@@ -30,8 +30,10 @@ use crate::failure::Failure;
 use crate::service::Api;
 use crate::service::recency::Recency;
 
-/// A window takes 12 bytes for each.
+/// A window takes 13 bytes for each.
 const WINDOW_CELLS: u64 = 1 << 20;
+/// A pass that looks for repeats remembers about so many values, in up to 10 MB.
+const RECOUNT_VALUES: u64 = 200_000;
 /// The log is noted in about so many parts.
 const PARTS: u64 = 2_048;
 /// A longer search is given up, since by default a node closes a connection that has been silent for 40 s.
@@ -61,6 +63,7 @@ pub(in crate::http) struct SeriesQuery {
 }
 
 /// A stretch of the log.
+#[derive(Clone)]
 struct Part {
     /// Below the floor, each sensor is read by itself.
     sensor: Option<SensorId>,
@@ -197,6 +200,16 @@ impl Table {
         let mut grid = Grid::new(self.series.clone(), self.row..end);
         let mut unread: Vec<_> = self.parts.extract_if(.., |it| it.rows.start < end).collect();
         unread.reverse();
+        grid = self.pass(grid, unread.clone(), true).await?;
+        while grid.needs_pass(RECOUNT_VALUES) {
+            grid = self.pass(grid, unread.clone(), false).await?;
+        }
+        Ok(grid)
+    }
+
+    /// Gives these parts to the grid, from the last on. The first pass notes them for later windows.
+    async fn pass(&mut self, mut grid: Grid, mut unread: Vec<Part>, is_first: bool) -> Result<Grid, Failure> {
+        let end = grid.rows().end;
         while let Some(mut part) = unread.pop() {
             let floor = self.api.log.floor().min(part.indices.end);
             if part.sensor.is_none() && part.indices.start < floor {
@@ -209,7 +222,9 @@ impl Table {
                 let read;
                 (grid, read) = self.read(grid, &part).await?;
                 part.indices.start = read.indices.end;
-                self.keep(Part { rows: read.rows.start.max(end)..read.rows.end, ..read });
+                if is_first {
+                    self.keep(Part { rows: read.rows.start.max(end)..read.rows.end, ..read });
+                }
                 unread.push(part);
             }
         }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use tidewatch_follower::export::timestamp;
 use tidewatch_follower::series::{Asked, Grid, Layout, Series, Stat};
 use tidewatch_proof::{Book, Kind, TimeSpan};
@@ -58,8 +58,16 @@ impl Steps {
         let series = Series::new(asked, &reader.roster()).map_err(|why| anyhow!(why))?;
         let grid = Mutex::new(Grid::new(series.clone(), 0..series.rows()));
         let span = TimeSpan { logged_by_ms, ..series.span() };
-        let answered =
-            reader.digest(series.sensors(), span, &grid).await.context("cannot read the history")?;
+        let pass =
+            async || reader.digest(series.sensors(), span, &grid).await.context("cannot read the history");
+        let answered = pass().await?;
+        if grid.lock().unwrap_or_else(PoisonError::into_inner).needs_pass(u64::MAX) {
+            let again = pass().await?;
+            ensure!(
+                again.evidence.as_of.index >= answered.evidence.as_of.index,
+                "the nodes gave less of the log the second time: try again"
+            );
+        }
         let (grid, mut out, mut text) =
             (grid.into_inner().unwrap_or_else(PoisonError::into_inner), io::stdout().lock(), Vec::new());
         for row in grid.rows() {
