@@ -107,7 +107,7 @@ mod tests {
         });
         assert_eq!(cuts, [(20, 400), (10, 400), (8, 628), (8, 1256), (8, 2000)]);
         throttle.step(now + REGROWTH * 2);
-        assert_eq!(throttle.pace().as_millis(), 50);
+        assert_eq!(throttle.pace().as_millis(), 2000 / 16);
         throttle.step(now + THROTTLED_FOR + REGROWTH);
         assert!(!throttle.is_on() && throttle.room(Time::from_millis(100)) > 1e9);
     }

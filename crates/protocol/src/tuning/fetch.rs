@@ -62,7 +62,7 @@ pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(8);
 
 /// The entries from one milestone to the next. A node trails its source at home by about so many, and each milestone costs it
 /// a datagram from beyond the backhaul.
-pub(crate) const MILESTONE_ENTRIES: u64 = 16 * crate::PIECE_ENTRIES;
+pub(crate) const MILESTONE_ENTRIES: u64 = 8192;
 
 /// The milestones ahead of its log up to which a node asks at home. A peer that lacks them would only decline.
 pub(crate) const MILESTONES_MAX: usize = 2;

@@ -102,6 +102,7 @@ impl Home {
 }
 
 fn milestone(size: u64) -> u64 {
+    const { assert!(MILESTONE_ENTRIES.is_multiple_of(crate::PIECE_ENTRIES)) };
     size.next_multiple_of(MILESTONE_ENTRIES)
 }
 
