@@ -179,3 +179,4 @@ In the order of their writing: the later ones revise the earlier.
 | [weak-points](weak-points.md) | How can the margin count links? |
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
+| [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |

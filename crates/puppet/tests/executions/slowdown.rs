@@ -46,20 +46,35 @@ fn it_gives_authors_longer() {
     assert!(patience_ms(2000) > patience_ms(0) + 1000);
 }
 
+/// So many authors write full vertices in a round.
+fn fill(node: &mut Puppet, round: u64, lanes: u8) {
+    let count = body_bytes_max(&PARAMS) / reading(0, 1).bytes().len() / 4;
+    let entries =
+        Vec::from_iter((0..4).flat_map(|sensor| (1..=count as u64).map(move |it| reading(sensor, it))));
+    (0..lanes).for_each(|lane| _ = node.propose((slot(round, lane), 0), Puppet::body(round, &entries)));
+}
+
 /// Vertices are no larger in a long round, so the log would take fewer entries just when a flood brings more.
 #[test]
 fn it_puts_off_no_round_after_full_vertices() {
     let period_ms = |delay_ms| {
         let mut node = entered();
-        for lane in 0..PARAMS.lanes {
-            let count = body_bytes_max(&PARAMS) / reading(0, 1).bytes().len() / 4;
-            let entries = Vec::from_iter(
-                (0..4).flat_map(|sensor| (1..=count as u64).map(move |it| reading(sensor, it))),
-            );
-            node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &entries));
-        }
+        fill(&mut node, NEXT, PARAMS.lanes);
         node.handle(Input::PutOffRounds(Time::from_millis(delay_ms)));
         wait_until(&mut node, |node| node.status().round > NEXT)
+    };
+    assert_eq!(period_ms(600), period_ms(0));
+}
+
+/// A slow node has the newest vertices late, and took their absence for a lull.
+#[test]
+fn it_puts_off_no_round_while_it_has_seen_only_the_full_vertices_before_the_newest() {
+    let period_ms = |delay_ms| {
+        let mut node = entered();
+        fill(&mut node, NEXT, PARAMS.lanes);
+        wait_until(&mut node, |node| node.status().round > NEXT);
+        node.handle(Input::PutOffRounds(Time::from_millis(delay_ms)));
+        wait_until(&mut node, |node| node.status().round > NEXT + 1)
     };
     assert_eq!(period_ms(600), period_ms(0));
 }
