@@ -1,0 +1,84 @@
+# Does a node need a step for every datagram?
+
+A round cost a node 12.4 ms against a roofline of 3.3, and waking and stepping were over half of that. The aim was half of a node's CPU at no worse a p99.
+**This saved 11 to 16% of the protocol's thread in the two least crowded pairs of runs, and 1 to 4% in the rest. The aim is missed.**
+
+All real runs are without AVX-512, on six cores of a machine whose load average was 50 to 300. They have five lanes, a pace of 160 ms, 15% loss and 200 readings a second, so that rounds are nearly all of the cost.
+Trial builds had the slowdown for lack of processor time switched off, so that both sides ran as many rounds.
+
+## Why a node wakes
+
+These are counts for each node and second, among 32 nodes that ran 6.9 rounds a second. The journal's thread slept 27 times, HTTP's 33 times, and all others under 5 times.
+
+| The protocol's thread | Rest of 0 | 1.6 ms, as shipped | 5 ms |
+|---|--:|--:|--:|
+| Sleeps | 360 | 346 | 200 |
+| Turns with only routine datagrams | 224 | 138 | 65 |
+| Turns with nothing at all | 82 | 145 | 72 |
+| A whole vertex, a new certificate or a rarer message | 43 | 40 | 31 |
+| A timer | 41 | 39 | 32 |
+| A job of the disk | 18 | 18 | 18 |
+
+Of the timers, 18 were reviews of waiting entries, 8 the link's pacing, 7 the next round, 5 probes and 5 the step after pruning. A turn with nothing is the end of a rest in which nothing came, or the drill's own hold on a datagram that is not yet due. We did not tell those apart.
+
+A profile of the released program gave about 16% of the samples to a step's own looking about, 7% to `poll`, and 10% to the driver, the drill's shim and reading the socket. No function of a step had over 2%.
+
+## The design
+
+`Engine::skim` passes shards on, answers requests, rebuilds vertices and adds up votes. It then says whether a step is needed. `machine/agenda.rs` names the kinds of message that are routine, and any other kind calls for a step, as do a checked vertex and a new certificate.
+The driver also leaves its announcements out after a skim.
+
+[Two earlier trials](leaner-nodes.md#what-did-not-pay) skipped steps, and were dropped as "a list of what matters, to keep right for ever". Here a step follows every skim within half a retry, so a mistake in the list costs that long and nothing else.
+Those trials also stepped for every vote. Only a busy valley skims, since a quiet one would wake twice for each probe.
+
+The source grew by 187 lines and lost 34.
+
+## What it gains
+
+Each pair is the protocol's thread in ms/s, without and with skims. Waiting is that thread's time in the queue for a core.
+
+| Nodes, and rest | Cores a node | Waiting, ms/s | Without | With |
+|---|--:|--:|--:|--:|
+| 32, 1.6 ms, in turn | 0.19 | 200 to 260 | 55.4 | 46.4 |
+| 12, 3 ms, side by side | 0.25 | 150 to 180 | 58.3 | 52.1 |
+| 16, 1.6 ms, side by side | 0.19 | 360 to 470 | 51.4, 61.0, 59.1 | 50.8, 60.3, 56.6 |
+| 32, 1.6 ms, side by side | 0.09 | 600 | 49.6 | 47.9 |
+
+On crowded cores a thread finds more input at each turn, so fewer turns are routine. The waits did not differ beyond the noise: the p99s of these rows were 301 and 286 ms, 269 and 277, 300 to 403 and 316 to 382, and 442 and 396.
+
+## What did not pay
+
+- **Resting only after a turn that brought two datagrams or more.** By a Poisson model, a rest adds wake-ups when under one datagram comes in it. But among 10 nodes the thread slept 240 and 261 times a second with this rule, against 204 and 217, and its time fell no more than the HTTP thread's did. Datagrams come in bursts.
+- **Longer rests.** Among 300 simulated nodes, of which a quarter were killed, rests of 1.6, 3, 5 and 8 ms gave medians of 300, 306, 325 and 357 ms, and p99s of 622, 623, 646 and 686, in one seed. The aim allows no worse a wait.
+- **A second socket for urgent datagrams,** chosen by a byte in the clear, fell to reasoning. Relayed shards, the first copies of certificates and a round's last shards would still wake a node about 20 times a round, against 35 to 50.
+
+**Our wrong guess was that the steps were most of a turn's cost.** Steps fell from about 245 a second to about 105, and the thread's time by a sixth at best. What is left is the kernel's sleeping and waking, the datagrams, and the pairings.
+
+## The simulator
+
+`tidewatch sim FILE` skims. The simulator's own tests and its swarm do not yet, unless they set `Options::skims`, since any change of timing deals their seeds anew. With skims and [wider shortcuts](#a-small-valley-with-delay) forced on, 2 of the first 118 tests failed, on a premise and not on a promise:
+`fickle` found no occasion in one seed, and a node that was put back did not come to take its journal as lost, with no fork. Neither was traced. A swarm of 486 seeds from 700000, with skims forced on, broke no promise.
+
+## A small valley with delay
+
+Sixteen nodes that are 25 ms apart waited twice as long as Simplex's. We suspected the rests, but valleys of under 32 nodes have none. A reading crosses seven hops: one to its author, two as a shard, and two for each certificate.
+The direct ways make that four, but began only at a round trip of 100 ms. These are one simulated seed each, at 2,000 readings a second.
+
+| | p50, ms | p99, ms | kB/s | Busiest node's | Modelled CPU, ms/s |
+|---|--:|--:|--:|--:|--:|
+| As it was | 242 | 367 | 284 | 347 | 68 |
+| A seal's round trip does not slow the pace | 207 | 259 | 321 | 385 | 79 |
+| Direct ways from 40 ms | 156 | 190 | 495 | 1,097 | 90 |
+| That, and half a round trip does not slow the pace | 153 | 186 | 508 | 1,042 | 93 |
+
+Simplex's real nodes have a median of 134 ms, for 2,265 kB/s and 488 ms/s. **This is not in the product.** A narrower form, for busy valleys whose usual round trip is 45 ms or more, met a test of under seven hops. But of the first 56 of the simulator's tests, the one of nodes that are put back failed again, and so did one seed of `thin-backlog`. We have not run those two without it.
+
+## A head's vote on the next echo
+
+This was not built. A round has two waves of votes, each with a signature, a pairing, about 22 datagrams sent and about a third of the wake-ups.
+
+- **One signature for both** would halve that: about 1.7 ms of BLS and 1.5 ms of datagrams and waking in a round, or a fifth of a node in `valley`. But a seal would then sign a digest of echoes beside its head, which every verifier must learn.
+- **All nodes must put the same head on the same echo,** or their votes do not add up. Among 1,000 nodes, round r's certificate comes about 70 ms before the echoes of r + 1, and at some nodes after them. So either those echoes wait for it, which ends the overlap of rounds, or the head rides on r + 2, which costs a whole period. Nodes that find no quorum would sign the two apart, as they do lanes.
+- **The seal comes about 70 ms later at best.** A quicker pace buys that back for about 8 ms/s, which leaves a tenth of a node.
+
+Sharing only the aggregators and the datagrams would keep the seal's format, and save the datagrams and a third of one pairing, for the same wait.
