@@ -181,3 +181,5 @@ In the order of their writing: the later ones revise the earlier.
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
 | [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
+| [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |
+| [streams](streams.md) | Should readings travel outside the slots? |
