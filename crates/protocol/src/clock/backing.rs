@@ -10,7 +10,7 @@ use tidewatch_proof::{NodeId, Params};
 
 use crate::Time;
 use crate::context::Context;
-use crate::tuning::{BACKING_PAUSE, HELLOS_MAX};
+use crate::tuning::{HELLOS_MAX, PROBE_PAUSE};
 use crate::wire::message::Message;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Backing {
             let token = *self.token.get_or_insert_with(|| cx.rng.random());
             let asked = cx.peers.all().choose_multiple(&mut cx.rng, HELLOS_MAX);
             cx.outbox.send_all(asked, &Message::AskClock(token));
-            self.ask_at = cx.after(BACKING_PAUSE);
+            self.ask_at = cx.after(PROBE_PAUSE);
         }
     }
 

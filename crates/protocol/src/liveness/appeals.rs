@@ -14,7 +14,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
 use crate::safety::dag::Dag;
-use crate::tuning::{APPEAL_PAUSE, APPEAL_PEERS, APPEAL_SPACING, APPEAL_SPACING_MAX, HEARTBEAT};
+use crate::tuning::{APPEAL_PEERS, APPEAL_SPACING, APPEAL_SPACING_MAX, HEARTBEAT, PROBE_PAUSE};
 use crate::wire::message::Message;
 use crate::wire::vote::{Lane, Term};
 use crate::{Rejected, Time};
@@ -63,7 +63,7 @@ impl Appeals {
         let (docket, nodes) = (self.0.entry(lane).or_default(), cx.params.nodes);
         if cx.is_due(docket.appeal_at) {
             let places = docket.cursor..docket.cursor + APPEAL_PEERS.min(nodes);
-            (docket.cursor, docket.appeal_at) = (places.end % nodes, cx.after(APPEAL_PAUSE));
+            (docket.cursor, docket.appeal_at) = (places.end % nodes, cx.after(PROBE_PAUSE));
             let peers = places.map(|at| NodeId(((cx.me.index() + at) % nodes) as u16));
             cx.outbox.send_all(peers, &Message::Appeal(lane, dag.office(lane).term));
         }

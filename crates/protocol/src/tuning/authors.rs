@@ -24,9 +24,6 @@ pub(crate) const SLOW_WEIGHT: u32 = 6;
 pub(crate) const WRONGED_AFTER: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(2);
 pub(crate) const WRONGED_ROUNDS: u32 = 3;
 
-/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
-pub(crate) const OWED_ENTRIES_MAX: usize = 16;
-
 /// A crowded round counts this many times less, since its authors may be honest.
 pub(crate) const CROWDED_DISCOUNT: u32 = 13;
 
@@ -42,10 +39,9 @@ pub(crate) const TERM_MIN: Duration = Duration::from_secs(30);
 pub(crate) const PLEA_PEERS: usize = 6;
 pub(crate) const PLEA_PAUSE: Duration = Duration::from_millis(250);
 
-/// At the limit on rounds, an accuser appeals to this many peers in turn at each pause. A small valley hears it at once,
-/// and in a large one it costs little.
+/// At the limit on rounds, an accuser appeals to this many peers in turn, a probe's pause apart. A small valley hears it
+/// at once, and in a large one it costs little.
 pub(crate) const APPEAL_PEERS: usize = 64;
-pub(crate) const APPEAL_PAUSE: Duration = Duration::from_millis(200);
 
 /// The time between two granted appeals of one peer is this, doubled for each that has been granted. The first few then
 /// cost a correct peer nothing, since a dismissal and an election take longer.

@@ -20,7 +20,3 @@ pub(crate) const COMPARE_TRIES: usize = 8;
 
 /// Clocks further than this from the median are wrong, and have not merely drifted.
 pub(crate) const CLOCK_SPREAD_MAX: Duration = Duration::from_secs(30);
-
-/// How often a node asks for its peers' clocks while it withholds its echo from an order. An author that has written one
-/// keeps its lane through a few such pauses.
-pub(crate) const BACKING_PAUSE: Duration = Duration::from_millis(200);

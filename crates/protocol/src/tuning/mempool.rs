@@ -97,7 +97,8 @@ pub(crate) const AHEAD_ROUNDS: usize = 8;
 pub(crate) const AHEAD_ENTRIES_MIN: usize = 2 * SERVED_ENTRIES;
 pub(crate) const AHEAD_ENTRIES_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
 
-/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
+/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next. So
+/// the authors together owe a sensor no more before they count as censors.
 pub(crate) const SERVED_ENTRIES: usize = 16;
 
 /// The repeats that each new entry earns, and those that the whole valley earns each second besides. All offers

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewatch_proof::Round;
 
-/// The pause between probes when all is well. A certificate that gossip missed waits about that long. Hellos and roll
-/// calls are repeated as often at least, so that a peer which returns is found soon.
+/// The pause between probes when all is well. A certificate that gossip missed waits about that long. Hellos, roll
+/// calls, appeals and questions about clocks are repeated as often at least, so that a peer which returns is found soon.
 pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
 /// The pause while the node waits for no round. Probes then only keep the round trip fresh, and find what an outage hid.
