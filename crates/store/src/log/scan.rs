@@ -55,7 +55,11 @@ impl Reader {
             let index = view.find(sensor, number)?;
             let (at, place) = (index / PIECE_ENTRIES, index % PIECE_ENTRIES);
             if let Some((piece, upper)) = view.piece(at).zip(upper_paths.get(&(at, size))) {
-                let mut path = merkle::inclusion_path(place, PIECE_ENTRIES, |range| piece.subtree(&range))?;
+                let mut path = Vec::with_capacity(PIECE_HEIGHT as usize + upper.len());
+                for level in 0..PIECE_HEIGHT {
+                    let sibling = ((place >> level) ^ 1) << level;
+                    path.push(piece.subtree(&(sibling..sibling + (1 << level)))?);
+                }
                 path.extend(upper);
                 return Some(Found { entry: piece.entries()[place as usize].clone(), index, path });
             }

@@ -174,6 +174,18 @@ impl View {
 
     /// The entry that took a sealed number, if the pieces in memory are enough to tell.
     pub(super) fn find(&self, sensor: SensorId, number: u64) -> Option<u64> {
+        self.reckon(sensor, number).or_else(|| self.search(sensor, number))
+    }
+
+    /// A sensor's entries of one round lie side by side, so its latest mostly tells where a fresh reading is.
+    fn reckon(&self, sensor: SensorId, number: u64) -> Option<u64> {
+        let (index, latest) = self.sensors.get(sensor.index())?.entry.as_ref()?;
+        let index = index.checked_sub(latest.key_number().checked_sub(number)?)?;
+        let entry = self.piece(index / PIECE_ENTRIES)?.entries().get((index % PIECE_ENTRIES) as usize)?;
+        (entry.sensor() == sensor && entry.key_number() == number).then_some(index)
+    }
+
+    fn search(&self, sensor: SensorId, number: u64) -> Option<u64> {
         let pieces = (self.first_hot()..=self.stored).rev().filter_map(|at| Some((at, self.piece(at)?)));
         let mut later = None;
         for (at, piece) in pieces {
@@ -210,6 +222,44 @@ fn is_near(node: Node, first_hot: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reckoning_finds_what_a_search_does_among_readings_and_gaps_of_several_rounds() {
+        use rand::{Rng, SeedableRng};
+        use tidewatch_proof::{Gap, Head, Kind, Measurement, Payload, Reading, Valley};
+
+        let (mut rng, mut frontier) = (rand::rngs::SmallRng::seed_from_u64(1), Frontier::default());
+        let mut view = View::new(&frontier, Piece::new(Vec::new()), 8);
+        let (valley, mut numbers, mut reckoned) = (Valley::new([1; 32], 4, 1).unwrap(), [0; 5], 0);
+        for round in 1..80 {
+            for (last, sensor) in numbers.iter_mut().zip((0..).map(SensorId)) {
+                for _ in 0..rng.random_range(0..8) {
+                    let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+                    let payload = match rng.random_range(0..8) {
+                        0 => Payload::Gap(Gap { sensor, from: 1, to: *last + rng.random_range(1..4) }),
+                        _ => {
+                            Payload::Reading(Reading { sensor, number: *last + 1, time_ms: 0, measurements })
+                        }
+                    };
+                    let entry = Entry::new(&payload, [0; 64]).unwrap();
+                    *last = entry.number();
+                    view.push(&entry, entry.leaf(), &mut frontier);
+                    if frontier.size().is_multiple_of(PIECE_ENTRIES) {
+                        view.tail_stored();
+                    }
+                }
+            }
+            let head = Head { round, size: frontier.size(), root: frontier.root() };
+            view.publish(valley.seal(head), LogState::default(), &numbers);
+            for (&last, sensor) in numbers.iter().zip((0..).map(SensorId)) {
+                for number in last.saturating_sub(20).max(1)..=last {
+                    reckoned += usize::from(view.reckon(sensor, number).is_some());
+                    assert_eq!(view.find(sensor, number), view.search(sensor, number));
+                }
+            }
+        }
+        assert!(reckoned > 500, "only {reckoned} were reckoned");
+    }
 
     #[test]
     fn pieces_stay_in_memory_until_they_are_written() {
