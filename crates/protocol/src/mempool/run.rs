@@ -126,7 +126,7 @@ impl Run {
     pub(crate) fn drop_logged(&mut self, last: u64, now: Time) -> usize {
         let logged = self.place_after(last);
         self.entries.drain(..logged);
-        self.free_room();
+        self.free_room(logged);
         self.reach = self.reach(last);
         self.per_round = logged.max(self.per_round * 7 / 8);
         self.served_at = if logged > 0 { now } else { self.served_at };
@@ -142,7 +142,7 @@ impl Run {
     pub(crate) fn drop_expired(&mut self, last: u64, now: Time) {
         let reach = self.reach(last);
         self.entries.retain(|held| now < held.since + ENTRY_EXPIRY || held.is_mine && held.key.0 <= reach);
-        self.free_room();
+        self.free_room(0);
         self.reach = self.walk(last);
         self.has_mine = self.entries.iter().any(|held| held.is_mine);
     }
@@ -172,9 +172,10 @@ impl Run {
         number.checked_add(1).map_or(self.len(), |next| self.place((next, false)))
     }
 
-    /// The mempool counts only entries, so a run that was once long must not keep its room.
-    fn free_room(&mut self) {
-        if self.entries.capacity() > 3 * (self.len() + 2) {
+    /// The mempool counts only entries, so a run that was once long must not keep its room. As many as have just
+    /// been `logged` will soon come again.
+    fn free_room(&mut self, logged: usize) {
+        if self.entries.capacity() > 3 * (self.len() + logged + 2) {
             self.entries.shrink_to(2 * self.len());
         }
     }
