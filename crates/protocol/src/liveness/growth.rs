@@ -1,12 +1,12 @@
 //! How quickly the log grows, by its seals. Liars cannot pad that, as they can their vertices.
 //!
-//! It matters only in a valley whose roster allows the largest vertices. No other logs enough to fill a node's cores.
+//! It matters only in a valley whose roster allows large vertices. No other logs enough to fill a node's cores.
 
 use tidewatch_proof::{Head, Params};
 
 use crate::Time;
 use crate::safety::order::OVERLAP;
-use crate::tuning::{ENTRY_BYTES_USUAL, RUSH_ENTRIES_PER_S, RUSH_LAG, VALID_BYTES_MAX, body_bytes_max};
+use crate::tuning::{ENTRY_BYTES_USUAL, RUSH_ENTRIES_PER_S, RUSH_LAG, STURDY_BYTES_MAX, body_bytes_max};
 
 #[derive(Default)]
 pub(crate) struct Growth {
@@ -20,12 +20,12 @@ pub(crate) struct Growth {
 impl Growth {
     /// Notes a newer seal.
     pub(crate) fn sealed(&mut self, params: &Params, head: Head, now: Time) {
-        // One lane or a slow pace has the largest vertices even with ordinary allowances.
-        let is_large = body_bytes_max(params) == VALID_BYTES_MAX
+        // One lane or a slow pace has large vertices even with ordinary allowances.
+        let is_large = body_bytes_max(params) >= STURDY_BYTES_MAX
             && params.allowance as f64 / 3600.0 > 2.0 * RUSH_ENTRIES_PER_S;
         let Some(last) = self.last.replace(head).filter(|_| is_large) else { return };
         let (entries, rounds) = (head.size.saturating_sub(last.size), head.round.saturating_sub(last.round));
-        let room = u64::from(params.lanes) * VALID_BYTES_MAX as u64 / ENTRY_BYTES_USUAL;
+        let room = u64::from(params.lanes) * STURDY_BYTES_MAX as u64 / ENTRY_BYTES_USUAL;
         let per_round = entries / rounds.max(1);
         self.brimming = if per_round > room / 2 { OVERLAP } else { self.brimming.saturating_sub(1) };
         // A node that has been away learns of many rounds at once.
@@ -33,7 +33,7 @@ impl Growth {
         self.rush_ends = (self.rush_ends.max(now) + Time::from_secs_f64(worth)).min(now + RUSH_LAG * 2);
     }
 
-    /// Whether a recent round logged over half of the most that any can. With uneven lanes, longer rounds would then log less.
+    /// Whether a recent round logged over half of what any can on a lossy link. With uneven lanes, longer rounds would then log less.
     pub(crate) fn is_brimming(&self) -> bool {
         self.brimming > 0
     }

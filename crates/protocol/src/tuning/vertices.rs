@@ -4,13 +4,27 @@ use std::time::Duration;
 
 use tidewatch_proof::{Params, Round};
 
-use super::{ENTRY_BYTES_USUAL, ONE_HOP_NODES_MAX};
+use super::{ALLOWANCE_PER_S, ENTRY_BYTES_USUAL, ONE_HOP_NODES_MAX};
 
 /// The most entries of one sensor in a vertex, so that one backlog cannot take all its room.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
 
-/// The most bytes of entries in a valid vertex, whatever the roster says. It is what the most shards hold at the lowest yield.
-pub(crate) const VALID_BYTES_MAX: usize = 240 << 10;
+/// The most bytes of entries in a valid vertex, whatever the roster says. It is what the most shards hold on a clean link.
+pub(crate) const VALID_BYTES_MAX: usize = 640 << 10;
+
+/// What they hold at the lowest yield. Only a [heavy](is_heavy) valley writes more.
+pub(crate) const STURDY_BYTES_MAX: usize = 240 << 10;
+
+/// The entries a second by which a roster raises its gauges' allowances above the default.
+pub(crate) fn raised_per_s(params: &Params) -> f64 {
+    params.allowance as f64 / 3600.0 - ALLOWANCE_PER_S * params.sensors as f64
+}
+
+/// Whether a roster asks for a rush, with as much again to spare. Its nodes then spend more memory on vertices and queues,
+/// and take their links to be quick until they show a queue. No number of gauges with the default allowance does that.
+pub(crate) fn is_heavy(params: &Params) -> bool {
+    raised_per_s(params) > 2.0 * RUSH_ENTRIES_PER_S
+}
 
 /// How far a flood stretches the rounds of any quicker pace, in milliseconds. Slow links or disks take them to 200. Where votes
 /// take two levels, busy processors take them to about 310.
@@ -26,7 +40,8 @@ fn stretched_ms(params: &Params) -> u32 {
 pub fn body_bytes_max(params: &Params) -> usize {
     let entitled_per_ms = params.allowance * ENTRY_BYTES_USUAL / 3_600_000;
     let round = (entitled_per_ms * 3 / 8).max(1536) * u64::from(params.pace_ms.max(stretched_ms(params)));
-    (round / u64::from(params.lanes)).clamp(48 << 10, VALID_BYTES_MAX as u64) as usize
+    let most = if is_heavy(params) { VALID_BYTES_MAX } else { STURDY_BYTES_MAX };
+    (round / u64::from(params.lanes)).clamp(48 << 10, most as u64) as usize
 }
 
 /// How long the operator is told of a vertex that was larger than that.
@@ -84,6 +99,13 @@ mod tests {
     #[test]
     fn a_large_valleys_stretched_rounds_carry_a_surge_with_half_as_much_to_spare() {
         assert!(5 * body_bytes_max(&valley(1000)) / 98 * 1000 / 310 >= 15_000);
+    }
+
+    #[test]
+    fn only_raised_allowances_make_vertices_that_need_a_clean_link() {
+        let most =
+            |sensors, per_s: u64| body_bytes_max(&Params { sensors, allowance: 3600 * per_s, ..valley(16) });
+        assert_eq!([most(100_000, 1_000_000), most(4000, 1_000_000)], [STURDY_BYTES_MAX, VALID_BYTES_MAX]);
     }
 
     #[test]
