@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{Pack, SensorRecord};
+use tidewatch_proof::{Pack, Params, SensorRecord};
 
-use super::SENSOR_ENTRIES_MAX;
+use super::{SENSOR_ENTRIES_MAX, is_heavy, raised_per_s};
 
 // ---- Waiting entries: `mempool` ----
 
@@ -88,8 +88,11 @@ pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
 /// New entries are offered at once so many times in a row, and then eight times in a round trip.
 pub(crate) const OFFERS_BURST: u32 = 24;
 
-/// Entries offered in one pass, so that a backlog does not make a step long.
-pub(crate) const PASS_ENTRIES_MAX: usize = 512;
+/// Entries offered in one pass, so that a backlog does not make a step long. The rest wait for a review, so a heavy
+/// valley needs room for all that come in between two passes.
+pub(crate) fn pass_entries_max(params: &Params) -> usize {
+    if is_heavy(params) { 8192 } else { 512 }
+}
 
 /// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
 /// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
