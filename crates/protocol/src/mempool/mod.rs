@@ -11,7 +11,7 @@ mod runs;
 
 use std::collections::BTreeSet;
 
-use tidewatch_proof::{Entry, Round, SensorId};
+use tidewatch_proof::{Entry, Params, Round, SensorId};
 
 use crate::mempool::orders::Orders;
 use crate::mempool::queue::Queue;
@@ -28,6 +28,7 @@ use crate::{Refusal, Time};
 pub(crate) struct Mempool {
     runs: Runs,
     len: usize,
+    capacity: usize,
     expire_at: Time,
     queue: Queue,
     /// A machine that is not told of these carries any order.
@@ -63,6 +64,10 @@ impl<'a> Outlook<'a> {
 }
 
 impl Mempool {
+    pub(crate) fn new(params: &Params) -> Self {
+        Self { capacity: mempool_entries_max(params), queue: Queue::new(params), ..Self::default() }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -133,13 +138,13 @@ impl Mempool {
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
         // Entries behind a hole wait for this one, and must not keep it out.
         let held = run.filter(|_| entry.follows(reach)).map_or(held, |run| run.place_after(reach));
-        let room = if self.len < MEMPOOL_ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
+        let room = if self.len < self.capacity / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
         let early = EARLY_ENTRIES_MAX * entry.reading_count().max(1) as u64;
         if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
             Ok(())
         } else if entry.number() > reach + early && !entry.follows(reach) {
             Err(Refusal::TooFarAhead { next: reach + 1 })
-        } else if held >= room || self.len >= MEMPOOL_ENTRIES_MAX {
+        } else if held >= room || self.len >= self.capacity {
             Err(Refusal::Overloaded)
         } else {
             Ok(())
@@ -154,7 +159,7 @@ impl Mempool {
                 let held = self.runs.get(entry.sensor()).map_or(0, Run::len);
                 entry.number() <= last + RUN_NUMBERS_MAX
                     && held < RUN_ENTRIES_MAX
-                    && self.len < MEMPOOL_ENTRIES_MAX / 2
+                    && self.len < self.capacity / 2
             }
             admitted => admitted.is_ok(),
         }
@@ -240,6 +245,10 @@ mod tests {
 
     use super::*;
 
+    fn mempool() -> Mempool {
+        Mempool::new(&crate::context::Context::first_of_seven(Time::ZERO).params)
+    }
+
     fn reading(number: u64) -> Entry {
         reading_of(0, number)
     }
@@ -253,7 +262,7 @@ mod tests {
     /// From a random start each time, some sensors would need a quarter more rounds than the rest to drain.
     #[test]
     fn the_next_vertex_begins_with_the_first_sensor_that_had_no_turn() {
-        let (mut mempool, mut first) = (Mempool::default(), SensorId(1));
+        let (mut mempool, mut first) = (mempool(), SensorId(1));
         (0..3).for_each(|sensor| mempool.insert(reading_of(sensor, 1), 0, true, Time::ZERO));
         let mut pick = || {
             let picked = mempool.pick(|_| 0, &mut first, |_| true, 2 * reading(1).bytes().len());
@@ -265,7 +274,7 @@ mod tests {
     /// A hole once took a request for each of its entries, and the log of an overloaded valley fell to a tenth.
     #[test]
     fn entries_behind_a_hole_do_not_keep_it_from_being_filled() {
-        let mut mempool = Mempool::default();
+        let mut mempool = mempool();
         for (sensor, number) in (0..90).flat_map(|sensor| (6..400).map(move |number| (sensor, number))) {
             mempool.insert(reading_of(sensor, number), 0, true, Time::ZERO);
         }
@@ -279,7 +288,7 @@ mod tests {
     /// The firmware begins a gap where a node says that the log ends, so a liar can get two.
     #[test]
     fn two_gaps_that_end_at_one_number_accuse_no_sensor() {
-        let mut mempool = Mempool::default();
+        let mut mempool = mempool();
         for from in [5, 3] {
             let gap = Payload::Gap(Gap { sensor: SensorId(0), from, to: 9 });
             mempool.insert(Entry::new(&gap, [0; 64]).unwrap(), 2, true, Time::ZERO);
@@ -290,7 +299,7 @@ mod tests {
 
     #[test]
     fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
-        let mempool = Mempool::default();
+        let mempool = mempool();
         assert_eq!(mempool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
         assert!(mempool.admits_offer(&reading(1024), 0));
         assert!(!mempool.admits_offer(&reading(RUN_NUMBERS_MAX + 1), 0));
@@ -298,7 +307,7 @@ mod tests {
 
     #[test]
     fn offers_that_run_ahead_hold_at_most_4096_entries_of_a_sensor() {
-        let mut mempool = Mempool::default();
+        let mut mempool = mempool();
         for entry in (2_000..RUN_NUMBERS_MAX).step_by(20).map(reading) {
             if mempool.admits_offer(&entry, 0) {
                 mempool.insert(entry, 0, true, Time::ZERO);

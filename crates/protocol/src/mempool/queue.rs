@@ -3,12 +3,17 @@
 //! A longer queue logs no more. Its entries only grow late, and their gauges then hand them to further nodes. So a node
 //! takes what the log has lately drained from it in [`QUEUE_TIME`], in equal shares. The rest waits at the gauges.
 
+use tidewatch_proof::Params;
+
 use crate::Time;
 use crate::safety::ledger::Room;
-use crate::tuning::{MEMPOOL_ENTRIES_MAX, QUEUE_ENTRIES_MIN, QUEUE_TIME};
+use crate::tuning::{QUEUE_TIME, mempool_entries_max, queue_entries_min};
 
 #[derive(Default)]
 pub(super) struct Queue {
+    /// Its room is at least this while vertices are not crowded, and never more than that.
+    least: usize,
+    most: usize,
     /// The entries that the log has taken from here. Each fades with a time constant of [`QUEUE_TIME`].
     drained: f64,
     /// When the last round was logged, until when rounds count as busy and as crowded, and until when the queue as full.
@@ -20,6 +25,10 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    pub(super) fn new(params: &Params) -> Self {
+        Self { least: queue_entries_min(params), most: mempool_entries_max(params) / 2, ..Self::default() }
+    }
+
     /// Notes a round that took `logged` entries from here, and left one that has been next in line for `turn`.
     pub(super) fn note_round(&mut self, logged: usize, room: Room, turn: Time, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.logged_at, now);
@@ -50,8 +59,8 @@ impl Queue {
 
     /// Until vertices are crowded the log could drain more, and the room grows with each round, as in TCP's slow start.
     fn room(&self) -> usize {
-        let least = if self.is_crowded() { 0 } else { QUEUE_ENTRIES_MIN };
-        (self.drained as usize).clamp(least, MEMPOOL_ENTRIES_MAX / 2)
+        let least = if self.is_crowded() { 0 } else { self.least };
+        (self.drained as usize).clamp(least, self.most)
     }
 
     fn is_crowded(&self) -> bool {
@@ -62,10 +71,26 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::Context;
+
+    /// That of a valley of 4,000 gauges.
+    fn queue(allowed_per_s: u64) -> Queue {
+        let params = Context::first_of_seven(Time::ZERO).params;
+        Queue::new(&Params { sensors: 4000, allowance: 3600 * allowed_per_s, ..params })
+    }
+
+    #[test]
+    fn a_heavy_valley_takes_a_rush_at_once_and_rations_it_when_rounds_are_crowded() {
+        let mut queue = queue(440_000);
+        queue.note_length(49_999, Time::ZERO);
+        assert_eq!(queue.share(1000), None);
+        queue.note_round(3000, Room::Crowded, Time::ZERO, Time::ZERO);
+        assert_eq!(queue.share(1000), Some(3));
+    }
 
     #[test]
     fn crowded_rounds_leave_each_sensor_its_part_of_two_seconds_of_the_log() {
-        let (mut queue, mut rounds) = (Queue::default(), 1..);
+        let (mut queue, mut rounds) = (queue(40_000), 1..);
         let mut log = |queue: &mut Queue, count, room| {
             for round in rounds.by_ref().take(count) {
                 queue.note_round(100, room, Time::from_secs(4), Time::from_millis(100) * round);
@@ -82,10 +107,10 @@ mod tests {
 
     #[test]
     fn a_burst_is_rationed_before_any_round_shows_what_the_log_can_take() {
-        let mut queue = Queue::default();
-        queue.note_length(QUEUE_ENTRIES_MIN - 1, Time::ZERO);
+        let mut queue = queue(40_000);
+        queue.note_length(4095, Time::ZERO);
         assert_eq!(queue.share(1024), None);
-        queue.note_length(QUEUE_ENTRIES_MIN, Time::ZERO);
+        queue.note_length(4096, Time::ZERO);
         assert_eq!(queue.share(1024), Some(4));
     }
 }

@@ -8,17 +8,25 @@ use super::{SENSOR_ENTRIES_MAX, is_heavy, raised_per_s};
 
 // ---- Waiting entries: `mempool` ----
 
-/// The most entries that wait at a node, and the most of one sensor. They bound memory, and any more are refused.
-pub(crate) const MEMPOOL_ENTRIES_MAX: usize = 65_536;
+/// The most entries that wait at a node: a quarter of a second of the raised allowances, within a range. It bounds
+/// memory, at about 220 bytes each, and any more are refused.
+pub(crate) fn mempool_entries_max(params: &Params) -> usize {
+    (raised_per_s(params) as usize / 4).clamp(65_536, 262_144)
+}
+
+/// The most of one sensor.
 pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
 pub(crate) const RUN_NUMBERS_MAX: u64 = (RUN_ENTRIES_MAX * Pack::READINGS_MAX) as u64;
 
 /// Once the mempool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
 pub(crate) const FAIR_RUN_ENTRIES: usize = 8;
 
-/// A node takes as many entries as the log drains from it in this time, or so many while vertices have room.
+/// A node takes as many entries as the log drains from it in this time, or so many while vertices have room. A rush
+/// brings one sensor's limit before its first round is sealed, and each refusal costs a gauge a second.
 pub(crate) const QUEUE_TIME: Duration = Duration::from_secs(2);
-pub(crate) const QUEUE_ENTRIES_MIN: usize = RUN_ENTRIES_MAX;
+pub(crate) fn queue_entries_min(params: &Params) -> usize {
+    if is_heavy(params) { mempool_entries_max(params) / 2 } else { RUN_ENTRIES_MAX }
+}
 
 /// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
 pub(crate) const EARLY_ENTRIES_MAX: u64 = 512;
