@@ -19,6 +19,8 @@ use crate::{checkers, heap};
 const ALONE_ENTRIES_MIN: usize = 64;
 /// A request that finds so many in the group is checked in its sender's own turn.
 const GROUP_ENTRIES_MAX: usize = 8192;
+/// A group has a checker for each so many. One alone would hold a node to about 200,000 entries a second.
+const CHECKER_ENTRIES_MIN: usize = 2048;
 /// Entries gather once they come more often than this, after a burst that is worth so long.
 const CALM_GAP: Duration = Duration::from_millis(1);
 const CALM_BURST: Duration = Duration::from_millis(200);
@@ -122,14 +124,15 @@ impl<K: Keys + Send + Sync + 'static> Groups<K> {
     }
 }
 
-/// A large group goes to one checker, which leaves this thread to the requests, and the other checkers to vertices.
+/// A large group goes to the checkers, which leaves this thread to the requests.
 async fn are_signed<K: Keys + Send + Sync + 'static>(keys: Arc<K>, entries: Vec<Entry>) -> bool {
     if entries.len() < checkers::BATCH_ENTRIES_MIN {
         return keys.check_entries(&entries);
     }
     let has_ended = Arc::new(Notify::new());
     let (check, ended) = (Box::new(move |part: &[Entry]| keys.check_entries(part)), has_ended.clone());
-    let verdict = checkers::begin(entries, 1, check, Box::new(move || ended.notify_one()));
+    let threads = entries.len() / CHECKER_ENTRIES_MIN;
+    let verdict = checkers::begin(entries, threads, check, Box::new(move || ended.notify_one()));
     has_ended.notified().await;
     verdict.get() == Some(&true)
 }
