@@ -6,6 +6,7 @@ use super::Machine;
 use crate::mempool::Outlook;
 use crate::mempool::orders::Orders;
 use crate::safety::ledger::Logged;
+use crate::tuning::is_heavy;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
 use crate::{Books, Phase, Refusal, Rejected, Time};
@@ -105,9 +106,12 @@ impl Machine {
         let are_all_barred =
             entries.extract_if(.., |entry| self.is_barred(entry)).count() > 0 && entries.is_empty();
         if let Some(next) = self.next_own_round().filter(|_| !are_all_barred) {
-            let taken = self.author.on_offer(&mut self.cx, &mut self.mempool, &self.ledger, from, entries)?;
+            // In a rush, offers are due a round later, so that this thread need not check them itself.
+            let is_rush = is_heavy(&self.cx.params) && !self.pace.growth.lag_min(self.cx.now).is_zero();
+            let (cx, due) = (&mut self.cx, is_rush.then_some(next + 1));
+            let taken = self.author.on_offer(cx, &mut self.mempool, &self.ledger, from, entries, due)?;
             // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
-            self.cx.outbox.send(from, &Message::Taken(next, taken));
+            self.cx.outbox.send(from, &Message::Taken(due.unwrap_or(next), taken));
         }
         Ok(())
     }
