@@ -105,6 +105,7 @@ In the order of their writing: the later ones revise the earlier.
 | [writing-once](writing-once.md) | How can the journal do without its second copy, and still notice rot? |
 | [the-door](the-door.md) | How does a valley that is offered too much go on logging all that it can? |
 | [overload](overload.md) | What still lowers the log's rate under overload: a cold start, full links, shares, or the size of vertices? |
+| [heavy-valleys](heavy-valleys.md) | What held small valleys below their processors, and what holds them now? |
 | [one-proof-for-many-readings](one-proof-for-many-readings.md) | How can firmware settle many readings at once, and never a wrong one? |
 | [firmware-follows-rosters](firmware-follows-rosters.md) | How does a microcontroller follow changes of the roster? |
 | [radio-gauges](radio-gauges.md) | How does a microcontroller get a receipt over a link that loses a fifth of its packets? **Partly replaced by [one-proof-for-many-readings](one-proof-for-many-readings.md).** |
