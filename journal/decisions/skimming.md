@@ -1,9 +1,9 @@
 # Does a node need a step for every datagram?
 
 A round cost a node 12.4 ms against a roofline of 3.3, and waking and stepping were over half of that. The aim was half of a node's CPU at no worse a p99.
-**This saved 11 to 16% of the protocol's thread in the two least crowded pairs of runs, and 1 to 4% in the rest. The aim is missed.**
+**Skimming saves 1 to 16% of the protocol's thread, and about 4% of a node at the usual load. The aim is missed.**
 
-All real runs are without AVX-512, on six cores of a machine whose load average was 50 to 300. They have five lanes, a pace of 160 ms, 15% loss and 200 readings a second, so that rounds are nearly all of the cost.
+Unless said otherwise, real runs are without AVX-512, on six cores of a machine whose load average was 50 to 300. They have five lanes, a pace of 160 ms, 15% loss and 200 readings a second, so that rounds are nearly all of the cost.
 Trial builds had the slowdown for lack of processor time switched off, so that both sides ran as many rounds.
 
 ## Why a node wakes
@@ -46,6 +46,9 @@ Each pair is the protocol's thread in ms/s, without and with skims. Waiting is t
 
 On crowded cores a thread finds more input at each turn, so fewer turns are routine. The waits did not differ beyond the noise: the p99s of these rows were 301 and 286 ms, 269 and 277, 300 to 403 and 316 to 382, and 442 and 396.
 
+At the usual 2,090 readings a second, 32 nodes of 0.19 cores ran three seeds in turns. The thread took 87.9, 93.4 and 88.4 ms/s without skims, and 85.9, 84.7 and 78.9 with them.
+**The whole node took 118, 131 and 121 ms/s without, and 123, 116 and 113 with,** which is 4% less and within the noise. The p99s were 1,318, 504 and 491 ms, against 759, 505 and 540.
+
 ## What did not pay
 
 - **Resting only after a turn that brought two datagrams or more.** By a Poisson model, a rest adds wake-ups when under one datagram comes in it. But among 10 nodes the thread slept 240 and 261 times a second with this rule, against 204 and 217, and its time fell no more than the HTTP thread's did. Datagrams come in bursts.
@@ -71,7 +74,7 @@ The direct ways make that four, but began only at a round trip of 100 ms. These 
 | Direct ways from 40 ms | 156 | 190 | 495 | 1,097 | 90 |
 | That, and half a round trip does not slow the pace | 153 | 186 | 508 | 1,042 | 93 |
 
-Simplex's real nodes have a median of 134 ms, for 2,265 kB/s and 488 ms/s. **This is not in the product.** A narrower form, for busy valleys whose usual round trip is 45 ms or more, met a test of under seven hops. But of the first 56 of the simulator's tests, the one of nodes that are put back failed again, and so did one seed of `thin-backlog`. We have not run those two without it.
+Simplex's real nodes have a median of 134 ms, for 2,265 kB/s and 488 ms/s. **This is not in the product.** A narrower form, for busy valleys whose usual round trip is 45 ms or more, met a test of under seven hops. But of the first 56 of the simulator's tests, the one of nodes that are put back failed again, and so did one seed of `thin-backlog`. The first passes without it, and the second was not run so.
 
 ## A head's vote on the next echo
 
