@@ -101,6 +101,20 @@ Liars who vote in just one certificate of four keep it, and leave the others to 
 
 The rule also had a hole that was found on paper. A site that is merely slow is in no certificate, so it had no carrier, and would have stayed slow. A site with no voter is now exempt.
 
+## On real processes
+
+Sixty nodes of the debug build shared eight cores with other work, and those cores were 95 to 99% busy. Every reading was saved. Each figure is one run.
+
+| Scenario, cut to about 15 s | Mbit/s | p99 | Aim |
+|---|--:|--:|---|
+| `ten-sites` | 7.1 | 0.88 s | met |
+| `backhauls` | 8.4 | **1.3 s** | 1 s, missed |
+| `lying-sites` | 18 | 1.2 s | met |
+| `dark-sites` | 26 | **11 s** | 3 s, missed |
+
+The simulator gives `backhauls` 0.50 s and `dark-sites` 0.62 s. No backhaul dropped anything, and a calm reading took over twice its simulated time, so the processor is the likely cause of both misses.
+Full cores also make rounds fewer, which flatters the bytes. Three earlier runs on a still busier machine all failed: `ten-sites` with 3.0 and 4.0 s at 10.5 and 10.2 Mbit/s, and `lying-sites` with 17 s.
+
 ## What it costs
 
 A calm reading takes 220 ms, and took 182. A shard has one first relay where it had two, and votes take two levels even in a small valley.
