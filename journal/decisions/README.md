@@ -139,6 +139,7 @@ In the order of their writing: the later ones revise the earlier.
 | [syncs-before-votes](syncs-before-votes.md) | Why did a vote wait for five or six syncs, where one would do? |
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [own-signature-code](own-signature-code.md) | Is our own signature code worth keeping, and can it cost less? |
+| [neon](neon.md) | What would signatures cost on a cheap ARM gateway, with vector code and without? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
 | [around-the-protocol](around-the-protocol.md) | What do the kernel, the allocator and the store cost, and why did a drill's gauges jam while the valley was well? |
 | [bytes](bytes.md) | What does a node send in flood, and how was a sixth taken off it? |

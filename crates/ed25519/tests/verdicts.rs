@@ -208,6 +208,8 @@ fn weights_with_a_run_of_ones_anywhere_are_added_up_exactly() {
     }
 }
 
+const LANES_MAX: usize = if cfg!(target_arch = "aarch64") { 2 } else { 8 };
+
 /// Hashes never give a y near 0 or p, where decoding has its special cases. Each y visits every lane.
 #[test]
 fn encodings_at_the_ends_of_the_field_are_decoded_as_the_library_does() {
@@ -222,7 +224,7 @@ fn encodings_at_the_ends_of_the_field_are_decoded_as_the_library_does() {
         points += usize::from(point.is_some());
         let base = ED25519_BASEPOINT_COMPRESSED.0;
         // With no weight, the verdict says whether it is a point. With some, whether it is the right one.
-        for (lane, weight) in (0..8).flat_map(|lane| [(lane, 0), (lane, 1)]) {
+        for (lane, weight) in (0..LANES_MAX).flat_map(|lane| [(lane, 0), (lane, 1)]) {
             let points = [vec![(0, base); lane], vec![(weight, encoding), (weight, opposite)]].concat();
             // Minus one is a long weight, so it reaches the multiple that a key remembers.
             let keys = Vec::from_iter(

@@ -9,6 +9,10 @@ use std::arch::x86_64::*;
 
 super::sum::for_cpus_with!("avx2,fma");
 
+pub(super) mod sha512 {
+    crate::lanes::sha512::for_cpus_with!("avx2,fma");
+}
+
 pub(super) fn is_available() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
 }
