@@ -43,7 +43,8 @@ Three changes were not timed apart. Receipts reckon an entry's place from its se
 
 Larger vertices and queues give liars more memory, and bold vertices cost a thin link time: an earlier trial that doubled them everywhere broke `thin-surge` in one seed of three.
 So the protocol's new limits apply only where allowances sum to 60,000 a second more than the default. Any other valley sends what it did, however many gauges it has. The price is a second set of limits.
-A heavy valley has not been run on thin links, or with lying authors on real nodes. A test bounds the memory that liars can pile up there.
+On links of 20 Mbit/s, a heavy valley's surge of 40,000 a second for 2 s had a p99 of 3.1 and 3.5 s, against 4.5 and 6.8 at `6e848b09`. Those four runs shared eight busy cores.
+It has not been run on lossy links, or with lying authors on real nodes. In a test, liars pile up 237 MB at each node there, against 118 with vertices of 240 KiB.
 
 An author still keeps its gauges in its own lane. To pass them on would cost a datagram and a cipher for every dozen, and a lane now holds 6,700 readings a round.
 
