@@ -113,6 +113,7 @@ Sixty nodes of the debug build shared eight cores with other work, and those cor
 | `dark-sites` | 26 | **11 s** | 3 s, missed |
 
 The simulator gives `backhauls` 0.50 s and `dark-sites` 0.62 s. No backhaul dropped anything, and a calm reading took over twice its simulated time, so the processor is the likely cause of both misses.
+With 30 nodes on the same cores, which were still 94 to 97% busy, `backhauls` took 0.84 s. `dark-sites` took 3.5 s, and its busiest backhaul dropped 2 Mbit/s, which is not traced.
 Full cores also make rounds fewer, which flatters the bytes. Three earlier runs on a still busier machine all failed: `ten-sites` with 3.0 and 4.0 s at 10.5 and 10.2 Mbit/s, and `lying-sites` with 17 s.
 
 ## What it costs
