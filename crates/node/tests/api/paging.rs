@@ -93,11 +93,11 @@ fn every_path_refuses_a_parameter_that_it_does_not_know() {
     for (path, methods) in document["paths"].as_object().unwrap() {
         let path = path.replace("{sensor}", "0").replace("{index}", "0");
         let response = match methods.get("post") {
-            Some(_) => rig.post("?since=5", "*/*", &json!({ "entries": entries }).to_string()),
-            None => rig.get(&format!("{path}?since=5")),
+            Some(_) => rig.post("?sinse=5", "*/*", &json!({ "entries": entries }).to_string()),
+            None => rig.get(&format!("{path}?sinse=5")),
         };
         assert_eq!(response.status(), 400, "{path}");
-        assert!(decode::<Problem>(response).1.error.contains("since"), "{path}");
+        assert!(decode::<Problem>(response).1.error.contains("sinse"), "{path}");
     }
     let misplaced = json!({ "entries": entries, "wait_ms": 0 }).to_string();
     assert_eq!(rig.post("", "*/*", &misplaced).status(), 400);

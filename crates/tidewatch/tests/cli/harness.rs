@@ -362,6 +362,7 @@ impl Program {
 
     /// Asks the process to stop unless it has ended, and gives its exit code.
     pub(crate) fn terminate(&mut self) -> Option<i32> {
+        self.await_tracer();
         if !self.has_ended() {
             self.signal(Signal::TERM);
         }
@@ -370,8 +371,16 @@ impl Program {
 
     /// Its exit code, if it had ended by itself.
     pub(crate) fn kill(&mut self) -> Option<i32> {
+        self.await_tracer();
         self.child.kill().ok();
         self.exit_code()
+    }
+
+    /// A `strace` that is ended before it has started its program leaves a child behind, which holds the outputs open.
+    fn await_tracer(&mut self) {
+        let name = format!("/proc/{}/comm", self.child.id());
+        let is_tracer = || fs::read_to_string(&name).is_ok_and(|name| name == "strace\n");
+        eventually(|| "strace to start".into(), || (self.has_ended() || !is_tracer()).then_some(()));
     }
 
     /// [Stops](Self::stop) a gauge that has skipped a row, which its exit code must show.
