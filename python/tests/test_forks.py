@@ -106,6 +106,7 @@ def test_followers_of_a_lost_log_say_so_whichever_log_is_longer(
     else:
         put_back(monkeypatch)
     start(nodes)
+    report(3, 1)  # Until a new seal, the followers would show the nodes theirs, and so stop them.
     for follower in views, logs[0]:
         with pytest.raises(Forked):
             next(follower)

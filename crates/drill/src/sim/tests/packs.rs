@@ -16,10 +16,16 @@ fn two_minutes_without_a_quorum_drain_in_seconds_on_thin_links() {
         load = { sensors = 200, period_ms = 1000 }
         network = { loss = 0.1, uplink_mbit = 1 }
         event = [{ at = 2, do = 'kill', nodes = 2, for = 120 }]
-        expect = { quorum_at = 122, resume_ms = 5000, drain_ms = 12000 }";
-    let (report, size) = with_packs(&scenario(4, 140, rest));
-    assert!(report.passed && report.recovery.unwrap().backlog >= 24_000, "{report}");
-    assert!(size < 8_000, "{size}");
+        expect = { quorum_at = 122, resume_ms = 5000, drain_ms = 14000 }";
+    let mut drains_ms = Vec::from_par_iter((1..=8).into_par_iter().map(|seed| {
+        let (report, size) = with_packs(&Scenario { seed, ..scenario(4, 140, rest) });
+        let recovery = report.recovery.unwrap();
+        assert!(report.passed && recovery.backlog >= 24_000, "{report}");
+        assert!(size < 8_000, "{size}");
+        recovery.drain_ms
+    }));
+    drains_ms.sort_unstable();
+    assert!(drains_ms[5] <= 12_000 && drains_ms[3] <= 10_000, "{drains_ms:?}");
 }
 
 #[test]

@@ -64,3 +64,19 @@ fn some_storms_in_sites_break_no_promise() {
     }));
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+/// Two liars offer the backhauls over twice what those carry, so most of what that crosses is lost.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
+    let rest = "
+        load = { sensors = 7, period_ms = 300 }
+        network = { delay_ms = [30, 90], uplink_mbit = 50, sites = 4, backhaul_mbit = 14, neighbours = 3 }
+        liars = [{ nodes = 'reach:0.142-0.285', act = ['flood'] }, { nodes = 'reach:0.428-0.571', act = ['flood'] }]
+        expect.p99_ms = 3000";
+    let report = simulate(&scenario(7, 9, rest), &Options::default()).report;
+    assert!(
+        !super::known_issues::is_late(&report, &["over the limit"]),
+        "a promise of time is missed: {report}"
+    );
+}
