@@ -116,6 +116,23 @@ The simulator gives `backhauls` 0.50 s and `dark-sites` 0.62 s. No backhaul drop
 With 30 nodes on the same cores, which were still 94 to 97% busy, `backhauls` took 0.84 s. `dark-sites` took 3.5 s, and its busiest backhaul dropped 2 Mbit/s, which is not traced.
 Full cores also make rounds fewer, which flatters the bytes. Three earlier runs on a still busier machine all failed: `ten-sites` with 3.0 and 4.0 s at 10.5 and 10.2 Mbit/s, and `lying-sites` with 17 s.
 
+### On a quiet machine
+
+A release build on 32 idle cores then met all four aims with 100 nodes, in three runs of three: see [the figures](../../docs/performance.md#between-sites). So the processors did cause those misses.
+
+### Liars who fill a backhaul
+
+One seed of the sparse swarm stalled for 64 s once its sites were named. Two flooding liars offered 23 Mbit/s to backhauls of 14, so half of all that crossed was lost. We ran its scenario on six seeds.
+
+| Program | Worst p99, s |
+|---|--:|
+| Before sites and the throttle | 12 to 23 |
+| With both | 24 to 66 |
+| With sites, and the throttle off (five runs ended in time) | 18 to 72 |
+| With both, and no limit on the backhauls | 3.8 to 6.8 |
+
+We first blamed the throttle, which was wrong. The likely cause is that few copies cross, but that is not traced. It is a known issue. The sparse swarm names no sites again, so no swarm has both named sites and a limit on its backhauls.
+
 ## What it costs
 
 A calm reading takes 220 ms, and took 182. A shard has one first relay where it had two, and votes take two levels even in a small valley.

@@ -49,6 +49,16 @@ On crowded cores a thread finds more input at each turn, so fewer turns are rout
 At the usual 2,090 readings a second, 32 nodes of 0.19 cores ran three seeds in turns. The thread took 87.9, 93.4 and 88.4 ms/s without skims, and 85.9, 84.7 and 78.9 with them.
 **The whole node took 118, 131 and 121 ms/s without, and 123, 116 and 113 with,** which is 4% less and within the noise. The p99s were 1,318, 504 and 491 ms, against 759, 505 and 540.
 
+On 32 idle cores without AVX-512, `8bd0aed1` and `3e1014a5` then took turns at 30 s of `valley` on 100 nodes. The second has all other changes since the first too. The host withheld some time in the first pair.
+
+| | `8bd0aed1` | `3e1014a5` |
+|---|--:|--:|
+| A node's processor time, ms/s | 184, 165, 170 | 159, 152, 154 |
+| Sent, kB/s | 468, 471, 471 | 469, 469, 472 |
+| p99, s | 0.40, 0.37, 0.41 | 0.36, 0.42, 0.41 |
+
+That is 0.91 of the processor time, where the aim is 0.5.
+
 ## What did not pay
 
 - **Resting only after a turn that brought two datagrams or more.** By a Poisson model, a rest adds wake-ups when under one datagram comes in it. But among 10 nodes the thread slept 240 and 261 times a second with this rule, against 204 and 217, and its time fell no more than the HTTP thread's did. Datagrams come in bursts.
