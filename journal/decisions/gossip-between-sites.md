@@ -131,7 +131,7 @@ One seed of the sparse swarm stalled for 64 s once its sites were named. Two flo
 | With sites, and the throttle off (five runs ended in time) | 18 to 72 |
 | With both, and no limit on the backhauls | 3.8 to 6.8 |
 
-We first blamed the throttle, which was wrong. The likely cause is that few copies cross, but that is not traced. It is a known issue. The sparse swarm names no sites again, so no swarm has both named sites and a limit on its backhauls.
+We first blamed the throttle, which was wrong. The likely cause is that few copies cross, but that is not traced. It is a known issue. The sparse swarm now names no sites where a liar floods a limited backhaul, and that seed is an expected failure.
 
 ## What it costs
 

@@ -75,8 +75,19 @@ fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
         liars = [{ nodes = 'reach:0.142-0.285', act = ['flood'] }, { nodes = 'reach:0.428-0.571', act = ['flood'] }]
         expect.p99_ms = 3000";
     let report = simulate(&scenario(7, 9, rest), &Options::default()).report;
+    assert!(report.saved_ms.p99 <= 120_000, "a known miss has grown: {report}");
     assert!(
         !super::known_issues::is_late(&report, &["over the limit"]),
         "a promise of time is missed: {report}"
     );
+}
+
+/// The same beside power cuts, where nothing is saved for 64 s.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
+    let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
+    let report = simulate(&Scenario { named_share: None, ..trial.scenario }, &trial.options).report;
+    let is_late = super::known_issues::is_late(&report, &["a connected quorum left"]);
+    assert!(!is_late, "a promise of time is missed: {report}");
 }
