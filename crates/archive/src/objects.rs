@@ -190,14 +190,8 @@ fn names_in(folder: &std::path::Path) -> io::Result<Vec<String>> {
     Ok(names
         .into_iter()
         .filter_map(|name| name.into_string().ok())
-        .filter(|name| is_own_name(name))
+        .filter(|name| s3::is_own_name(name))
         .collect())
-}
-
-/// Whether an archive may have an object or a folder of that name. A file that is being written has a `#` in its name.
-pub(crate) fn is_own_name(name: &str) -> bool {
-    let is_plain = |it: char| it.is_ascii_alphanumeric();
-    name.starts_with(is_plain) && name.chars().all(|it| is_plain(it) || "-.".contains(it))
 }
 
 fn failed<Why: ToString>(action: &'static str, name: &str) -> impl FnOnce(Why) -> Error {

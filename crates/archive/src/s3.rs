@@ -21,7 +21,6 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider};
 use tidewatch_net::{Dialer, Target};
 
-use crate::objects::is_own_name;
 use crate::segment::BYTES_MAX;
 use crate::{Error, Result};
 
@@ -157,6 +156,12 @@ fn without_strays(listing: &str) -> String {
         String::from_iter(kept)
     };
     only_own(&only_own(listing, "Contents", "Key", ""), "CommonPrefixes", "Prefix", "/")
+}
+
+/// Whether an archive may have an object or a folder of that name. A file that is being written has a `#` in its name.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    let is_plain = |it: char| it.is_ascii_alphanumeric();
+    name.starts_with(is_plain) && name.chars().all(|it| is_plain(it) || "-.".contains(it))
 }
 
 #[cfg(test)]

@@ -5,8 +5,6 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Params;
-
 /// A round of the protocol. The first is 1.
 pub type Round = u64;
 
@@ -49,7 +47,7 @@ roster_index! {
 
 impl SensorId {
     /// The writer of orders, which is in no roster. Its n-th entry ends epoch n.
-    pub const AUTHORITY: Self = Self(Params::SENSORS_MAX as u32);
+    pub const AUTHORITY: Self = Self(1 << 20);
     /// The writer of marks, which nobody signs and no vertex may carry.
-    pub const LEDGER: Self = Self(Params::SENSORS_MAX as u32 + 1);
+    pub const LEDGER: Self = Self(Self::AUTHORITY.0 + 1);
 }

@@ -3,12 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
-use tidewatch_ed25519::{Claim, all_hold};
 
 use crate::params::tagged;
-use crate::{
-    Entry, Hash, Payload, Reading, Result, Roster, SensorId, Signable, Unsealed, VoteSignature, bls, entry,
-};
+use crate::{Entry, Hash, Payload, Reading, Result, SensorId, Signable, Unsealed, VoteSignature, bls, entry};
 
 /// A sensor's Ed25519 secret.
 #[derive(Clone)]
@@ -52,16 +49,7 @@ impl SensorSecret {
     }
 }
 
-impl Roster {
-    /// Whether an active sensor has [signed this question](SensorSecret::sign_question).
-    pub fn check_question(&self, sensor: SensorId, up_to: u64, signature: &[u8; 64]) -> bool {
-        let message = question(&self.params().network, sensor, up_to);
-        let claim = self.sensor_key(sensor).and_then(|key| Claim::new(key, &message, signature));
-        claim.is_some_and(|claim| all_hold(vec![claim]))
-    }
-}
-
-fn question(network: &Hash, sensor: SensorId, up_to: u64) -> Vec<u8> {
+pub(crate) fn question(network: &Hash, sensor: SensorId, up_to: u64) -> Vec<u8> {
     tagged("tidewatch/2/question", &[network, &sensor.0.to_le_bytes(), &up_to.to_le_bytes()])
 }
 

@@ -45,7 +45,7 @@ impl Params {
     /// The most nodes: their bitmap then fills 512 bytes of a datagram.
     pub const NODES_MAX: usize = 4096;
     /// The most sensors. Every node keeps each one's key and last number in memory.
-    pub const SENSORS_MAX: usize = 1 << 20;
+    pub const SENSORS_MAX: usize = SensorId::AUTHORITY.0 as usize;
 
     /// The lanes of a valley that asks for no other. More spread the authors' load, and cost more parity.
     pub fn default_lanes(nodes: usize) -> u8 {

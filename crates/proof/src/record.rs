@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster_file::NAME_BYTES_MAX;
 use crate::{Kind, NodePublic, SensorPublic, StatedKind, bls};
+
+pub(crate) const NAME_BYTES_MAX: usize = 255;
 
 /// What everyone knows of a node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

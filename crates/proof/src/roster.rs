@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{fmt, fs};
 
-use tidewatch_ed25519::{self as ed25519, Claim};
+use tidewatch_ed25519::{self as ed25519, Claim, all_hold};
 
-use crate::epoch::Past;
+use crate::epoch::{Past, VoteKeys};
+use crate::keys;
 use crate::{
     Authority, Change, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature,
     Order, Params, Purpose, Result, RosterFile, Round, SensorId, SensorPublic, SensorRecord, Signers,
-    Successor, Transition, Unsealed, VoteSignature, bls, entry, epoch_of,
+    Successor, Transition, Unsealed, VoteSignature, entry, epoch_of,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
@@ -28,32 +29,6 @@ pub struct Roster {
     pub(crate) vote_keys: Arc<VoteKeys>,
     node_keys: Vec<ed25519::Key>,
     sensor_keys: Vec<ed25519::Key>,
-}
-
-/// The vote keys of one set of nodes, which all its epochs share.
-pub(crate) struct VoteKeys {
-    pub(crate) bytes: Vec<[u8; 96]>,
-    decoded: OnceLock<Option<bls::Voters>>,
-}
-
-impl fmt::Debug for VoteKeys {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} vote keys", self.bytes.len())
-    }
-}
-
-impl VoteKeys {
-    pub(crate) fn new(bytes: Vec<[u8; 96]>) -> Arc<Self> {
-        Arc::new(Self { bytes, decoded: OnceLock::new() })
-    }
-
-    pub(crate) fn decoded(&self) -> Option<&bls::Voters> {
-        self.decoded.get_or_init(|| bls::Voters::decode(self.bytes.iter())).as_ref()
-    }
-
-    pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
-        self.decoded().is_some_and(|voters| voters.check(signers, message, signature))
-    }
 }
 
 impl Roster {
@@ -427,4 +402,13 @@ fn read(path: &Path) -> Result<RosterFile> {
     RosterFile::from_toml(
         &text.map_err(|error| Error::Roster(format!("cannot read {}: {error}", path.display())))?,
     )
+}
+
+impl Roster {
+    /// Whether an active sensor has [signed this question](SensorSecret::sign_question).
+    pub fn check_question(&self, sensor: SensorId, up_to: u64, signature: &[u8; 64]) -> bool {
+        let message = keys::question(&self.params().network, sensor, up_to);
+        let claim = self.sensor_key(sensor).and_then(|key| Claim::new(key, &message, signature));
+        claim.is_some_and(|claim| all_hold(vec![claim]))
+    }
 }

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
+use crate::record::NAME_BYTES_MAX;
 use crate::{
     Authority, Error, Hash, NodeRecord, Params, Result, Retention, SensorRecord, Transition, address, redact,
 };
 
-pub(crate) const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
 
 /// The contents of a roster's TOML file, not yet checked. [`Roster::new`](crate::Roster::new) checks them.

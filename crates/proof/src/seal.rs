@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::VoteKeys;
+use crate::epoch::VoteKeys;
 use crate::{
     Entry, Error, Hash, Params, Result, Roster, Round, Signers, VoteSignature, epoch_of, hex_list, merkle,
 };

@@ -7,7 +7,7 @@ use tidewatch_proof::SensorId;
 
 use super::Percentiles;
 use super::spans::Spans;
-use super::waits::percentiles;
+use super::waits::{percentiles, tenths};
 use crate::record::{Fate, Followed, Millis, NEVER_MS};
 
 /// Followers stop with the load, so readings of its last moments are not waited for.
@@ -49,7 +49,7 @@ impl Followers {
         Self {
             reached_ms: percentiles(&mut waits),
             view_age_ms: percentiles(&mut ages),
-            kbit_per_s: super::judge::tenths(bits / f64::from(end.max(1))),
+            kbit_per_s: tenths(bits / f64::from(end.max(1))),
         }
     }
 }

@@ -6,7 +6,7 @@ use tidewatch_proof::{NodeId, SensorId};
 
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
-use super::waits::{Waits, percentile, percentiles};
+use super::waits::{Waits, percentile, percentiles, tenths};
 use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
 use crate::check::identity;
 use crate::network::Offered;
@@ -384,8 +384,4 @@ fn sum<'a>(costs: impl Iterator<Item = &'a Cost>) -> Cost {
     let mut total = Cost::default();
     costs.for_each(|cost| total.add(cost));
     total
-}
-
-pub(super) fn tenths(figure: f64) -> f64 {
-    (figure * 10.0).round() / 10.0
 }

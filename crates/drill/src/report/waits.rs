@@ -93,3 +93,7 @@ pub(crate) fn percentile(waits: &mut [Millis], share: f64) -> Millis {
     let rank = (share * waits.len() as f64).ceil() as usize;
     rank.checked_sub(1).map_or(0, |place| *waits.select_nth_unstable(place).1)
 }
+
+pub(super) fn tenths(figure: f64) -> f64 {
+    (figure * 10.0).round() / 10.0
+}

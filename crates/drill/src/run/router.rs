@@ -12,28 +12,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use tidewatch_node::{Transport, Udp};
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Time;
 
-use super::stamp::{Leads, Stamp, machine_time_us};
-use crate::network::{Backhauls, Network, Offered, Way};
+use super::stamp::{Label, Leads, Stamp, machine_time_us};
+use crate::network::{Backhauls, Network, Offered};
 use crate::plan::Faults;
 use crate::scenario::Scenario;
 
 /// How long an idle router sleeps before it looks whether it should end.
 const NAP: Duration = Duration::from_millis(100);
-
-/// What follows the [`Stamp`] of a datagram that goes to a router.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Label {
-    pub(super) way: Way,
-    /// The receiver, and the delay after the last link. A datagram that is lost there has neither, nor any bytes.
-    pub(super) arrival: Option<(SocketAddr, u32)>,
-}
 
 /// A hold on this machine's router, which ends with it.
 pub(super) struct Router {

@@ -7,7 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
 use tidewatch_proof::NodeId;
 
-use super::router::Label;
+use crate::network::Way;
+
+/// What follows the [`Stamp`] of a datagram that goes to a router.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Label {
+    pub(super) way: Way,
+    /// The receiver, and the delay after the last link. A datagram that is lost there has neither, nor any bytes.
+    pub(super) arrival: Option<(SocketAddr, u32)>,
+}
 
 /// Two machines' clocks are taken to drift apart by at most one part in this many.
 const DRIFT_PARTS: i64 = 5000;

@@ -9,7 +9,7 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Phase};
 use tidewatch_store::Reader;
 
-use super::breakdown::Event;
+use super::event::Event;
 use super::post::{Content, Post, Reply};
 
 /// A request, and whom to answer.

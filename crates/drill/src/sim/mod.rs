@@ -15,6 +15,7 @@ mod clock;
 mod coap;
 mod cores;
 mod desk;
+mod event;
 mod heads;
 mod host;
 mod meter;

@@ -13,8 +13,7 @@ use tidewatch_protocol::Rejected;
 use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::message::Message;
 
-use super::breakdown::Event;
-use super::questions::Asked;
+use super::event::Event;
 use crate::check::Sightings;
 use crate::gate::{self, Question};
 use crate::liars::Band;
@@ -22,6 +21,12 @@ use crate::network::{Network, Way};
 use crate::plan::Seating;
 use crate::radio;
 use crate::scenario::Scenario;
+
+pub(super) enum Asked {
+    Gate(Question),
+    /// With its number.
+    Follower(usize, Ask),
+}
 
 /// Links that are given as faster than this take this long.
 const LOOKAHEAD_MIN: Duration = Duration::from_micros(200);

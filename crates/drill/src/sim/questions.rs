@@ -10,18 +10,12 @@ use tidewatch_proof::{FreshProof, Hash, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Input, Phase, Proved};
 use tidewatch_store::{ReadError, Reader};
 
-use super::post::{Content, Post};
+use super::post::{Asked, Content, Post};
 use crate::follower::SPELL;
 use crate::gate::Question;
 
 /// How long a question waits for its proof.
 const PATIENCE: Duration = Duration::from_secs(6);
-
-pub(super) enum Asked {
-    Gate(Question),
-    /// With its number.
-    Follower(usize, Ask),
-}
 
 #[derive(Default)]
 pub(super) struct Questions {

@@ -167,3 +167,6 @@ macro_rules! for_cpus_with {
 }
 
 pub(super) use for_cpus_with;
+
+/// A point as it is added to others: the limbs of y - x, y + x and 2dxy.
+pub(crate) type Addend = [[u64; 5]; 3];

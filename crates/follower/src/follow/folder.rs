@@ -12,8 +12,8 @@ use std::time::Duration;
 use tidewatch_disk::durable;
 
 use super::FollowError;
-use super::outputs::blocking;
 use super::refused::{Outlet, WAIT_MIN};
+use crate::blocking::blocking;
 use crate::cap::Message;
 
 #[derive(Clone)]

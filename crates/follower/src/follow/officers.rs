@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::desk::Kept;
 use super::watches::{Behind, Watches};
-use super::{Gate, Notify, STATES_APART};
+use super::{Following, Notify, STATES_APART};
 use crate::dating::Dater;
 
 /// The only sensors that a follower reads, and how closely it sees log time move. `None` is the whole log.
@@ -54,7 +54,7 @@ pub(super) fn rules_in(book: &Book, roster: &Roster, notify: &Notify) -> Option<
     rules.ok()
 }
 
-impl Gate {
+impl Following {
     /// Takes in a roster before any entry is read under it.
     pub(super) fn follow_officers(&mut self, roster: &Roster) {
         let Some(next) = self.bookmark.next else { return };

@@ -12,9 +12,9 @@ use tokio::time::sleep;
 
 use super::export_file::WholeLines;
 use super::loader::Loader;
-use super::outputs::blocking;
 use super::trouble::Trouble;
 use super::{BEAT, Notify};
+use crate::blocking::blocking;
 use crate::export::{Format, Logged};
 
 /// Where entries are written. A bookmark passes them only once that has confirmed them.

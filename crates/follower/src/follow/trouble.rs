@@ -48,3 +48,7 @@ pub(super) async fn watch_export(read: Receiver<u64>, exported: Receiver<u64>, n
         }
     }
 }
+
+pub(super) fn with_cause(error: &impl std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
+}

@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::outbox::ALLOWANCE;
-use super::outputs::{Outputs, blocking};
+use super::outputs::Outputs;
 use super::watches::Watches;
+use crate::blocking::blocking;
 use crate::cap::not_saved::{self, Showing};
 use crate::dating::Stretch;
 

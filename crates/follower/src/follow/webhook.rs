@@ -25,10 +25,11 @@ use tidewatch_proof::Roster;
 use tokio::time::{Instant, sleep, timeout};
 use url::{Position, Url};
 
-use super::outputs::{blocking, with_cause};
 use super::refused::Subject;
 use super::trouble::Trouble;
+use super::trouble::with_cause;
 use super::{FollowError, Notify};
+use crate::blocking::blocking;
 use crate::cap::{Draft, Message};
 use crate::export::{gauge_name, timestamp};
 

@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 
 pub use self::database::Database;
 use self::rows::Rows;
-use crate::follow::outputs::blocking;
+use crate::blocking::blocking;
 use crate::follow::trouble::Trouble;
 use crate::follow::{FollowError, Notify};
 

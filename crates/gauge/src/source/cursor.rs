@@ -5,11 +5,36 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::lines::Line;
 use crate::arrival::Arrival;
+use crate::decode::Oversize;
 use crate::delivery::{Progress, Saved};
 use crate::migrate::OldCursor;
 use crate::{digest, encode};
+
+/// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Line {
+    /// How many lines have ended.
+    pub(crate) count: u64,
+    pub(crate) is_after_return: bool,
+    pub(crate) doubt: Doubt,
+    /// How many of the next rows an earlier release has stored without taking them from the input.
+    pub(crate) rows_stored: u32,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Doubt {
+    #[default]
+    None,
+    /// Its beginning may be missing.
+    Headless,
+    /// A part of its middle may be missing.
+    Torn,
+    /// It is the rest of one that was too long.
+    Rest,
+    /// It is the rest of a JSON document that was too long.
+    Document(Oversize),
+}
 
 const VERSION: u8 = 4;
 const FNV_PRIME: u64 = 0x100_0000_01b3;

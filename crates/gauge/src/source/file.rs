@@ -3,11 +3,12 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use super::cursor::{FilePlace, Place};
 use super::lines::Lines;
+use super::read_at::read_at;
 use super::zeros::Zeros;
 use crate::arrival::{Age, Arrival};
 use crate::decode::{Lost, Missing};
@@ -234,16 +235,4 @@ pub(super) fn extends(file: &File, copy: &File) -> io::Result<bool> {
 pub(super) fn windows(file: &File, position: u64) -> io::Result<[Vec<u8>; 2]> {
     let length = position.min(WINDOW_BYTES);
     Ok([read_at(file, 0, length as usize)?, read_at(file, position - length, length as usize)?])
-}
-
-/// Fewer bytes only at the file's end.
-pub(super) fn read_at(file: &File, position: u64, length: usize) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut filled) = (vec![0; length], 0);
-    while filled < length
-        && let count @ 1.. = file.read_at(&mut bytes[filled..], position + filled as u64)?
-    {
-        filled += count;
-    }
-    bytes.truncate(filled);
-    Ok(bytes)
 }

@@ -1,8 +1,6 @@
 //! Cuts an input's bytes into records for the decoder, and keeps from it those that may not be whole. It does no I/O.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use super::cursor::{Cursor, Place};
+use super::cursor::{Cursor, Doubt, Line, Place};
 use crate::arrival::{Age, Arrival};
 use crate::decode::{
     BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Lost, Missing, Oversize, Record, SetAside,
@@ -27,31 +25,6 @@ pub(crate) struct Lines {
     /// As in the [`Cursor`].
     pub(super) watched_ms: Option<u64>,
     begun: Option<(u32, Arrival)>,
-}
-
-/// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Line {
-    /// How many lines have ended.
-    pub(crate) count: u64,
-    pub(crate) is_after_return: bool,
-    pub(crate) doubt: Doubt,
-    /// How many of the next rows an earlier release has stored without taking them from the input.
-    pub(crate) rows_stored: u32,
-}
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Doubt {
-    #[default]
-    None,
-    /// Its beginning may be missing.
-    Headless,
-    /// A part of its middle may be missing.
-    Torn,
-    /// It is the rest of one that was too long.
-    Rest,
-    /// It is the rest of a JSON document that was too long.
-    Document(Oversize),
 }
 
 impl Lines {

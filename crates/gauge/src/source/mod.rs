@@ -11,6 +11,7 @@ mod named_pipe;
 mod once;
 mod outlet;
 mod pump;
+mod read_at;
 mod reads;
 mod stream;
 #[cfg(test)]
@@ -26,9 +27,10 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 pub(crate) use self::cursor::{Cursor, FilePlace, Place, boot, input_id};
+pub(crate) use self::cursor::{Doubt, Line};
 use self::follow::Follower;
 pub(crate) use self::lead::Lead;
-pub(crate) use self::lines::{Doubt, Line, Lines};
+pub(crate) use self::lines::Lines;
 pub use self::modbus::Poll;
 pub(crate) use self::modbus::{Device, Every, Register};
 use self::named_pipe::NamedPipe;

@@ -5,12 +5,13 @@ use std::io::{self, Seek, SeekFrom};
 use std::path::Path;
 
 use super::cursor::{Cursor, Place, input_id};
-use super::file::{BATCH_ROWS, Next, OpenFile, begins_with, read_at};
+use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
 use super::lines::Lines;
 use super::{Outlet, name_of};
 use crate::arrival::{Age, Arrival};
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::source::read_at::read_at;
 use crate::{Notice, blocking};
 
 /// A driver's file is a new measurement each time that it is read, and shows that by a false length.

@@ -1,10 +1,11 @@
 //! Turns the reads of pipes, sockets and ports into messages. A read that is found in the intake after a kill goes the
 //! same way as a fresh one, and so gives the same rows.
 
+use super::cursor::Doubt;
 use super::cursor::{Cursor, Place};
 use super::intake::{About, Joint, Read};
 use super::lead::Lead;
-use super::lines::{Doubt, Lines};
+use super::lines::Lines;
 use crate::arrival::Arrival;
 use crate::decode::{BadInput, Declaration, Decoder, Lost, Missing};
 use crate::delivery::{Message, Progress, Rows, Saved};

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant};
 
-use super::file::read_at;
+use super::read_at::read_at;
 
 /// Zeros at a file's end are searched again at this mean rate, while its length stays the same.
 const SEARCH_BYTES_PER_S: u32 = 1_000_000;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::VoteKeys;
 use crate::params::tagged;
-use crate::roster::VoteKeys;
 use crate::{
     Authority, ChangeText, Error, Hash, NodeId, NodeRecord, Params, Result, Retention, Roster, RosterFile,
     SensorId, SensorRecord, Terms, redact,

@@ -13,6 +13,7 @@ mod past;
 mod staging;
 mod text;
 mod transition;
+mod vote_keys;
 
 pub use authority::{Authority, Holder, HolderSecret};
 pub use change::{Change, Successor};
@@ -23,3 +24,4 @@ pub(crate) use past::Past;
 pub use staging::{Staged, Staging};
 pub use text::{ChangeText, TextId};
 pub use transition::{Closing, Transition};
+pub(crate) use vote_keys::VoteKeys;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewatch_ed25519 as ed25519;
 
-use crate::roster::VoteKeys;
+use super::VoteKeys;
 use crate::{Authority, Params, Roster, RosterFile, SensorId, SensorPublic, SensorRecord, Transition};
 
 /// The epochs before a roster's own.

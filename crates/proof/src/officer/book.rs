@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
+use crate::Decision;
 use crate::params::tagged;
 use crate::{Corrections, Dated, Hash, LogTime, Roster, SensorId, SensorRecord, Sheet, Statement};
 
@@ -87,17 +88,6 @@ pub struct Proposal {
     pub digest: Hash,
     /// What is proposed.
     pub statement: Statement,
-}
-
-/// Who put something in force, and where.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Decision {
-    /// The approval's index. It holds for the entries after that.
-    pub index: u64,
-    /// The approval's log time.
-    pub logged: LogTime,
-    /// Who proposed it, and who approved it.
-    pub officers: [SensorId; 2],
 }
 
 /// A time in which a gauge's readings tell the rules nothing. An early end is another such, with a nearer `until`.

@@ -6,10 +6,12 @@
 
 mod book;
 mod corrections;
+mod decision;
 mod sheet;
 mod statement;
 
-pub use self::book::{Act, Book, Decision, Effect, Proposal, Suspension};
+pub use self::book::{Act, Book, Effect, Proposal, Suspension};
 pub use self::corrections::{Correction, Corrections};
+pub use self::decision::Decision;
 pub use self::sheet::Sheet;
 pub use self::statement::Statement;

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::NodeId;
 
 use crate::Rejected;
+use crate::wire::link::PING_BYTES;
 use crate::wire::{PAYLOAD_BYTES_MAX, envelope, link};
 
 /// The most hops of a route, with which a frame just fits the 1,500 bytes of an Ethernet's IPv4 packet.
@@ -24,9 +25,6 @@ pub const FRAME_BYTES_MAX: usize = HEAD_BYTES
     + PING_BYTES
     + envelope::OVERHEAD_BYTES
     + PAYLOAD_BYTES_MAX;
-
-/// What goes before the engine's payload in a frame's datagram.
-pub(crate) const PING_BYTES: usize = 14;
 
 /// A map covers so many numbers of the directory, which are its last. That is twice the largest roster.
 pub(crate) const MAP_NODES_MAX: usize = 8192;

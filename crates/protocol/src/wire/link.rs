@@ -22,6 +22,9 @@ use tidewatch_proof::{Directory, NodeId, NodePublic, NodeSecret, Params, Roster}
 use crate::Rejected;
 use crate::wire::envelope::is_timeless;
 
+/// What goes before the engine's payload in a frame's datagram.
+pub(crate) const PING_BYTES: usize = 14;
+
 /// What a datagram holds beyond its payload.
 pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 
@@ -181,9 +184,7 @@ impl Links {
         let (from, rest) = datagram.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (claimed, sealed) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
         let (version, from) = version_and_sender(*from);
-        if sealed.len()
-            > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES + super::frame::PING_BYTES
-        {
+        if sealed.len() > crate::PAYLOAD_BYTES_MAX + super::envelope::OVERHEAD_BYTES + PING_BYTES {
             return Err(Rejected::Malformed);
         }
         let has_tagged = |&peer: &NodeId| {

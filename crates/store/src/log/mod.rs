@@ -6,6 +6,7 @@
 //! peers and put back where it was.
 
 mod checkpoint;
+mod dropping;
 mod floor;
 mod history;
 mod index;

@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_proof::{NodeId, Params, Receipt, Round, SensorId, Signers};
-use tidewatch_protocol::message::{Hop, Message};
-use tidewatch_protocol::vote::{Aggregate, Slot, Statement};
+use tidewatch_protocol::vote::{Slot, Statement};
 
 use self::rounds::Rounds;
+use super::event::Event;
 use super::post::Evidence;
 use crate::record::Millis;
 use crate::report::{Breakdown, Cause};
@@ -21,40 +21,6 @@ use crate::report::{Breakdown, Cause};
 /// The readings that stand for the median and for the tail, as shares of all readings in order of their waits.
 const MEDIAN_BAND: Range<f64> = 0.45..0.55;
 const TAIL_BAND: Range<f64> = 0.982..0.998;
-
-/// Something that happened at a correct node.
-#[derive(Clone)]
-pub(super) enum Event {
-    /// It accepted a reading from a gauge.
-    Accepted(SensorId, u64),
-    /// It sent or received a shard of a vertex.
-    Shard(Slot),
-    /// It received a shard that it had asked for.
-    Repaired(Slot),
-    /// It sent its own vote.
-    Voted(Statement),
-    /// It sent or received a certificate.
-    Certificate(Box<Aggregate>),
-}
-
-impl Event {
-    pub(super) fn sent(message: Message) -> Option<Self> {
-        match message {
-            Message::Vote(statement, _) => Some(Self::Voted(statement)),
-            Message::Certificate(sum) => Some(Self::Certificate(sum.into())),
-            _ => message.shard_slot().map(Self::Shard),
-        }
-    }
-
-    /// A liar's certificate may be forged, so it counts only once a correct node passes it on.
-    pub(super) fn received(message: Message, is_from_liar: bool) -> Option<Self> {
-        match message {
-            Message::Certificate(sum) if !is_from_liar => Some(Self::Certificate(sum.into())),
-            Message::Shard(Hop::Repair, signed, _) => Some(Self::Repaired(signed.header.slot)),
-            _ => message.shard_slot().map(Self::Shard),
-        }
-    }
-}
 
 /// The times of a run's events. All are the world's, not the load's.
 #[derive(Default)]

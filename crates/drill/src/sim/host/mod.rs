@@ -33,7 +33,7 @@ use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
 use crate::sim::clock::time_of_day;
-use crate::sim::questions::Asked;
+use crate::sim::post::Asked;
 
 /// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
 const LAST_OPERATIONS_MAX: u64 = 8;

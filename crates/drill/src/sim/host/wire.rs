@@ -15,7 +15,7 @@ use crate::liars::swallows;
 use crate::network::Uplink;
 use crate::scenario::Act;
 use crate::sim::Traffic;
-use crate::sim::breakdown::Event;
+use crate::sim::event::Event;
 use crate::sim::meter::Meter;
 use crate::sim::open_keys::{OpenKeys, datagram_bytes};
 use crate::sim::post::{Content, Crossing, Ends, Evidence, Post};

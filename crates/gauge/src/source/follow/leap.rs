@@ -11,8 +11,9 @@ use crate::arrival::{Age, Arrival};
 use crate::delivery::Rows;
 use crate::now_ms;
 use crate::source::cursor::FilePlace;
-use crate::source::file::{Next, OpenFile, TAIL_BYTES, read_at, tail_of};
+use crate::source::file::{Next, OpenFile, TAIL_BYTES, tail_of};
 use crate::source::lines::Lines;
+use crate::source::read_at::read_at;
 
 /// Less than this is read in a moment.
 const LEAP_BYTES_MIN: u64 = 1 << 20;

@@ -10,8 +10,9 @@ use super::trail::{Done, Trail};
 use super::{At, Follower};
 use crate::Notice;
 use crate::delivery::{Delivery, Rows};
-use crate::source::file::{Next, OpenFile, begins_with, extends, read_at};
-use crate::source::lines::Doubt;
+use crate::source::cursor::Doubt;
+use crate::source::file::{Next, OpenFile, begins_with, extends};
+use crate::source::read_at::read_at;
 
 /// A file whose rows are refused is searched this far for one that is not.
 const GLANCE_BYTES: u64 = 64 << 10;

@@ -7,12 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures_util::future::{BoxFuture, Shared};
 use tidewatch_gauge::{Notice, Sample};
 use tidewatch_proof::redact::without_secrets_of;
 use tokio::time::{sleep, timeout};
 
-use super::serve::Stop;
 use crate::printer::Printer;
+
+pub(super) type Stop = Shared<BoxFuture<'static, ()>>;
 
 /// How long a gauge waits for its output to be read, unless it has done all its work.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
 use tidewatch_client::Reader;
 use tidewatch_gauge::{Declaration, Error, Gauge, Settings, blocking, dry_run};
 use tidewatch_proof::{SensorSecret, secret_file};
@@ -14,13 +13,11 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::output::Voice;
+use super::output::{Stop, Voice};
 use crate::commands::connect::Connect;
 
 /// The first and the longest pause before a gauge of a config is started again.
 const RESTART_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
-
-pub(super) type Stop = Shared<BoxFuture<'static, ()>>;
 
 /// All that it takes to start a gauge, as often as need be.
 struct Job {

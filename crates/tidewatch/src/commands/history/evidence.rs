@@ -10,8 +10,8 @@ use tidewatch_rules::Rules;
 use super::report::Report;
 use super::{Question, exit_unless_current};
 use crate::commands::connect::block_on;
+use crate::commands::extra_field::extra_field;
 use crate::commands::not_a_key;
-use crate::commands::verify::extra_field;
 use crate::output::{say, warn};
 
 /// The longest file that is written or verified: about a million entries.

@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use tidewatch_follower::export::{Logged, timestamp};
@@ -13,7 +12,7 @@ use tidewatch_proof::{
 };
 
 use super::acts::Acts;
-use crate::commands::officer::words;
+use crate::commands::officer::words::{self, local};
 use crate::output::warn;
 
 /// A reading counts as late if the log's time was this far past its date.
@@ -307,12 +306,4 @@ fn quantity(measured: &Measurement) -> String {
     format!("{} {} {}", measured.kind, measured.decimal(), measured.kind.unit().unwrap_or(""))
         .trim_end()
         .into()
-}
-
-pub(in crate::commands) fn local(zone: &TimeZone, ms: u64) -> String {
-    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.map_or_else(
-        || timestamp(ms),
-        |time| format!("{:.0}", time.display_with_offset(zone.to_offset(time))),
-    )
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use tidewatch_follower::export::timestamp;
 use tidewatch_proof::{
     Act, Book, Correction, Decision, Effect, LogTime, Proposal, Roster, SensorId, Statement,
 };
-
-use crate::commands::history::report::local;
 
 /// One line: where and when it was logged, who said what, and whether that came to nothing.
 pub(in crate::commands) fn line(roster: &Roster, act: &Act) -> String {
@@ -159,4 +158,12 @@ pub(in crate::commands) fn time(logged: LogTime) -> String {
 
 fn date(ms: u64) -> String {
     local(&TimeZone::system(), ms)
+}
+
+pub(in crate::commands) fn local(zone: &TimeZone, ms: u64) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(
+        || timestamp(ms),
+        |time| format!("{:.0}", time.display_with_offset(zone.to_offset(time))),
+    )
 }
