@@ -35,3 +35,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [three-cures-on-trial](three-cures-on-trial.md) | Three cures for late readings were held back for a fault that was not theirs |
 | [three-unexplained-events](three-unexplained-events.md) | Three unexplained events, tried again |
 | [second-reading-of-the-changed-tests](second-reading-of-the-changed-tests.md) | Do the scripts of the earlier bugs pass, and are the changed tests as strict as they were? |
+| [sites-on-1000-nodes](sites-on-1000-nodes.md) | Do the sites keep their figures among 1,000 real nodes? |
