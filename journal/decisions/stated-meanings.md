@@ -63,4 +63,4 @@ We expected the decoder to shrink, and it grew. With [the periods of rain](perio
 
 ## What was not done
 
-Rows of two stations in one flat list, at different times and with no `series`, still merge. Nothing in them shows which field names a station. Taking any field called `id` for that was rejected, since it often numbers the records.
+Rows of two stations in one flat list, at different times and with no `series`, still merged. [Later rules](stated-stations.md#shapes-in-place-of-words) catch all but those that look like one station's changing state. Taking any field called `id` for that was rejected, since it often numbers the records.

@@ -16,7 +16,7 @@ use super::json_rows::{Found, RowPath, items};
 use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Pass, json_broken, json_head, json_words, marks, senml, station};
+use super::{BadInput, Pass, json_broken, json_head, json_words, marks, name, senml};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
@@ -124,14 +124,14 @@ fn cells(
     text: &RawValue,
     around: &[Vec<Stated>],
     heads: &Heads,
-) -> Result<(Vec<Vec<Cell<'static>>>, Vec<station::Name>), String> {
+) -> Result<(Vec<Vec<Cell<'static>>>, Vec<name::Name>), String> {
     let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
     check_names(text, &|name| is_read(declaration, &row, name))?;
     if let Some(mark) = mark_of_trial(declaration, &row) {
         return Err(marks::refusal(mark));
     }
     let mut names = heads.names.clone();
-    station::gather(&row, &[], None, &|name| is_read(declaration, &row, name), &mut names);
+    name::gather(declaration, &row, &[], None, &|name| is_read(declaration, &row, name), &mut names);
     let cells = if declaration.fields.is_empty() {
         vec![own_cells(declaration, &row, around)?]
     } else {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use serde_json::Value;
 
 use super::declaration::{Declaration, Role, Selector};
-use super::station::{self, Name};
+use super::name::{self, Name};
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Heads {
@@ -33,7 +33,14 @@ impl Heads {
             own.conditions.extend(value.map(|value| (field.role, value.clone())));
         }
         let is_left = |name: &str| super::json::is_read(declaration, &Value::Null, name);
-        station::gather(object, &[&format!("above {}", own.depth)], Some(inner), &is_left, &mut own.names);
+        name::gather(
+            declaration,
+            object,
+            &[&format!("above {}", own.depth)],
+            Some(inner),
+            &is_left,
+            &mut own.names,
+        );
         own.depth += 1;
         self
     }

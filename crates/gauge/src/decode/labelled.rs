@@ -29,7 +29,7 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
         cells.push(Cell { has_decimal_comma: declaration.has_decimal_comma(), ..cell });
     }
     if cells.is_empty() {
-        pass.state.added.titles.read(declaration, line);
+        pass.read_title(line);
         let why =
             "it has none of the declared labels: if that is as it should be, list its start in `ignore`";
         return pass.refuse(BadInput::Form(why.into()), line);

@@ -3,6 +3,7 @@
 //! Each format only finds the cells of a record, and says which role each has. What a time or
 //! a value then means is the same in all of them, and is decided in `row`.
 
+mod constants;
 mod counter;
 mod declaration;
 mod frame;
@@ -16,9 +17,12 @@ mod json_rows;
 mod json_words;
 mod labelled;
 mod marks;
+mod name;
 mod only;
 mod outcome;
 mod oversize;
+mod preamble;
+mod prose;
 mod row;
 mod sdi12;
 mod section;
@@ -93,7 +97,7 @@ struct Pass<'a> {
     /// Whether the subscription lets several topics through.
     has_wildcard: bool,
     /// What the format has found of the next row's station.
-    names: Vec<station::Name>,
+    names: Vec<name::Name>,
 }
 
 impl Decoder {
@@ -154,6 +158,8 @@ impl Decoder {
             self.state.table = table::Table::default();
             self.state.added.titles = table::Titles::default();
             self.state.added.toa5_station.clear();
+            self.state.added.preamble.begin_input();
+            self.state.added.preamble.begin_table();
             self.state.lines_skipped = 0;
         }
         if !self.declaration.conditions.is_empty() {
@@ -164,7 +170,9 @@ impl Decoder {
         }
         if self.subscription != 0 && self.state.added.stations.0 != self.subscription {
             self.state.added.stations = (self.subscription, Default::default());
+            (self.state.added.preamble, self.state.added.constants) = Default::default();
         }
+        self.state.added.preamble.mind(&self.declaration);
         let decoded = Decoded::default();
         let mut pass = Pass {
             declaration: &self.declaration,
@@ -285,9 +293,8 @@ impl Pass<'_> {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
             let content = self.after_zeros(line.trim_end_matches(['\n', '\r']));
-            if self.state.lines_skipped < self.declaration.skip_lines {
-                self.check_skipped(read_line, content);
-            }
+            let is_row = self.state.lines_skipped < self.declaration.skip_lines
+                && self.check_skipped(read_line, content);
             let section = self.declaration.section.as_ref().and_then(|heading| heading.section_of(content));
             self.state.added.section = section.unwrap_or(self.state.added.section);
             let is_skipped = self.state.lines_skipped < self.declaration.skip_lines;
@@ -295,8 +302,8 @@ impl Pass<'_> {
                 if !is_skipped {
                     table::read_comment(self, content);
                 }
-                if !self.state.table.is_header(self.declaration, content) {
-                    self.state.added.titles.read(self.declaration, content);
+                if !is_row && !self.state.table.is_header(self.declaration, content) {
+                    self.read_title(content);
                 }
                 continue;
             }
@@ -312,6 +319,7 @@ impl Pass<'_> {
                 }
                 (Some(_), Section::Other) => {
                     self.state.added.titles = table::Titles::default();
+                    self.state.added.preamble.forget_units();
                     self.note_passed();
                 }
                 (Some(_), Section::Wanted) => {}
@@ -319,8 +327,20 @@ impl Pass<'_> {
         }
     }
 
-    /// A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
-    fn check_skipped(&mut self, read_line: fn(&mut Pass<'_>, &str), line: &str) {
+    /// Takes a line that is neither a header nor a row.
+    fn read_title(&mut self, line: &str) {
+        let (declaration, added) = (self.declaration, &mut self.state.added);
+        if let Some(text) = added.preamble.unless_remark(declaration, line) {
+            if !added.titles.read(declaration, line) {
+                added.preamble.note_units(text);
+            }
+            added.preamble.note_name(declaration, text);
+        }
+    }
+
+    /// A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped. It tells whether this
+    /// one looks like a row.
+    fn check_skipped(&mut self, read_line: fn(&mut Pass<'_>, &str), line: &str) -> bool {
         let mut trial = Pass {
             state: &mut self.state.clone(),
             decoded: Decoded::default(),
@@ -339,6 +359,7 @@ impl Pass<'_> {
             let why = "it looks like a row, but stands where `skip_lines` has passed over text before";
             self.refuse(BadInput::Form(why.into()), line);
         }
+        !trial.decoded.rows.is_empty()
     }
 
     /// Whether the line is blank, a comment, or one that the declaration leaves out.

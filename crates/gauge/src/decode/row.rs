@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::declaration::{NO_PERIOD, Role, Test};
-use super::station::Name;
+use super::declaration::{Format, NO_PERIOD, Role, Test};
+use super::name::Name;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
@@ -132,15 +132,18 @@ impl Pass<'_> {
 
     /// Makes a row of the values that are good, and sets each of the others aside.
     pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
+        self.state.added.preamble.note_row();
         if self.is_sent_again(row) {
             return;
         }
+        let first = row.values.iter().find(|cell| !cell.text.is_empty()).and_then(|cell| cell.role.kind());
+        let signs = first.map_or(Ok(()), |kind| self.check_signs(kind, &row.names, row.time_ms));
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
         for cell in &row.values {
             let Some(kind) = cell.role.kind() else { continue };
             let is_alone = row.values.iter().filter(|it| it.role == cell.role).nth(1).is_none();
             let measurement =
-                if is_alone { self.measurement(kind, cell, row) } else { Err(ONE_OF_A_KIND.into()) };
+                if is_alone { self.measurement(kind, cell, row, &signs) } else { Err(ONE_OF_A_KIND.into()) };
             match measurement {
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
@@ -177,6 +180,7 @@ impl Pass<'_> {
         kind: Kind,
         cell: &Cell<'_>,
         row: &Dated<'_>,
+        signs: &Result<(), String>,
     ) -> Result<Option<Measurement>, String> {
         let (rule, time_ms) = (self.declaration.rule(kind), row.time_ms);
         let (text, unit) =
@@ -199,11 +203,25 @@ impl Pass<'_> {
         let declared = rule.unit.map_or(0, |unit| digest(&[unit.name().as_bytes()]) as u16);
         let had_known = &mut self.state.added.had_known_unit;
         for unit in stated {
-            rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, 0)) == Some(&declared))?;
+            let is_lent = self.declaration.format == Some(Format::Json) && cell.unit_field == Some(unit);
+            let cure =
+                if is_lent { ", or list a field that speaks of something else in `remarks`" } else { "" };
+            rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, 0)) == Some(&declared))
+                .map_err(|why| why + cure)?;
         }
         had_known.extend(has_known.then_some(((kind, 0), declared)));
+        let added = &self.state.added;
+        let has_own = [cell.unit, unit].into_iter().flatten().any(|it| Unit::leading(it, kind).is_some());
+        if !has_own && cell.unit_field.is_none_or(|_| rule.unit.is_none() && added.titles.are_vague()) {
+            added.preamble.check_unit(
+                self.declaration,
+                kind,
+                row.values.iter().filter_map(|it| it.role.kind()),
+            )?;
+        }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
         self.check_station(kind, &row.names)?;
+        signs.clone()?;
         let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {

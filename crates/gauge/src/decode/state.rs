@@ -8,10 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rust_decimal::Decimal;
 use tidewatch_proof::Kind;
 
+use super::constants::Constants;
 use super::counter::{Counter, Doubt, Pause};
 use super::json_broken::Opening;
 use super::only::Matches;
 use super::oversize::Oversize;
+use super::preamble::Preamble;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::table::{Table, Titles};
@@ -20,7 +22,7 @@ use super::{Record, digest};
 use crate::encode;
 
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
-pub const STATE_BYTES_MAX: usize = 2304;
+pub const STATE_BYTES_MAX: usize = 3072;
 const VERSION: u8 = 1;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
@@ -96,6 +98,10 @@ pub(super) struct Added {
     pub(super) frames: Vec<(u32, u32)>,
     /// The time and the total of the last row of rain, if that was no newer than its counter.
     pub(super) old_total: Option<(u64, Decimal)>,
+    pub(super) preamble: Preamble,
+    pub(super) constants: Constants,
+    /// Hashes of the header's first names. A column that tells of a row's quality has 0.
+    pub(super) column_labels: Vec<u16>,
 }
 
 impl State {
@@ -134,6 +140,8 @@ impl State {
         self.table.begin();
         self.added.section = Section::default();
         self.added.titles.begin_input();
+        self.added.preamble.begin_input();
+        self.added.constants.begin_input();
         self.added.broken = None;
         self.added.old_total = None;
         self.added.head_units.clear();

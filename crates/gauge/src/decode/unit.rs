@@ -120,6 +120,15 @@ impl Unit {
         self.spellings[0]
     }
 
+    /// Its place in a set. Sets are stored, so a new unit goes at the end of [`UNITS`].
+    pub(super) fn bit(self) -> u32 {
+        UNITS.iter().position(|unit| *unit == self).map_or(0, |place| 1 << place)
+    }
+
+    pub(super) fn among(set: u32) -> impl Iterator<Item = Self> {
+        (0..).zip(UNITS).filter(move |(place, _)| set >> place & 1 == 1).map(|(_, unit)| *unit)
+    }
+
     pub(super) fn measures(self, kind: Kind) -> bool {
         Self::of(kind).is_some_and(|own| own.quantity == self.quantity)
     }
@@ -184,4 +193,10 @@ pub(super) fn stated_in(name: &str, kind: Kind) -> Option<&str> {
                 .filter(|word| Unit::named(word).is_some_and(|it| it.quantity == Quantity::Other))
         })
         .or_else(|| bracketed.next())
+}
+
+/// Elsewhere than in a unit's place, one capital is more likely a flag, and `IN` a state.
+pub(super) fn unit_in(text: &str, is_in_place: bool) -> Option<Unit> {
+    let is_code = text == "IN" || text.len() == 1 && text != "m";
+    Unit::named(text).filter(|_| !is_code || is_in_place && !["M", "c", "f", "k", "v"].contains(&text))
 }

@@ -8,7 +8,8 @@ use serde_json_path::PathElement;
 use tidewatch_proof::Kind;
 
 use super::declaration::Declaration;
-use super::unit::{Unit, stated_in};
+use super::prose;
+use super::unit::{Unit, stated_in, unit_in};
 
 /// An object with more members is a list of rows by another name.
 pub(super) const MEMBERS_MAX: usize = 64;
@@ -70,16 +71,17 @@ pub(super) fn in_objects<'a>(
     kinds: &[Kind],
 ) -> Option<Unit> {
     objects.into_iter().find_map(|units| {
+        let units = || units.iter().filter(|it| !declaration.remarks.0.contains(&it.name));
         let is_named = |it: &&Stated| !it.is_taken && (it.name == name || is_unit_of(&it.name, name));
         let is_labelled = |it: &&Stated| it.labels.iter().any(|label| label.eq_ignore_ascii_case(name));
         // A list of the fields may leave out the time, which is then a row's first.
         let is_in_place = |it: &&Stated| {
             it.place.zip(place).is_some_and(|(own, place)| own == place || (own.0 + 1, own.1 + 1) == place)
         };
-        let free = || units.iter().filter(|it| !it.is_taken).map(|it| it.unit).collect();
-        let own = (units.iter().find(is_in_place))
-            .or_else(|| units.iter().find(is_named))
-            .or_else(|| units.iter().find(is_labelled));
+        let free = || units().filter(|it| !it.is_taken).map(|it| it.unit).collect();
+        let own = (units().find(is_in_place))
+            .or_else(|| units().find(is_named))
+            .or_else(|| units().find(is_labelled));
         own.map(|it| it.unit).or_else(|| among(declaration, free(), kind, kinds))
     })
 }
@@ -142,8 +144,10 @@ fn gather(object: &Value, own: &str, way: Way<'_>, units: &mut Vec<Stated>) {
             let place = list.map(|items| (nth, items.len())).or(way.place);
             let text = item.as_str().filter(|_| is_sure || list.is_none());
             let mut found = text.map_or(Vec::new(), |text| units_in(text, is_sure));
-            let described = text.and_then(|text| in_description(name, text));
-            found.extend(described.filter(|_| found.is_empty() && !members.keys().any(|it| says_unit(it))));
+            // As in `Gage height, feet` or `Wasserstand (cm)`.
+            let description = text.filter(|it| found.is_empty() && it.contains([' ', '(', '[']));
+            let described = description.and_then(|text| prose::units(text).pop());
+            found.extend(described.filter(|_| !members.keys().any(|it| says_unit(it))));
             for &unit in &found {
                 let texts = members.values().filter_map(Value::as_str).filter(|_| way.depth > 0);
                 let labels = texts.chain([way.holder]).filter(|it| !it.is_empty() && found.len() == 1);
@@ -183,18 +187,6 @@ fn units_in(text: &str, is_in_place: bool) -> Vec<Unit> {
     Vec::from_iter(unit_in(bare, true).or_else(|| Some(first().filter(|_| bare.len() > 1)?.1)))
 }
 
-/// The unit with which the description of a series ends, as in `Gage height, feet` or `Water level (cm)`.
-fn in_description(name: &str, text: &str) -> Option<Unit> {
-    let (what, last) = text.trim_end_matches([')', ']', '.']).rsplit_once([' ', '(', '['])?;
-    let unit = unit_in(last, false)?;
-    let has = |text: &str, words: &[&str]| words.iter().any(|word| text.to_lowercase().contains(word));
-    // A number makes it a remark, as in `The stage of a flood is 12 ft`.
-    let is_stated = has(name, &["descr", "variable", "parameter", "title", "label"])
-        && has(what, &["height", "stage", "level", "rain", "precip", "discharge", "flow"])
-        && !what.trim_end().ends_with(|it: char| it.is_ascii_digit());
-    is_stated.then_some(unit)
-}
-
 /// The unit in a field's name, as in `level_ft` or `Stage (ft)`.
 fn in_name(name: &str) -> Option<Unit> {
     let kinds = [Kind::LEVEL, Kind::FLOW, Kind::BATTERY, Kind::TEMPERATURE, Kind::VELOCITY];
@@ -216,12 +208,6 @@ fn is_unit_of(name: &str, value: &str) -> bool {
     let (name, value) = (name.to_lowercase(), value.to_lowercase());
     let rest = name.strip_prefix(&value).or(name.strip_suffix(&value).filter(|_| value.len() > 2));
     !value.is_empty() && rest.is_some_and(says_unit)
-}
-
-/// Elsewhere than in a unit's place, one capital is more likely a flag, and `IN` a state.
-pub(super) fn unit_in(text: &str, is_in_place: bool) -> Option<Unit> {
-    let is_code = text == "IN" || text.len() == 1 && text != "m";
-    Unit::named(text).filter(|_| !is_code || is_in_place && !["M", "c", "f", "k", "v"].contains(&text))
 }
 
 /// Of units that may be any value's: the expected one, or else one that fits and that no other kind accounts for.

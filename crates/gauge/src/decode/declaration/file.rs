@@ -14,8 +14,8 @@ use super::Terms;
 use super::parts::{Charset, Choice, Separator, Texts};
 
 const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
-                        columns, rows, address, measurement, only, unless, series, station, frame, \
-                        missing, genuine, whole, time";
+                        columns, rows, address, measurement, only, unless, series, station, remarks, \
+                        frame, missing, genuine, whole, time";
 
 #[derive(Default)]
 pub(super) struct File {
@@ -97,6 +97,7 @@ impl<'de> Visitor<'de> for File {
                 "unless" => self.choice.unless = map.next_value()?,
                 "series" => self.choice.series = map.next_value()?,
                 "station" => terms.station = map.next_value()?,
+                "remarks" => terms.remarks = map.next_value()?,
                 "frame" => self.choice.frame = map.next_value()?,
                 "genuine" => terms.genuine = map.next_value()?,
                 "missing" => terms.missing = map.next_value()?,

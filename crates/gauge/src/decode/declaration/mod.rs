@@ -64,6 +64,8 @@ pub struct Terms {
     pub(super) conditions: Vec<Condition>,
     /// What the input may call its station. Without any, the first name holds.
     pub(super) station: Names,
+    /// Fields, and the beginnings of lines above the rows, that tell neither a station nor a value's unit.
+    pub(super) remarks: Texts,
     /// Where everything is in a row. It is empty if the input or `columns` says so in the gauge's own names.
     pub(super) fields: Vec<Field>,
 }

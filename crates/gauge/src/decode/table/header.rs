@@ -8,7 +8,7 @@ use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::unit::{Unit, stated_in};
 use crate::decode::value::{is_nan, number};
-use crate::decode::{BadInput, Pass, digest, marks, station};
+use crate::decode::{BadInput, Pass, digest, marks, name};
 
 /// What loggers print for a failed value, and nobody names a column.
 const FAILURES: [&str; 12] =
@@ -16,6 +16,7 @@ const FAILURES: [&str; 12] =
 
 /// These bound the decoder's state.
 const NAMING_COLUMNS_MAX: usize = 4;
+const LABELS_MAX: usize = 48;
 const STATION_BYTES_MAX: usize = 64;
 
 /// Whether the line was a header or a part of one, and is dealt with.
@@ -37,8 +38,14 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
     if is_header {
         return true;
     }
-    if pass.state.table.stage != Stage::Rows && !has_time(pass, cells) {
-        pass.state.added.titles.read(pass.declaration, line);
+    // A serial number may stand alone on its line, in the place of a time.
+    let is_alone = is_named && width(cells) == 1 && pass.state.table.stage == Stage::Head;
+    if is_alone || !has_time(pass, cells) {
+        match pass.state.table.stage {
+            // Files may have been joined.
+            Stage::Rows => pass.state.added.preamble.read_name(pass.declaration, line),
+            _ => pass.read_title(line),
+        }
     }
     if is_named { preamble(pass, line, cells) } else { is_title(pass, line, cells) }
 }
@@ -104,6 +111,7 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
     table.mark = None;
     table.stage = Stage::UnderNames;
     pass.state.added.titles.begin_table();
+    pass.state.added.preamble.begin_table();
     pass.state.added.wider_comment = 0;
     let (names, mut telling) = (split(line, separator), [0; marks::TELLING.len()]);
     for (place, name) in (0..u64::BITS).zip(&names) {
@@ -111,9 +119,11 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
         telling.iter_mut().zip(names).for_each(|(bits, is_so)| *bits |= u64::from(is_so) << place);
     }
     pass.state.added.telling_columns = telling;
-    let naming = (0..=u16::MAX).zip(&names).filter(|(_, name)| station::is_naming(name));
+    let labels = names.iter().take(LABELS_MAX).map(|name| name::column_label(name));
+    pass.state.added.column_labels = labels.collect();
+    let naming = (0..=u16::MAX).zip(&names).filter(|(_, name)| name::is_naming(name));
     pass.state.added.naming_columns =
-        naming.map(|(place, name)| (place, station::label([&**name]))).take(NAMING_COLUMNS_MAX).collect();
+        naming.map(|(place, name)| (place, name::label([&**name]))).take(NAMING_COLUMNS_MAX).collect();
 }
 
 fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {

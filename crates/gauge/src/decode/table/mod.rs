@@ -17,8 +17,8 @@ pub use self::columns::Columns;
 pub(super) use self::header::read_comment;
 pub(super) use self::titles::Titles;
 use super::declaration::{Declaration, Mark, Role};
+use super::name::{self, Name};
 use super::row::{Cell, ONE_OF_A_KIND, Origin};
-use super::station::{self, Name};
 use super::unit::Unit;
 use super::value::number;
 use super::{BadInput, Pass, digest, marks, unit_field};
@@ -177,7 +177,17 @@ fn names(pass: &Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> Vec<Name
     let is_unread = |place| has_header && columns.read.iter().all(|column| column.place != place);
     let naming = added.naming_columns.iter().filter(|it| is_unread(it.0));
     let in_cells = naming.filter_map(|&(place, label)| Name::new(label, cells.get(usize::from(place))?));
-    in_cells.chain(Name::new(station::TOA5, &added.toa5_station)).collect()
+    let mut names = Vec::from_iter(in_cells.chain(Name::new(name::TOA5, &added.toa5_station)));
+    for (place, cell) in (0..u16::MAX).zip(cells) {
+        let is_known = columns.read.iter().any(|it| it.place == place)
+            || has_header && added.naming_columns.iter().any(|it| it.0 == place);
+        let label = added.column_labels.get(usize::from(place)).copied().filter(|_| has_header);
+        let is_remark = |it: &String| Some(name::column_label(it)) == label || it.parse() == Ok(place + 1);
+        if !is_known && label != Some(0) && !pass.declaration.remarks.0.iter().any(is_remark) {
+            names.extend(Name::possible(label.map_or(u32::from(place) << 16, u32::from), cell));
+        }
+    }
+    names
 }
 
 /// The cell that says that its row is no measurement. One that the declaration reads is the owner's to judge.

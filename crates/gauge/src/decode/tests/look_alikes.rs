@@ -69,7 +69,9 @@ fn a_unit_counts_in_a_description_and_on_a_line_of_its_own() {
         json("rows = '$.d[*]'", &document).is(&[], &["level.unit = \"ft\""]);
         json("rows = '$.d[*]'\nlevel.unit = 'ft'", &document).is(&["level=1.524"], &[]);
     }
-    json("", r#"{@,"h":5,"description":"Flood stage is 12 ft","title":"Mast, ft"}"#).is(&["level=5"], &[]);
+    let row = r#"{@,"h":5,"description":"Flood stage is 12 ft","title":"Mast, ft"}"#;
+    json("", row).is(&[], &["`remarks`"]);
+    json("remarks = 'title'", row).is(&["level=5"], &[]);
     let keys = "only.is = 'row'\n";
     for head in [r#"{"unit":"ft"}"#, r#"{"units":{"x":"m","h":"ft"},"version":1}"#] {
         let lines = format!("{head}\n{}", r#"{@,"is":"row","h":5}"#);
@@ -190,7 +192,6 @@ fn a_unit_in_the_prose_of_a_tables_comment_counts() {
     for comment in [
         "# The stage of a flood is 12 ft",
         "# Level meter 7, at the foot of the weir, in the shade",
-        "# Precipitation, total, inches",
         "# Discharge, cubic feet per second",
         "# Rise of the stage, in feet per hour",
         "# Water level, in meters\n# Gage height, feet",
@@ -230,10 +231,37 @@ fn an_amount_that_comes_again_just_when_the_next_is_due_is_known_only_by_its_fra
 }
 
 #[test]
-#[should_panic(expected = "feet are signed as metres")]
-fn known_issue_a_unit_counts_in_prose_that_names_no_column_and_is_not_english() {
-    let values = read(KEYS, "# Wasserstand am Wehr in ft\nt,h\n1800000000,5\n").values();
-    assert_ne!(values, "level=5", "feet are signed as metres");
+fn a_unit_counts_in_prose_that_names_no_column_and_is_not_english() {
+    let with =
+        |keys: &str, comment: &str| read(&format!("{KEYS}{keys}"), format!("{comment}\nt,h\n1800000000,5\n"));
+    for comment in [
+        "# Wasserstand am Wehr in ft",
+        "# Hauteur d'eau en ft au pont",
+        "# Einheit:ft",
+        "Pegel/ft",
+        "# 水位单位ft",
+        "# Уровень воды, ft",
+        "# Alle Werte in 0.01 ft",
+        "# Wasserstand in ft\n# Lage in m",
+        "# Elevation unit: m\n# Wasserstand in ft",
+    ] {
+        let outcome = with("", comment);
+        outcome.is(&[], &["level.unit = \"ft\""]);
+        assert!(outcome.kept.contains("1800000000,5"));
+        with("level.unit = 'cm'", comment).is(&[], &["the input has it in"]);
+    }
+    with("level.unit = 'ft'", "# Wasserstand in ft\n# Lage in m").is(&["level=1.524"], &[]);
+    with("level.unit = 'cm'", "# Lage: 212 m\n# Zeit: JJJJ-MM-TT hh:mm").is(&["level=0.05"], &[]);
+    // Nothing shows that these speak of something else.
+    for (comment, start) in [("# Precipitation, total, inches", "Precip"), ("# Schnee in cm", "# Schnee")] {
+        with("", comment).is(&[], &["`remarks`"]);
+        with(&format!("remarks = '{start}'"), comment).is(&["level=5"], &[]);
+    }
+    let both = "# Alles in mm\nlevel,rain\n425,2\n";
+    read("", both).is(&["rain=2"], &["in `mm`"]);
+    read("level.unit = 'cm'", both).is(&["level=4.25 rain=2"], &[]);
+    json("rows = '$.d[*]'", r#"{"Beschreibung":"Wasserstand in ft am Wehr","d":[{@,"h":5}]}"#)
+        .is(&[], &["in `ft`"]);
 }
 
 #[test]

@@ -104,12 +104,147 @@ fn a_counter_begins_anew_with_another_declared_station() {
     assert_eq!(outcome.rain, ["1", "gap", "2"]);
 }
 
+/// A file under each title, with one row whose level is the file's number.
+fn titled(keys: &str, titles: &[&str]) -> Outcome {
+    let file = |(nth, title)| format!("{title}\nt,h\n180000000{nth},{nth}\n");
+    read_each(&format!("{KEYS}{keys}"), &Vec::from_iter((1..).zip(titles).map(file)))
+}
+
 #[test]
-#[should_panic(expected = "two stations are merged")]
-fn known_issue_a_second_station_that_only_a_title_names_is_not_signed() {
-    let files =
-        [("Weir", 1), ("Ford", 2)].map(|(name, h)| format!("# Location: {name}\nt,h\n180000000{h},{h}\n"));
-    let values = read_each(KEYS, &files).values();
-    assert!(values.starts_with("level=1"), "{values}");
-    assert_eq!(values, "level=1", "two stations are merged");
+fn a_second_station_that_only_a_title_names_is_not_signed() {
+    for (form, own, other) in [
+        ("# Location: @", "Weir", "Ford"),
+        ("# Weir @", "C", "F"),
+        ("@", "Mill Weir", "Mill Ford"),
+        ("Messstelle;@", "4711", "4712"),
+        ("# 観測所 @", "上流", "下流"),
+        ("Serial_number:\n@\nProject ID:\nMill", "2100001", "2100002"),
+        ("\"Plot Title: @ 2026-11-03\"", "Ridge", "Vale"),
+        ("# USGS @ POTOMAC RIVER", "01646500", "01646502"),
+        ("# Stage in m at @", "Weir", "Ford"),
+    ] {
+        let [first, second] = [own, other].map(|name| form.replace('@', name));
+        for (keys, values, skipped) in [
+            (String::new(), "level=1 level=3", 1),
+            (format!("station = '{other}'"), "level=2", 2),
+            (format!("station = ['{own}', '{other}']"), "level=1 level=2 level=3", 0),
+        ] {
+            let outcome = titled(&keys, &[&first, &second, &first]);
+            assert_eq!((&*outcome.values(), outcome.reasons.len()), (values, skipped), "{form} {outcome:?}");
+            assert!(outcome.reasons.iter().all(|why| why.contains("`station`")), "{outcome:?}");
+            assert_eq!(outcome.kept.matches("180000000").count(), skipped);
+        }
+    }
+}
+
+#[test]
+fn a_title_holds_in_joined_files_in_messages_and_for_a_file_that_goes_on() {
+    for mark in ["# ", ""] {
+        let joined = format!("{mark}Weir\nt,h\n1800000001,1\n{mark}Ford\nt,h\n1800000002,2\n");
+        assert_eq!(read_each(KEYS, &[&*joined, "1800000003,3\n"]).values(), "level=1");
+    }
+    receive("", false, &[("level", "# Weir\n1"), ("level", "# Ford\n2"), ("level", "# Weir\n3")])
+        .is(&["level=1", "level=3"], &["`Ford`"]);
+    let long = String::from_iter((0..99).map(|nth| format!("# Note {nth}\n")));
+    assert_eq!(titled("", &[&format!("{long}Weir"), &format!("{long}Ford")]).values(), "level=1");
+}
+
+#[test]
+fn one_stations_title_may_vary_in_its_dates_and_amounts_and_have_lines_that_come_and_go() {
+    for (one, next) in [
+        ("# Exported 2026-11-03T08:00:00Z", "# Exported 2026-12-04T09:10:00Z"),
+        ("Created,11/4/2026 9:11:52 AM EDT", "Created,11/5/2026 1:00:00 PM EST"),
+        ("# Tue Nov 3 08:00:00 2026", "# Fri Jan 15 09:00:00 2027"),
+        ("# As of 3 November 2026", "# As of 15 January 2027"),
+        ("# File weir_20261103.csv", "# File weir_20261104.csv"),
+        ("# Batterie: 12,6 V, 85 %", "# Batterie: 12 V, 84%"),
+        ("# 96 rows", "# 95 rows"),
+        ("# Battery:\n# 12.6", "# Battery:\n# 12.5"),
+        ("# Cleaned", ""),
+        ("", "# Cleaned"),
+    ] {
+        let outcome = titled("", &[&format!("# Weir\n{one}"), &format!("# Weir\n{next}")]);
+        assert_eq!((&*outcome.values(), outcome.reasons.len()), ("level=1 level=2", 0), "{one} {outcome:?}");
+    }
+    // A remark among the rows is no title.
+    read(KEYS, "# Weir\nt,h\n1800000000,1\n# Cleaned\n1800000000,2\n").is(&["level=1", "level=2"], &[]);
+}
+
+#[test]
+fn one_line_of_the_declaration_lets_a_title_vary_otherwise() {
+    for (start, one, next) in [("Records", ": 96", ": 95"), ("Operator", ":\nAnn", ":\nBob")] {
+        let titles = [one, next].map(|rest| format!("Weir\n{start}{rest}"));
+        let with = |keys: &str| titled(keys, &[&titles[0], &titles[1], "Ford"]).values();
+        assert_eq!(with(""), "level=1");
+        assert_eq!(with("station = 'Weir'"), "level=1 level=2");
+        assert_eq!(with(&format!("remarks = '{start}'")), "level=1 level=2");
+    }
+}
+
+#[test]
+fn a_cure_works_in_the_middle_of_a_file() {
+    for (files, cure) in [
+        (["# Ann\nt,h\n1800000000,1\n", "# Bob\nt,h\n1800000001,2\n"], "remarks = ['Ann', 'Bob']"),
+        (["# Weir 1\nt,h\n1800000000,1\n", "# Weir 2\nt,h\n1800000001,2\n"], "station = 'Weir'"),
+        (["t,h\n1800000000,1\n", "# Pole in ft\nt,h\n1800000001,2\n"], "remarks = 'Pole'"),
+        (["t,h,by\n1800000000,1,Ann\n", "t,h,by\n1800000001,2,Bob\n"], "remarks = 'by'"),
+    ] {
+        let mut decoder = Decoder::new(declared(KEYS), &[]);
+        let rows = files.map(|file| {
+            decoder.begin();
+            decoder.decode(Record::line(file.as_bytes(), NOW_MS)).rows.len()
+        });
+        let mut cured = Decoder::new(declared(&format!("{KEYS}{cure}")), &decoder.state());
+        let again = cured.decode(Record::line(files[1].lines().last().unwrap().as_bytes(), NOW_MS));
+        assert_eq!((rows, again.rows.len()), ([1, 0], 1), "{cure}");
+    }
+}
+
+/// Inputs of rows such as `0=Weir`, each a second and the text of a field, as tables and as JSON. The level is the row's number.
+fn with_field(keys: &str, inputs: &[&str]) -> [String; 2] {
+    [false, true].map(|is_json| {
+        let mut level = 0;
+        let files = Vec::from_iter(inputs.iter().map(|rows| {
+            let rows = rows.split(' ').map(|row| {
+                let (at, text) = row.split_once('=').unwrap();
+                level += 1;
+                match is_json {
+                    true => format!("{{\"t\":179999900{at},\"h\":{level},\"Ort\":\"{text}\"}}\n"),
+                    false => format!("179999900{at},{level},{text}\n"),
+                }
+            });
+            String::from(if is_json { "" } else { "t,h,Ort\n" }) + &String::from_iter(rows)
+        }));
+        let format = if is_json { "format = 'json'" } else { "" };
+        read_each(&format!("{KEYS}{format}\n{keys}"), &files).values().replace("level=", "")
+    })
+}
+
+#[test]
+fn a_second_station_that_a_field_of_any_name_shows_is_not_signed() {
+    for (keys, inputs, levels) in [
+        ("", &["0=Weir", "1=Ford 2=Ford", "3=Weir"][..], "1 4"),
+        ("", &["0=4711 1=4711", "2=4712 3=4712"], "1 2"),
+        ("", &["0=Weir 0=Ford 1=Ford 2=Weir"], "1 4"),
+        ("", &["0=Weir 2=Weir 1=Ford 3=Ford"], "1 2"),
+        ("station = 'Ford'", &["0=Weir 1=Ford 2=Weir"], "2"),
+        ("remarks = 'Ort'", &["0=Ann", "1=Bob"], "1 2"),
+    ] {
+        assert_eq!(with_field(keys, inputs), [levels; 2], "{inputs:?}");
+    }
+}
+
+/// To refuse it would hide the flood at which a logger first writes `alarm`.
+#[test]
+fn a_field_that_changes_as_time_goes_on_is_a_state() {
+    for inputs in [
+        &["0=calm 1=alarm", "2=calm"][..],
+        &["2=calm 1=calm 0=alarm"],
+        &["0=812", "1=813", "2=814"],
+        &["0=12.6 1=12.6", "2=12.5"],
+        &["0=P 1=P", "2=A"],
+        &["0=2026-11-03", "1=2026-11-04", "2=2026-11-05"],
+    ] {
+        assert_eq!(with_field("", inputs), ["1 2 3"; 2], "{inputs:?}");
+    }
 }

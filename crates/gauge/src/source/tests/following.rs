@@ -301,7 +301,7 @@ fn zeros_at_a_files_end_that_are_filled_in_later_cost_no_row() {
 #[test]
 fn a_counter_loses_no_step_and_gains_no_gap_when_its_files_are_read_again() {
     let mut rig = Rig::new();
-    rig.declaration = "rain.counter = true".parse().unwrap();
+    rig.declaration = "rain.counter = true\nremarks = 'Download'".parse().unwrap();
     rig.write("rows", "");
     for (last, replace) in (2..).zip(REPLACEMENTS) {
         let totals = String::from_iter((1..=last).map(|nth| format!("@{nth},{}\n", nth * nth)));

@@ -1,0 +1,79 @@
+//! Finds the field that names a station by how it behaves, whatever it is called. A station's state changes as time goes
+//! on. A field that first changes between two inputs, or while time does not go on, tells two stations apart.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Kind;
+use tidewatch_proof::redact::quoted;
+
+use super::name::{Name, fold, hash};
+use super::prose;
+
+/// It bounds the decoder's state.
+const FIELDS_MAX: usize = 32;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Constants {
+    /// Hashes of a kind with a field, and of that field's first text.
+    fields: Vec<(u16, u16, Habit)>,
+    /// The time of this input's last row, and the sign of the last step.
+    last_ms: Option<u64>,
+    direction: i8,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Habit {
+    /// A number that has come at one time only, and so may count the rows.
+    Untried,
+    Constant,
+    /// It was constant until the end of an earlier input.
+    Settled,
+    Naming,
+    Varying,
+}
+
+impl Constants {
+    pub(super) fn begin_input(&mut self) {
+        self.fields.iter_mut().filter(|it| it.2 == Habit::Constant).for_each(|it| it.2 = Habit::Settled);
+        (self.last_ms, self.direction) = (None, 0);
+    }
+
+    /// A row that is refused teaches nothing but which field names its station.
+    pub(super) fn check(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) -> Result<(), String> {
+        let step = time_ms.zip(self.last_ms).map(|(now, last)| now.cmp(&last) as i8);
+        let goes_on = step.is_none_or(|step| step != 0 && step != -self.direction);
+        let hashes = |name: &Name| {
+            let key = hash(name.label.to_le_bytes().into_iter().chain([kind.0]));
+            (fold(key), fold(hash(name.text.trim_start_matches('0').bytes())))
+        };
+        let names = || names.iter().filter(|name| !name.is_sure).map(|name| (name, hashes(name)));
+        for (name, (key, text)) in names() {
+            let Some((_, _, habit)) = self.fields.iter_mut().find(|it| it.0 == key && it.1 != text) else {
+                continue;
+            };
+            if matches!(habit, Habit::Settled | Habit::Naming) || *habit == Habit::Constant && !goes_on {
+                *habit = Habit::Naming;
+                return Err(format!(
+                    "{} stands in a field that never changed before, so it may be another station's: declare the \
+                     name or names to take as `station`, or list that field in `remarks`",
+                    quoted(&name.text)
+                ));
+            }
+        }
+        for (name, (key, text)) in names() {
+            let has_room = self.fields.len() < FIELDS_MAX;
+            match self.fields.iter_mut().find(|it| it.0 == key) {
+                Some((_, first, habit)) if *first != text => *habit = Habit::Varying,
+                Some((_, _, habit @ Habit::Settled)) => *habit = Habit::Constant,
+                Some((_, _, habit @ Habit::Untried)) if step != Some(0) => *habit = Habit::Constant,
+                None if has_room && prose::is_whole(&name.text) => {
+                    self.fields.push((key, text, Habit::Untried))
+                }
+                None if has_room => self.fields.push((key, text, Habit::Constant)),
+                _ => {}
+            }
+        }
+        self.last_ms = time_ms;
+        self.direction = step.filter(|&step| step != 0).unwrap_or(self.direction);
+        Ok(())
+    }
+}
