@@ -6,7 +6,7 @@ Three wrong answers of the gates each came from a bound that was chosen for cost
 
 A window runs on the gauge's dates. With a millimetre a minute and a clock 5% fast, ten minutes of dates hold 9.5 mm, so a rule of 9.9 mm said `clear` in a flood. Only a gain does harm: a clock that loses makes the window too long, which errs toward `alert`.
 
-The options, of which only the last was built:
+The options, of which the last was built first:
 
 - **A second window by log time.** A backlog lands in one log time, so each outage in rain would cost a window of `unknown`. It would also double a gauge's memory.
 - **Always widening by the lag of log time.** A right clock would then never be `clear` at its threshold, and a window of 20 s would double.
@@ -23,11 +23,25 @@ A link that recovers shrinks delays too. So a delay counts only if two uploads r
 
 The aim was no loss in any of these, and the last two miss it. All 14 false alerts and 92% of the lost answers are under the clock that gives only every fifth minute, which truly leaps forward. Why that adds false alerts is not traced. The other answers are lost after outages. With a right clock and no outage, every count is the same.
 
-That search has no drift, so `cases/drifts.rs` has one of its own: 1,000 worlds with rates from 5% slow to 10% fast, and a step of up to a minute. Without the widening 152 of them are `clear` in a flood, and with it none is. The flood there is that of a window 20 s shorter, for the reason given below. Its first form passed for the wrong reason, since its rule was over eight gauges of which one reported. Its demand for some `clear` answers showed that.
+That search has no drift, so `cases/drifts.rs` has one of its own: 1,000 worlds with rates from 5% slow to 10% fast, and a step of up to a minute. Without the widening 152 of them are `clear` in a flood, and with it none is. The flood there was at first that of a window 20 s shorter. Its first form passed for the wrong reason, since its rule was over eight gauges of which one reported. Its demand for some `clear` answers showed that.
 
 The gauges of a large rule kept only 63 buckets, which a widened window can outreach. They now keep two minutes more, which is 2 buckets for a window of an hour, and 12 for ten minutes. A window that outreaches those too is in doubt.
 
-What remains cannot be seen. A clock that gains 20 s while the lag of log time falls by 10 s leaves the same log as a right clock while that lag grows by 10 s. So does any gain on a link that slows by as much.
+### The gain that does not show
+
+A clock that gains 20 s while the lag of log time falls by 10 s leaves the same log as a right clock while that lag grows by 10 s. A second reader could not refute that. But we had then taken the dates at their word, which is the unsafe side, and had rejected the other side without measuring it. The search in `drifts.rs` now counts every flood of the full window.
+
+| The same `disorder` search | Calm answers that are `clear` | False alerts | Floods missed | Worlds of `drifts.rs` that are `clear` in a flood |
+|---|--:|--:|--:|--:|
+| Only a gain that shows | 57.118% | 9,738 | 57 | not counted |
+| Window and hold always 10 s longer | 56.836% | 9,777 | 57 | 5 |
+| Only the figure always so, and delays kept 10 s longer (taken) | 57.095% | 9,735 | 57 | 0 |
+
+To wait 10 s more costs a slow gauge a whole period after each hole. So the waits grow only by a gain that shows, and a figure whose readings cover just the window is stretched in proportion. A hold can thus still be 20 s short, but only with the figure down.
+The 5 worlds went when delays were kept 10 s longer, since log time blurs the window's start too. The two changes of the last row were not measured apart.
+The price is that a figure within about 10 s' worth of its threshold is `unknown`, which is 1.7% for a window of ten minutes.
+
+A gain on a link that slows by as much has no bound. It is the manual's limit of a clock that is ahead, with readings held back.
 
 ## An invalid value from long ago
 

@@ -33,7 +33,8 @@ impl Gain {
             self.delays.retain(|(_, other)| *other > delay_ms);
             self.delays.push((it.logged, delay_ms));
         }
-        self.delays.retain(|(until, _)| it.logged - until < terms.rule.window_ms.max(terms.rule.hold_ms));
+        self.delays
+            .retain(|(until, _)| it.logged - until < terms.rule.window_ms.max(terms.rule.hold_ms) + LAG_MS);
         if self.delays.len() > DELAYS_MAX {
             let step = |place: &usize| self.delays[place - 1].1 - self.delays[*place].1;
             let closest = (1..self.delays.len()).min_by_key(step).unwrap_or(1);
@@ -41,11 +42,16 @@ impl Gain {
         }
     }
 
-    /// The most that it has gained in this last span of log time. It is 0 if the lag of log time explains all that shows.
+    /// The most that it has gained in this last span. The lag of log time can hide some gain even where none shows.
     pub(crate) fn within(&self, span_ms: i64) -> i64 {
-        let Some(newest) = self.newest else { return 0 };
-        let most = self.delays.iter().find(|(until, _)| newest.logged - until < span_ms);
+        let Some(newest) = self.newest.filter(|_| span_ms > 0) else { return 0 };
+        let most = self.delays.iter().find(|(until, _)| newest.logged - until < span_ms + LAG_MS);
         let shown = most.zip(newest.delay_ms()).map_or(0, |((_, then), now)| then - now);
-        if shown > LAG_MS { shown + LAG_MS } else { 0 }
+        (shown + LAG_MS).max(0)
+    }
+
+    /// The same, or 0 if that lag explains all that shows. To wait for less would cost a slow gauge a whole period.
+    pub(crate) fn awaited(&self, span_ms: i64) -> i64 {
+        Some(self.within(span_ms)).filter(|gain_ms| *gain_ms > 2 * LAG_MS).unwrap_or(0)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It has *fallen* once its readings, taken at their word, have been down for window and hold since its flood. It is
 //! *low* once readings in order show that with no hole, and whatever else has come would not change it even if that was
-//! made when it was logged. For that, window and hold are longer by what its clock has gained on log time.
+//! made when it was logged. For that, the window is longer by what its clock may have gained on log time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -67,9 +67,10 @@ struct Spell {
 impl Spell {
     /// Takes a reading, and returns whether the hold is served.
     fn take(&mut self, rule: &Rule, date: i64, is_down: bool, gain: &Gain) -> bool {
-        let is_whole = date - *self.whole.get_or_insert(date) >= rule.window_ms + gain.within(rule.window_ms);
+        let is_whole =
+            date - *self.whole.get_or_insert(date) >= rule.window_ms + gain.awaited(rule.window_ms);
         self.down = self.down.or(Some(date)).filter(|_| is_down && is_whole);
-        self.down.is_some_and(|since| date - since >= rule.hold_ms + gain.within(rule.hold_ms))
+        self.down.is_some_and(|since| date - since >= rule.hold_ms + gain.awaited(rule.hold_ms))
     }
 }
 
@@ -240,13 +241,24 @@ impl Proof {
         let since = newest.at.min(logged) - (placed.at - start) - LAG_MS;
         let others = self.others.tail(terms, since, last);
         if others.is_empty() {
-            return window.figure();
+            return self.stretched(terms.rule, window.figure(), newest.at, gain_ms);
         }
         let (own, others) = (high.as_they_came.tail(terms, start, last).figure(), others.figure());
-        if terms.rule.take == Take::Sum {
+        let figure = if terms.rule.take == Take::Sum {
             Millionths(own.0.saturating_add(others.0))
         } else {
             own.max(others)
+        };
+        self.stretched(terms.rule, figure, newest.at, gain_ms)
+    }
+
+    /// If the readings cover the window and not yet its gain, the figure is taken to have grown as fast before them.
+    fn stretched(&self, rule: &Rule, figure: Millionths, date: i64, gain_ms: i64) -> Millionths {
+        let covered = date - self.spell.whole.unwrap_or(date);
+        if !(rule.window_ms..rule.window_ms + gain_ms).contains(&covered) {
+            return figure;
         }
+        let lacking = rule.window_ms + gain_ms - covered;
+        Millionths(figure.0.saturating_add(figure.0.max(0).saturating_mul(lacking) / covered))
     }
 }

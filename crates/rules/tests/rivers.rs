@@ -20,12 +20,12 @@ fn limit(period: Option<f64>) -> f64 {
     period.map_or(1.2e6, |period| (2.0 * period + 3e4).min((period + period / 3.0).floor().max(1.2e6)))
 }
 
-/// One gauge's state after its newest reading, for a window of `window` milliseconds. `down_since` is for being low, and for
-/// having fallen.
+/// One gauge's state after its newest reading, for a window of `window` milliseconds, which is `gain` longer for being low.
+/// `down_since` is for being low, and for having fallen.
 fn simply(
     rule: &Rule,
     period: Option<f64>,
-    window: f64,
+    (window, gain): (f64, f64),
     rows: &[Row],
     was: Answer,
     down_since: &mut [Option<f64>; 2],
@@ -36,29 +36,36 @@ fn simply(
     let is_hole = |at: usize| rows[at].3 || step(at) > step_max;
     let breaks_fall =
         |at: usize| at == 0 || rows[at].3 || is_hole(at) && (at == 1 || step(at - 1) <= step_max);
-    let inside = || (0..=last).rev().take_while(|at| rows[*at].0 >= now - window);
-    let outside = |at: usize, span: f64| ((now - window - (rows[at].0 - span)) / span).max(0.0);
-    let rain = |at: usize| {
-        let span = if is_hole(at) { period } else { Some(step(at)) };
-        rows[at].2 * (1.0 - span.map_or(0.0, |span| outside(at, span)))
+    let inside = |window: f64| (0..=last).rev().take_while(move |at| rows[*at].0 >= now - window);
+    let figure_over = |window: f64| {
+        let outside = |at: usize, span: f64| ((now - window - (rows[at].0 - span)) / span).max(0.0);
+        let rain = |at: usize| {
+            let span = if is_hole(at) { period } else { Some(step(at)) };
+            rows[at].2 * (1.0 - span.map_or(0.0, |span| outside(at, span)))
+        };
+        let rise = |at: usize| level - rows[at - 1].1 - (rows[at].1 - rows[at - 1].1) * outside(at, step(at));
+        match rule.take {
+            Take::Latest | Take::Silence => level,
+            Take::Rise => inside(window).filter(|at| *at > 0).map(rise).fold(0.0, f64::max),
+            Take::Sum => inside(window).map(rain).sum(),
+        }
     };
-    let rise = |at: usize| level - rows[at - 1].1 - (rows[at].1 - rows[at - 1].1) * outside(at, step(at));
-    let figure = match rule.take {
-        Take::Latest | Take::Silence => level,
-        Take::Rise => inside().filter(|at| *at > 0).map(rise).fold(0.0, f64::max),
-        Take::Sum => inside().map(rain).sum(),
-    } - 1e-7;
-    let is_held = |breaks: &dyn Fn(usize) -> bool, since: &mut Option<f64>| {
-        let is_whole = !inside().any(|at| rows[at].0 > now - rule.window_ms as f64 && breaks(at));
+    let hole = inside(window + gain).find(|at| is_hole(*at)).map(|at| now - rows[at].0);
+    let covered = hole.filter(|it| *it >= rule.window_ms as f64 && *it > 0.0);
+    let stretch = covered.map_or(1.0, |covered| ((rule.window_ms as f64 + gain) / covered).max(1.0));
+    let (figure, above) = (figure_over(window) - 1e-7, rule.limits(SensorId(0)).above.0 as f64 / 1e6);
+    let most = figure.max(figure_over(window + gain) * stretch - 1e-6);
+    let is_held = |breaks: &dyn Fn(usize) -> bool, figure: f64, since: &mut Option<f64>| {
+        let is_whole = !inside(window).any(|at| rows[at].0 > now - rule.window_ms as f64 && breaks(at));
         let is_down = is_whole && figure <= rule.limits(SensorId(0)).clear.0 as f64 / 1e6;
         *since = since.filter(|_| !breaks(last)).or(Some(now)).filter(|_| is_down);
         since.is_some_and(|since| now - since >= rule.hold_ms as f64)
     };
-    match [is_held(&is_hole, &mut down_since[0]), is_held(&breaks_fall, &mut down_since[1])] {
-        _ if figure > rule.limits(SensorId(0)).above.0 as f64 / 1e6 => Alert,
+    match [is_held(&is_hole, most, &mut down_since[0]), is_held(&breaks_fall, figure, &mut down_since[1])] {
+        _ if figure > above => Alert,
         [true, _] => Clear,
-        [_, true] => Unknown,
-        _ if is_hole(last) => was.max(Unknown),
+        [_, true] if was != Clear => Unknown,
+        _ if is_hole(last) || most > above => was.max(Unknown),
         _ => was,
     }
 }
@@ -185,8 +192,9 @@ fn compare(has_period: bool) -> u32 {
                     let stood = raised.entry((place, it.gauge)).or_default();
                     updates += u32::from(!it.is_all_clear() && !stood.is_empty());
                     let was_in_doubt = doubted[place].take_if(|_| !it.is_all_clear()) == Some(true);
+                    let [least, most] = simple[place].map(|it| it[gauge].0);
                     let has_fallen =
-                        it.gauge.is_some() && simple[place].iter().any(|it| it[gauge].0 == Unknown);
+                        it.gauge.is_some() && (least.min(most)..=least.max(most)).contains(&Unknown);
                     note(&it, stood, has_fallen || it.gauge.is_none() && was_in_doubt, seed);
                     begins[place] |= !it.is_all_clear();
                 }
@@ -194,7 +202,9 @@ fn compare(has_period: bool) -> u32 {
             let silent = [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], period, logged(&row)));
             for (place, rule) in rules.rules.iter().enumerate() {
                 let [least, most] = [0, 1].map(|longer| {
-                    let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;
+                    // Log time has steps of 5 s, so delays shrink or grow by up to that.
+                    let gain = if rule.window_ms > 0 { [5e3, 15e3][longer] } else { 0.0 };
+                    let window = ((rule.window_ms * (60 + longer as i64) / 60) as f64, gain);
                     let (state, down_since) = &mut simple[place][longer][gauge];
                     if rule.agree.is_some() && is_agreed && was_lost {
                         *state = (*state).max(Unknown);

@@ -57,12 +57,13 @@ fn a_clock_that_runs_fast_shortens_no_hold() {
 
 /// Log time lags by up to 10 s, so a right clock leaves the same log as one that has gained so little.
 #[test]
-fn dates_are_believed_as_far_as_the_lag_of_log_time_explains_them() {
-    let clear = clear_minutes(SUM, |minute| if minute < 20 { 0 } else { 10 }, |_| 0.99);
-    assert_eq!(clear, Vec::from_iter(10..40));
+fn a_gain_that_the_lag_of_log_time_can_hide_is_allowed_for_from_the_first_window_on() {
+    for (rate, clear) in [(0.98, 0..0), (0.95, 10..40)] {
+        assert_eq!(clear_minutes(SUM, |_| 0, |_| rate), Vec::from_iter(clear.clone()));
+        assert_eq!(clear_minutes(RISE, |_| 0, |minute| rate * minute as f64), Vec::from_iter(clear));
+    }
 }
 
-/// Log time lags by up to 10 s at each end of a window, so the truth is that of a window which is 20 s shorter.
 #[test]
 fn no_drift_or_step_of_a_clock_opens_a_gate_in_a_flood() {
     let (mut faults, mut clear) = (BTreeSet::new(), 0);
@@ -73,7 +74,7 @@ fn no_drift_or_step_of_a_clock_opens_a_gate_in_a_flood() {
         let (behind, percent) = (rng.random_range(0..300), rng.random_range(-5..=10));
         let (turn, step, onset) =
             (rng.random_range(0..1_800), rng.random_range(0..60), rng.random_range(0..1_200));
-        let rate = rng.random_range(9.0..11.0) / 580.0;
+        let rate = rng.random_range(9.0..11.0) / 600.0;
         let total = |second: i64| rate * (second - onset).max(0) as f64;
         for now in (0..2_400).step_by(period as usize) {
             let date = 6_000 + now - behind + now * percent / 100 + if now < turn { 0 } else { step };
@@ -82,7 +83,7 @@ fn no_drift_or_step_of_a_clock_opens_a_gate_in_a_flood() {
             log.at_second((6_000 + now - now % 10) as u64).read(0, date as u64, &values);
             let is_clear = log.answer() == Answer::Clear;
             clear += u32::from(is_clear);
-            faults.extend((is_clear && total(now) - total(now - 580) > 9.901).then_some(seed));
+            faults.extend((is_clear && total(now) - total(now - 600) > 9.901).then_some(seed));
         }
     }
     assert!(faults.is_empty(), "{} worlds are clear in a flood: {faults:?}", faults.len());

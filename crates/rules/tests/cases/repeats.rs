@@ -183,9 +183,10 @@ fn rain_that_comes_late_or_in_tips_that_look_alike_is_counted() {
 fn rain_that_is_too_much_only_with_tips_that_look_alike_is_not_clear_until_it_has_drained() {
     let mut log = Log::new(&format!("{SUM}; clear = 10"));
     one_tip_too_many(&mut log);
+    // At minute 146 the window holds just 10, and a clock that has gained would leave more.
     for minute in 98..=150 {
         log.at_minute(minute).minutes(&[(minute, 0.0)]);
-        assert_eq!(log.answer() == Answer::Clear, minute >= 146, "at minute {minute}");
+        assert_eq!(log.answer() == Answer::Clear, minute >= 147, "at minute {minute}");
     }
 }
 
