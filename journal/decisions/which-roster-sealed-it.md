@@ -38,3 +38,18 @@ In all, 195 lines of source came and 65 went.
 `history`, `submit`, gauges and Python still asked only their own node. A second real valley under the first roster, at one of the four addresses, is now the tests' forger, and all of them ask around.
 Python first did so before its first call of any kind. A test of liars in a row showed that they could then hold an entry up for 2 s, so `submit` now sends first, and sends again if the roster has moved. A gauge asks once for each process, after its first proof, so an outage costs it no further requests.
 We did not wait for two answers of the three. With a third of the nodes hung, a quarter of all starts would take 2 s, where now one in 27 does. So a forger who answers first at a second address is still believed.
+
+## A forger beside silent nodes
+
+Such a forger gives the same answers as a valley that has never changed, of which a client reaches only some nodes. That stands. But a second reader found that a gauge with an old spool never asked around at all, nor did `submit --entry`, and that a gate said `clear` on the forger's word.
+The case needs a quorum of stolen keys, and so lies outside the promises. Each client still takes the safest default that its honest users can live with.
+
+| Client | While no quorum has shown the roster to be current | What an honest user pays |
+|---|---|---|
+| A follower with rules | It says `unknown` in place of `clear`, and asks again whenever its view is fresh | One that can never reach a quorum needs `--trust-roster` |
+| A gauge | It warns, and keeps saved rows, up to 4.7 million or an eighth of its room. Once it learns a later roster, it hands in again what that log lacks | Up to 64 MiB in each file of the spool, where 18,000 rows were kept before, and up to 2 s at its end |
+| `submit`, Python and readers | They warn, and go on. They keep nothing that could be lost | A line on standard error |
+
+To leave a gauge's rows unsettled was rejected, since one that reaches a single node would never end, and would fill its disk. To exempt a follower that reaches just one node would exempt the very case.
+The sample of 16 is not enough for a gate: with a third of 1,000 nodes dead, it lacks a quorum about 45% of the time, by arithmetic. So a follower doubles its sample after each pause, up to all nodes. It asks anew after ten stale minutes, in which it may have missed a change. Neither of these two has a test, and nor has `submit --entry` beside a forger.
+All-clear documents and the firmware still go by seals alone. And whoever can answer at a quorum of the addresses, as on the path of plain HTTP, passes every one of these checks.

@@ -106,6 +106,9 @@ impl Gauge {
         while let Some((held, result)) = self.outcomes.pop_front() {
             match (&held, result) {
                 (_, Some(Ok(receipt))) => {
+                    if *held.numbers().end() >= self.counts.logged {
+                        self.note_saved(&receipt.seal);
+                    }
                     self.unkept_seal = Some(receipt.seal.clone());
                     (self.tell)(Notice::Saved(Box::new(receipt), held.numbers()));
                 }

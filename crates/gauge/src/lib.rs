@@ -22,6 +22,7 @@ mod run;
 mod settings;
 mod source;
 mod spool;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -104,6 +105,7 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
+    witnesses: witnesses::Witnesses,
     /// The last receipt's, until the next work on the spool writes it.
     unkept_seal: Option<Seal>,
     /// The last restore of which the spool has been told.
@@ -126,12 +128,13 @@ impl Gauge {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
-        let spool = open_spool(
+        let mut spool = open_spool(
             folder,
             network,
             (sensor, digest(&[&secret.public().0])),
             roster.params().restored_at > 0,
         )?;
+        spool.doubt_receipts(true);
         last_seal::read(folder).iter().for_each(|seal| reader.recall_seal(seal));
         let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
         Ok(Self {
@@ -145,6 +148,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
+            witnesses: Default::default(),
             unkept_seal: None,
             restored_at: 0,
             tell: Box::new(tell),

@@ -15,6 +15,9 @@ const HOLE: &str =
 const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
                         right, or choose one series with `only` or `rows`";
 
+const UNSHOWN: &str = "too few nodes answer to show that the roster is current, so retired keys could forge receipts: \
+    saved rows stay in the spool while it has room";
+
 const IMPORTED: &str = "signing rows as an import, which moves no gate: they are dated far back, and span more time than \
     has passed since the last reading. The last rows stay live, since a clock may have been reset. To import those too, give --import";
 
@@ -70,6 +73,8 @@ pub enum Notice {
     Imported,
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
+    /// Retired keys may have forged its receipts, since too few nodes have shown the roster to be current. It is said once.
+    RosterUnshown,
     /// No receipt has come for a while.
     HeldUp {
         /// The readings in the spool.
@@ -163,6 +168,7 @@ impl fmt::Display for Notice {
                 let why = "the spool is new, so nothing is signed until the valley gives the last number";
                 write!(f, "{why}: {error}")
             }
+            Self::RosterUnshown => f.write_str(UNSHOWN),
             Self::HeldUp { waiting, full, trouble } => {
                 let unread = if *full { ", and input is left unread" } else { "" };
                 write!(f, "{waiting} waiting on disk{unread}")?;

@@ -3,12 +3,15 @@
 //! Whoever has a quorum of retired keys can forge all that is signed. So only the roster's addresses bear witness, and a forger
 //! must hold a quorum of those too, or keep all the others silent.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use tidewatch_proof::{NodeId, Params, Receipt, Roster, SensorId};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Claim, Currency, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
 use crate::{ReadError, Reader};
@@ -19,6 +22,8 @@ const SAMPLE: usize = 16;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// How often a node is asked, after pauses that double. That spans a month.
 const TRIES: u32 = 20;
+/// The first pause and the longest of a reader that cannot do without the answer.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 
 /// What the nodes of the reader's present roster have said.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,9 +66,55 @@ impl Reader {
         }
     }
 
+    /// Whether asking around has shown its roster, or one that has since led to it, to be current.
+    pub fn is_shown_current(&self) -> bool {
+        self.is_shown_current.load(SeqCst)
+    }
+
+    /// Asks until a quorum knows of no later roster. The sample doubles after each pause, since the first may hold more than its
+    /// share of dead nodes. To draw a new one would give a forger a new chance each time.
+    pub async fn until_shown_current(&self) {
+        let mut rosters = self.seals.rosters();
+        loop {
+            let roster = rosters.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                _ = rosters.changed() => {}
+                () = self.ask_ever_more(&roster) => return,
+            }
+        }
+    }
+
+    async fn ask_ever_more(&self, roster: &Roster) {
+        let (order, mut words) = (self.order(), FuturesUnordered::new());
+        // The nodes that have borne witness, or whose answers are awaited.
+        let (mut engaged, mut witnesses) = (BTreeSet::new(), 0);
+        let (mut size, mut pause, mut widen_at) =
+            (SAMPLE.min(order.len()), PAUSES.0, Instant::now() + PAUSES.0);
+        loop {
+            let idle = order[..size].iter().filter(|node| engaged.insert(**node));
+            words.extend(idle.map(|&node| async move { (node, self.word_of(node, roster).await) }));
+            loop {
+                tokio::select! {
+                    Some((node, word)) = words.next() => match word {
+                        Verdict::Current => witnesses += 1,
+                        Verdict::Closed => return std::future::pending().await,
+                        _ => _ = engaged.remove(&node),
+                    },
+                    () = sleep_until(widen_at) => break,
+                }
+                if witnesses >= quorum_of(size, roster) {
+                    return;
+                }
+            }
+            (size, pause) = ((2 * size).min(order.len()), (2 * pause).min(PAUSES.1));
+            widen_at = Instant::now() + pause;
+        }
+    }
+
     async fn ask_sample(&self, roster: &Roster, told: &watch::Sender<Verdict>) {
         let sample = Vec::from_iter(self.order().into_iter().take(SAMPLE));
-        let quorum = Params { nodes: sample.len(), ..roster.params() }.quorum();
+        let quorum = quorum_of(sample.len(), roster);
         let tries = |node| {
             Box::pin(stream::unfold(Some(0), move |tried: Option<u32>| async move {
                 let tried = tried.filter(|&it| it < TRIES)?;
@@ -84,6 +135,7 @@ impl Reader {
                 _ if settled == sample.len() => Verdict::Unshown,
                 _ => continue,
             };
+            self.is_shown_current.fetch_or(verdict == Verdict::Current, SeqCst);
             told.send_replace(verdict);
             if verdict == Verdict::Current {
                 return;
@@ -107,10 +159,16 @@ impl Reader {
     }
 
     /// The same as [`Reader::last`], for a sensor's start. A sensor drops what it has a receipt for, so this
-    /// also [asks around](Self::ask_around), once for all clones, and only when the link is known to work.
+    /// also [asks around](Self::ask_around_once), but only when the link is known to work.
     pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
         let epoch = self.roster().params().epoch;
         let last = self.last(sensor).await?;
+        self.ask_around_once().await?;
+        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
+    }
+
+    /// [Asks around](Self::ask_around) once for all clones. It fails if the roster has been replaced by one that cannot be had.
+    pub async fn ask_around_once(&self) -> Result<(), ReadError> {
         let ask = async || match self.ask_around().await {
             Currency::Replaced => Err(ReadError {
                 asked: 1,
@@ -119,7 +177,10 @@ impl Reader {
             }),
             _ => Ok(()),
         };
-        self.asked_around.get_or_try_init(ask).await?;
-        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
+        self.asked_around.get_or_try_init(ask).await.copied()
     }
+}
+
+fn quorum_of(nodes: usize, roster: &Roster) -> usize {
+    Params { nodes, ..roster.params() }.quorum()
 }

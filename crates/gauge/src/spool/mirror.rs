@@ -43,6 +43,8 @@ pub(super) struct Mirror {
     live: BTreeMap<u64, u32>,
     /// How many free pages it keeps, against the day when something else fills the disk.
     pub(super) reserve_pages: u32,
+    /// How many pages of logged rows without times are kept, if more than usual.
+    pub(super) spare_pages_max: Option<usize>,
 }
 
 /// What a process may do with the files.
@@ -81,8 +83,15 @@ impl Mirror {
     /// `third` is a copy of [`Self::head`], which may be out of date.
     pub(super) fn open(disk: Arc<dyn Disk>, access: Access, third: &[u8]) -> io::Result<(Self, Found)> {
         let is_own = access != Access::Look;
-        let mut mirror =
-            Self { disk, is_own, generation: 0, head: Vec::new(), live: BTreeMap::new(), reserve_pages: 0 };
+        let mut mirror = Self {
+            disk,
+            is_own,
+            generation: 0,
+            head: Vec::new(),
+            live: BTreeMap::new(),
+            reserve_pages: 0,
+            spare_pages_max: None,
+        };
         let mut sizes = [0; 2];
         if is_own {
             // What a killed process wrote must be durable before anything is built on it.

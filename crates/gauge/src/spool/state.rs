@@ -156,7 +156,8 @@ impl State {
         if is_crowded || was_paged || self.cold != last.cold {
             return self.save_with_pages(mirror, slack, is_crowded);
         }
-        if self.has_excess_pages() || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot.queue, mirror))
+        if self.has_excess_pages(mirror)
+            || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot.queue, mirror))
         {
             match self.clone().save_with_pages(mirror, slack, false) {
                 // Tidying can wait. The numbers that drain a full disk cannot, and the head alone takes no room.
@@ -169,8 +170,10 @@ impl State {
 
     /// Writes the index too, and the newest rows if the head `is_crowded`.
     fn save_with_pages(mut self, mirror: &mut Mirror, slack: u32, is_crowded: bool) -> io::Result<Self> {
-        if is_crowded || self.has_excess_pages() {
-            self.limit_spare_pages((mirror.pages_possible()? / 8).min(SPARE_PAGES_MAX as u64) as usize);
+        if is_crowded || self.has_excess_pages(mirror) {
+            self.limit_spare_pages(
+                (mirror.pages_possible()? / 8).min(spare_pages_max(mirror) as u64) as usize
+            );
         }
         let is_outlying = |leaf: &Leaf| is_stray(leaf, &self.hot.queue, mirror);
         let mut draft = mirror.draft();
@@ -198,8 +201,8 @@ impl State {
     }
 
     /// A page or two too many are not worth writing the index for.
-    fn has_excess_pages(&self) -> bool {
-        self.spare_pages() > SPARE_PAGES_MAX + 2
+    fn has_excess_pages(&self, mirror: &Mirror) -> bool {
+        self.spare_pages() > spare_pages_max(mirror) + 2
     }
 
     /// Lets go of all but the newest so many of those.
@@ -279,6 +282,10 @@ impl State {
 /// Whether it is a spare page that keeps the files from shrinking.
 fn is_stray(leaf: &Leaf, queue: &Queue, mirror: &Mirror) -> bool {
     mirror.is_outlying(leaf.link) && is_spare(leaf, queue)
+}
+
+fn spare_pages_max(mirror: &Mirror) -> usize {
+    mirror.spare_pages_max.unwrap_or(SPARE_PAGES_MAX)
 }
 
 fn is_spare(leaf: &Leaf, queue: &Queue) -> bool {

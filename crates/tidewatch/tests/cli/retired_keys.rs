@@ -312,3 +312,55 @@ fn a_reader_that_hears_only_a_forger_says_so_and_leaves_it_once_a_true_node_answ
         },
     );
 }
+
+#[test]
+fn no_gate_says_clear_on_a_forgers_word_and_one_opens_beside_a_dead_node() {
+    let [mut site, forger] = beside_a_forger(2);
+    let rule =
+        "[[rule]]\nname = 'any'\nkind = 'level'\nabove = 3\nsilent_after = '1h'\ngauges = { gauge-1 = 0 }";
+    let name = &site.valley.roster.sensor(SensorId(1)).unwrap().name;
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}", rule.replace("gauge-1", name)));
+    site.nodes[3] = None;
+    site.submit(1, "level=0.5");
+    forger.submit(1, "level=0.5");
+    let signal = |signal| site.nodes.iter().flatten().for_each(|node| node.signal(signal));
+    signal(Signal::STOP);
+    let old = site.read("old.toml");
+    let follow = |name: &str, options| {
+        site.write(&format!("{name}.toml"), &old);
+        site.spawn(&format!(
+            "follow --from 0 --rules rules.toml --roster {name}.toml --node 0 --state {name} {options}"
+        ))
+    };
+    let state = |name| std::fs::read_to_string(site.path(name)).unwrap_or_default();
+    let wait_for = |name, words| eventually(|| state(name), || state(name).contains(words).then_some(()));
+    let _followers = [follow("wary", ""), follow("trusting", "--trust-roster")];
+    wait_for("trusting", r#""answer":"clear""#);
+    wait_for("wary", "--trust-roster");
+    assert!(!state("wary").contains(r#""answer":"clear""#));
+
+    // This one is honest, and has started in an outage.
+    let _follower = site.spawn("follow --from 0 --rules rules.toml --state true");
+    wait_for("true", "unknown");
+    signal(Signal::CONT);
+    wait_for("true", r#""answer":"clear""#);
+}
+
+#[test]
+fn a_gauge_with_an_old_spool_hands_in_again_what_a_forger_has_given_receipts_for() {
+    let [site, _forger] = beside_a_forger(2);
+    let signal = |signal| site.nodes.iter().flatten().for_each(|node| node.signal(signal));
+    let run = |words, input| {
+        let output = site.output(&format!("{words} --roster old.toml --node 0"), input);
+        let said = String::from_utf8_lossy(&output.stderr).to_lowercase();
+        assert!(output.status.success(), "{said}");
+        said.contains("too few nodes answer to show")
+    };
+    signal(Signal::STOP);
+    assert!(run("submit --key sensors/3.key level=3.333", ""));
+    assert!(run("gauge --key sensors/4.key --spool spool", "level=4.444\n"));
+    signal(Signal::CONT);
+    run("gauge --key sensors/4.key --spool spool", "level=5.555\n");
+    let log = site.run("tail --from 0 --once", "");
+    assert!(log.contains("4.444") && log.contains("5.555"), "{log}");
+}

@@ -48,6 +48,21 @@ fn the_newest_18_000_rows_without_times_come_back_and_one_gap_takes_the_rest() {
     assert!(settled(&mut spool).into_iter().eq([format!("8..={}", 30_000 - kept)].into_iter().chain(rows)));
 }
 
+#[test]
+fn every_row_comes_back_while_receipts_are_in_doubt_and_the_room_is_given_up_afterwards() {
+    for (is_borne_out, expected) in [(false, 30_000..30_001), (true, 18_000..21_000)] {
+        let mut spool = open(&MemoryDisk::new());
+        spool.doubt_receipts(true);
+        for first in (1..30_000).step_by(1_000) {
+            spool.doubt_receipts(!(is_borne_out && first > 29_000));
+            take(&mut spool, first..first + 1_000, false).unwrap();
+            drain(&mut spool);
+        }
+        let kept = spool.go_back(0).unwrap();
+        assert!(expected.contains(&kept), "{kept}");
+    }
+}
+
 /// Format 1 did not say which numbers its logged rows had.
 #[test]
 fn a_lost_row_of_unknown_number_is_set_aside_if_it_comes_again() {

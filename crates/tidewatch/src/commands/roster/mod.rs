@@ -213,9 +213,14 @@ pub(crate) async fn ask_around(reader: &Reader) -> anyhow::Result<()> {
         "roster {epoch} has been replaced by one that cannot be fetched: give the valley's present roster"
     );
     if currency == Currency::Unshown {
-        crate::output::warn(format!(
-            "Too few nodes answer to show that roster {epoch} is current. If it is not, its retired keys could forge what follows."
-        ));
+        warn_of_unshown(reader);
     }
     Ok(())
+}
+
+pub(crate) fn warn_of_unshown(reader: &Reader) {
+    crate::output::warn(format!(
+        "Too few nodes answer to show that roster {} is current. If it is not, its retired keys could forge what follows.",
+        reader.roster().params().epoch
+    ));
 }
