@@ -36,6 +36,10 @@ A seal's round is all that tells two tries apart, and a try that was dated ahead
 
 The comparison is now tied to a fresh head, since a liar could have answered it from the lost log. It asks for that head only where a quorum has just answered, so an outage adds no wait for one.
 
+We had said that only the nodes can tell the two tries apart, and let `verify` pass with a warning without them. A second reader refuted half of that. A seal does not name its roster, but each mark does, and the roster's hash covers the restore's date and nonces.
+So a receipt counts offline if, under the same seal and at no earlier index, a mark names the verifier's roster or a forerunner, within that one's epoch. What `receipt` prints has such a mark.
+Any other receipt from after a restore is now `UNVERIFIED` unless a quorum answers, and Python raises `Unverified`, as for the seals of replaced nodes. The price is that a restored valley's bare receipts and most of its alerts need the nodes for good. Valleys that were never restored pay nothing.
+
 ## The first answer
 
 Retired keys can sign anything, so only addresses bear witness. A client went by the first of three answers, and now waits for a quorum of up to 16 nodes. A node that shows the epoch's closing has the client wait up to a minute for the change. Our first form then went on under the closed roster, and believed the forger. It now fails.

@@ -76,6 +76,9 @@ def test_no_reader_is_current_under_a_change_that_a_restore_has_undone(
     restore()
     start(nodes)
     assert Client(roster).last_number(0) == 1
+    report(1, 1)
+    kept = Client(roster).prove_time(roster._closings[0].seal.size)
+    kept.verify(roster)
     client = Client(lost, timeout=15)
     for ask in lambda: client.last_number(0), lambda: up_to_now(client.watch([0])):
         with pytest.raises(TimeoutError, match="a restore has undone"):

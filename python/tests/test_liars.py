@@ -11,6 +11,7 @@ from threading import Event, Thread
 import pytest
 
 from tidewatch import Client, Entry
+from tidewatch.errors import RosterWarning
 from tidewatch.proofs import FreshnessProof, Seal
 
 
@@ -196,6 +197,12 @@ def test_the_last_number_is_the_sealed_one(roster, marks, answers, state, any_no
             Client(roster, node=0, timeout=0).last_number(state["sensor"])
     answers[5] = last(state, state["mark"])
     assert Client(roster, node=0).last_number(state["sensor"]) == state["state"]["last"]
+
+
+def test_a_client_that_hears_no_quorum_on_its_roster_warns(roster, answers, state, any_nonce):
+    answers[0] = last(state, state["mark"])
+    with pytest.warns(RosterWarning):
+        Client(roster, node=0).last_number(state["sensor"])
 
 
 def test_a_true_state_from_before_the_nonce_is_not_believed(roster, answers, state, monkeypatch):

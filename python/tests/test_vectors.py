@@ -181,6 +181,16 @@ def test_receipts_of_a_lost_log_are_refused_after_a_restore(published, name):
     judge_receipts(Roster(vectors["roster"]), vectors)
 
 
+def test_a_bare_receipt_from_after_a_restore_may_be_of_an_abandoned_try(published):
+    vectors = loads(published("restores.json"))
+    roster = Roster(vectors["roster"])
+    true = (case["receipt"] for case in vectors["receipts"] if case["valid"])
+    receipt = Receipt.from_json(max(true, key=lambda it: it["seal"]["head"]["round"]))
+    receipt.verify_sealed(roster)
+    with pytest.raises(Invalid, match="may be of a log that was lost"):
+        receipt.verify(roster)
+
+
 def judge_receipts(roster, vectors):
     for case in vectors["receipts"]:
         json = case["receipt"]

@@ -5,7 +5,7 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 
 from .client import Client, NumberTaken
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Pack, Reading, Sheet
-from .errors import Forked, Invalid, Unverified
+from .errors import Forked, Invalid, RosterWarning, Unverified
 from .gauges import Gauge
 from .history import History
 from .light import View
@@ -29,6 +29,7 @@ __all__ = [
     "Reading",
     "Receipt",
     "Roster",
+    "RosterWarning",
     "Seal",
     "Sensor",
     "Sheet",

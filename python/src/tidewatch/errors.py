@@ -4,6 +4,7 @@ import re
 import struct
 
 _MALFORMED = ArithmeticError, LookupError, RecursionError, TypeError, ValueError, struct.error
+_REPLACED = "the nodes that sealed it have been replaced: ask `submit` or `prove_time` for it again"
 
 
 class Invalid(ValueError):
@@ -18,12 +19,14 @@ class Forked(Invalid):
 
 
 class Unverified(Invalid):
-    """A kept proof may be true, but whoever has the keys of retired nodes could have forged it."""
+    """A kept proof may be true, but retired keys could have forged it, or a restore may have lost it."""
 
-    def __init__(self) -> None:
-        super().__init__(
-            "the nodes that sealed it have been replaced: ask `submit` or `prove_time` for it again"
-        )
+    def __init__(self, why: str = _REPLACED) -> None:
+        super().__init__(why)
+
+
+class RosterWarning(UserWarning):
+    """Too few nodes show that the roster is current. If it is not, retired keys could forge any answer."""
 
 
 def without_seeds(text: str) -> str:

@@ -129,14 +129,14 @@ class Search:
         require(proof.receipt.index == index, "the proof is for another entry")
         for receipt in filter(None, (proof.receipt, proof.mark, proof.later)):
             self.meet(receipt.seal)
-        proof.verify(self.roster)
+        proof.verify_sealed(self.roster)
         return proof
 
     def _receipt(self, index: int) -> Receipt:
         receipt = Receipt.from_json(self.get(f"/v1/receipts/{index}"))
         require(receipt.index == index, "the receipt is for another entry")
         self.meet(receipt.seal)
-        receipt.verify(self.roster)
+        receipt.verify_sealed(self.roster)
         return receipt
 
     def _all(self, span: Span) -> Iterator[tuple[int, Entry]]:

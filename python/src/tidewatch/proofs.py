@@ -94,7 +94,21 @@ class _Inclusion(Generic[L]):
         }
 
     def verify(self, roster: Roster) -> None:
+        self.verify_sealed(roster)
+        _refuse_the_maybe_lost([self], roster)
+
+    def verify_sealed(self, roster: Roster) -> None:
+        """The same for a node's answer, which need not show that it has outlasted every restore."""
         Page(self.index, (self.entry,), self.path, self.seal).verify(roster)
+
+
+def _refuse_the_maybe_lost(receipts: Sequence[_Inclusion[Any]], roster: Roster) -> None:
+    """An abandoned restore may have had the same keys and rounds. Only a mark names its log's roster."""
+    marks = [it for it in receipts if isinstance(it.entry, Mark) and roster.holds_mark(it.entry, it.index)]
+    for receipt in receipts:
+        is_placed = any(it.seal.root == receipt.seal.root and it.index >= receipt.index for it in marks)
+        if roster.follows_a_restore(receipt.seal) and not is_placed:
+            raise Unverified("it may be of a log that was lost in a restore: keep what `prove_time` gives")
 
 
 class Receipt(_Inclusion[Entry]):
@@ -108,8 +122,8 @@ class MarkReceipt(_Inclusion[Mark]):
 
     _kind = Mark
 
-    def verify(self, roster: Roster) -> None:
-        super().verify(roster)
+    def verify_sealed(self, roster: Roster) -> None:
+        super().verify_sealed(roster)
         roster.verify_mark(self.entry, self.seal)
 
 
@@ -139,14 +153,20 @@ class TimeProof:
 
     def verify(self, roster: Roster) -> LogTime | None:
         """Returns the log time, after which the entry was sealed, or None if the nodes had agreed on none."""
-        self.receipt.verify(roster)
-        self.mark.verify(roster)
+        time = self.verify_sealed(roster)
+        _refuse_the_maybe_lost([it for it in vars(self).values() if it], roster)
+        return time
+
+    def verify_sealed(self, roster: Roster) -> LogTime | None:
+        """The same for a node's answer, which need not show that it has outlasted every restore."""
+        self.receipt.verify_sealed(roster)
+        self.mark.verify_sealed(roster)
         previous, index = self.mark.entry.previous, self.receipt.index
         require(index <= self.mark.index, "the mark stands before the entry")
         require(previous is None or previous < index, "an earlier mark dates the entry")
         if self.later:
             require(self.later.entry.dated >= self.mark.entry.round, "`later` does not date this round")
-            self.later.verify(roster)
+            self.later.verify_sealed(roster)
         return None if previous is None else self.mark.entry.time
 
 
@@ -188,7 +208,7 @@ class StateProof:
         )
         node = state_root({self.sensor: bytes(self.state)}, self.path + (_ZEROS,) * missing)
         require(node == self.mark.entry.state, "the mark does not hold this state")
-        self.mark.verify(roster)
+        self.mark.verify_sealed(roster)
 
 
 @dataclass(frozen=True)
@@ -210,7 +230,7 @@ class FreshnessProof:
     def verify(self, roster: Roster, nonce: bytes) -> None:
         require_nonce(nonce, self.steps, self.mark.entry)
         roster.refuse_outdated(self.mark.seal)
-        self.mark.verify(roster)
+        self.mark.verify_sealed(roster)
 
 
 @dataclass(frozen=True)

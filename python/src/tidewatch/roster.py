@@ -61,7 +61,7 @@ class Roster:
                 edition.holder_keys, edition.threshold, order.holders, message, order.signature
             )
             require(is_ordered, "the authority did not sign the change")
-            closing.verify(self)
+            closing.verify_sealed(self)
             require(mark.is_closing and closing.index == seal.size - 1, "the mark does not close the epoch")
             require(text_summary(text) == order.text_summary, "the order is for another text")
             following = edition.changed(text)
@@ -168,6 +168,16 @@ class Roster:
             signers >> place & 1 for place, key in enumerate(then.vote_keys) if key in now.vote_keys
         )
         return staying <= (len(then.vote_keys) - 1) // 3
+
+    def follows_a_restore(self, seal: Seal) -> bool:
+        """Whether a dated restore has ended an epoch before the seal's."""
+        return self._editions[min(epoch_of(seal.round), self.epoch) - 1].restored_at > 0
+
+    def holds_mark(self, mark: Mark, index: int) -> bool:
+        """Whether a mark names this roster or a forerunner, and stands within that one's epoch."""
+        epoch = epoch_of(mark.round) + mark.is_closing
+        is_named = epoch <= self.epoch and self._editions[epoch - 1].hash == mark.roster
+        return is_named and (epoch == self.epoch or index < self._closings[epoch - 1].seal.size)
 
     def refuse_outdated(self, seal: Seal) -> None:
         """Raises `Invalid` for a seal that retired keys could forge. Only a kept receipt may rest on one."""

@@ -1,16 +1,17 @@
 //! What `verify` does with seals from after a restore.
 //!
 //! A log that was lost may have had the same keys and rounds, if it was an earlier try that was dated ahead, or if the restore
-//! has no date. Only the present log tells its seals from its own.
+//! has no date. A seal does not say which log it is of, but a mark names its roster. So only a receipt with no such mark needs
+//! the present log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
 use tidewatch_client::Reader;
 use tidewatch_client::roster::Currency;
-use tidewatch_proof::{Change, Hash, Roster, Seal, epoch_of};
+use tidewatch_proof::{Change, Hash, Receipt, Roster, epoch_of};
 use tokio::time::timeout;
 
 const HEADS_AT_ONCE: usize = 8;
@@ -19,22 +20,34 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The size and the root of each log that such a seal vouches for.
 #[derive(Default)]
-pub(super) struct MaybeLost(BTreeSet<(u64, Hash)>);
+pub(super) struct MaybeLost {
+    heads: BTreeSet<(u64, Hash)>,
+    /// Whether no mark places one of the receipts in the roster's own log.
+    pub(super) needs_nodes: bool,
+}
 
 impl MaybeLost {
-    pub(super) fn of<'a>(seals: impl Iterator<Item = &'a Seal>, roster: &Roster) -> Self {
+    pub(super) fn of<'a>(receipts: impl Iterator<Item = &'a Receipt>, roster: &Roster) -> Self {
         let is_dated = |it| Change::from_text(it).is_ok_and(|change| change.restored_at.is_some());
         let dated =
             (1..).zip(roster.transitions()).find(|(_, it)| is_dated(&it.text)).map(|(epoch, _)| epoch);
         let Some(ended) = dated.into_iter().chain(roster.undated_restore()).min() else {
             return Self::default();
         };
-        let heads = seals.map(|seal| seal.head).filter(|head| epoch_of(head.round) > ended);
-        Self(heads.map(|head| (head.size, head.root)).collect())
+        let later = Vec::from_iter(receipts.filter(|it| epoch_of(it.seal.head.round) > ended));
+        let head = |it: &Receipt| (it.seal.head.size, it.seal.head.root);
+        // For each log, the index of the last mark that it shares with the roster's.
+        let mut shared = BTreeMap::new();
+        for mark in later.iter().filter(|it| is_own_mark(it, roster)) {
+            let last = shared.entry(head(mark)).or_default();
+            *last = mark.index.max(*last);
+        }
+        let needs_nodes = later.iter().any(|it| shared.get(&head(it)) < Some(&it.index));
+        Self { heads: later.into_iter().map(head).collect(), needs_nodes }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.heads.is_empty()
     }
 
     /// Fails if one is no part of the present log. Returns whether the nodes have answered.
@@ -50,11 +63,19 @@ impl MaybeLost {
             true => Some(timeout(ANSWER_TIME_MAX, reader.root_at(size)).await.ok()?.ok()? == root),
             false => Some(false),
         };
-        let mut answers = stream::iter(&self.0).map(is_kept).buffer_unordered(HEADS_AT_ONCE);
+        let mut answers = stream::iter(&self.heads).map(is_kept).buffer_unordered(HEADS_AT_ONCE);
         while let Some(answer) = answers.next().await {
             let Some(is_kept) = answer else { return Ok(false) };
             ensure!(is_kept, "its seal is of a log that was lost in a restore");
         }
         Ok(true)
     }
+}
+
+/// Whether it is of a mark that names this roster or a forerunner, and stands within that one's epoch.
+fn is_own_mark(receipt: &Receipt, roster: &Roster) -> bool {
+    receipt.entry.mark().is_some_and(|mark| {
+        let end = roster.transition(mark.next_epoch());
+        roster.is_named_by(&mark) && end.is_none_or(|it| receipt.index < it.closing.size())
+    })
 }

@@ -18,16 +18,18 @@ pub(super) struct Doubts {
     heads: BTreeSet<(u64, Hash)>,
     /// Whether any seal may be such a one, since the valley's present roster could not be had.
     pub(super) of_the_roster: bool,
+    /// Whether a seal may be of a log that was lost in a restore.
+    pub(super) of_a_restore: bool,
 }
 
 impl Doubts {
     pub(super) fn of<'a>(seals: impl Iterator<Item = &'a Seal>, roster: &Roster) -> Self {
         let doubted = seals.filter(|seal| seal.rests_on_retired_keys(roster));
-        Self { heads: doubted.map(|seal| (seal.head.size, seal.head.root)).collect(), of_the_roster: false }
+        Self { heads: doubted.map(|seal| (seal.head.size, seal.head.root)).collect(), ..Self::default() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.heads.is_empty() && !self.of_the_roster
+        self.heads.is_empty() && !self.of_the_roster && !self.of_a_restore
     }
 
     /// Compares them with the present log, and fails if one is no part of it. They all stay if the nodes do not answer.
@@ -53,6 +55,12 @@ impl Doubts {
             return Some(format!(
                 "UNVERIFIED {name}: the nodes show that there is another roster, which could not be fetched, so the keys that sealed it \
                  may have retired. Verify it with the valley's present roster, or where a quorum of nodes can be reached."
+            ));
+        }
+        if self.of_a_restore {
+            return Some(format!(
+                "UNVERIFIED {name}: this valley has been restored, so only its nodes can tell whether this is of a log that was \
+                 lost. Verify it where a quorum can be reached, or fetch it anew with `receipt`, whose proofs verify offline."
             ));
         }
         (!self.is_empty()).then(|| {

@@ -1,7 +1,7 @@
 //! Restores whose dates are in doubt, or missing.
 
 use tidewatch_archive::MadeUpLog;
-use tidewatch_proof::{Change, Roster, SensorId};
+use tidewatch_proof::{Change, Roster, SensorId, TimeProof};
 
 use crate::harness::eventually;
 use crate::retention::Guided;
@@ -50,13 +50,14 @@ fn a_receipt_that_a_restore_with_no_date_has_lost_is_refused_where_nodes_answer(
     };
     let (code, said) = eventually(|| "the nodes to answer".into(), refusal);
     assert!(code == Some(1) && said.contains("lost in a restore"), "{said}");
-    guided.site.run("verify", &kept);
+    // Those two may be liars that have kept the lost log.
+    assert_eq!(guided.site.output("verify", &kept).status.code(), Some(3));
 
     // By the roster alone, either log might be the one that went on.
     for receipt in [&kept, &lost] {
         let output = guided.site.output("verify --offline", receipt);
         assert!(
-            output.status.success()
+            output.status.code() == Some(3)
                 && String::from_utf8_lossy(&output.stderr).contains("only its nodes can tell")
         );
     }
@@ -145,10 +146,19 @@ fn the_nodes_void_an_earlier_try_that_was_dated_ahead_and_has_left_no_trace() {
     }
     assert_eq!(verdict(&kept).0, Some(0));
 
-    // The restored log may itself come to have such rounds, so a roster cannot tell.
+    // A mark names its roster, so a proof that has one needs no node.
+    let index = serde_json::from_str::<serde_json::Value>(&kept).unwrap()["index"].clone();
+    for index in [index, 3.into()] {
+        site.run("verify --offline", &site.run(&format!("receipt {index}"), ""));
+    }
+    let [receipt, mark] = [2, 1].map(|back| log.receipt(log.size() - back));
+    let dated = serde_json::to_string(&TimeProof { receipt, mark, later: None }).expect("it is JSON");
+    assert_eq!(site.output("verify --offline", &dated).status.code(), Some(3));
+
+    // The restored log may itself come to have such rounds, so a bare receipt cannot tell.
     let output = site.output("verify --offline", &beyond);
     assert!(
-        output.status.success()
+        output.status.code() == Some(3)
             && String::from_utf8_lossy(&output.stderr).contains("only its nodes can tell")
     );
 }

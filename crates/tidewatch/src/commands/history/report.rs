@@ -29,7 +29,7 @@ pub(in crate::commands) enum Format {
 pub(in crate::commands) struct Report {
     pub(in crate::commands) evidence: Evidence,
     pub(in crate::commands) roster: Arc<Roster>,
-    /// Whether only keys that have retired, or may have, vouch for it.
+    /// Whether retired keys may have sealed it, or a restore may have lost it.
     pub(in crate::commands) is_doubted: bool,
     /// A file cannot show that.
     is_current: Option<bool>,
@@ -124,7 +124,7 @@ impl Report {
         let has_earlier = |it: &History| it.stretches.iter().any(|stretch| stretch.first_state().last > 0);
         let searched_from = earliest.filter(|_| self.gauges().any(has_earlier));
         let verdict = match searched_from {
-            _ if self.is_doubted => "UNVERIFIED, as retired nodes may have sealed it",
+            _ if self.is_doubted => "UNVERIFIED, as it may not be of the present log",
             Some(_) => "verified",
             None => "verified, with none left out",
         };
