@@ -317,7 +317,7 @@ fn a_reader_that_hears_only_a_forger_says_so_and_leaves_it_once_a_true_node_answ
 fn no_gate_says_clear_on_a_forgers_word_and_one_opens_beside_a_dead_node() {
     let [mut site, forger] = beside_a_forger(2);
     let rule =
-        "[[rule]]\nname = 'any'\nkind = 'level'\nabove = 3\nsilent_after = '1h'\ngauges = { gauge-1 = 0 }";
+        "[[rule]]\nname = 'any'\nkind = 'level'\nabove = 3\nsilent_after = '1h'\ngauges = { gauge-1 = 1 }";
     let name = &site.valley.roster.sensor(SensorId(1)).unwrap().name;
     site.write("rules.toml", &format!("sender = 'a@b'\n{}", rule.replace("gauge-1", name)));
     site.nodes[3] = None;
@@ -329,12 +329,12 @@ fn no_gate_says_clear_on_a_forgers_word_and_one_opens_beside_a_dead_node() {
     let follow = |name: &str, options| {
         site.write(&format!("{name}.toml"), &old);
         site.spawn(&format!(
-            "follow --from 0 --rules rules.toml --roster {name}.toml --node 0 --state {name} {options}"
+            "follow --from 0 --rules rules.toml --roster {name}.toml --node 0 --state {name}{options}"
         ))
     };
     let state = |name| std::fs::read_to_string(site.path(name)).unwrap_or_default();
     let wait_for = |name, words| eventually(|| state(name), || state(name).contains(words).then_some(()));
-    let _followers = [follow("wary", ""), follow("trusting", "--trust-roster")];
+    let _followers = [follow("wary", ""), follow("trusting", " --trust-roster")];
     wait_for("trusting", r#""answer":"clear""#);
     wait_for("wary", "--trust-roster");
     assert!(!state("wary").contains(r#""answer":"clear""#));
