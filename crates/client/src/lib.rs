@@ -27,7 +27,7 @@ mod verify;
 pub use client::{Answers, Client, Pending, State, Transport};
 pub use follower::{Ask, Event, FollowOptions, Follower, Light, Reply, Stale, Want};
 pub use freshness::{Draw, Freshness};
-pub use history::{Answered, Digest, Keep, Statements, plan_history, plan_stretches, prove_early_gaps};
+pub use history::{Answered, Digest, Keep, Plan, Statements, plan_history, plan_stretches, prove_early_gaps};
 pub use http::{Http, HttpError};
 pub use packing::{Pacer, Packer, Signing};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};

@@ -1,18 +1,19 @@
 """One sensor's readings in a span, with proof that none is left out.
 
-By the gauge's clock, that holds for readings which were logged at most 26 hours before the span.
+By the gauge's clock, f + 1 nodes say where to find the readings that were dated over 26 hours ahead.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import datetime
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import Any, Literal, NamedTuple
 
 from .chains import State, time_bits
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
-from .errors import decoding, require
+from .errors import Invalid, decoding, require
 from .proofs import Receipt, Seal, StateProof, TimeProof
 from .roster import Roster
 
@@ -20,6 +21,7 @@ Clock = Literal["gauge", "log"]
 
 # How far any clock may be ahead, how much further by a mistake of time zone, and how long a log time lasts.
 _LEEWAY_MS, _ZONES_MS, _PERIOD_MS = 120_000, 26 * 3_600_000, 5_000
+_PLACES_MAX = 16
 _SECONDS_MAX = 2**48 - 1
 # What a working instrument can give, and what loggers print when a measurement fails.
 _VALID: dict[int, tuple[int, int]] = {
@@ -44,11 +46,15 @@ class Logged(NamedTuple):
 
 @dataclass(frozen=True)
 class History:
-    """All that a sensor reported in a span and was saved before the question, in the order of `clock`."""
+    """All that a sensor reported in a span and was saved before the question, in the order of `clock`.
+
+    `may_lack_ahead` is true if too few nodes could say where readings are that were dated far ahead.
+    """
 
     clock: Clock
     readings: list[Logged]
     gaps: list[Gap]
+    may_lack_ahead: bool = False
 
     def crest(self, kind: int = Kind.LEVEL) -> tuple[Measurement, Reading] | None:
         """The highest plausible value of a kind, and the first reading that had it."""
@@ -93,17 +99,21 @@ class Span:
         return found
 
 
-@dataclass(frozen=True)
+@dataclass
 class Search:
     """A question to one node. `get` asks it for a path.
 
     `meet` learns the roster of a seal, and refuses one of another log than that of `newest`.
+    `ask_all` yields the answers of all nodes that have one for a path. Up to `liars` of them are false.
     """
 
     roster: Roster
     get: Callable[[str], Any]
     meet: Callable[[Seal], None]
     newest: StateProof
+    ask_all: Callable[[str], Generator[Any, None, None]]
+    liars: int
+    may_lack_ahead: bool = False
 
     def entries(self, span: Span) -> Iterator[tuple[int, Entry]]:
         """They are proved only once the last has come without `Invalid`. The gaps come last."""
@@ -140,26 +150,67 @@ class Search:
         return receipt
 
     def _all(self, span: Span) -> Iterator[tuple[int, Entry]]:
-        sensor, now = self.newest.sensor, self.newest.mark.entry.time or LogTime(0, 0)
+        stretches = self._stretches(span)
+        if span.clock == "gauge" and any(start and start.last for start, _ in stretches):
+            places = self._places(span, max(_index(start) for start, _ in stretches))
+            if self.may_lack_ahead:
+                stretches = self._stretches(span)
+            for first, after in places:
+                start, end = (
+                    self._state("before", f"index={first}"),
+                    self._state("after", f"index={after - 1}"),
+                )
+                require(_index(start) <= first and after <= _index(end), "the states miss their place")
+                stretches.append((start, end or self.newest))
         reached: StateProof | None = None
-        # Each era may have its own share of the span, since the log's seconds fall when one begins.
+        for start, end in sorted(stretches, key=lambda it: _index(it[0])):
+            if _index(begin := max(reached, start, key=_index)) < _index(end):
+                yield from self._between(self.newest.sensor, begin, end, span)
+                reached = end
+
+    def _stretches(self, span: Span) -> list[tuple[StateProof | None, StateProof]]:
+        """Each era may have its own share of the span, since the log's seconds fall when one begins."""
+        now, stretches = self.newest.mark.entry.time or LogTime(0, 0), []
         for era in range(now.era + 1):
-            start = self._start_in(era, span, reached)
             last = LogTime(era, span.logged_by_ms // 1000)
             end = self._state("after", f"time={time_bits(last)}") if last < now else None
             end = end if end and time_bits(end.mark.entry.time) > time_bits(last) else self.newest
-            if _index(start) < _index(end):
-                yield from self._between(sensor, start, end, span)
-                reached = end
+            stretches.append((self._start_in(era, span), end))
+        return stretches
 
-    def _start_in(self, era: int, span: Span, reached: StateProof | None) -> StateProof | None:
-        """It lies ever earlier while the sensor's last entry before it is dated in the span or after it."""
+    def _places(self, span: Span, to: int) -> list[tuple[int, int]]:
+        """The ranges below an index that may hold readings of the span which were dated far ahead.
+
+        A correct node's whole answer names them all. So all but `liars` of the whole answers name each.
+        """
+        whole: list[list[range]] = []
+        heard: list[list[range]] = []
+        query = f"since_ms={span.since_ms}&until_ms={span.until_ms}&to={to}"
+        with closing(self.ask_all(f"/v1/sensors/{self.newest.sensor}/ahead?{query}")) as answers:
+            for answer in answers:
+                with suppress(Invalid), decoding("answer"):
+                    named = [range(first, after) for first, after in answer["places"]]
+                    fits = len(named) <= _PLACES_MAX and all(0 <= it.start < it.stop <= to for it in named)
+                    require(fits, "the places are malformed")
+                    heard.append(named)
+                    whole += [named] if answer["is_whole"] else []
+                if len(whole) > self.liars * (2 if any(whole) else 1):
+                    break
+        self.may_lack_ahead = len(whole) <= self.liars
+        votes, needed = (heard, 1) if self.may_lack_ahead else (whole, len(whole) - self.liars)
+        edges = sorted({edge for named in votes for it in named for edge in (it.start, it.stop)})
+        return [
+            (first, after)
+            for first, after in pairwise(edges)
+            if sum(any(first in it for it in named) for named in votes) >= needed
+        ]
+
+    def _start_in(self, era: int, span: Span) -> StateProof | None:
+        """Without the nodes' word, it lies ever earlier while the entry before it is dated late enough."""
         ahead_ms = span.ahead_ms
         while True:
             start = self._start(LogTime(era, max(span.since_ms - ahead_ms - _PERIOD_MS, 0) // 1000))
-            if not start or _index(start) <= _index(reached):
-                return reached
-            if span.clock == "log" or ahead_ms >= span.since_ms or not start.index:
+            if not start or not self.may_lack_ahead or ahead_ms >= span.since_ms or not start.index:
                 return start
             rows = (row.payload for _, row in self._receipt(start.index).entry.unpack(start.index))
             if not any(isinstance(it, Reading) and it.time_ms >= span.since_ms for it in rows):

@@ -8,6 +8,32 @@ use super::LoggedGap;
 /// The most entries of one sensor in an answer, and the number sent unless fewer are asked for.
 pub const SENSOR_ENTRIES_MAX: usize = 1_024;
 
+/// The most places in an [`Ahead`].
+pub const AHEAD_PLACES_MAX: usize = 16;
+
+/// Which dates are sought, and in which part of the log. Times are in milliseconds since 1970, and both ends count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct AheadQuery {
+    /// The first date.
+    pub since_ms: u64,
+    /// The last, if there is one.
+    pub until_ms: Option<u64>,
+    /// The index after the last.
+    pub to: u64,
+}
+
+/// Where a sensor may have readings that were dated over 26 hours after their log time. It is the node's word.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Ahead {
+    /// Up to 16 pairs of a first index and the index after the last.
+    pub places: Vec<[u64; 2]>,
+    /// Whether the node has indexed all entries below `to`.
+    pub is_whole: bool,
+}
+
 /// Which of the states that a node has kept is wanted. Give one of `index`, `time` and `round`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
@@ -100,6 +126,9 @@ pub struct HistoryPage {
     pub gaps: Vec<LoggedGap>,
     /// The highest plausible value of each kind on this page.
     pub crests: Vec<Crest>,
+    /// Whether readings that were dated over 26 hours ahead may be missing, since the node is still indexing its log.
+    #[serde(default)]
+    pub may_lack_ahead: bool,
     /// The `from` of the next page; null if this is the last.
     pub next: Option<u64>,
 }

@@ -71,6 +71,8 @@ pub mod path {
     pub const ENTRIES: &str = "/v1/sensors/{sensor}/entries";
     /// `GET` with a [`PastStateQuery`](super::PastStateQuery), for a [`PastState`](super::PastState).
     pub const PAST_STATE: &str = "/v1/sensors/{sensor}/past-state";
+    /// `GET` with an [`AheadQuery`](super::AheadQuery), for [`Ahead`](super::Ahead).
+    pub const AHEAD: &str = "/v1/sensors/{sensor}/ahead";
     /// `GET` with an [`UnsealedQuery`](super::UnsealedQuery), for an [`UnsealedPage`](super::UnsealedPage). `POST`
     /// [`Previews`](super::Previews), for a [`Previewed`](super::Previewed). Both are answered in every condition.
     pub const UNSEALED: &str = "/v1/unsealed";

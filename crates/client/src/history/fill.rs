@@ -3,6 +3,7 @@
 //! It is cut at proved states into parts. One node gives all of a part, so a part that does not verify shows whom to leave.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const DOUBLINGS_MAX: u32 = 10;
 
 pub(super) struct Filler<'a> {
     pub(super) reader: &'a Reader,
+    /// Whether too few nodes have told where some sensor has readings that were dated far ahead.
+    pub(super) lacks_indexes: AtomicBool,
     span: TimeSpan,
     keep: Keep,
     digest: Option<&'a Mutex<dyn Digest>>,
@@ -35,7 +38,8 @@ pub(super) struct Filler<'a> {
 
 impl<'a> Filler<'a> {
     pub(super) fn new(reader: &'a Reader, span: TimeSpan, keep: Keep) -> Self {
-        Self { reader, span, keep, digest: None, nodes: Mutex::new(reader.order().into()) }
+        let nodes = Mutex::new(reader.order().into());
+        Self { reader, lacks_indexes: false.into(), span, keep, digest: None, nodes }
     }
 
     /// One that gives the span's entries to a digest, and leaves stretches empty.

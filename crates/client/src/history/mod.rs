@@ -1,5 +1,6 @@
 //! What some sensors reported in a span, read from nodes that are not trusted.
 
+mod ahead;
 mod fill;
 mod gaps;
 mod plan;
@@ -13,7 +14,7 @@ use tidewatch_proof::{Entry, Evidence, History, Point, Receipt, SensorId, StateP
 
 use self::fill::Filler;
 pub use self::gaps::prove_early_gaps;
-pub use self::plan::{plan_history, plan_stretches};
+pub use self::plan::{Plan, plan_history, plan_stretches};
 pub use self::statements::Statements;
 use crate::api::{PastState, Side, path};
 use crate::reader::{Needs, PATIENCE, unproven};
@@ -50,6 +51,8 @@ pub struct Answered {
     pub evidence: Evidence,
     /// Whether it covers all that was saved before the question. That cannot be shown without a quorum.
     pub is_current: bool,
+    /// Whether it has the readings that were dated over 26 hours ahead, too. That may take the word of f + 1 nodes.
+    pub is_whole: bool,
 }
 
 impl Reader {
@@ -116,7 +119,7 @@ impl Reader {
         let holds =
             |it: &Receipt| self.roster().params().epoch == epoch || self.seals.seal(&it.seal).is_some();
         let stands = match (&first, fresh) {
-            (Ok((all, _)), Some(fresh)) => {
+            (Ok((all, ..)), Some(fresh)) => {
                 let heads = all.iter().flat_map(History::receipts).map(|it| it.seal.head).collect();
                 all.iter().flat_map(History::receipts).all(holds) && self.are_of_log(heads, fresh).await
             }
@@ -125,7 +128,7 @@ impl Reader {
         if !stands {
             filler.begin_again();
         }
-        let (mut histories, marks) =
+        let (mut histories, marks, wholes) =
             if stands { first? } else { tied.known_histories(sensors, span, &filler).await? };
         let is_current = newest.is_ok();
         let as_of = newest.or_else(|why| marks.into_iter().max_by_key(|mark| mark.index).ok_or(why))?;
@@ -139,7 +142,8 @@ impl Reader {
             history.check_reach(&span, &as_of).map_err(short)?;
         }
         let changes = self.roster().transitions().cloned().collect();
-        Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current })
+        let is_whole = !wholes.contains(&false);
+        Ok(Answered { evidence: Evidence { span, as_of, histories, changes }, is_current, is_whole })
     }
 
     async fn known_histories(
@@ -147,18 +151,18 @@ impl Reader {
         sensors: &[SensorId],
         span: TimeSpan,
         filler: &Filler<'_>,
-    ) -> Result<(Vec<History>, Vec<Receipt>), ReadError> {
+    ) -> Result<(Vec<History>, Vec<Receipt>, Vec<bool>), ReadError> {
         let each = stream::iter(sensors.to_vec()).map(|sensor| self.known_history(sensor, &span, filler));
         each.buffered(SENSORS_AT_ONCE).try_collect().await
     }
 
-    /// A sensor's history as far as one node's log goes, and the mark at which that ends.
+    /// A sensor's history as far as one node's log goes, the mark at which that ends, and whether its [`Plan`] is whole.
     async fn known_history(
         &self,
         sensor: SensorId,
         span: &TimeSpan,
         filler: &Filler<'_>,
-    ) -> Result<(History, Receipt), ReadError> {
+    ) -> Result<(History, Receipt, bool), ReadError> {
         let newest = self.state_proof(sensor, 0).await?;
         let plan = |needs| {
             let entry_at = move |index| async move { Ok(self.receipt(index).await?.entry) };
@@ -167,16 +171,18 @@ impl Reader {
                 &newest,
                 move |point, side| self.past_state(sensor, point, side, needs),
                 entry_at,
+                move |to| filler.ahead(sensor, span, to),
             )
         };
-        let mut stretches = plan(Needs::Any(PATIENCE)).await?;
-        if stretches.iter().any(|stretch| stretch.numbers() > TRUSTED_NUMBERS_MAX) {
-            stretches = plan(Needs::Correct).await.unwrap_or(stretches);
+        let mut planned = plan(Needs::Any(PATIENCE)).await?;
+        if planned.stretches.iter().map(Stretch::numbers).fold(0, u64::saturating_add) > TRUSTED_NUMBERS_MAX {
+            planned = plan(Needs::Correct).await.unwrap_or(planned);
         }
+        let Plan { mut stretches, is_whole } = planned;
         for stretch in &mut stretches {
             filler.fill(stretch).await?;
         }
-        Ok((History { sensor, stretches, times: Vec::new() }, newest.mark))
+        Ok((History { sensor, stretches, times: Vec::new() }, newest.mark, is_whole))
     }
 
     /// A sensor's state at a mark on one side of a point, as near to it as the nodes that are asked have any.

@@ -2,34 +2,60 @@
 
 use tidewatch_proof::{Entry, Point, SpanClock, StateProof, Stretch, TimeSpan};
 
-use crate::api::Side;
+use crate::api::{Ahead, Side};
 
-/// The same as [`plan_stretches`], but it begins ever earlier while the sensor's last entry before a stretch is dated in
-/// the span or after it. Its clock was then further ahead than the span allows for. `entry_at` reads an index.
-pub async fn plan_history<E, F, G>(
+/// The stretches, still empty, that hold a sensor's readings of a span.
+#[derive(Debug)]
+pub struct Plan {
+    /// In the log's order.
+    pub stretches: Vec<Stretch>,
+    /// Whether they take in every reading that was dated further ahead than the span allows for.
+    pub is_whole: bool,
+}
+
+/// [`plan_stretches`], and the places that `ahead` names below an index.
+///
+/// If those may not be all, it also begins ever earlier while the sensor's last entry before a stretch is dated in the span or
+/// after it. `entry_at` reads an index.
+pub async fn plan_history<E, F, G, H>(
     span: &TimeSpan,
     newest: &StateProof,
     find: impl Fn(Point, Side) -> F,
     entry_at: impl Fn(u64) -> G,
-) -> Result<Vec<Stretch>, E>
+    ahead: impl FnOnce(u64) -> H,
+) -> Result<Plan, E>
 where
     F: Future<Output = Result<Option<StateProof>, E>>,
     G: Future<Output = Result<Entry, E>>,
+    H: Future<Output = Ahead>,
 {
-    let mut span = *span;
-    loop {
-        let (stretches, mut is_short) = (plan_stretches(&span, newest, &find).await?, false);
+    let (mut span, mut stretches) = (*span, plan_stretches(span, newest, &find).await?);
+    if span.clock == SpanClock::Log || !Stretch::skip_entries(&stretches) {
+        return Ok(Plan { stretches, is_whole: true });
+    }
+    let Ahead { places, is_whole } = ahead(stretches.last().map_or(0, |it| it.indices().start)).await;
+    while !is_whole && span.ahead_ms < span.since_ms {
+        let mut is_short = false;
         for stretch in &stretches {
-            let index = stretch.first_state().index;
-            if span.clock == SpanClock::Gauge && span.ahead_ms < span.since_ms && index > 0 {
+            if let index @ 1.. = stretch.first_state().index {
                 is_short |= entry_at(index).await?.readings().any(|it| it.time_ms >= span.since_ms);
             }
         }
         if !is_short {
-            return Ok(stretches);
+            break;
         }
         span.ahead_ms = span.ahead_ms.max(1).saturating_mul(2);
+        stretches = plan_stretches(&span, newest, &find).await?;
     }
+    for [from, to] in places {
+        if !stretches.iter().map(Stretch::indices).any(|it| it.start <= from && to <= it.end) {
+            let start = find(Point::Index(from), Side::Before).await?;
+            let end = find(Point::Index(to - 1), Side::After).await?.unwrap_or_else(|| newest.clone());
+            stretches.push(Stretch::between(start, end));
+        }
+    }
+    let stretches = joined(stretches);
+    Ok(Plan { is_whole: is_whole || !Stretch::skip_entries(&stretches), stretches })
 }
 
 /// The stretches, still empty, that take in a span as far as the `newest` state. `find` gives a state beside a point.
@@ -58,12 +84,18 @@ where
         let end = start.clone().filter(|start| start.mark.index > end.mark.index).unwrap_or(end);
         stretches.push(Stretch { dating, ..Stretch::between(start, end) });
     }
+    Ok(joined(stretches))
+}
+
+/// In order, and with those that overlap made one.
+fn joined(mut stretches: Vec<Stretch>) -> Vec<Stretch> {
     stretches.sort_by_key(|stretch| stretch.indices().start);
     stretches.dedup_by(|next, kept| {
         let overlaps = next.indices().start <= kept.indices().end;
         // Whatever dates the later start dates the earlier too, and the lower time serves both eras.
         let time = |stretch: &Stretch| stretch.dating.as_ref().and_then(|it| Some(it.entry.mark()?.time));
-        if overlaps && next.start.is_some() && time(next) < time(kept) {
+        let is_lower = time(next).is_some_and(|own| time(kept).is_none_or(|other| own < other));
+        if overlaps && kept.start.is_some() && is_lower {
             kept.dating = next.dating.take();
         }
         if overlaps && next.indices().end > kept.indices().end {
@@ -71,5 +103,5 @@ where
         }
         overlaps
     });
-    Ok(stretches)
+    stretches
 }

@@ -29,6 +29,7 @@ const PRESSURE_EVERY: Duration = Duration::from_millis(500);
 pub(crate) async fn scrub(api: Arc<Api>) {
     loop {
         sleep(SCRUB_EVERY).await;
+        let _turn = api.chores_turn.lock().await;
         let (api, pieces) = (api.clone(), (api.log.size() / PIECE_ENTRIES).min(SCRUB_PIECES));
         let work = move || {
             let free = free_bytes(&api.data);

@@ -1,6 +1,7 @@
 //! What a node does for its clients, whether they ask by HTTP or by CoAP: it takes entries in, and reads the log.
 
 pub(crate) mod access;
+pub(crate) mod ahead;
 pub(crate) mod board;
 pub(crate) mod chores;
 pub(crate) mod client;
@@ -57,6 +58,9 @@ pub(crate) struct Api {
     /// The room left there, at the last look. To ask is a call to the disk.
     pub(crate) free_bytes: Mutex<Option<u64>>,
     pub(crate) disk_queue: Arc<Semaphore>,
+    /// Chores hold this to use the disk, so that one which hangs leaves a thread to clients.
+    pub(crate) chores_turn: tokio::sync::Mutex<()>,
+    pub(crate) ahead: ahead::Indexer,
     pub(crate) pace: pace::Pace,
     pub(crate) unsealed: unsealed::SharedBoard,
     /// How long the oldest read of the disk has been under way.
@@ -95,6 +99,8 @@ impl Api {
             free_bytes: Mutex::new(chores::free_bytes(&node.config.data)),
             read_wait_ms: AtomicU64::new(0),
             disk_queue: Arc::new(Semaphore::new(DISK_QUEUE_MAX)),
+            chores_turn: tokio::sync::Mutex::default(),
+            ahead: ahead::Indexer::default(),
             pace: pace::Pace::default(),
             unsealed: unsealed::SharedBoard::default(),
             doubt: Mutex::default(),

@@ -42,7 +42,15 @@ fn an_entry_is_refused_for_good_only_under_a_roster_that_is_shown_to_be_in_force
 #[test]
 fn a_sensor_is_denied_only_under_a_roster_that_is_shown_to_be_in_force() {
     let rig = Rig::serving();
-    let tails = ["", "/readings", "/state", "/history", "/entries", "/past-state?side=before&index=0"];
+    let tails = [
+        "",
+        "/readings",
+        "/state",
+        "/history",
+        "/entries",
+        "/past-state?side=before&index=0",
+        "/ahead?since_ms=0&to=0",
+    ];
     let all_give = |expected| {
         for tail in tails {
             let (status, Problem { retry, .. }) = decode(rig.get(&format!("/v1/sensors/8{tail}")));

@@ -157,6 +157,12 @@ impl Stretch {
         Self { start, dating: None, entries: Vec::new(), unmarked: 0, receipts: Vec::new(), end }
     }
 
+    /// Whether the sensor has entries before these stretches, or between them.
+    pub fn skip_entries(stretches: &[Self]) -> bool {
+        let reached = [0].into_iter().chain(stretches.iter().map(|it| it.end.state.last));
+        reached.zip(stretches).any(|(last, next)| next.first_state().last > last)
+    }
+
     /// The indices that it covers.
     pub fn indices(&self) -> std::ops::Range<u64> {
         self.start.as_ref().map_or(0, |start| start.mark.index)..self.end.mark.index

@@ -9,8 +9,6 @@ use crate::{Corrections, Kind, LogTime, Measurement, Payload, TimeProof};
 
 /// By the log's clock, the search begins so long before the span.
 const LEEWAY_MS: u64 = 120_000;
-/// By a gauge's clock, it allows for any mistake of time zone too.
-const ZONES_MS: u64 = 26 * 3_600_000;
 
 /// Whose clock a span is in.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +52,12 @@ pub struct Crest {
 }
 
 impl TimeSpan {
+    /// By a gauge's clock, the search allows for any mistake of time zone too. Nodes index what was dated further ahead.
+    pub const ZONES_MS: u64 = 26 * 3_600_000;
+
     /// A span that takes in readings which were logged at any later time, or up to 26 hours before their dates.
     pub fn new(clock: SpanClock, since_ms: u64, until_ms: Option<u64>) -> Self {
-        let ahead_ms = LEEWAY_MS + if clock == SpanClock::Gauge { ZONES_MS } else { 0 };
+        let ahead_ms = LEEWAY_MS + if clock == SpanClock::Gauge { Self::ZONES_MS } else { 0 };
         Self { clock, since_ms, until_ms, logged_by_ms: None, ahead_ms }
     }
 

@@ -14,6 +14,17 @@ const READ_PIECES_MAX: usize = 32;
 const PASSED_PIECES_MAX: usize = 4_096;
 
 impl Reader {
+    /// The sealed entries from an index to the end of its piece. Nothing is hashed for them.
+    pub fn rest_of_piece(&self, from: u64) -> Result<Vec<(u64, Entry)>, ReadError> {
+        let (sealed, mut lookup) = (from..self.size(), self.lookup());
+        if sealed.is_empty() {
+            return Err(ReadError::NotSealed);
+        }
+        let mut entries = lookup.skim_for(from / PIECE_ENTRIES, |_| true).ok_or_else(|| lookup.failure())?;
+        entries.retain(|(index, _)| sealed.contains(index));
+        Ok(entries)
+    }
+
     /// Shows `visit` the first of these sensors' sealed entries among these indices. It gives the index to go on from,
     /// which is above the start unless the range is empty.
     pub fn sweep(

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewatch_archive::MadeUpLog;
 use tidewatch_client::Http;
 use tidewatch_follower::export::timestamp;
 use tidewatch_node::free_addresses;
-use tidewatch_proof::{NodeId, Run, SensorId};
+use tidewatch_proof::{Evidence, NodeId, Run, SensorId};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
@@ -137,34 +137,118 @@ fn an_archive_cannot_keep_a_reading_out_of_the_apis_history() {
     assert_eq!(by_api(site, 4, "since_ms=0"), None);
 }
 
-#[test]
-#[should_panic(expected = "the reading is left out")]
-fn known_issue_a_lone_reading_that_is_dated_days_ahead_is_in_the_span_of_its_date() {
+/// Gauge 1 dates one reading three days ahead, and is set right. It goes on reporting, so a search must skip some entries.
+fn with_a_reading_days_ahead() -> (Guided, u64) {
     let (guided, _, date) = Guided::with_history(|log| {
         let date = log.seconds + 3 * DAY_S;
         log.log(&[(SensorId(1), 1_000 * date, 4_200)]);
         log.log(&[(SensorId(1), 1_000 * log.seconds, 1_000)]);
-        grow(log, TWO_STATES);
-        date
-    });
-    assert_eq!(counts(&guided.site, 1, date), [1, 0], "the reading is left out");
-}
-
-#[test]
-fn a_history_claims_to_leave_none_out_only_if_it_has_searched_all_that_could_count() {
-    let (guided, _, date) = Guided::with_history(|log| {
-        let date = log.seconds + 3 * DAY_S;
-        log.log(&[(SensorId(1), 1_000 * date, 4_200)]);
-        log.log(&[(SensorId(1), 1_000 * log.seconds, 1_000)]);
+        for _ in 0..2 {
+            grow(log, TWO_STATES);
+            log.log(&[1, 3].map(|id| (SensorId(id), 1_000 * log.seconds, 1_000)));
+        }
         grow(log, TWO_STATES);
         date
     });
     let site = &guided.site;
+    eventually(
+        || "the indexes".into(),
+        || (0..4).all(|node| ahead(site, node, date)["is_whole"] == true).then_some(()),
+    );
+    (guided, date)
+}
+
+fn ahead(site: &Site, node: usize, date: u64) -> Value {
+    site.get(node, &format!("/v1/sensors/1/ahead?since_ms={}&to={}", 1_000 * date, 3 * TWO_STATES))
+}
+
+/// Writes `lying.toml`, in which the first nodes give these answers on readings that were dated ahead.
+fn lie(site: &Site, runtime: &Runtime, answers: &[Value]) {
+    let roster = &site.valley.roster;
+    let lying = roster.clone().with_addresses(|node| {
+        let record = &roster.nodes()[node.index()];
+        let Some(answer) = answers.get(node.index()).cloned() else {
+            return (record.udp, record.http.clone());
+        };
+        let (honest, listener) =
+            (Http::at([record.http.clone()]), runtime.block_on(TcpListener::bind("127.0.0.1:0")));
+        let router = Router::new().fallback(async move |uri: Uri| match uri.path().ends_with("/ahead") {
+            true => Ok(answer.to_string().into()),
+            false => honest.get_bytes(NodeId(0), &uri.to_string()).await.or(Err(StatusCode::BAD_GATEWAY)),
+        });
+        let listener = listener.expect("a free port");
+        let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+        runtime.spawn(axum::serve(listener, router).into_future());
+        (record.udp, url)
+    });
+    site.write("lying.toml", &lying.to_toml());
+}
+
+#[test]
+fn a_lone_reading_that_is_dated_days_ahead_is_in_the_span_of_its_date() {
+    let (guided, date) = with_a_reading_days_ahead();
+    let site = &guided.site;
+    assert_eq!(counts(site, 1, date), [1, 0], "the reading is left out");
+    let [since, until] = [date, date + 60].map(|seconds| timestamp(1_000 * seconds));
+    let url = format!("http://{}/v1/series?gauges=1,3&step=1m&since={since}&until={until}", site.address(0));
+    let table = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
+    assert!(table.contains(",4.2"), "{table}");
+    assert_eq!(site.run(&format!("history 1 3 --step 1m --since {since} --until {until}"), ""), table);
+}
+
+#[test]
+fn a_history_claims_to_leave_none_out_only_if_it_has_searched_all_that_could_count() {
+    let (guided, date) = with_a_reading_days_ahead();
+    let (site, runtime, since) = (&guided.site, Runtime::new().unwrap(), timestamp(1_000 * date));
+    let claims = |said: &str, is_whole: bool| {
+        assert_eq!([said.contains("none left out"), !said.contains("may lack")], [is_whole; 2], "{said}");
+    };
+    // A file cannot show what the nodes have said of the parts that it skips.
     for (words, is_whole) in [("1", false), ("2 1", false), ("2", true), ("1 --clock log", true)] {
-        let words = format!("{words} --since {}", timestamp(1_000 * date));
-        let evidence = site.run(&format!("evidence {words}"), "");
-        for said in [site.run(&format!("history {words}"), ""), site.run("verify", &evidence)] {
-            assert_eq!([said.contains("none left out"), !said.contains("may lack")], [is_whole; 2], "{said}");
-        }
+        claims(&site.run(&format!("history {words} --since {since}"), ""), true);
+        claims(&site.run("verify", &site.run(&format!("evidence {words} --since {since}"), "")), is_whole);
     }
+    lie(site, &runtime, &vec![json!({ "places": [], "is_whole": false }); 3]);
+    claims(&site.run(&format!("history 1 --since {since} --roster lying.toml"), ""), false);
+}
+
+#[test]
+fn a_node_can_neither_hide_a_reading_that_is_dated_ahead_nor_lengthen_the_search() {
+    let (guided, date) = with_a_reading_days_ahead();
+    let (site, runtime) = (&guided.site, Runtime::new().unwrap());
+    let words = format!("evidence 1 --since {} --node 0 --roster lying.toml", timestamp(1_000 * date));
+    for places in [json!([]), json!([[1, 2 * TWO_STATES]])] {
+        lie(site, &runtime, &[json!({ "places": places, "is_whole": true })]);
+        let evidence: Evidence = serde_json::from_str(&site.run(&words, "")).unwrap();
+        assert_eq!(Vec::from_iter(evidence.histories[0].entries().map(|it| it.entry.number())), [1, 2]);
+    }
+}
+
+#[test]
+fn the_index_of_readings_dated_ahead_outlasts_drops_and_restarts_and_is_rebuilt_from_the_archives() {
+    let (mut guided, date) = with_a_reading_days_ahead();
+    let whole = json!({ "places": [[0, 1]], "is_whole": true });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..4, 2 * TWO_STATES);
+    assert_eq!(counts(&guided.site, 1, date), [1, 0]);
+    let restart = |guided: &mut Guided, edit: fn(&mut Vec<u8>)| {
+        let (site, path) = (&mut guided.site, "node-0/data/ahead");
+        site.node(0).terminate();
+        let mut bytes = std::fs::read(site.path(path)).unwrap();
+        edit(&mut bytes);
+        std::fs::write(site.path(path), bytes).unwrap();
+        site.start_node(0);
+        site.wait_until_serving();
+    };
+    restart(&mut guided, |bytes| bytes[50] ^= 1);
+    let wait = |site: &Site| {
+        eventually(|| ahead(site, 0, date).to_string(), || (ahead(site, 0, date) == whole).then_some(()))
+    };
+    wait(&guided.site);
+    // Node 1 has not read the archives, and now cannot.
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    guided.site.node(1).terminate();
+    guided.site.start_node(1);
+    guided.site.wait_until_serving();
+    eventually(|| "the kept index".into(), || (ahead(&guided.site, 1, date) == whole).then_some(()));
 }

@@ -14,10 +14,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{
-    DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastState, PastStateQuery, Problem,
-    SENSOR_ENTRIES_MAX, SensorEntries, Side, path,
+    Ahead, AheadQuery, DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastState,
+    PastStateQuery, Problem, SENSOR_ENTRIES_MAX, SensorEntries, Side, path,
 };
-use tidewatch_client::{plan_history, prove_early_gaps};
+use tidewatch_client::{Plan, plan_history, prove_early_gaps};
 use tidewatch_proof::{Dated, Payload, Point, Run, SensorId, StateProof, Stretch, TimeSpan};
 use tidewatch_store::{ReadError, Reader};
 use tokio::time::Instant;
@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use super::read::Otherwise;
 use crate::failure::{Answer, Failure};
 use crate::service::Api;
+use crate::service::ahead::WAIT;
 use crate::service::recency::Recency;
 
 /// A page begins no further step after this, or once it has so many readings.
@@ -56,7 +57,8 @@ pub(super) async fn history(
     }
     // Earlier pages may have come from another node.
     api.end(recency).await?;
-    let stretches = api.plan(sensor, &span).await?;
+    let wait = if from.unwrap_or(0) == 0 { WAIT } else { Duration::ZERO };
+    let Plan { stretches, is_whole } = api.plan(sensor, &span, Instant::now() + wait).await?;
     let left = |from: u64| {
         stretches.iter().map(Stretch::indices).map(|it| it.start.max(from)..it.end).find(|it| !it.is_empty())
     };
@@ -80,7 +82,10 @@ pub(super) async fn history(
     let early = prove_early_gaps(&span, &found, |index| api.read(move |log| log.time_proof(index))).await?;
     found.retain(|dated| !span.rules_out(dated, &early));
     let next = left(from).map(|indices| indices.start);
-    api.paced(move |api| Ok(Json(HistoryPage { next, ..page(api, &span, &found)? }).into_response())).await?
+    api.paced(move |api| {
+        Ok(Json(HistoryPage { next, may_lack_ahead: !is_whole, ..page(api, &span, &found)? }).into_response())
+    })
+    .await?
 }
 
 /// A sensor's entries between two indices, with their log times
@@ -141,12 +146,38 @@ pub(super) async fn past_state(
     api.past_state(sensor, point, side).await.map(|proof| Json(PastState { proof }))
 }
 
+/// Where a sensor has readings that were dated over 26 hours after their log time
+///
+/// A search by the gauge's clock reads these places too. Nothing proves that they are all, so ask f + 1 nodes.
+#[utoipa::path(get, path = path::AHEAD, tag = "read", params(("sensor" = u32, Path), AheadQuery), responses(
+    (status = 200, description = "The places that may have readings of those dates", body = Ahead),
+    (status = 404, description = "The roster has no such sensor", body = Problem), Otherwise,
+))]
+pub(super) async fn ahead(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+    query: Result<Query<AheadQuery>, QueryRejection>,
+    recency: Recency,
+) -> Answer<Ahead> {
+    let (Query(AheadQuery { since_ms, until_ms, to }), sensor) =
+        (query?, api.known(sensor?.0, recency).await?);
+    let wait = if to <= api.seal()?.head.size { WAIT } else { Duration::ZERO };
+    Ok(Json(api.ahead.find(sensor, since_ms..=until_ms.unwrap_or(u64::MAX), to, Instant::now() + wait).await))
+}
+
 impl Api {
-    /// The stretches of the log that take in a sensor's readings of a span.
-    async fn plan(self: &Arc<Self>, sensor: SensorId, span: &TimeSpan) -> Result<Vec<Stretch>, Failure> {
+    /// The stretches of the log that take in a sensor's readings of a span. The index has until the deadline to catch up.
+    async fn plan(
+        self: &Arc<Self>,
+        sensor: SensorId,
+        span: &TimeSpan,
+        deadline: Instant,
+    ) -> Result<Plan, Failure> {
         let newest = self.read(move |log| log.state_proof(sensor)).await?;
         let entry_at = |index| self.read_old(move |log| Ok(log.receipt(index)?.entry));
-        plan_history(span, &newest, |point, side| self.past_state(sensor, point, side), entry_at).await
+        let ahead =
+            |to| self.ahead.find(sensor, span.since_ms..=span.until_ms.unwrap_or(u64::MAX), to, deadline);
+        plan_history(span, &newest, |point, side| self.past_state(sensor, point, side), entry_at, ahead).await
     }
 
     async fn past_state(

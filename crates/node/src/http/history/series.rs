@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use futures_util::{TryStreamExt, stream};
 use jiff::Timestamp;
@@ -22,12 +22,13 @@ use tidewatch_client::api::Problem;
 use tidewatch_follower::series::{Asked, Grid, Layout, Series};
 use tidewatch_proof::{Entry, Roster, SensorId, Stretch, redact};
 use tidewatch_rules::duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::super::read::Otherwise;
 use super::super::streamed;
 use crate::failure::Failure;
 use crate::service::Api;
+use crate::service::ahead::WAIT;
 use crate::service::recency::Recency;
 
 /// A window takes 13 bytes for each.
@@ -87,6 +88,7 @@ struct Table {
 ///
 /// Each row has its start as `time`. A step with no plausible value is empty, or null. This is the node's word, and
 /// `tidewatch history --step` proves the same table. A failure after the first rows breaks the connection.
+/// While the node is still indexing readings that were dated far ahead, it adds the header `Tidewatch-May-Lack: ahead`.
 #[utoipa::path(get, path = "/v1/series", tag = "read", params(SeriesQuery), responses(
     (status = 200, description = "The table", content((String = "text/csv"), (Vec<Object> = "application/json"))),
     (status = 404, description = "The roster has no such gauge, or the log has no mark yet", body = Problem), Otherwise,
@@ -112,25 +114,35 @@ pub(in crate::http) async fn series(
     let media = if asked.layout == Layout::Csv { "text/csv; charset=utf-8" } else { "application/json" };
     let series =
         Series::new(asked, &api.roster()).map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?;
-    let (mut start, span) = (end, series.span());
+    let (span, deadline) = (series.span(), Instant::now() + WAIT);
+    let (mut searched, mut is_whole) = (Vec::<Range<u64>>::new(), true);
     for &sensor in series.sensors() {
-        start = api
-            .plan(sensor, &span)
-            .await?
-            .iter()
-            .map(Stretch::indices)
-            .fold(start, |start, it| start.min(it.start));
-        if start == 0 {
+        let mut plan = api.plan(sensor, &span, deadline).await?;
+        is_whole &= plan.is_whole;
+        searched.extend(plan.stretches.pop().map(|last| last.indices().start..end));
+        searched.extend(plan.stretches.iter().map(Stretch::indices).map(|it| it.start..it.end.min(end)));
+        searched.sort_by_key(|it| it.start);
+        searched.dedup_by(|next, kept| {
+            (next.start <= kept.end).then(|| kept.end = kept.end.max(next.end)).is_some()
+        });
+        if searched.first() == Some(&(0..end)) {
+            is_whole = true;
             break;
         }
     }
-    let parts = vec![Part { sensor: None, indices: start..end, rows: 0..series.rows() }];
-    let mut table = Table { api, series, parts, part_entries: (end - start) / PARTS, row: 0 };
+    let part_entries = searched.iter().map(|it| it.end.saturating_sub(it.start)).sum::<u64>() / PARTS;
+    let parts =
+        searched.into_iter().map(|indices| Part { sensor: None, indices, rows: 0..series.rows() }).collect();
+    let mut table = Table { api, series, parts, part_entries, row: 0 };
     // Whatever can be refused is, before the answer begins.
     let slow = "the search has taken 30 s: give a later `since`, ask an idle node, or use `tidewatch history --step`";
     let first = timeout(SEARCH_MAX, table.window()).await.map_err(|_| Failure::unavailable(slow))??;
     let chunks = stream::try_unfold((table, first), |(table, grid)| table.chunk(grid));
-    Ok(streamed(media, chunks.map_err(|_| io::ErrorKind::ConnectionAborted.into())))
+    let mut response = streamed(media, chunks.map_err(|_| io::ErrorKind::ConnectionAborted.into()));
+    if !is_whole {
+        response.headers_mut().insert("tidewatch-may-lack", HeaderValue::from_static("ahead"));
+    }
+    Ok(response)
 }
 
 impl SeriesQuery {

@@ -40,7 +40,7 @@ impl Args {
         }
         block_on(async {
             let question = self.question.with_gauges_of_rules().await?;
-            let (reader, Answered { mut evidence, is_current }) = question.ask(Keep::Proof).await?;
+            let (reader, Answered { mut evidence, is_current, is_whole }) = question.ask(Keep::Proof).await?;
             for history in &mut evidence.histories {
                 reader.add_times(history, &evidence.span).await.context("cannot prove when it was logged")?;
             }
@@ -63,7 +63,9 @@ impl Args {
                     .with_context(|| format!("cannot write {}", path.display()))?,
                 None => say(text)?,
             }
-            warn(Report::new(evidence, roster, Some(is_current)).summary());
+            let mut report = Report::new(evidence, roster, Some(is_current));
+            report.is_whole = is_whole;
+            warn(report.summary());
             exit_unless_current(is_current);
             Ok(())
         })

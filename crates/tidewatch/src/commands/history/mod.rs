@@ -24,7 +24,7 @@ const EXIT_MAY_BE_OLD: i32 = 3;
 
 /// Print what gauges reported in a span of time, and the crest, with proof that none is left out
 ///
-/// It finds readings that were logged late, or up to 26 hours before their dates, and those that only the archives hold.
+/// It finds readings that were logged late or long before their dates, and those that only the archives hold.
 /// While the valley has no quorum, it prints what the nodes have, warns, and exits with 3.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -89,8 +89,9 @@ impl Args {
             return block_on(self.steps.print(&self.question, step, layout));
         }
         block_on(async {
-            let (reader, Answered { evidence, is_current }) = self.question.ask(Keep::Span).await?;
+            let (reader, Answered { evidence, is_current, is_whole }) = self.question.ask(Keep::Span).await?;
             let mut report = Report::new(evidence, reader.roster(), Some(is_current));
+            report.is_whole = is_whole;
             if !self.steps.raw && report.roster.officers().next().is_some() {
                 let statements = reader.statements_as_of(report.evidence.as_of.clone()).await;
                 let statements =

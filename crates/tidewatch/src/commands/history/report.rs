@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewatch_follower::export::{Logged, timestamp};
 use tidewatch_proof::{
     Correction, Corrections, Crest, Decision, Evidence, History, Measurement, Payload, Roster, SpanClock,
-    TimeSpan,
+    Stretch, TimeSpan,
 };
 
 use super::acts::Acts;
@@ -33,6 +33,8 @@ pub(in crate::commands) struct Report {
     pub(in crate::commands) is_doubted: bool,
     /// A file cannot show that.
     is_current: Option<bool>,
+    /// Whether a correct node has told where all readings are that were dated far ahead. Nor can a file show that.
+    pub(super) is_whole: bool,
     acts: Option<Acts>,
     pub(super) corrections: Corrections,
 }
@@ -52,7 +54,7 @@ impl Report {
     pub(super) fn new(evidence: Evidence, roster: Arc<Roster>, is_current: Option<bool>) -> Self {
         let acts = Acts::of(&evidence, &roster);
         let corrections = acts.as_ref().map(|it| it.last.corrections().clone()).unwrap_or_default();
-        Self { evidence, roster, is_doubted: false, is_current, acts, corrections }
+        Self { evidence, roster, is_doubted: false, is_current, is_whole: false, acts, corrections }
     }
 
     fn gauges(&self) -> impl Iterator<Item = &History> {
@@ -120,9 +122,7 @@ impl Report {
             }
             SpanClock::Log => (format!("logged {times} by the log's clock"), None),
         };
-        // Any earlier reading may have a date in the span, and only a search of all of them could tell.
-        let has_earlier = |it: &History| it.stretches.iter().any(|stretch| stretch.first_state().last > 0);
-        let searched_from = earliest.filter(|_| self.gauges().any(has_earlier));
+        let searched_from = earliest.filter(|_| self.may_lack_ahead());
         let verdict = match searched_from {
             _ if self.is_doubted => "UNVERIFIED, as it may not be of the present log",
             Some(_) => "verified",
@@ -148,6 +148,12 @@ impl Report {
             );
         }
         lines.join("\n")
+    }
+
+    /// Any reading that was not searched may have a date in the span.
+    fn may_lack_ahead(&self) -> bool {
+        let skips = self.gauges().any(|it| Stretch::skip_entries(&it.stretches));
+        self.evidence.span.clock == SpanClock::Gauge && skips && !self.is_whole
     }
 
     /// Evidence that lacks an officer's entries must not pass for that of a span in which nobody acted.
@@ -203,6 +209,7 @@ impl Report {
             "since": timestamp(span.since_ms),
             "until": span.until_ms.map(timestamp),
             "logged_from": timestamp(span.since_ms.saturating_sub(span.ahead_ms)),
+            "may_lack_ahead": self.may_lack_ahead(),
             "logged_by": span.logged_by_ms.map(timestamp),
             "as_of": { "index": as_of.index, "time": self.as_of_ms().map(timestamp), "current": self.is_current },
         });

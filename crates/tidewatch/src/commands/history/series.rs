@@ -61,8 +61,10 @@ impl Steps {
         let pass =
             async || reader.digest(series.sensors(), span, &grid).await.context("cannot read the history");
         let answered = pass().await?;
+        let mut is_whole = answered.is_whole;
         if grid.lock().unwrap_or_else(PoisonError::into_inner).needs_pass(u64::MAX) {
             let again = pass().await?;
+            is_whole &= again.is_whole;
             ensure!(
                 again.evidence.as_of.index >= answered.evidence.as_of.index,
                 "the nodes gave less of the log the second time: try again"
@@ -79,6 +81,9 @@ impl Steps {
         let (from, index) =
             (timestamp(span.since_ms.saturating_sub(span.ahead_ms)), answered.evidence.as_of.index);
         warn(format!("verified: that covers the log from {from} to index {index}."));
+        if !is_whole {
+            warn("It may lack readings that were logged earlier, by a clock that was so far ahead.");
+        }
         exit_unless_current(answered.is_current);
         Ok(())
     }
