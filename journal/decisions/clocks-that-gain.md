@@ -1,6 +1,6 @@
 # Clocks that gain, old invalid values, and liars near a gauge
 
-Three wrong answers of the gates each came from a bound that was chosen for cost. A fourth, of histories, is still open.
+Three wrong answers of the gates each came from a bound that was chosen for cost. So did a fourth, of histories.
 
 ## A clock that gains
 
@@ -55,8 +55,18 @@ The nearest correct node in reach of both has only liars and unreachable nodes b
 
 ## A reading that is dated days ahead
 
-A history can still miss one. No proof can leave out the earlier log unless something sealed bounds its dates, and a sensor's state holds only numbers and hash chains. Searching all by default would read 16 million entries for a year of 2 s readings. A node's own index of such readings would prove nothing.
+A history could miss one. No proof can leave out the earlier log unless something sealed bounds its dates, and a sensor's state holds only numbers and hash chains. Searching all by default would read 16 million entries for a year of 2 s readings.
 We tried the search of the whole log, which is one constant. It finds the reading. But a day of 4,000 gauges takes 2 to 4 s to search, so a year would take 12 to 24 minutes by arithmetic, where a day's history is promised in 5 s. Every history would need the archives, and evidence would pass its million entries after 23 days. So we took it back.
-The cure is the latest date so far in `SensorState`. It changes the state tree, and so every verifier, and has not been tried. Meanwhile the answer says what it may lack, and such a date is provably false, since the reading was sealed a day before it.
+The latest date so far in `SensorState` would prove it. But that changes the state tree for every verifier, and covers no log that exists already, so it was not built.
 
-The source gained about 120 lines, apart from tests.
+We had dismissed a node's own index because it proves nothing. That was the wrong test: it need only say where to look, and what is read there is proved as before. So each node now keeps one, and no sealed format has changed.
+
+- **By gauge, in at most 16 patches.** A patch is a range of indices and a range of dates. A seventeenth joins the two neighbours whose union adds the least area. One latest date for each stretch of the log would let a single wrong clock lengthen every other gauge's search. In the unit test, a clock that is years ahead for a million readings costs a present span nothing, and a span of its false dates under 150,000 readings. Before, every history of that gauge read the whole million.
+- **Beside the log, and not in the store's writer.** A chore reads the sealed log every 2 s, so appending has no new step, the folder's format stays, and an old folder needs no migration. The file names the leaf that it ends with, so one from another log is thrown away.
+- **f + 1 whole answers, and 2f + 1 if any names a place.** The plain union lets one liar name the whole log, which is the search that was too slow, and would push evidence past its size. Among k whole answers, k - f name each true place, so the client drops what fewer name. If only f + 1 answer, a liar can still cost that search.
+- **The old guess stays as the fallback.** Without f + 1 whole answers, the search goes back while the gauge's last earlier reading is dated in the span, and the answer says what it may lack.
+- **Archives keep no index.** They are not among the f + 1. A node that has skipped or dropped history before it indexed that reads it from them, verified, but only for a minute after each question that needs it. Otherwise every new node would download terabytes unasked. Until f + 1 nodes have done so, histories carry the warning. Copying peers' indexes would be cheaper, but one liar's patches would stay for ever unless they were outvoted too. That is not built.
+
+An evidence file holds the readings, but cannot prove offline that they are all, so `verify` still says what it may lack. The page's chart chooses its readings by log time, and is unchanged.
+
+The source gained about 120 lines for the gates and about 600 for the index, apart from tests.
