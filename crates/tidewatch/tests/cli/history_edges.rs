@@ -227,7 +227,8 @@ fn a_node_can_neither_hide_a_reading_that_is_dated_ahead_nor_lengthen_the_search
 #[test]
 fn the_index_of_readings_dated_ahead_outlasts_drops_and_restarts_and_is_rebuilt_from_the_archives() {
     let (mut guided, date) = with_a_reading_days_ahead();
-    let whole = json!({ "places": [[0, 1]], "is_whole": true });
+    // The log begins with a mark.
+    let whole = json!({ "places": [[1, 2]], "is_whole": true });
     guided.follow("Bounding the nodes' disks");
     guided.wait_for_floors(0..4, 2 * TWO_STATES);
     assert_eq!(counts(&guided.site, 1, date), [1, 0]);
