@@ -61,7 +61,7 @@ The latest date so far in `SensorState` would prove it. But that changes the sta
 
 We had dismissed a node's own index because it proves nothing. That was the wrong test: it need only say where to look, and what is read there is proved as before. So each node now keeps one, and no sealed format has changed.
 
-- **By gauge, in at most 16 patches.** A patch is a range of indices and a range of dates. A seventeenth joins the two neighbours whose union adds the least area. One latest date for each stretch of the log would let a single wrong clock lengthen every other gauge's search. In the unit test, a clock that is years ahead for a million readings costs a present span nothing, and a span of its false dates under 150,000 readings. Before, every history of that gauge read the whole million.
+- **By gauge, in at most 16 patches.** A patch is a range of indices and a range of dates. A seventeenth joins the two neighbours whose union has the least area. The least *added* area, as in an R-tree, failed the test below, since adding one reading to a large patch always looks cheap. One latest date for each stretch of the log would let a single wrong clock lengthen every other gauge's search. In the unit test, a clock that is years ahead for a million readings costs a present span nothing, and a span of its false dates under 150,000 readings. Before, every history of that gauge read the whole million.
 - **Beside the log, and not in the store's writer.** A chore reads the sealed log every 2 s, so appending has no new step, the folder's format stays, and an old folder needs no migration. The file names the leaf that it ends with, so one from another log is thrown away.
 - **f + 1 whole answers, and 2f + 1 if any names a place.** The plain union lets one liar name the whole log, which is the search that was too slow, and would push evidence past its size. Among k whole answers, k - f name each true place, so the client drops what fewer name. If only f + 1 answer, a liar can still cost that search.
 - **The old guess stays as the fallback.** Without f + 1 whole answers, the search goes back while the gauge's last earlier reading is dated in the span, and the answer says what it may lack.

@@ -91,15 +91,15 @@ impl Index {
         own.filter(fits).map(|it| [it.indices[0], to.min(it.indices[1] + 1)]).collect()
     }
 
-    /// A sensor with too many has those two neighbours joined that add the least to searches. So a clock that is years
+    /// A sensor with too many has those two neighbours joined that cost searches the least. So a clock that is years
     /// ahead for ever takes no more room than any other.
     fn add(&mut self, sensor: SensorId, patch: Patch) {
         let own = self.patches.entry(sensor).or_default();
         own.reserve_exact(1);
         own.insert(own.partition_point(|it| it.indices <= patch.indices), patch);
         if own.len() > AHEAD_PLACES_MAX {
-            let growth = |pair: &[Patch]| pair[0].with(pair[1]).area() - pair[0].area() - pair[1].area();
-            let best = own.windows(2).map(growth).enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
+            let area = |pair: &[Patch]| pair[0].with(pair[1]).area();
+            let best = own.windows(2).map(area).enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
             let place = best.map_or(0, |(place, _)| place);
             let second = own.remove(place + 1);
             own[place] = own[place].with(second);
