@@ -49,7 +49,7 @@ def test_a_gap_counts_unless_it_was_sealed_before_the_span(monkeypatch):
     before = {1: NOON_S - 50, 2: NOON_S, 3: NOON_S + 600}
     monkeypatch.setattr(Search, "_all", lambda *_: gaps)
     monkeypatch.setattr(Search, "_time_proof", lambda _, at: Mock(sealed_before=LogTime(0, before[at])))
-    assert SPAN.select(Search(None, None, None, None).entries(SPAN)).gaps == [Gap(0, 3, 3)]
+    assert SPAN.select(Search(None, None, None, None, None, 0).entries(SPAN)).gaps == [Gap(0, 3, 3)]
 
 
 @pytest.mark.parametrize(("lead_h", "back_h"), [(0, 26), (72, 104)])
@@ -61,7 +61,7 @@ def test_the_search_begins_before_any_clock_that_was_ahead(monkeypatch, lead_h, 
 
     monkeypatch.setattr(Search, "_start", lambda _, at: Mock(index=at.seconds, mark=Mock(index=at.seconds)))
     monkeypatch.setattr(Search, "_receipt", receipt)
-    start = Search(None, None, None, None)._start_in(0, SPAN, None)
+    start = Search(None, None, None, None, None, 0, may_lack_ahead=True)._start_in(0, SPAN)
     assert (NOON_S - start.index) // 3600 == back_h
 
 
@@ -73,4 +73,8 @@ def test_before_the_first_mark_a_gap_needs_its_receipt_and_a_pack_cannot_overlap
         listed = [{"index": at, "time": 0, "entry": bytes(it).hex()} for at, it in enumerate(entries)]
         page = {"entries": listed, "unmarked": len(listed), "next": None}
         with pytest.raises(Invalid):
-            list(Search(roster, Mock(return_value=page), Mock(), end)._between(sensor.id, None, end, SPAN))
+            list(
+                Search(roster, Mock(return_value=page), Mock(), end, None, 0)._between(
+                    sensor.id, None, end, SPAN
+                )
+            )
