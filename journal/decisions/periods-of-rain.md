@@ -9,7 +9,7 @@ A sum of rain is wrong for its whole window if one row is lost or doubled. The g
 | Option | Outcome |
 |---|---|
 | Learn the pace from the rows | Rejected. Lost rows teach it a slower pace, which then excuses them |
-| Record numbers or frame counters | Rejected. They restart with the logger, and most formats have none |
+| Record numbers or frame counters | Rejected for losses. They restart with the logger, and most formats have none. They do [show repeats](#what-identifies-an-amount) |
 | Leave holes to the rules | Not enough. Rules must allow for a late row, so one missing row passes |
 | **A stated period** | Chosen. A step of over one and a half periods gets a gap, and a further amount within half a period is set aside |
 
@@ -22,6 +22,34 @@ A further amount leaves a gap, since it may as well be true rain. One of zero is
 **Amounts without times go on.** To refuse them was the first plan, but the guide's first example has one. A live row is dated as it comes, so the same two checks apply. Our first version then set aside true rain whenever a pause of the gauge brought quick rows together, so the second check now needs half a period that is longer than any wait. With no stated period, holes are judged by the rules' default of 2 s. A slower gauge then signs all its rain with a gap before each row, and names the key to add. It still raises alerts, which a refusal would have ended.
 
 Amounts that are dated, or declared to come by `arrival`, are refused if they have no period. The default would sign a resent frame twice.
+
+## What identifies an amount
+
+The period cannot see a repeat that comes when the next amount is due: `f_cnt` 1 with 7 mm, twice and ten minutes apart, gave 14 mm. A declared `frame` ended that, but it passed over any row with the number and values of one of the last eight. So a sender that joined again in steady rain lost true rain, and one whose counter stood still lost all of it.
+
+| Way in | An amount is known by |
+|---|---|
+| A file, or any row with the time of its measurement | That time, which a repeat keeps |
+| A network server's uplink, whose time is that of its receipt | Its frame number and values, and in JSON its session. The gauge finds these by the servers' own names |
+| A broker's redelivery | Its time. Without one it is not live, and is set aside behind a gap |
+| A publisher's repeat without a time, which the broker passes on as new | Its `frame`. A declaration that gives neither is refused at the start |
+| Standard input or a port, without times | Its arrival, since neither repeats anything, or a frame number if it has one |
+| Modbus | Nothing, since two polls may find one amount. It is refused, and the cure is the total |
+
+| Option | Outcome |
+|---|---|
+| Refuse rows that have an undeclared number | Rejected. It drops the rain of a gauge that works, to ask for what the row already says |
+| Compare with the last frame only | Rejected. It is safe at a join, but signs 41, 42, 41 |
+| Take every fall of the number for a restart | Rejected for the same rows |
+| **A counter needs `n` frames to come back to `n`** | Chosen. One rule covers joins and wraps of any width. Frames are counted by the rows between and by the periods that have passed |
+
+A low number that no other has followed is a repeat for four periods. If it then still comes, or comes with other values, its counter stands still and is ignored. A new number also proves an amount new, so true rain that comes early is no longer set aside: five frames of 7 mm at minutes 0, 10, 18, 20 and 30 now give all 35 mm. Eight frames take 120 bytes of the decoder's state. The older memory had no times, so it is dropped at the upgrade.
+
+**What no program can tell apart.** Take a sender with no number, whose rows are dated on receipt. In one history 7 mm fall in each of two periods. In the other, the first message is repeated a period later, and the second is lost or yet to come. The gauge gets the same bytes at the same moments, so any rule that counts once in the second history halves the rain of the first. It counts both. Where only the rows show that they have no time, as with a bare number on `weir/rain`, a refusal would come row by row and drop all rain, so those go on too.
+
+The same holds for a repeat and a counter that stands still from its first row, in steady rain. There the gauge believes the number, or numbers would be of no use. The periods that it passes over are a hole, so no gate says `clear` on them.
+
+**The memory has a bound.** A repeat that comes more than eight rows after its frame, or a download that begins with such an old repeat, is judged by its time alone.
 
 ## Counters
 

@@ -16,7 +16,7 @@ use super::json_rows::{Found, RowPath, items};
 use super::row::{Cell, Dated, Origin};
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
-use super::{BadInput, Pass, json_broken, json_head, json_words, marks, name, senml};
+use super::{BadInput, Pass, json_broken, json_head, json_words, marks, name, senml, sent_again};
 
 pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
     let declaration = pass.declaration;
@@ -60,9 +60,9 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
         json_head::note_units(pass, row);
     }
     name_marked_part(pass, &rows, text);
-    let mut dated = Vec::new();
+    let (mut dated, mut counts) = (Vec::new(), BTreeMap::<u64, u32>::new());
     for Found { name, row, around, heads, list, .. } in rows.iter().filter(|it| it.mark.is_none()) {
-        match cells(declaration, name.as_deref(), row, around, heads) {
+        match cells(pass, name.as_deref(), row, around, heads) {
             Ok((all, names)) => {
                 // What is kept of a row must be short, and have its time.
                 let is_whole = all.len() == 1 && !declaration.fields.iter().any(|it| it.from.is_row_name());
@@ -71,12 +71,24 @@ pub(super) fn read(pass: &mut Pass<'_>, text: &str) {
                     let texts = || Vec::from_iter(cells.iter().map(|cell| &*cell.text)).join(" ");
                     let origin = if is_whole { Origin::Other(row) } else { Origin::Made(texts().into()) };
                     pass.names.clone_from(&names);
-                    dated.extend(pass.date(cells, origin).map(|row| (*list, row)));
+                    let Some(mut row) = pass.date(cells, origin) else { continue };
+                    // The rows under one number are no repeats of each other.
+                    if let Some(frame) = row.frame.as_mut().filter(|_| heads.has_frame(declaration)) {
+                        *frame +=
+                            &format!(" #{}", counts.entry(*list).and_modify(|it| *it += 1).or_default());
+                    }
+                    dated.push((*list, row));
                 }
             }
             Err(why) => pass.set_aside(vec![BadInput::Form(why)], Origin::Other(row)),
         }
     }
+    measure_in_order(pass, dated, text);
+}
+
+/// Takes a document's rows, each with what tells its list from the others.
+fn measure_in_order(pass: &mut Pass<'_>, mut dated: Vec<(u64, Dated<'_>)>, text: &str) {
+    let declaration = pass.declaration;
     // Many services give the newest row first.
     dated.sort_by_key(|(_, row)| row.time_ms);
     if let Some(kind) = of_two_series(&dated, declaration.rows.as_ref().is_some_and(RowPath::chooses)) {
@@ -119,12 +131,13 @@ fn of_two_series(rows: &[(u64, Dated<'_>)], is_chosen: bool) -> Option<Kind> {
 
 /// The cells of one row, or of several if its time is an array, and the names of its station.
 fn cells(
-    declaration: &Declaration,
+    pass: &mut Pass<'_>,
     name: Option<&str>,
     text: &RawValue,
     around: &[Vec<Stated>],
     heads: &Heads,
 ) -> Result<(Vec<Vec<Cell<'static>>>, Vec<name::Name>), String> {
+    let declaration = pass.declaration;
     let row = serde_json::from_str(text.get()).map_err(|error| error.to_string())?;
     check_names(text, &|name| is_read(declaration, &row, name))?;
     if let Some(mark) = mark_of_trial(declaration, &row) {
@@ -137,6 +150,7 @@ fn cells(
     } else {
         declared_cells(declaration, &name.into(), &row, around, heads)?
     };
+    pass.frame = (cells.len() == 1 && pass.has_amounts()).then(|| sent_again::in_json(&row)).flatten();
     Ok((cells, names))
 }
 

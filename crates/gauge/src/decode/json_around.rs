@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use serde_json::Value;
 
-use super::declaration::{Declaration, Role, Selector};
+use super::declaration::{Declaration, Role, Selector, Test};
 use super::name::{self, Name};
 
 #[derive(Debug, Clone, Default)]
@@ -43,6 +43,12 @@ impl Heads {
         );
         own.depth += 1;
         self
+    }
+
+    /// Whether one frame number stands for all the rows.
+    pub(super) fn has_frame(&self, declaration: &Declaration) -> bool {
+        let mut conditions = (0..).zip(&declaration.conditions);
+        conditions.any(|(nth, it)| it.test == Test::Frame && self.field(Role::Condition(nth)).is_some())
     }
 
     /// What stands for a field that a row lacks.

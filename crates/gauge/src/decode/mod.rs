@@ -27,6 +27,7 @@ mod row;
 mod sdi12;
 mod section;
 mod senml;
+mod sent_again;
 mod state;
 mod station;
 mod table;
@@ -98,6 +99,8 @@ struct Pass<'a> {
     has_wildcard: bool,
     /// What the format has found of the next row's station.
     names: Vec<name::Name>,
+    /// The same of its frame number.
+    frame: Option<String>,
 }
 
 impl Decoder {
@@ -182,6 +185,7 @@ impl Decoder {
             has_dated: false,
             has_wildcard: self.has_wildcard,
             names: Vec::new(),
+            frame: None,
         };
         pass.read_bytes(record.bytes);
         let decoded = pass.end();
@@ -346,6 +350,7 @@ impl Pass<'_> {
             decoded: Decoded::default(),
             has_dated: false,
             names: Vec::new(),
+            frame: None,
             ..*self
         };
         read_line(&mut trial, line);

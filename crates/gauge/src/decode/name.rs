@@ -10,7 +10,7 @@ use super::declaration::Declaration;
 use super::unit::Unit;
 use super::unit_field::MEMBERS_MAX;
 use super::value::is_nan;
-use super::{marks, prose};
+use super::{marks, prose, sent_again};
 
 /// The labels of the names that are in no field.
 pub(super) const TOPIC: u32 = 0;
@@ -58,9 +58,13 @@ pub(super) fn fold(hash: u32) -> u16 {
     (hash >> 16 ^ hash) as u16
 }
 
-/// It is 0 for a column that tells of a row's quality.
+/// It is 0 for a column that tells of a row's quality or its frame.
 pub(super) fn column_label(name: &str) -> u16 {
-    if marks::telling(name).is_some() { 0 } else { fold(label([name])).max(1) }
+    if may_name(name) { fold(label([name])).max(1) } else { 0 }
+}
+
+fn may_name(field: &str) -> bool {
+    marks::telling(field).is_none() && !sent_again::changes_at_join(field)
 }
 
 /// Of the field to which these names lead.
@@ -109,7 +113,7 @@ pub(super) fn gather(
         let name = if is_naming(field) || is_tag() {
             Name::new(label, &text)
         } else {
-            Name::possible(label, &text).filter(|_| marks::telling(field).is_none() && !is_remark())
+            Name::possible(label, &text).filter(|_| may_name(field) && !is_remark())
         };
         names.extend(name.filter(|_| !is_read(field)));
     }

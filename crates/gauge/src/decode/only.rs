@@ -5,15 +5,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::redact::quoted;
 
 use super::declaration::{Declaration, Role, Test};
-use super::row::{Cell, Dated};
+use super::row::Cell;
 use super::{BadInput, Pass, SetAside, digest};
 
 /// How long a live input may bring only rows of other series before that is said.
 const PATIENCE_MS: u64 = 60_000;
 /// `section` counts as a condition. No other has this bit, since a row has 32 fields at most, and one is a value.
 const SECTION_BIT: u32 = 31;
-/// So many rows back, a frame is known if it comes again.
-const FRAMES_MAX: usize = 8;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Matches {
@@ -100,20 +98,6 @@ impl Pass<'_> {
             return Ok(());
         }
         Err(BadInput::Form(format!("{} is another series than before: choose one with `only`", quoted(name))))
-    }
-
-    /// Whether the row's frame has come before with the same values, under another time or none.
-    pub(super) fn is_sent_again(&mut self, row: &Dated<'_>) -> bool {
-        let Some(frame) = &row.frame else { return false };
-        let texts = row.values.iter().map(|cell| cell.text.as_bytes()).chain([frame.as_bytes()]);
-        let own = (digest(&Vec::from_iter(texts)) as u32, digest(&[&crate::encode(&row.time_ms)]) as u32);
-        let frames = &mut self.state.added.frames;
-        if let Some(first) = frames.iter().find(|it| it.0 == own.0) {
-            return row.time_ms.is_none() || *first != own;
-        }
-        frames.truncate(FRAMES_MAX - 1);
-        frames.insert(0, own);
-        false
     }
 
     /// Notes a row that is passed over as one of another series.

@@ -111,6 +111,8 @@ pub struct Row {
     pub sample: Sample,
     /// Whether it has a time of its own, by which it is known if it comes again.
     pub is_dated: bool,
+    /// Whether its frame number shows that it repeats no row just before it. This is not stored.
+    pub is_new_frame: bool,
 }
 
 /// A value, row or record that is not signed.

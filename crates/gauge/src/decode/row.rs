@@ -7,6 +7,7 @@ use tidewatch_proof::{Kind, Measurement, Reading};
 
 use super::declaration::{Format, NO_PERIOD, Role, Test};
 use super::name::Name;
+use super::sent_again::Sending;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
@@ -72,6 +73,8 @@ impl Pass<'_> {
         let (values, others): (Vec<_>, Vec<_>) =
             cells.into_iter().partition(|cell| cell.role.kind().is_some());
         let mut names = self.take_names();
+        let has_rain = values.iter().any(|cell| cell.role == Role::Value(Kind::RAIN));
+        let found = self.frame.take().filter(|_| has_rain);
         let had_values = !values.is_empty();
         let is_wanted = self.is_wanted(None, &others);
         let (mut values, passed): (Vec<_>, Vec<_>) =
@@ -88,7 +91,8 @@ impl Pass<'_> {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
                 values.shrink_to_fit();
-                Some(Dated { time_ms, values, origin, names, frame: self.text_for(Test::Frame, &others) })
+                let frame = self.text_for(Test::Frame, &others).or(found);
+                Some(Dated { time_ms, values, origin, names, frame })
             }
             Err(why) => {
                 self.set_aside(vec![why], origin);
@@ -133,7 +137,11 @@ impl Pass<'_> {
     /// Makes a row of the values that are good, and sets each of the others aside.
     pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
         self.state.added.preamble.note_row();
-        if self.is_sent_again(row) {
+        let sending = row.frame.as_deref().map_or(Sending::Unknown(None), |frame| {
+            let values = Vec::from_iter(row.values.iter().map(|cell| (cell.role.kind(), &*cell.text)));
+            self.sending(frame, &values, row.time_ms)
+        });
+        if matches!(sending, Sending::Again) {
             return;
         }
         let first = row.values.iter().find(|cell| !cell.text.is_empty()).and_then(|cell| cell.role.kind());
@@ -158,6 +166,8 @@ impl Pass<'_> {
             faults.push(BadInput::Count(count));
             measurements.clear();
         }
+        // Another station's frame must not pass for the first of this one's.
+        let is_new_frame = (faults.is_empty() || !measurements.is_empty()) && self.note_sending(sending);
         if measurements.is_empty() {
             // No other kind explains why it is null.
             for kind in row.values.iter().filter(|it| it.is_null).filter_map(|it| it.role.kind()) {
@@ -166,7 +176,7 @@ impl Pass<'_> {
             return self.set_aside(faults, row.origin.clone());
         }
         let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
-        self.decoded.rows.push(Row { sample, is_dated: row.time_ms.is_some() });
+        self.decoded.rows.push(Row { sample, is_dated: row.time_ms.is_some(), is_new_frame });
         match row.origin.clone() {
             // To give the row again would double the values that are signed now.
             Origin::Replayable(line) => self.set_aside(faults, Origin::Other(&line)),

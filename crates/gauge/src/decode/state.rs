@@ -16,6 +16,7 @@ use super::oversize::Oversize;
 use super::preamble::Preamble;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
+use super::sent_again::Seen;
 use super::table::{Table, Titles};
 use super::totals::History;
 use super::{Record, digest};
@@ -94,14 +95,17 @@ pub(super) struct Added {
     pub(super) naming_columns: Vec<(u16, u32)>,
     /// What the last TOA5 header has called its station.
     pub(super) toa5_station: String,
-    /// For the last few rows with a `frame`, a hash of that and their values, and one of their time.
-    pub(super) frames: Vec<(u32, u32)>,
+    pub(super) retired_frames: Vec<(u32, u32)>,
     /// The time and the total of the last row of rain, if that was no newer than its counter.
     pub(super) old_total: Option<(u64, Decimal)>,
     pub(super) preamble: Preamble,
     pub(super) constants: Constants,
     /// Hashes of the header's first names. A column that tells of a row's quality has 0.
     pub(super) column_labels: Vec<u16>,
+    /// The last few rows that had a frame number, newest first.
+    pub(super) frames: Vec<Seen>,
+    /// The header's column that has that number.
+    pub(super) frame_column: Option<u16>,
 }
 
 impl State {

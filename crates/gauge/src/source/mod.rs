@@ -138,17 +138,29 @@ impl Source {
 
     /// Delivers until the input ends or the outlet is stopped.
     pub(crate) async fn run(self, start: Start, outlet: Outlet) {
+        let repeats = match &self {
+            Self::Mqtt(_) => start.declaration.check_identity(),
+            Self::Modbus(poll) => poll.check_rain(&start.declaration),
+            _ => Ok(()),
+        };
         let deliver = async {
-            let source =
-                if let Self::Modbus(poll) = self { Self::Open(poll.start(outlet.clone())?) } else { self };
-            source.deliver(start, outlet.clone()).await
+            let source = match self {
+                Self::Modbus(poll) if repeats.is_ok() => Self::Open(poll.start(outlet.clone())?),
+                source => source,
+            };
+            source.deliver(start, repeats.err(), outlet.clone()).await
         };
         if let Err(error) = deliver.await {
             outlet.send(Delivery::Failed(error.to_string())).await;
         }
     }
 
-    async fn deliver(self, Start { declaration, saved, folder }: Start, outlet: Outlet) -> io::Result<()> {
+    async fn deliver(
+        self,
+        Start { declaration, saved, folder }: Start,
+        refusal: Option<String>,
+        outlet: Outlet,
+    ) -> io::Result<()> {
         // What an earlier gauge took from a pipe or port comes first, whatever this one reads.
         let pump = Pump::resume(&folder, Reads::new(declaration.clone(), saved), outlet.clone()).await;
         let look =
@@ -157,7 +169,7 @@ impl Source {
         outlet.send(opened).await;
         let is_undated = stores_rows && matches!(declaration.dating(), Dating::Arrival | Dating::Never);
         let undated = is_undated.then(|| format!("its declaration gives rows no time, and {IS_STORED}"));
-        if let Some(why) = undated.or(declaration.check_period().err()) {
+        if let Some(why) = undated.or(refusal).or(declaration.check_period().err()) {
             pump.finish().await;
             outlet.send(Delivery::Refused(why)).await;
             return Ok(());

@@ -23,7 +23,7 @@ use tokio_modbus::client::{Client, tcp};
 use tokio_modbus::{Request, Response, Slave};
 
 use super::Outlet;
-use crate::Notice;
+use crate::{Declaration, Notice};
 
 const PORT: u16 = 502;
 /// For a connection, and for each answer. A gateway to a slow serial line takes about a second.
@@ -73,6 +73,15 @@ impl Poll {
         Register::are_apart(&registers).then_some(Self { device, unit, registers, every }).ok_or_else(|| {
             io::Error::other("give each kind a register just once, and a second instrument another kind")
         })
+    }
+
+    /// Refuses amounts of rain, since nothing shows whether a register has changed since the last poll.
+    pub(super) fn check_rain(&self, declaration: &Declaration) -> Result<(), String> {
+        let why = "an amount of rain would count twice if two polls found it in its register: read the sensor's total, \
+                   and declare rain.counter = true";
+        let has_amounts =
+            self.registers.iter().any(|it| it.kind == Kind::RAIN) && !declaration.rain().is_counter;
+        if has_amounts { Err(why.into()) } else { Ok(()) }
     }
 
     /// Begins to poll, until the outlet is stopped, and gives the pipe that the rows come out of.

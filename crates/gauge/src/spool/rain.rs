@@ -65,7 +65,9 @@ impl Rain {
             }
         };
         let (time_ms, period_ms) = (row.sample.time_ms, terms.period_ms_of(&row));
-        if let Some(period_ms) = period_ms.filter(|_| !terms.is_counter && has_rain(&row))
+        // The decoder remembers only the last few frames, so an older row may be a repeat all the same.
+        let is_new = std::mem::take(&mut row.is_new_frame) && self.last_ms <= Some(time_ms);
+        if let Some(period_ms) = period_ms.filter(|_| !terms.is_counter && has_rain(&row) && !is_new)
             && self.is_further(&row, known, period_ms)
         {
             let rain = Vec::from_iter(row.sample.measurements.extract_if(.., |it| it.kind == Kind::RAIN));

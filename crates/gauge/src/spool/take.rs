@@ -205,13 +205,13 @@ impl State {
 
     /// Its word takes the place of one value, so a full row becomes two.
     fn make_import(&mut self, place: usize) {
-        let Row { sample, is_dated } = &mut self.hot.tail[place].0;
+        let Row { sample, is_dated, .. } = &mut self.hot.tail[place].0;
         let rest =
             sample.measurements.split_off(sample.measurements.len().min(Reading::MEASUREMENTS_MAX - 1));
         sample.measurements.push(Reading::IMPORT);
         if !rest.is_empty() {
             let sample = Sample { measurements: [rest, vec![Reading::IMPORT]].concat(), ..*sample };
-            let row = Row { sample, is_dated: *is_dated };
+            let row = Row { sample, is_dated: *is_dated, is_new_frame: false };
             self.push(Stored(row));
         }
     }

@@ -101,3 +101,48 @@ fn rain_that_a_file_gains_and_loses_unseen_leaves_a_gap() {
     }
     assert_eq!(logged(&site, 4), ["1", "2", "gap 3-3", "4"]);
 }
+
+/// The publisher repeats an uplink while no gauge runs, and the network server dates it when the next is due.
+#[test]
+fn an_uplink_that_comes_again_after_the_gauges_restart_counts_once() {
+    let site = Site::start();
+    let broker = Mosquitto::with_settings(&site, "broker", "allow_anonymous true");
+    let command =
+        format!("{GAUGE} --mqtt {} --topic up --columns time,rain --declare rain.period=10m", broker.address);
+    let publish = |time: u64, number: u8, rain: u8| {
+        let uplink = format!(r#"{{"time":{},"fCnt":{number},"rain":{rain}}}"#, 1_700_000_000 + time);
+        broker.publish("up", &uplink, &[]);
+    };
+    let mut gauge = site.spawn(&command);
+    gauge.wait_for("listening to");
+    publish(0, 41, 7);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    publish(600, 41, 7);
+    publish(610, 42, 7);
+    publish(1200, 43, 1);
+    let mut gauge = site.spawn(&command);
+    gauge.wait_for("saved number 3 ");
+    gauge.stop();
+    assert_eq!(logged(&site, 3), ["7", "7", "1"]);
+}
+
+#[test]
+fn amounts_that_nothing_identifies_are_refused_at_the_start() {
+    let site = Site::start();
+    let broker = Mosquitto::with_settings(&site, "broker", "allow_anonymous true");
+    let listen = format!(
+        "gauge --dry-run --mqtt {} --topic up --declare format=json --declare time.format=arrival \
+         --declare rain.from=r --declare rain.period=10m",
+        broker.address
+    );
+    assert!(site.fail(&listen, "").contains("`frame`"));
+    for cure in ["frame=n", "rain.counter=true"] {
+        site.spawn(&format!("{listen} --declare {cure}")).wait_for("listening to");
+    }
+    let poll = format!(
+        "gauge --dry-run --modbus {} --unit-id 1 --poll 10m --register rain=holding:0:u16 --declare rain.period=10m",
+        broker.address
+    );
+    assert!(site.fail(&poll, "").contains("rain.counter = true"));
+}

@@ -30,6 +30,10 @@ pub(super) const STORM_MM: u8 = 200;
 pub(super) const NO_PERIOD: &str = "amounts of rain need a period, so that a lost row shows: declare it, as in \
     rain.period = \"15m\", or have the roster state it. If rows come at no fixed pace, send a total, with rain.counter = true";
 
+const NO_IDENTITY: &str = "an amount of rain without a time would count twice if its publisher sent it again: declare \
+    the field that has its time as `time.from`, or the one that numbers the messages as `frame`, or send a total, with \
+    rain.counter = true";
+
 /// How to read an input. It is parsed from TOML, and is cheap to clone. The default reads the gauge's own forms.
 #[derive(Debug, Clone)]
 pub struct Declaration(Arc<Terms>);
@@ -202,6 +206,15 @@ impl Declaration {
         } else {
             Ok(())
         }
+    }
+
+    /// Refuses, for a broker, amounts that nothing would identify. A publisher sends a message again if its
+    /// acknowledgement is lost, and the broker passes that on as a new one.
+    pub(crate) fn check_identity(&self) -> Result<(), String> {
+        let is_unknown = self.values.get(&Kind::RAIN).is_some_and(|rule| !rule.counter)
+            && matches!(self.dating(), Dating::Arrival | Dating::Never)
+            && self.conditions.iter().all(|it| it.test != Test::Frame);
+        if is_unknown { Err(NO_IDENTITY.into()) } else { Ok(()) }
     }
 
     /// Adds `--columns`.

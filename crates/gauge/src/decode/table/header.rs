@@ -8,7 +8,7 @@ use super::{Columns, Header, Stage};
 use crate::decode::declaration::{Declaration, Format, Role, Selector};
 use crate::decode::unit::{Unit, stated_in};
 use crate::decode::value::{is_nan, number};
-use crate::decode::{BadInput, Pass, digest, marks, name};
+use crate::decode::{BadInput, Pass, digest, marks, name, sent_again};
 
 /// What loggers print for a failed value, and nobody names a column.
 const FAILURES: [&str; 12] =
@@ -119,6 +119,8 @@ fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
         telling.iter_mut().zip(names).for_each(|(bits, is_so)| *bits |= u64::from(is_so) << place);
     }
     pass.state.added.telling_columns = telling;
+    pass.state.added.frame_column =
+        (0..=u16::MAX).zip(&names).find(|it| sent_again::is_number(it.1)).map(|it| it.0);
     let labels = names.iter().take(LABELS_MAX).map(|name| name::column_label(name));
     pass.state.added.column_labels = labels.collect();
     let naming = (0..=u16::MAX).zip(&names).filter(|(_, name)| name::is_naming(name));

@@ -167,6 +167,9 @@ fn read_row(
         return Err(marks::refusal(&format!("column {}", place + 1)));
     }
     pass.names = names(pass, &columns, cells);
+    let has_numbers = matches!(pass.state.table.header, Header::Read(_)) && pass.has_amounts();
+    let number = pass.state.added.frame_column.and_then(|place| cells.get(usize::from(place)));
+    pass.frame = number.filter(|it| has_numbers && !it.is_empty()).map(ToString::to_string);
     pass.take_row(row, origin);
     Ok(())
 }

@@ -263,12 +263,3 @@ fn a_unit_counts_in_prose_that_names_no_column_and_is_not_english() {
     json("rows = '$.d[*]'", r#"{"Beschreibung":"Wasserstand in ft am Wehr","d":[{@,"h":5}]}"#)
         .is(&[], &["in `ft`"]);
 }
-
-#[test]
-#[should_panic(expected = "the rain counts twice")]
-fn known_issue_an_amount_with_an_undeclared_frame_number_counts_once() {
-    let rows = "t,f_cnt,r\n1799990000,1,7\n1799990600,1,7\n";
-    let rain = read("time.from = 't'\nrain = { from = 'r', period = '10m' }", rows).rain;
-    assert_eq!(rain[0], "7");
-    assert!(!rain[1..].contains(&"7".into()), "the rain counts twice");
-}

@@ -7,6 +7,7 @@ mod look_alikes;
 mod own_forms;
 mod periods;
 mod places;
+mod sent_again;
 mod stated_units;
 mod stations;
 mod times;

@@ -10,14 +10,19 @@ const START_S: u64 = 1_799_900_000;
 pub(super) const AMOUNTS: &str = "rain.period = '10m'";
 
 /// What is signed of lines that come at these times, with `gap` for a gap, and what is said.
-fn signed(declaration: &str, lines: impl IntoIterator<Item = (u64, String)>) -> (String, Vec<String>) {
+pub(super) fn signed(
+    declaration: &str,
+    lines: impl IntoIterator<Item = (u64, String)>,
+) -> (String, Vec<String>) {
     let declaration: Declaration = declaration.parse().unwrap();
-    let (terms, mut decoder) = (declaration.rain(), Decoder::new(declaration, &[]));
+    let (terms, mut state) = (declaration.rain(), Vec::new());
     let (mut rain, mut known, mut signed, mut said) =
         (Rain::default(), Known::default(), Vec::new(), Vec::new());
     for (now_ms, line) in lines {
-        let mut rows = Rows::default();
+        // The gauge is restarted before each line.
+        let (mut rows, mut decoder) = (Rows::default(), Decoder::new(declaration.clone(), &state));
         rows.add(String::new, decoder.decode(Record::line(line.as_bytes(), now_ms)));
+        state = decoder.state();
         for item in rows.with_losses() {
             let judged = rain.judge(item, &mut known, terms);
             signed.extend(judged.has_gap.then(|| "gap".to_owned()));

@@ -1,0 +1,142 @@
+//! Knows a message that is sent again by its frame number, since its time may be only that of its receipt.
+//!
+//! A number also comes again when its counter wraps or restarts, and that row must be signed. But a counter takes at
+//! least `n` frames to come back to `n`, so a number that is back sooner is a repeat.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_json::Value;
+use tidewatch_proof::Kind;
+
+use super::{Pass, digest};
+
+/// So many rows back, a frame is known if it comes again.
+const FRAMES_MAX: usize = 8;
+/// For so many periods, a frame that no other has followed is still being repeated, however low its number is.
+const REPEAT_PERIODS: u64 = 4;
+/// What the network servers of LoRaWAN and Sigfox call the number.
+const NUMBERS: [&str; 4] = ["fcnt", "fcntup", "framecounter", "seqnumber"];
+/// What they call the things that a join changes.
+const SESSIONS: [&str; 2] = ["sessionkeyid", "devaddr"];
+/// How far below a row they are looked for.
+const DEPTH_MAX: usize = 3;
+
+/// A row that has been signed. All but its time are hashes.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Seen {
+    number: u32,
+    /// One frame may give a row for each kind.
+    kinds: u16,
+    values: u32,
+    time_s: u32,
+    /// Whether the number has stood still while the sender went on, so that it tells nothing.
+    is_stuck: bool,
+}
+
+/// What a row's frame number shows.
+pub(super) enum Sending {
+    Again,
+    /// It is none of the frames before it.
+    New(Seen),
+    /// Only its time can tell.
+    Unknown(Option<Seen>),
+}
+
+impl Pass<'_> {
+    /// A number that nobody has declared counts only beside an amount of rain, which no repeat may double.
+    pub(super) fn has_amounts(&self) -> bool {
+        let rain = self.declaration.values.get(&Kind::RAIN);
+        rain.map_or(self.declaration.fields.is_empty(), |rule| !rule.counter)
+    }
+
+    pub(super) fn sending(
+        &self,
+        frame: &str,
+        values: &[(Option<Kind>, &str)],
+        time_ms: Option<u64>,
+    ) -> Sending {
+        let kinds = values.iter().filter(|it| !it.1.is_empty()).filter_map(|it| it.0);
+        let mut own = Seen {
+            number: digest(&[frame.as_bytes()]) as u32,
+            kinds: digest(&[&Vec::from_iter(kinds.map(|kind| kind.0))]) as u16,
+            values: digest(&Vec::from_iter(values.iter().map(|it| it.1.as_bytes()))) as u32,
+            time_s: (time_ms.unwrap_or(self.record.now_ms) / 1000) as u32,
+            is_stuck: false,
+        };
+        let frames = &self.state.added.frames;
+        let Some(place) = frames.iter().position(|it| it.is_frame_of(&own)) else {
+            return if frames.is_empty() { Sending::Unknown(Some(own)) } else { Sending::New(own) };
+        };
+        let first = frames[place];
+        if time_ms.is_some() && first.time_s == own.time_s {
+            // It is read again, or corrected. The spool knows which.
+            return Sending::Unknown(None);
+        }
+        let times = first.time_s.min(own.time_s)..=first.time_s.max(own.time_s);
+        let is_between = |&(at, it): &(usize, &Seen)| {
+            it.number != own.number && if time_ms.is_some() { times.contains(&it.time_s) } else { at < place }
+        };
+        let between = frames.iter().enumerate().filter(is_between).count() as u64;
+        let passed_ms = u64::from(first.time_s.abs_diff(own.time_s)) * 1000;
+        let periods = self.declaration.rain().period_ms.map_or(0, |it| (passed_ms + it / 2) / it);
+        // Of several fields, the lowest is taken for the counter. A word such as a UUID never comes back.
+        let count = frame.split(' ').filter_map(|it| it.parse().ok()).min().unwrap_or(u64::MAX);
+        let is_too_soon = periods.max(between + 1) < count || between == 0 && periods <= REPEAT_PERIODS;
+        if first.values == own.values && !first.is_stuck && is_too_soon {
+            return Sending::Again;
+        }
+        own.is_stuck = between == 0;
+        Sending::Unknown(Some(own))
+    }
+
+    /// Remembers a row that is signed, and tells whether its number shows it to be new.
+    pub(super) fn note_sending(&mut self, sending: Sending) -> bool {
+        let (Sending::New(own) | Sending::Unknown(Some(own))) = sending else { return false };
+        let added = &mut self.state.added;
+        added.retired_frames.clear();
+        added.frames.retain(|it| !it.is_frame_of(&own));
+        added.frames.truncate(FRAMES_MAX - 1);
+        added.frames.insert(0, own);
+        matches!(sending, Sending::New(_))
+    }
+}
+
+impl Seen {
+    fn is_frame_of(&self, other: &Self) -> bool {
+        (self.number, self.kinds) == (other.number, other.kinds)
+    }
+}
+
+/// Whether a field of this name holds a frame number, as `fCnt` and the column `uplink_message.f_cnt` do.
+pub(super) fn is_number(field: &str) -> bool {
+    is_among(field, &NUMBERS)
+}
+
+/// Whether a field of this name changes when its sender joins again, which makes no other station of that.
+pub(super) fn changes_at_join(field: &str) -> bool {
+    is_number(field) || is_among(field, &SESSIONS)
+}
+
+fn is_among(field: &str, names: &[&str]) -> bool {
+    let last = field.rsplit(['.', '/']).next().unwrap_or(field);
+    let letters = || last.bytes().filter(u8::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase());
+    names.iter().any(|name| letters().eq(name.bytes()))
+}
+
+/// The frame number in a row of JSON, with its session.
+pub(super) fn in_json(row: &Value) -> Option<String> {
+    // The Things Stack leaves out every number that is 0.
+    let zero = || row.pointer("/uplink_message/session_key_id").map(|_| "0".into());
+    let number = member(row, &NUMBERS, 0).or_else(zero)?;
+    Some(format!("{number} @{}", member(row, &SESSIONS, 0).unwrap_or_default()))
+}
+
+/// The text of the nearest member with one of these names.
+fn member(object: &Value, names: &[&str], depth: usize) -> Option<String> {
+    let members = object.as_object().filter(|_| depth <= DEPTH_MAX)?;
+    let own = members.iter().filter(|it| is_among(it.0, names)).find_map(|(_, value)| match value {
+        Value::Number(number) => Some(number.to_string()),
+        Value::String(text) if !text.is_empty() => Some(text.clone()),
+        _ => None,
+    });
+    own.or_else(|| members.values().find_map(|inner| member(inner, names, depth + 1)))
+}

@@ -1,0 +1,114 @@
+//! A frame that is sent again counts once, and one that only looks like it counts too.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::periods::signed;
+use super::*;
+
+const KEYS: &str = "time.from = 't'\nrain = { from = 'r', period = '10m' }\n";
+const START_S: u64 = 1_799_000_000;
+
+/// Of rows such as `20#3=7`, which is frame 3 with 7 mm in the twentieth minute. Every way in must give the same.
+fn frames(rows: &str) -> String {
+    let lines = |form: &str| {
+        Vec::from_iter(rows.split(' ').map(|row| {
+            let [minute, number, rain] = Vec::from_iter(row.split(['#', '=']))[..] else { panic!("{row}") };
+            let time = START_S + 60 * minute.parse::<u64>().unwrap();
+            (time * 1000, form.replace('T', &time.to_string()).replace('N', number).replace('R', rain) + "\n")
+        }))
+    };
+    let header = [(NOW_MS, "t,uplink_message.f_cnt,r\n".to_owned())];
+    let json = format!("format = 'json'\n{KEYS}");
+    let all = [
+        signed(KEYS, header.into_iter().chain(lines("T,N,R"))),
+        signed(&json, lines(r#"{"t":T,"uplink_message":{"f_cnt":N},"r":R}"#)),
+        signed(&format!("{json}frame = 'n'"), lines(r#"{"t":T,"n":N,"r":R}"#)),
+        signed("columns = 'time,rain'\nrain.period = '10m'", lines(r#"{"time":T,"fCnt":N,"rain":R}"#)),
+    ];
+    assert!(all.iter().all(|it| it.0 == all[0].0), "{rows}: {all:?}");
+    all[0].0.clone()
+}
+
+#[test]
+fn an_amount_with_an_undeclared_frame_number_counts_once() {
+    assert_eq!(read(KEYS, "t,f_cnt,r\n1799990000,1,7\n1799990600,1,7\n").rain, ["7"]);
+    assert_eq!(frames("0#41=7 10#41=7 11#42=7 20#43=1"), "7 7 1");
+    assert_eq!(frames("0#41=7 10#42=3 20#41=7 21#43=1"), "7 3 1");
+    // The period that the repeat has filled has no amount.
+    assert_eq!(frames("0#41=0 10#41=0 20#43=1"), "0 gap 1");
+    assert_eq!(frames("0#4711=7 600#4711=7"), "7");
+}
+
+#[test]
+fn equal_amounts_under_new_numbers_all_count_however_early_they_come() {
+    assert_eq!(frames("0#1=7 10#2=7 18#3=7 20#4=7 30#5=7"), "7 7 7 7 7");
+}
+
+#[test]
+fn a_counter_that_wraps_restarts_or_stands_still_costs_no_rain() {
+    for (rows, expected) in [
+        ("0#65534=7 10#65535=7 20#0=7 30#1=7", "7 7 7 7"),
+        ("0#0=7 10#1=7 20#2=7 30#0=7 40#1=7 50#1=7 51#2=7", "7 7 7 7 7 7"),
+        ("0#0=7 10#1=7 20#0=7 30#1=7", "7 7 7 7"),
+        ("0#255=7 2560#255=7", "7 gap 7"),
+        ("0#0=0 10#0=7 20#0=7 30#0=7", "0 7 7 7"),
+        // Until it shows itself, a counter that stands still is a frame that is repeated.
+        ("0#0=7 10#0=7 40#0=7 50#0=7 60#0=7", "7 gap 7 7"),
+    ] {
+        assert_eq!(frames(rows), expected, "{rows}");
+    }
+}
+
+#[test]
+fn a_first_frame_after_a_join_is_known_by_its_session() {
+    let uplink = |(nth, session): (u64, &str)| {
+        let time = START_S + 600 * nth;
+        (NOW_MS, format!(r#"{{"t":{time},"r":7,"uplink_message":{{"session_key_id":"{session}"}}}}"#))
+    };
+    let rain = |all: [&str; 3]| signed(&format!("format = 'json'\n{KEYS}"), (0..).zip(all).map(uplink)).0;
+    assert_eq!([rain(["a", "b", "c"]), rain(["a", "b", "b"])], ["7 7 7", "7 7"]);
+
+    // A join between two inputs makes no other station.
+    let mut decoder = Decoder::new(declared(&format!("format = 'json'\n{KEYS}")), &[]);
+    for (now_ms, line) in (0..).zip(["first", "second"]).map(uplink) {
+        decoder.begin();
+        assert_eq!(decoder.decode(Record::line(line.as_bytes(), now_ms)).rows.len(), 1);
+    }
+}
+
+#[test]
+fn an_amount_without_a_time_counts_once_however_late_it_comes_again() {
+    let rows = [(0, 41), (360, 41), (600, 42), (1200, 42), (1201, 43), (1202, 44)];
+    let lines = rows.map(|(at, number)| (NOW_MS + at * 1000, format!(r#"{{"fCnt":{number},"rain":7}}"#)));
+    assert_eq!(signed("columns = 'rain'\nrain.period = '10m'", lines).0, "7 7 7 7");
+}
+
+#[test]
+fn another_stations_frame_and_the_rows_of_one_frame_are_no_repeats() {
+    let table = "t,site,fcnt,r\n1799990000,b,9,7\n1799990060,a,9,7\n";
+    assert_eq!(read(&format!("station = 'a'\n{KEYS}"), table).rain.last().unwrap(), "7");
+    let batch = r#"{"n":9,"d":[{"t":1799990000,"r":7},{"t":1799990600,"r":7}]}"#.to_owned() + "\n";
+    assert_eq!(
+        read(&format!("format = 'json'\nrows = '$.d[*]'\nframe = 'n'\n{KEYS}"), batch).rain,
+        ["7", "7"]
+    );
+}
+
+/// In steady rain, frames are repeated at any moment, the sender joins again, and the input is read again.
+#[test]
+fn each_frame_counts_exactly_once() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..100 {
+        let (mut rows, mut number) = (Vec::new(), random.random_range(0..12));
+        for nth in 0..20 {
+            rows.push(format!("{}#{number}=7", 10 * nth));
+            if random.random_bool(0.3) {
+                rows.push(format!("{}#{number}=7", 10 * nth + random.random_range(1..10)));
+            }
+            number = if number > 0 && random.random_bool(0.2) { 0 } else { number + 1 };
+        }
+        let rows = [rows.join(" "), rows.join(" ")].join(" ");
+        assert_eq!(frames(&rows), ["7"; 20].join(" "), "{rows}");
+    }
+}
