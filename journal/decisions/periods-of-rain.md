@@ -43,13 +43,14 @@ The period cannot see a repeat that comes when the next amount is due: `f_cnt` 1
 | Take every fall of the number for a restart | Rejected for the same rows |
 | **A counter needs `n` frames to come back to `n`** | Chosen. One rule covers joins and wraps of any width. Frames are counted by the rows between and by the periods that have passed |
 
-A low number that no other has followed is a repeat for four periods. If it then still comes, or comes with other values, its counter stands still and is ignored. A new number also proves an amount new, so true rain that comes early is no longer set aside: five frames of 7 mm at minutes 0, 10, 18, 20 and 30 now give all 35 mm. Eight frames take 120 bytes of the decoder's state. The older memory had no times, so it is dropped at the upgrade.
+A low number that no other has followed is a repeat for four periods. If it then still comes, or comes with other values, its counter stands still and is ignored. A new number also proves an amount new, so true rain that comes early is no longer set aside: five frames of 7 mm at minutes 0, 10, 18, 20 and 30 now give all 35 mm. Eight frames take 160 bytes of the decoder's state. The older memory had no times, so it is dropped at the upgrade.
 
 **What no program can tell apart.** Take a sender with no number, whose rows are dated on receipt. In one history 7 mm fall in each of two periods. In the other, the first message is repeated a period later, and the second is lost or yet to come. The gauge gets the same bytes at the same moments, so any rule that counts once in the second history halves the rain of the first. It counts both. Where only the rows show that they have no time, as with a bare number on `weir/rain`, a refusal would come row by row and drop all rain, so those go on too.
 
 The same holds for a repeat and a counter that stands still from its first row, in steady rain. There the gauge believes the number, or numbers would be of no use. The periods that it passes over are a hole, so no gate says `clear` on them.
 
-**The memory has a bound.** A repeat that comes more than eight rows after its frame, or a download that begins with such an old repeat, is judged by its time alone.
+**The memory has a bound,** so at first a repeat that came over eight rows after its frame counted twice. A longer memory would only have moved the bound. Now a number below all that are remembered is old, if it comes within a period and a half of the last amount. Its rain did not fall now, even if the frame had never come before.
+After a longer silence it may be a replaced sender's, and up to 16 it may follow a join. Both look just like an old repeat with the same amount, and both count, since to skip them could hide a flood. A sender that is replaced within one period loses one amount, behind a gap.
 
 ## Counters
 

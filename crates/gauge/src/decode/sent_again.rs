@@ -9,10 +9,12 @@ use tidewatch_proof::Kind;
 
 use super::{Pass, digest};
 
-/// So many rows back, a frame is known if it comes again.
+/// So many rows back, a frame is known by its values. An older one is known by its number alone.
 const FRAMES_MAX: usize = 8;
 /// For so many periods, a frame that no other has followed is still being repeated, however low its number is.
 const REPEAT_PERIODS: u64 = 4;
+/// A sender that has joined again may use so many frames at once, before its first amount.
+const JOIN_FRAMES: u32 = 16;
 /// What the network servers of LoRaWAN and Sigfox call the number.
 const NUMBERS: [&str; 4] = ["fcnt", "fcntup", "framecounter", "seqnumber"];
 /// What they call the things that a join changes.
@@ -20,10 +22,12 @@ const SESSIONS: [&str; 2] = ["sessionkeyid", "devaddr"];
 /// How far below a row they are looked for.
 const DEPTH_MAX: usize = 3;
 
-/// A row that has been signed. All but its time are hashes.
+/// A row that has been signed. All but its count and its time are hashes.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Seen {
     number: u32,
+    /// Of several fields, the lowest is taken for the counter. A word such as a UUID has none.
+    count: Option<u32>,
     /// One frame may give a row for each kind.
     kinds: u16,
     values: u32,
@@ -57,6 +61,7 @@ impl Pass<'_> {
         let kinds = values.iter().filter(|it| !it.1.is_empty()).filter_map(|it| it.0);
         let mut own = Seen {
             number: digest(&[frame.as_bytes()]) as u32,
+            count: frame.split(' ').filter_map(|it| it.parse().ok()).min(),
             kinds: digest(&[&Vec::from_iter(kinds.map(|kind| kind.0))]) as u16,
             values: digest(&Vec::from_iter(values.iter().map(|it| it.1.as_bytes()))) as u32,
             time_s: (time_ms.unwrap_or(self.record.now_ms) / 1000) as u32,
@@ -64,7 +69,7 @@ impl Pass<'_> {
         };
         let frames = &self.state.added.frames;
         let Some(place) = frames.iter().position(|it| it.is_frame_of(&own)) else {
-            return if frames.is_empty() { Sending::Unknown(Some(own)) } else { Sending::New(own) };
+            return self.unremembered(own);
         };
         let first = frames[place];
         if time_ms.is_some() && first.time_s == own.time_s {
@@ -76,16 +81,33 @@ impl Pass<'_> {
             it.number != own.number && if time_ms.is_some() { times.contains(&it.time_s) } else { at < place }
         };
         let between = frames.iter().enumerate().filter(is_between).count() as u64;
-        let passed_ms = u64::from(first.time_s.abs_diff(own.time_s)) * 1000;
-        let periods = self.declaration.rain().period_ms.map_or(0, |it| (passed_ms + it / 2) / it);
-        // Of several fields, the lowest is taken for the counter. A word such as a UUID never comes back.
-        let count = frame.split(' ').filter_map(|it| it.parse().ok()).min().unwrap_or(u64::MAX);
+        let (periods, count) = (self.periods_between(&first, &own), own.count.map_or(u64::MAX, u64::from));
         let is_too_soon = periods.max(between + 1) < count || between == 0 && periods <= REPEAT_PERIODS;
         if first.values == own.values && !first.is_stuck && is_too_soon {
             return Sending::Again;
         }
         own.is_stuck = between == 0;
         Sending::Unknown(Some(own))
+    }
+
+    /// A number below all the last ones is an old frame's, unless the counter can have restarted or the sender been replaced.
+    /// Such a frame's rain did not fall now, even if this is its first arrival.
+    fn unremembered(&self, own: Seen) -> Sending {
+        let frames = &self.state.added.frames;
+        let Some(newest) = frames.first() else { return Sending::Unknown(Some(own)) };
+        if own.count.is_none() || frames.iter().any(|it| it.count <= own.count) {
+            return Sending::New(own);
+        }
+        let is_out_of_turn = own.time_s >= newest.time_s && self.periods_between(newest, &own) <= 1;
+        if self.declaration.rain().period_ms.is_some() && is_out_of_turn && own.count > Some(JOIN_FRAMES) {
+            return Sending::Again;
+        }
+        Sending::New(own)
+    }
+
+    fn periods_between(&self, one: &Seen, other: &Seen) -> u64 {
+        let passed_ms = u64::from(one.time_s.abs_diff(other.time_s)) * 1000;
+        self.declaration.rain().period_ms.map_or(0, |it| (passed_ms + it / 2) / it)
     }
 
     /// Remembers a row that is signed, and tells whether its number shows it to be new.

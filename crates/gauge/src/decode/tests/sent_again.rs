@@ -46,6 +46,19 @@ fn equal_amounts_under_new_numbers_all_count_however_early_they_come() {
 }
 
 #[test]
+fn a_frame_that_comes_again_after_any_number_of_others_counts_once() {
+    let steady = Vec::from_iter((0..30).map(|nth| format!("{}#{}=7", 10 * nth, 100 + nth))).join(" ");
+    let sevens = |count| vec!["7"; count].join(" ");
+    assert_eq!(frames(&format!("{steady} 300#100=7 301#130=7")), sevens(31));
+    assert_eq!(frames(&format!("{steady} 291#103=7 292#104=7 293#105=7 300#130=7")), sevens(31));
+    // A download may begin with the repeat.
+    assert_eq!(frames("0#130=7 10#100=7 11#131=7"), "7 7");
+    // A sender that takes another's place loses an amount only if it does so at once, and one that joins again loses none.
+    assert_eq!(frames(&format!("{steady} 300#50=7 310#51=7 320#52=7")), sevens(30) + " gap 7 7");
+    assert_eq!(frames(&format!("{steady} 300#3=7 310#4=7")), sevens(32));
+}
+
+#[test]
 fn a_counter_that_wraps_restarts_or_stands_still_costs_no_rain() {
     for (rows, expected) in [
         ("0#65534=7 10#65535=7 20#0=7 30#1=7", "7 7 7 7"),
