@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures one `tidewatch gauge --config` against four nodes, and checks every logged value.
 
-Each gauge gets a dated row every 2 s on average, at random moments. MQTT needs Mosquitto.
+Each gauge gets a dated row every 2 s on average, or every --period, at random moments. MQTT needs Mosquitto.
 """
 
 import argparse
@@ -21,7 +21,6 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
 
-PERIOD_S = 2
 IDLE_S = 10
 
 
@@ -67,9 +66,11 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> dict[st
     os.environ["TIDEWATCH_ROSTER"] = "v/roster.toml"
     for node in range(4):
         start(stack, [program, "node", f"--config=v/node-{node}/node.toml"])
-    if args.input == "topic":
-        start(stack, [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-p", str(broker_port)])
-    append("all.toml", f"spools = 's'\nmqtt = '127.0.0.1:{broker_port}'\n[gauge]")
+    if args.input != "follow":
+        append("broker.conf", f"listener {broker_port} 127.0.0.1\nallow_anonymous true")
+        append("broker.conf", "max_queued_messages 0")
+        start(stack, [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", "broker.conf"])
+    append("all.toml", f"spools = 's'\nmqtt = '127.0.0.1:{broker_port}'\ntopic = '{{device}}'\n[gauge]")
     for nth in range(args.gauges):
         append("all.toml", f"{nth} = {{ key = 'v/sensors/{nth}.key', {args.input} = 'in{nth}' }}")
     time.sleep(3)
@@ -87,30 +88,36 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> dict[st
                 ready.add(name)
 
     threading.Thread(target=listen, args=[gauges.stdout], daemon=True).start()
-    wait_until(lambda: len(ready) == args.gauges)
+    wait_until(lambda: len(ready) == (1 if args.input == "device" else args.gauges))
+    feed = append if args.input == "follow" else publisher(broker_port)
+    sent: dict[int, list[str]] = defaultdict(list)
+    for nth in range(args.gauges):
+        sent[nth].append("0.5")
+        feed(f"in{nth}", f"time={time.time():.3f},level=0.5")
+    wait_until(lambda: len(saved) == args.gauges)
     first_start_s = time.monotonic() - began
     time.sleep(5)
     before = processor_seconds(gauges.pid)
     time.sleep(IDLE_S)
     after_idle = processor_seconds(gauges.pid)
 
-    feed = publisher(broker_port) if args.input == "topic" else append
-    sent: dict[int, list[str]] = defaultdict(list)
     due: dict[tuple[int, int], float] = {}
     began = moment = time.monotonic()
     while moment < began + args.seconds:
-        moment += random.expovariate(args.gauges / PERIOD_S)
+        moment += random.expovariate(args.gauges / args.period)
         time.sleep(max(0.0, moment - time.monotonic()))
         nth, value = random.randrange(args.gauges), f"{random.uniform(0, 4):.4f}"
         sent[nth].append(value)
         due[nth, len(sent[nth])] = moment
         feed(f"in{nth}", f"time={time.time():.3f},level={value}")
-    wait_until(lambda: len(saved) == len(due))
+    wait_until(lambda: len(saved) == args.gauges + len(due))
+    busy_s = time.monotonic() - began
 
     waits = sorted(saved[key] - due[key] for key in due)
     status = dict(line.split(":", 1) for line in Path(f"/proc/{gauges.pid}/status").read_text().splitlines())
     report = {
         "readings": len(due),
+        "readings_per_s": len(due) / busy_s,
         "first_start_s": first_start_s,
         "saved_p50_s": waits[len(waits) // 2],
         "saved_p99_s": waits[len(waits) * 99 // 100],
@@ -118,7 +125,7 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> dict[st
         "threads": int(status["Threads"]),
         "descriptors": len(list(Path(f"/proc/{gauges.pid}/fd").iterdir())),
         "idle_cores": (after_idle - before) / IDLE_S,
-        "busy_cores": (processor_seconds(gauges.pid) - after_idle) / args.seconds,
+        "busy_cores": (processor_seconds(gauges.pid) - after_idle) / busy_s,
         "spools_mb": sum(file.stat().st_blocks for file in Path("s").glob("*/*")) * 512 / 1e6,
     }
     log = subprocess.check_output([program, "tail", "--once", "--from=0", "--format=csv"], text=True)
@@ -133,8 +140,9 @@ def measure(stack: ExitStack, program: str, args: argparse.Namespace) -> dict[st
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
-    parser.add_argument("--input", choices=["topic", "follow"], default="topic")
+    parser.add_argument("--input", choices=["topic", "device", "follow"], default="topic")
     parser.add_argument("--gauges", type=int, default=1000)
+    parser.add_argument("--period", type=float, default=2, help="seconds between a gauge's rows")
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--port", type=int, default=20200, help="the first of 20 free ports on loopback")
     args = parser.parse_args()

@@ -115,6 +115,7 @@ In the order of their writing: the later ones revise the earlier.
 | [declared-input](declared-input.md) | How does a gauge read what real loggers write, and sign nothing that it has guessed? **Partly replaced by [stated-meanings](stated-meanings.md).** |
 | [mqtt-sessions](mqtt-sessions.md) | What does a gauge do about bridges, lost sessions, old brokers and topics that cannot be left? **Partly replaced by [rows-known-by-their-times](rows-known-by-their-times.md).** |
 | [many-gauges](many-gauges.md) | How does one process serve a thousand gauges? |
+| [fleets](fleets.md) | How does one station list set up a valley, and one subscription serve all its devices? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? **Replaced by [one-store-one-commit](one-store-one-commit.md).** |
 | [losing-a-row](losing-a-row.md) | What still made a gauge lose, change or double a row, and when is a loss signed as a gap? **Partly replaced by [one-store-one-commit](one-store-one-commit.md) and [rows-known-by-their-times](rows-known-by-their-times.md).** |
 | [one-store-one-commit](one-store-one-commit.md) | Why is the spool two mirrored files of pages, and how does it know a row that comes again? **Partly replaced by [rows-known-by-their-times](rows-known-by-their-times.md).** |

@@ -13,6 +13,7 @@ pub(crate) const WAIT_MAX_MS: u64 = 10_000;
 
 pub(crate) const IS_STORED: &str = "a row in a file or named pipe needs its own time: have the logger write one, as from \
                                     `date +%s`, or pipe live rows to standard input";
+pub(crate) const IS_SORTED: &str = "a `device`'s message needs its own time: declare the field that has it, or give the gauge a `topic` of its own";
 const HAS_WAITED: &str =
     "it has no time, and may have waited for the gauge: have the logger put the time in each row";
 
@@ -30,6 +31,8 @@ pub(crate) enum Age {
     Waited,
     /// They are of a file or named pipe.
     Stored,
+    /// They are of a fleet's subscription, which does not find out what has waited.
+    Sorted,
 }
 
 impl Arrival {
@@ -49,6 +52,7 @@ impl Arrival {
             Age::Live => return decode(decoder),
             Age::Waited => HAS_WAITED,
             Age::Stored => IS_STORED,
+            Age::Sorted => IS_SORTED,
         };
         let before = decoder.has_counter().then(|| decoder.clone());
         let mut decoded = decode(decoder);

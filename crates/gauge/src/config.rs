@@ -9,11 +9,23 @@ use tidewatch_mqtt::Broker;
 use tidewatch_proof::redact::{from_toml, quoted};
 use toml::Spanned;
 
+use crate::Fleet;
+use crate::list::{Faults, List, Role, Station};
 use crate::settings::{Settings, broker, read_text};
 use crate::source::Register;
 
-/// Gauges by their names. Each has a key, a spool of its own and one input.
-pub struct Config(pub BTreeMap<String, Settings>);
+/// The folder of the fleet's subscription, among the spools. No gauge's name begins with a dot.
+const FLEET: &str = ".subscription";
+
+/// What one process serves.
+pub struct Config {
+    /// Gauges by their names. Each has a key, a spool of its own and one input.
+    pub gauges: BTreeMap<String, Settings>,
+    /// The subscription of those whose input is a `device`. It must run beside them.
+    pub fleet: Option<Fleet>,
+    /// The titles of the list's columns that mean nothing here.
+    pub unread: Vec<String>,
+}
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,7 +35,17 @@ struct File {
     #[serde(deserialize_with = "broker")]
     mqtt: Option<Broker>,
     pack: bool,
+    topic: Option<String>,
+    list: Option<PathBuf>,
+    machine: Option<String>,
     gauge: BTreeMap<Spanned<String>, Settings>,
+}
+
+/// The gauges that have been found sound, and what no two of them may share.
+struct Checked {
+    config: Config,
+    owners: BTreeMap<PathBuf, String>,
+    readers: BTreeMap<PathBuf, String>,
 }
 
 impl Config {
@@ -36,38 +58,108 @@ impl Config {
     pub fn parse(text: &str, folder: &Path, broker: Option<Broker>) -> Result<Self, String> {
         let mut file: File = from_toml(text)?;
         file.mqtt = file.mqtt.or(broker);
-        let (mut gauges, mut owners, mut readers) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (name, mut gauge) in std::mem::take(&mut file.gauge) {
+        let config = Self { gauges: BTreeMap::new(), fleet: file.fleet(folder)?, unread: Vec::new() };
+        let mut checked = Checked { config, owners: BTreeMap::new(), readers: BTreeMap::new() };
+        let mut tables = std::mem::take(&mut file.gauge);
+        if let Some(path) = file.list.as_ref().map(|list| folder.join(list)) {
+            let (list, mut faults) = (List::load(&path)?, Faults::default());
+            for row in
+                list.of_machine(file.machine.as_deref())?.into_iter().filter(|it| it.role == Role::Gauge)
+            {
+                let gauge = file.of_row(row, tables.remove(row.name.as_str()).unwrap_or_default());
+                let added = checked.add(&file, &row.name, gauge, folder);
+                added.unwrap_or_else(|why| {
+                    faults.add(row.line, format!("the gauge {} {why}", quoted(&row.name)))
+                });
+            }
+            faults.or(()).map_err(|faults| faults.about(&path))?;
+            checked.config.unread = list.unread;
+        } else if file.machine.is_some() {
+            return Err("it has a `machine`, but no `list`".into());
+        }
+        for (name, gauge) in tables {
             let (start, name) = (name.span().start, name.into_inner());
-            let about = |why: &str| {
+            let about = |why: String| {
                 let line = 1 + text.bytes().take(start).filter(|&byte| byte == b'\n').count();
                 format!("line {line}: the gauge {} {why}", quoted(&name))
             };
-            file.complete(&name, &mut gauge, folder).map_err(about)?;
-            for path in [&gauge.spool, &gauge.port].into_iter().flatten() {
-                if let Some(other) = owners.insert(path.clone(), name.clone()) {
-                    return Err(about(&format!("has the spool or the port of {}", quoted(&other))));
-                }
+            if !name.starts_with(char::is_alphanumeric)
+                || name.contains(|it: char| it == '/' || it.is_control())
+            {
+                return Err(about(
+                    "needs a name that begins with a letter or a digit, and has no `/`".into(),
+                ));
             }
-            let input = [&gauge.file, &gauge.follow, &gauge.port].into_iter().flatten().next();
-            // Only a shared path is looked at, since one that hangs would hold up all the gauges.
-            let shared = input
-                .and_then(|path| Some((readers.insert(path.clone(), name.clone())?, path.metadata().ok()?)));
-            if let Some((other, _)) = shared.filter(|(_, it)| it.file_type().is_fifo()) {
-                let why = "and each would take the other's rows: have them follow a file";
-                return Err(about(&format!("reads the same pipe as {}, {why}", quoted(&other))));
+            checked.add(&file, &name, gauge, folder).map_err(about)?;
+        }
+        let mut config = checked.config;
+        if config.gauges.is_empty() {
+            return Err(
+                "it lists no gauge: give a `list`, or begin each with a line such as [gauge.weir]".into()
+            );
+        }
+        config.fleet.take_if(|_| config.gauges.values().all(|gauge| gauge.device.is_none()));
+        Ok(config)
+    }
+}
+
+impl Checked {
+    fn add(&mut self, file: &File, name: &str, mut gauge: Settings, folder: &Path) -> Result<(), String> {
+        file.complete(name, &mut gauge, folder)?;
+        for path in [&gauge.spool, &gauge.port].into_iter().flatten() {
+            if let Some(other) = self.owners.insert(path.clone(), name.into()) {
+                return Err(format!("has the spool or the port of {}", quoted(&other)));
             }
-            gauges.insert(name, gauge);
         }
-        if gauges.is_empty() {
-            return Err("it lists no gauge: begin each with a line such as [gauge.weir]".into());
+        let input = [&gauge.file, &gauge.follow, &gauge.port].into_iter().flatten().next();
+        // Only a shared path is looked at, since one that hangs would hold up all the gauges.
+        let shared = input
+            .and_then(|path| Some((self.readers.insert(path.clone(), name.into())?, path.metadata().ok()?)));
+        if let Some((other, _)) = shared.filter(|(_, it)| it.file_type().is_fifo()) {
+            let why = "and each would take the other's rows: have them follow a file";
+            return Err(format!("reads the same pipe as {}, {why}", quoted(&other)));
         }
-        Ok(Self(gauges))
+        if let Some(device) = &gauge.device {
+            let fleet = self
+                .config
+                .fleet
+                .as_mut()
+                .ok_or("has a `device`, but the config has no `topic` at its top")?;
+            gauge.mailbox = Some(fleet.add(name, device)?);
+        }
+        self.config.gauges.insert(name.into(), gauge);
+        Ok(())
     }
 }
 
 impl File {
+    fn fleet(&self, folder: &Path) -> Result<Option<Fleet>, String> {
+        let Some(topic) = self.topic.clone() else { return Ok(None) };
+        let (broker, spools) = self
+            .mqtt
+            .clone()
+            .zip(self.spools.as_ref())
+            .ok_or("its `topic` needs a broker in `mqtt`, and `spools`")?;
+        Fleet::new(broker, topic, folder.join(spools).join(FLEET)).map(Some)
+    }
+
+    /// A row of the list fills in what the gauge's own table leaves out.
+    fn of_row(&self, row: &Station, mut gauge: Settings) -> Settings {
+        gauge.key = gauge.key.or_else(|| Some(row.key_file()));
+        gauge.spool = gauge.spool.or_else(|| Some(self.spools.as_ref()?.join(row.file_name())));
+        gauge.device = gauge.device.or(row.device.clone());
+        gauge.follow = gauge.follow.or(row.follow.clone());
+        gauge.declaration = gauge.declaration.or(row.declaration.clone());
+        gauge.declare.splice(..0, row.declare.clone());
+        gauge
+    }
+
     fn complete(&self, name: &str, gauge: &mut Settings, folder: &Path) -> Result<(), &'static str> {
+        if gauge.device.is_some() && gauge.mqtt.is_some() {
+            return Err(
+                "has a `device`, which comes through the broker at the top of the config, and its own `mqtt`",
+            );
+        }
         gauge.spool = gauge.spool.take().or_else(|| Some(self.spools.as_ref()?.join(name)));
         gauge.mqtt = gauge.mqtt.take().or_else(|| self.mqtt.clone());
         gauge.pack |= self.pack;
@@ -79,18 +171,16 @@ impl File {
             gauge.follow.is_some(),
             gauge.port.is_some(),
             gauge.topic.is_some(),
+            gauge.device.is_some(),
             gauge.modbus.is_some(),
         ];
         let polling = [!gauge.register.is_empty(), gauge.poll.is_some()];
-        let is_plain = name.starts_with(char::is_alphanumeric)
-            && !name.contains(|it: char| it == '/' || it.is_control());
         let demands = [
-            (is_plain, "needs a name that begins with a letter or a digit, and has no `/`"),
             (gauge.key.is_some(), "has no `key`"),
             (gauge.spool.is_some(), "has no `spool`: give `spools` at the top of the file"),
             (
                 inputs.iter().filter(|&&has| has).count() == 1,
-                "needs just one of `file`, `follow`, `port`, `topic` and `modbus`",
+                "needs just one of `file`, `follow`, `port`, `topic`, `device` and `modbus`",
             ),
             (gauge.topic.is_none() || gauge.mqtt.is_some(), "has a `topic`, but no broker in `mqtt`"),
             (polling == [gauge.modbus.is_some(); 2], "needs all of `modbus`, `register` and `poll`, or none"),
@@ -117,7 +207,7 @@ mod tests {
     #[test]
     fn the_example_is_read_with_its_declarations() {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/gauges.toml");
-        let Config(gauges) = Config::load(&path, None).unwrap();
+        let Config { gauges, .. } = Config::load(&path, None).unwrap();
         assert_eq!(gauges["ford"].spool.as_deref(), Some(Path::new("/var/lib/tidewatch-gauge/ford")));
         assert_eq!(gauges.values().find_map(|gauge| gauge.declaration().err()), None);
         assert!(gauges.values().all(|gauge| gauge.pack));
@@ -134,6 +224,7 @@ mod tests {
             ("b = { key = 'b', file = 'x', spool = 's/a/' }", "spool or the port of `a`"),
             ("b = { key = 'b', folow = 'x' }", "`follow`"),
             ("b = { key = 'b', topic = 'x', mqtt = 'u:secret@h:x' }", "is written as"),
+            ("b = { key = 'b', device = 'x' }", "no `topic` at its top"),
             ("'../b' = { key = 'b', file = 'x' }", "needs a name"),
         ] {
             let text = format!("spools = 's'\n[gauge]\na = {{ key = 'a', port = 'p' }}\n{gauge}");

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewatch_mqtt::link;
+
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
 use crate::source::Lead;
@@ -36,6 +38,15 @@ pub(crate) struct Message {
     pub(crate) progress: Progress,
     /// Called once it is durable. Only then may the source acknowledge it.
     pub(crate) stored: Box<dyn FnOnce() + Send>,
+    /// What a fleet's subscription delivers in place of rows.
+    pub(crate) undecoded: Option<Undecoded>,
+}
+
+pub(crate) enum Undecoded {
+    /// With the time at which it came.
+    Message(Box<link::Message>, u64),
+    /// The broker has kept the session while the fleet was away.
+    Absence,
 }
 
 #[derive(Default)]
@@ -122,7 +133,7 @@ impl Delivery {
 
 impl Message {
     pub(crate) fn new(rows: Rows, progress: Progress) -> Self {
-        Self { has_gap: false, rows, progress, stored: Box::new(|| ()) }
+        Self { has_gap: false, rows, progress, stored: Box::new(|| ()), undecoded: None }
     }
 }
 

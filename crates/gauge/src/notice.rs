@@ -12,6 +12,8 @@ use super::{BadInput, Sample};
 
 const HOLE: &str =
     "and a row is missing: signing a gap. If rows come less often, declare their `rain.period`";
+const TAKEN: &str = "the log holds something else for number";
+const COPY: &str = "is this spool an old copy, or is the key in use elsewhere?";
 const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
                         right, or choose one series with `only` or `rows`";
 
@@ -46,6 +48,8 @@ pub enum Notice {
     Refused(String),
     /// The broker's session still holds these earlier topics.
     Leaving(String),
+    /// A fleet's subscription says this.
+    Fleet(String),
     /// A line, message or value was skipped.
     Skipped {
         /// Which one.
@@ -145,6 +149,7 @@ impl fmt::Display for Notice {
             Self::Leaving(topics) => {
                 write!(f, "leaving {topics}, which the broker's session still holds")
             }
+            Self::Fleet(what) => f.write_str(what),
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
             Self::NotKept(path) => {
@@ -187,11 +192,9 @@ impl fmt::Display for Notice {
             Self::Unconfirmed(error) => {
                 write!(f, "waiting for the valley to show that it has the rows that came before: {error}")
             }
-            Self::Renumbered { from, to } => write!(
-                f,
-                "the log holds something else for number {from}, so that reading is now number {to}: \
-                 is this spool an old copy, or is the key in use elsewhere?"
-            ),
+            Self::Renumbered { from, to } => {
+                write!(f, "{TAKEN} {from}, so that reading is now number {to}: {COPY}")
+            }
         }
     }
 }

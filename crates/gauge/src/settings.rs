@@ -10,9 +10,9 @@ use tidewatch_mqtt::{Broker, is_filter};
 
 use crate::decode::Changes;
 use crate::source::{Device, Every, Poll, Register};
-use crate::{Columns, Declaration, Source, Subscription};
+use crate::{Columns, Declaration, Mailbox, Source, Subscription};
 
-/// The longest declaration or config. A logger's data or a port may have been named by mistake.
+/// The longest declaration, config or list. A logger's data or a port may have been named by mistake.
 const TEXT_BYTES_MAX: u64 = 16 << 20;
 
 /// A gauge's key and spool, its input, and what that means.
@@ -31,7 +31,7 @@ pub struct Settings {
     /// One key of a declaration, as in `level.unit=ft`. It may be given many times, and overrides the file
     #[arg(long, value_name = "KEY=VALUE")]
     #[serde(deserialize_with = "one")]
-    declare: Vec<Changes>,
+    pub(crate) declare: Vec<Changes>,
     /// What the cells of CSV hold, unless a header says: kinds, `time`, or `-` to ignore one [default: level]
     #[arg(long, value_name = "HEADER", allow_hyphen_values = true)]
     pub(crate) columns: Option<Columns>,
@@ -61,6 +61,12 @@ pub struct Settings {
     /// The topic to take them from
     #[arg(long, requires = "mqtt", group = "source")]
     pub(crate) topic: Option<String>,
+    /// In a config, what the topic of all devices calls this one.
+    #[arg(skip)]
+    pub(crate) device: Option<String>,
+    #[arg(skip)]
+    #[serde(skip)]
+    pub(crate) mailbox: Option<Mailbox>,
     /// Poll this sensor over Modbus TCP
     #[arg(long, value_name = "HOST[:PORT]", group = "source", requires_all = ["register", "poll"])]
     pub(crate) modbus: Option<Device>,
@@ -97,6 +103,7 @@ impl Settings {
     /// The input, which is standard input unless another is named. A broker keeps messages under the `client_id`.
     pub fn source(&self, client_id: Option<String>) -> io::Result<Source> {
         Ok(match self.clone() {
+            Self { mailbox: Some(mailbox), .. } => Source::Device(mailbox),
             Self { topic: Some(topic), .. } if !is_filter(&topic) => {
                 return Err(io::Error::other(
                     "the topic is malformed: `+` stands for a whole part, and `#` for all the last ones",
@@ -118,15 +125,23 @@ impl Settings {
 
     /// Whether the input is read until the gauge is stopped.
     pub fn is_endless(&self) -> bool {
-        self.topic.is_some() || self.follow.is_some() || self.port.is_some() || self.modbus.is_some()
+        self.topic.is_some()
+            || self.device.is_some()
+            || self.follow.is_some()
+            || self.port.is_some()
+            || self.modbus.is_some()
     }
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, String> {
-    let mut text = String::new();
-    match File::open(path).and_then(|file| file.take(TEXT_BYTES_MAX + 1).read_to_string(&mut text)) {
+    String::from_utf8(read_bytes(path)?).map_err(|_| "it is not UTF-8 text: save it as that".into())
+}
+
+pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, String> {
+    let mut bytes = Vec::new();
+    match File::open(path).and_then(|file| file.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes)) {
         Ok(length) if length as u64 > TEXT_BYTES_MAX => Err("it is longer than 16 MiB".into()),
-        Ok(_) => Ok(text),
+        Ok(_) => Ok(bytes),
         Err(error) => Err(error.to_string()),
     }
 }

@@ -141,8 +141,8 @@ impl<'a> Connection<'a> {
             if !std::mem::take(&mut session.inbox.noted.topics).is_empty() {
                 session.inbox.miss("has kept no session for the gauge").await;
             }
-        } else if session.inbox.noted.loses_rows_in_an_absence() {
-            session.inbox.miss("keeps nothing that is published at QoS 0, as these rows are").await;
+        } else {
+            session.inbox.note_absence().await;
         }
         let noted = &session.inbox.noted;
         // Earlier releases did not note their version.

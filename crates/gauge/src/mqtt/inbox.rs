@@ -2,25 +2,23 @@
 
 use std::collections::VecDeque;
 
-use tidewatch_mqtt::link::{self, PAYLOAD_BYTES_MAX};
+use tidewatch_mqtt::link;
 use tokio::sync::{mpsc, oneshot};
 
+use super::decoding::Decoding;
 use super::noted::Noted;
-use super::retention::Retention;
 use crate::arrival::{Age, Arrival};
-use crate::decode::{Dating, Decoder, Lost, Missing, Record, digest};
-use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
-use crate::{BadInput, Declaration, Notice};
+use crate::decode::{Dating, digest};
+use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved, Undecoded};
+use crate::{Declaration, Notice, now_ms};
 
-/// So many bytes of what is set aside weigh as much as a row.
+pub(crate) const KEEPS_NO_QOS_0: &str = "keeps nothing that is published at QoS 0, as these rows are";
+/// So many bytes that are set aside or undecoded weigh as much as a row.
 const ROW_BYTES: usize = 256;
 
 pub(super) struct Inbox {
-    filter: String,
-    decoder: Decoder,
-    /// Whether a counter's next step is missing.
-    has_lost_count: bool,
-    retention: Retention,
+    /// A fleet has none, since each of its gauges has its own.
+    decoding: Option<Decoding>,
     pub(super) noted: Noted,
     gauge: mpsc::Sender<Delivery>,
     storing: VecDeque<Storing>,
@@ -57,19 +55,15 @@ pub(super) struct Taken {
 impl Inbox {
     pub(super) fn new(
         filter: String,
-        declaration: Declaration,
+        declaration: Option<Declaration>,
         saved: &Saved,
         gauge: mpsc::Sender<Delivery>,
     ) -> Self {
         let mut noted = Noted::read(&saved.session);
-        noted.is_undated |= matches!(declaration.dating(), Dating::Arrival | Dating::Never);
-        let (mut decoder, has_lost_count) = saved.decoder_for(declaration);
-        decoder.subscribe(&filter);
+        let dating = declaration.as_ref().map(Declaration::dating);
+        noted.is_undated |= matches!(dating, Some(Dating::Arrival | Dating::Never));
         Self {
-            filter,
-            decoder,
-            has_lost_count,
-            retention: Retention::default(),
+            decoding: declaration.map(|declaration| Decoding::new(filter, declaration, saved)),
             noted,
             gauge,
             storing: VecDeque::new(),
@@ -80,49 +74,34 @@ impl Inbox {
 
     /// Delivers a message.
     pub(super) async fn take(&mut self, message: &link::Message, age: Age, is_version_5: bool) -> Taken {
-        let (topic, digest) = (digest(&[&message.topic]), digest(&[&message.topic, &message.payload]));
-        let mut rows = self.decode(message, Arrival::now(age), topic, digest);
-        if std::mem::take(&mut self.has_lost_count) {
-            rows.losses.insert(0, Lost { after: 0, time_ms: None, what: Missing::Rain });
-        }
+        let what = message.id.map_or(Stored::Other, Stored::Message);
+        let Some(decoding) = &mut self.decoding else {
+            self.is_behind_gap = false;
+            self.store(undecoded(Undecoded::Message(message.clone().into(), now_ms())), what).await;
+            return Taken { has_dated: true, has_waited: false, question: None };
+        };
+        let rows = decoding.decode(message, Arrival::now(age));
         let [has_undated, has_dated] = [false, true].map(|is| rows.rows.iter().any(|row| row.is_dated == is));
         let (before, has_waited) = (self.noted.clone(), rows.has_waited);
         if has_undated || has_dated || has_waited {
-            self.noted.hear_rows(topic, message.id.is_none());
+            self.noted.hear_rows(digest(&[&message.topic]), message.id.is_none());
             self.noted.is_undated = has_undated || has_waited;
             self.is_behind_gap = rows.rows.is_empty();
         }
         let session = (self.noted != before).then(|| self.noted.bytes());
-        let progress = Progress { decoder: Some(self.decoder.state()), session, ..Progress::default() };
-        self.store(Message::new(rows, progress), message.id.map_or(Stored::Other, Stored::Message)).await;
-        let question =
-            if has_undated && !is_version_5 { self.retention.hear_live(topic, digest) } else { None };
+        let progress = Progress { decoder: Some(decoding.state()), session, ..Progress::default() };
+        let question = if has_undated && !is_version_5 { decoding.question(message) } else { None };
+        self.store(Message::new(rows, progress), what).await;
         Taken { has_dated, has_waited, question }
     }
 
-    fn decode(&mut self, message: &link::Message, arrival: Arrival, topic: u64, digest: u64) -> Rows {
-        let name = String::from_utf8_lossy(&message.topic);
-        let record = Record {
-            topic: Some(&name),
-            is_topic_open: self.filter.ends_with(['+', '#']),
-            is_retained: message.is_retained || message.is_old || self.retention.is_retained(topic),
-            ..Record::line(&message.payload, arrival.time_ms)
-        };
-        let mut rows = Rows::default();
-        let place = || format!("a message on {:.200}", name.escape_debug().to_string());
-        if message.is_old {
-            if self.retention.hear_old(topic, digest) {
-                self.decoder.note_retained(&record);
-            }
-        } else if message.payload.len() > PAYLOAD_BYTES_MAX {
-            rows.skip(&place(), BadInput::TooLong, record.bytes, record.now_ms);
-        } else if tidewatch_mqtt::matches(&name, &self.filter) {
-            let decoded = arrival.decode(&mut self.decoder, record.bytes, &mut rows, |it| it.decode(record));
-            rows.add(place, decoded);
-        } else {
-            rows.skip(&place(), BadInput::OtherTopic, record.bytes, record.now_ms);
+    /// The broker has kept the session. Each gauge of a fleet knows for itself whether it has lost anything.
+    pub(super) async fn note_absence(&mut self) {
+        if self.decoding.is_none() {
+            self.store(undecoded(Undecoded::Absence), Stored::Other).await;
+        } else if self.noted.loses_rows_in_an_absence() {
+            self.miss(KEEPS_NO_QOS_0).await;
         }
-        rows
     }
 
     /// Has a gap signed, unless the last thing that was signed is one.
@@ -197,11 +176,19 @@ impl Inbox {
 
     async fn store(&mut self, message: Message, what: Stored) {
         let (report, on_disk) = oneshot::channel();
-        let weight = message.rows.weight() + message.rows.kept.len() / ROW_BYTES;
+        let bytes = match &message.undecoded {
+            Some(Undecoded::Message(it, _)) => it.topic.len() + it.payload.len(),
+            _ => message.rows.kept.len(),
+        };
+        let weight = message.rows.weight() + bytes / ROW_BYTES;
         self.ahead += weight;
         self.storing.push_back(Storing { what, weight, on_disk });
         self.send(Delivery::Message(Message { stored: Box::new(|| _ = report.send(())), ..message })).await;
     }
+}
+
+fn undecoded(what: Undecoded) -> Message {
+    Message { undecoded: Some(what), ..nothing() }
 }
 
 fn nothing() -> Message {

@@ -64,7 +64,7 @@ impl BorshSerialize for About {
         let age = match self.arrival.age {
             Age::Live => 0,
             Age::Waited => WAITED,
-            Age::Stored => STORED,
+            Age::Stored | Age::Sorted => STORED,
         };
         (self.serial, self.input, self.declaration, self.arrival.time_ms, self.joint as u8 | age)
             .serialize(writer)

@@ -38,10 +38,10 @@ pub(crate) use self::outlet::Outlet;
 use self::pump::Pump;
 use self::reads::Reads;
 use self::stream::Stream;
-use crate::arrival::IS_STORED;
+use crate::arrival::{IS_SORTED, IS_STORED};
 use crate::decode::{Dating, Declaration};
 use crate::delivery::{Delivery, Saved};
-use crate::{Subscription, blocking, mqtt};
+use crate::{Mailbox, Subscription, blocking, mqtt};
 
 /// A gauge's input.
 pub enum Source {
@@ -67,6 +67,8 @@ pub enum Source {
     },
     /// The messages of an MQTT topic, without end.
     Mqtt(Subscription),
+    /// One device's messages of a fleet's subscription, without end.
+    Device(Mailbox),
     /// A sensor that is polled, without end.
     Modbus(Poll),
 }
@@ -87,7 +89,7 @@ impl Source {
                 self.metadata().is_some_and(|it| it.is_file())
             }
             Self::Follow(_) | Self::Port { .. } | Self::Modbus(_) => false,
-            Self::Mqtt(_) => true,
+            Self::Mqtt(_) | Self::Device(_) => true,
         }
     }
 
@@ -107,7 +109,7 @@ impl Source {
         let kind = self.metadata().map(|it| it.file_type());
         let is_drivers = |file: &File| once::is_drivers(file).unwrap_or(false);
         match self {
-            Self::Port { .. } | Self::Mqtt(_) | Self::Modbus(_) => false,
+            Self::Port { .. } | Self::Mqtt(_) | Self::Device(_) | Self::Modbus(_) => false,
             _ if kind.is_some_and(|kind| kind.is_char_device() || kind.is_socket()) => false,
             Self::Open(input) if kind.is_some_and(|kind| kind.is_fifo()) => has_path(input),
             Self::Open(input) => !is_drivers(input),
@@ -132,7 +134,7 @@ impl Source {
             Self::File { path, .. } | Self::Import(path) | Self::Follow(path) | Self::Port { path, .. } => {
                 path.metadata().ok()
             }
-            Self::Mqtt(_) | Self::Modbus(_) => None,
+            Self::Mqtt(_) | Self::Device(_) | Self::Modbus(_) => None,
         }
     }
 
@@ -167,8 +169,10 @@ impl Source {
             move || (self.metadata().map(|it| it.file_type()), self.opening(), self.stores_rows(), self);
         let (kind, opened, stores_rows, source) = blocking(look).await;
         outlet.send(opened).await;
-        let is_undated = stores_rows && matches!(declaration.dating(), Dating::Arrival | Dating::Never);
-        let undated = is_undated.then(|| format!("its declaration gives rows no time, and {IS_STORED}"));
+        let need =
+            matches!(source, Self::Device(_)).then_some(IS_SORTED).or(stores_rows.then_some(IS_STORED));
+        let unmet = need.filter(|_| matches!(declaration.dating(), Dating::Arrival | Dating::Never));
+        let undated = unmet.map(|need| format!("its declaration gives rows no time, and {need}"));
         if let Some(why) = undated.or(refusal).or(declaration.check_period().err()) {
             pump.finish().await;
             outlet.send(Delivery::Refused(why)).await;
@@ -213,6 +217,7 @@ impl Source {
                         mqtt::listen(subscription, declaration, saved, outlet.gauge, outlet.stop).await;
                         Ok(())
                     }
+                    Self::Device(mailbox) => mailbox.deliver(declaration, saved, outlet).await,
                     Self::Port { .. } | Self::Modbus(_) => unreachable!("it is read above"),
                 }
             }

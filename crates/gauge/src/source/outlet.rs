@@ -7,9 +7,9 @@ use crate::delivery::{AHEAD_MAX, Delivery, Message};
 
 #[derive(Clone)]
 pub(crate) struct Outlet {
-    pub(super) gauge: mpsc::Sender<Delivery>,
+    pub(crate) gauge: mpsc::Sender<Delivery>,
     /// Once this is set, the source finishes what it has begun, and ends.
-    pub(super) stop: watch::Receiver<bool>,
+    pub(crate) stop: watch::Receiver<bool>,
     /// The weight of the messages that are not stored yet.
     ahead: watch::Sender<usize>,
 }
@@ -50,7 +50,7 @@ impl Outlet {
     }
 
     /// `None` if the source is stopped first.
-    pub(super) async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let mut stop = self.stop.clone();
         tokio::select! {
             biased;

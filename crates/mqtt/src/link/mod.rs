@@ -70,7 +70,7 @@ pub enum Answer {
 }
 
 /// A published message.
-#[derive(Debug)]
+#[derive(Debug, Clone, Default)]
 pub struct Message {
     /// Its packet identifier. At QoS 0 it has none, and never comes again.
     pub id: Option<u16>,

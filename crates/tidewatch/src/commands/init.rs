@@ -1,5 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -33,6 +35,9 @@ pub(crate) struct Args {
     /// disk is lost, just start the node
     #[arg(long, short, value_name = "FILE", conflicts_with_all = ["folder", "nodes", "sensors", "holders", "port", "Settings"])]
     config: Option<PathBuf>,
+    /// Then become that node, as `tidewatch node` would. Use that command for every later start
+    #[arg(long, requires = "config", conflicts_with = "folder")]
+    start: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -41,6 +46,13 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match (&self.config, &self.folder) {
+            (Some(config), _) if self.start => {
+                self.prepare_node(config)?;
+                // A node that restarts itself repeats its arguments, so it must not keep these.
+                let mut node = Command::new(std::env::current_exe()?);
+                node.args(["node", "--config"]).arg(config).args(self.json.then_some("--json"));
+                Err(node.exec()).context("cannot start the node")
+            }
             (Some(config), _) => self.prepare_node(config),
             (None, folder) => self.make_valley(folder.as_deref().context("name a folder")?),
         }

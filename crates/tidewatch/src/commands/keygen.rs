@@ -1,16 +1,22 @@
+use std::fs::{self, DirBuilder};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
+use tidewatch_gauge::list::{Role, Station, plain_url};
 use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, node_seed_at, seed_at};
 use tidewatch_proof::{
     ArchiveRecord, ArchiveSecret, HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret,
-    StatedKind, address,
+    StatedKind, address, secret_file,
 };
 
-use crate::output::say;
+use super::roster::list;
+use crate::output::{say, warn};
+
+const NODE_CONFIG: &str = "node.toml";
 
 /// Make this device's secret key, and print its public part for the roster
 ///
@@ -26,6 +32,18 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Device {
+    /// The keys of all the rows of a station list that belong to this machine
+    ///
+    /// It keeps them in this folder, as `node.key`, `holder.key` and `keys/NAME.key`. A node gets a `node.toml` too,
+    /// unless it has one, or its row has a `url`.
+    List {
+        /// The list, as CSV
+        list: PathBuf,
+        /// This machine's name in the list's `machine` column. A node or person without one is its own machine
+        /// [default: the gauges that have none]
+        #[arg(long, value_name = "NAME")]
+        machine: Option<String>,
+    },
     /// A node's key
     Node {
         /// Where to keep the secret
@@ -111,6 +129,14 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let mut part = PublicPart::default();
         match self.device {
+            Device::List { list, machine } => {
+                let list = list::load(&list)?;
+                let stations = list.of_machine(machine.as_deref()).map_err(anyhow::Error::msg)?;
+                let kept = Vec::from_iter(stations.iter().map(|it| it.key_file()).filter(|it| it.exists()));
+                kept.iter().try_for_each(|key| secret_file::read(key).map(drop))?;
+                stations.iter().try_for_each(|station| add_station(station, &mut part))?;
+                warn(format!("Keys made: {}. Keys kept: {}.", stations.len() - kept.len(), kept.len()));
+            }
             Device::Archive { key, name, http } => part.archives.push(ArchiveRecord {
                 name,
                 key: ArchiveSecret::from_seed(seed_at(&key)?).public(),
@@ -144,6 +170,34 @@ impl Args {
         }
         Ok(say(part.to_toml().trim_end())?)
     }
+}
+
+fn add_station(station: &Station, part: &mut PublicPart) -> anyhow::Result<()> {
+    let (key, name) = (station.key_file(), station.name.clone());
+    let folder = key.parent().expect("it is a file");
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)
+        .with_context(|| folder.display().to_string())?;
+    match station.role {
+        Role::Gauge | Role::Officer => {
+            part.sensors.push(station.sensor(SensorSecret::from_seed(seed_at(&key)?).public()))
+        }
+        Role::Holder => part.holders.push(HolderSecret::from_seed(seed_at(&key)?).public(name)),
+        Role::Node => {
+            let udp = station.address.expect("a node's row has one");
+            let keys = NodeSecret::from_seed(node_seed_at(&key)?).public();
+            let mut node =
+                NodeRecord { name: Some(name), keys, udp, http: plain_url(udp), km: 0.0, site: None };
+            station.apply_to_node(&mut node);
+            part.nodes.push(node);
+            if station.url.is_none() && !Path::new(NODE_CONFIG).exists() {
+                fs::write(NODE_CONFIG, format!("http = \"{udp}\"\n")).context(NODE_CONFIG)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The roster gets the address and not the name, so that nodes find each other when the name service is down.

@@ -12,7 +12,7 @@ use crate::gauges::timed_lines;
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
-fn wait_for_all(gauges: &Program, text: &str, count: usize) {
+pub(crate) fn wait_for_all(gauges: &Program, text: &str, count: usize) {
     let said = || gauges.lines().iter().filter(|line| line.contains(text)).count();
     eventually(
         || format!("{count} times `{text}` in {:#?}", gauges.lines()),

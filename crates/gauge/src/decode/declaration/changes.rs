@@ -9,7 +9,7 @@ use toml::{Table, Value};
 use super::Declaration;
 
 /// Keys of a declaration. On a command line one is written as in TOML, but its text needs no quotes: `level.unit=ft`.
-#[derive(Debug, Clone, Default, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Deserialize)]
 #[serde(transparent)]
 pub struct Changes(Table);
 

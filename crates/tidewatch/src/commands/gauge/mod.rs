@@ -11,6 +11,7 @@ use tidewatch_gauge::{Config, Settings};
 
 use self::output::{Output, Voice};
 use super::connect::{Connect, interrupted};
+use super::roster::list;
 
 /// So many gauges share a thread for their connections and signatures.
 const GAUGES_PER_THREAD: usize = 256;
@@ -49,18 +50,19 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let output = Arc::new(Output::new(self.json)?);
-        let gauges = match &self.config {
+        let (gauges, fleet) = match &self.config {
             Some(path) => {
                 let config = Config::load(path, self.settings.mqtt);
-                let Config(gauges) =
+                let Config { gauges, fleet, unread } =
                     config.map_err(|why| anyhow!("the config {} cannot be used: {why}", path.display()))?;
-                gauges
-                    .into_iter()
-                    .map(|(name, settings)| (Voice::new(&output, Some(name)), settings))
-                    .collect()
+                list::tell_unread(&unread);
+                let named = |(name, settings)| (Voice::new(&output, Some(name)), settings);
+                (gauges.into_iter().map(named).collect(), fleet)
             }
-            None => vec![(Voice::new(&output, None), self.settings)],
+            None => (vec![(Voice::new(&output, None), self.settings)], None),
         };
+        let fleet =
+            fleet.map(|fleet| if self.dry_run { fleet.keeping_nothing() } else { Ok(fleet) }).transpose()?;
         tidewatch_node::allow_all_descriptors();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -70,9 +72,17 @@ impl Args {
             .build()?;
         let outcome = runtime.block_on(async {
             let stop = interrupted()?.boxed().shared();
-            let outcome = match self.connect.filter(|_| !self.dry_run) {
-                Some(connect) => serve::sign_all(gauges, &connect, &stop).await,
-                None => serve::show_all(gauges, &stop).await,
+            let serve = async {
+                match self.connect.filter(|_| !self.dry_run) {
+                    Some(connect) => serve::sign_all(gauges, &connect, &stop).await,
+                    None => serve::show_all(gauges, &stop).await,
+                }
+            };
+            let outcome = match fleet {
+                Some(fleet) => {
+                    serve::beside(&fleet, Voice::new(&output, Some("(subscription)".into())), serve).await
+                }
+                None => serve.await,
             };
             output.finish(outcome, stop).await
         });

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use futures_util::FutureExt;
 use tidewatch_client::Reader;
-use tidewatch_gauge::{Declaration, Error, Gauge, Settings, blocking, dry_run};
+use tidewatch_gauge::{Declaration, Error, Fleet, Gauge, Settings, blocking, dry_run};
 use tidewatch_proof::{SensorSecret, secret_file};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -129,23 +129,63 @@ fn is_started_again(voice: &Voice, settings: &Settings) -> bool {
     voice.is_named() && settings.is_endless()
 }
 
+/// Runs a fleet's subscription for as long as its gauges are served.
+pub(super) async fn beside(
+    fleet: &Fleet,
+    voice: Voice,
+    gauges: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (end, ended) = oneshot::channel::<()>();
+    let stop = ended.map(drop).boxed().shared();
+    let listen = async {
+        let mut restarts = Restarts::default();
+        while let Err(error) = fleet.run(stop.clone(), |notice| voice.tell(&notice)).await {
+            restarts.wait(error.into(), &voice, &stop).await?;
+        }
+        Ok(())
+    };
+    let (served, listened) = tokio::join!(gauges.inspect(|_| drop(end)), listen);
+    served.and(listened)
+}
+
+/// The pauses of something that keeps failing.
+struct Restarts {
+    pause: Duration,
+    started: Instant,
+}
+
+impl Default for Restarts {
+    fn default() -> Self {
+        Self { pause: RESTART_PAUSES.0, started: Instant::now() }
+    }
+}
+
+impl Restarts {
+    /// Waits until it is to be started again. After a stop, the error stands.
+    async fn wait(&mut self, error: anyhow::Error, voice: &Voice, stop: &Stop) -> anyhow::Result<()> {
+        if stop.peek().is_some() {
+            return Err(error);
+        }
+        let pause = if self.started.elapsed() > RESTART_PAUSES.1 { RESTART_PAUSES.0 } else { self.pause };
+        voice.warn(format!("it has failed, and starts again in {} s: {error:#}", pause.as_secs()));
+        if timeout(pause, stop.clone()).await.is_ok() {
+            return Err(error);
+        }
+        *self = Self { pause: RESTART_PAUSES.1.min(2 * pause), started: Instant::now() };
+        Ok(())
+    }
+}
+
 impl Job {
     async fn serve(mut self, stop: Stop) -> anyhow::Result<()> {
-        let mut pause = RESTART_PAUSES.0;
+        let mut restarts = Restarts::default();
         loop {
-            let start = Instant::now();
-            let error = match self.run(stop.clone()).await {
-                Err(error) if is_started_again(&self.voice, &self.settings) && stop.peek().is_none() => error,
+            match self.run(stop.clone()).await {
+                Err(error) if is_started_again(&self.voice, &self.settings) => {
+                    restarts.wait(error, &self.voice, &stop).await?
+                }
                 outcome => return outcome,
-            };
-            if start.elapsed() > RESTART_PAUSES.1 {
-                pause = RESTART_PAUSES.0;
             }
-            self.voice.warn(format!("it has failed, and starts again in {} s: {error:#}", pause.as_secs()));
-            if timeout(pause, stop.clone()).await.is_ok() {
-                return Err(error);
-            }
-            pause = RESTART_PAUSES.1.min(2 * pause);
         }
     }
 

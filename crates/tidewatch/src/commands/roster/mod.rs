@@ -1,6 +1,7 @@
 pub(super) mod change_file;
 pub(super) mod copy;
 mod enact;
+pub(super) mod list;
 mod propose;
 mod words;
 
@@ -32,6 +33,9 @@ enum Action {
         /// The public parts, in any order
         #[arg(required = true, value_name = "PART")]
         parts: Vec<PathBuf>,
+        /// A station list, which then says all but the keys. Each of its rows needs a part
+        #[arg(long, value_name = "FILE")]
+        list: Option<PathBuf>,
         /// The file to write, which must not exist
         #[arg(long, short, default_value = "roster.toml", value_name = "FILE")]
         out: PathBuf,
@@ -114,13 +118,16 @@ impl Args {
                 }
                 (roster, path)
             }
-            Action::Assemble { parts, out, settings } => {
+            Action::Assemble { parts, list, out, settings } => {
                 ensure!(
                     !out.exists(),
                     "{} exists already: move it away, or give another --out",
                     out.display()
                 );
                 let mut file = install::assemble(&settings.name, &parts, settings.threshold)?;
+                if let Some(list) = list {
+                    file = list::first_roster(&list, file)?;
+                }
                 settings.apply(&mut file);
                 let roster = Roster::new(file)?;
                 check_families(&roster)?;

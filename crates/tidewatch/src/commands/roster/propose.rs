@@ -7,14 +7,14 @@ use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
+use tidewatch_gauge::list::Facts;
 use tidewatch_node::install::PublicPart;
 use tidewatch_proof::{
-    Authority, Change, Error, NodeRecord, Params, Retention, Roster, RosterFile, SensorStatus, StatedKind,
-    redact,
+    Authority, Change, Error, NodeRecord, Params, Retention, Roster, RosterFile, SensorStatus, redact,
 };
 
 use super::change_file::ChangeFile;
-use super::{RosterPath, enact};
+use super::{RosterPath, enact, list};
 
 const VALID_FOR: Duration = Duration::from_hours(30 * 24);
 
@@ -49,6 +49,16 @@ pub(super) enum Proposal {
         /// Their names, or their ids in the present roster
         #[arg(required = true, value_name = "NODE")]
         nodes: Vec<String>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Propose all that an edited station list adds or changes. It removes nothing, and replaces no key
+    SetList {
+        /// The list, as CSV
+        list: PathBuf,
+        /// The public parts that `tidewatch keygen list` printed, if rows are new
+        #[arg(value_name = "PART")]
+        parts: Vec<PathBuf>,
         #[command(flatten)]
         draft: Draft,
     },
@@ -121,24 +131,8 @@ pub(super) struct GaugeEdit {
     /// What people call it. Rules that choose it by name must follow
     #[arg(long)]
     name: Option<String>,
-    /// How far down the river it stands
-    #[arg(long)]
-    km: Option<f64>,
-    /// Degrees north, in WGS 84
-    #[arg(long, requires = "longitude", allow_negative_numbers = true)]
-    latitude: Option<f64>,
-    /// Degrees east
-    #[arg(long, requires = "latitude", allow_negative_numbers = true)]
-    longitude: Option<f64>,
-    /// How many seconds apart its readings are expected
-    #[arg(long)]
-    period_s: Option<NonZeroU32>,
-    /// All that it measures, such as level,rain,battery:3600. A number is that kind's own period in seconds
-    #[arg(long, value_delimiter = ',')]
-    kinds: Option<Vec<StatedKind>>,
-    /// How many readings an hour it is entitled to [default: as now, but one that `keygen` chose follows the periods]
-    #[arg(long)]
-    allowance: Option<NonZeroU32>,
+    #[command(flatten)]
+    facts: Facts,
     #[command(flatten)]
     draft: Draft,
 }
@@ -181,6 +175,9 @@ impl Proposal {
                 }
                 Ok(())
             }),
+            Self::SetList { list, parts, draft } => {
+                draft.edit(json, |_, wanted| list::merge(list, PublicPart::read(parts)?, wanted))
+            }
             Self::SetNode(edit) => edit.draft.edit(json, |roster, wanted| edit.apply(roster, wanted)),
             Self::SetGauge(edit) => edit.draft.edit(json, |_, wanted| edit.apply(wanted)),
             Self::SetProtocol { protocol, draft } => draft.edit(json, |_, wanted| {
@@ -267,14 +264,7 @@ impl GaugeEdit {
         let id = find_gauge(wanted, &self.gauge)?;
         let gauge = &mut wanted.sensors[id];
         gauge.name = self.name.clone().unwrap_or(gauge.name.clone());
-        gauge.km = self.km.unwrap_or(gauge.km);
-        gauge.latitude = self.latitude.or(gauge.latitude);
-        gauge.longitude = self.longitude.or(gauge.longitude);
-        let follows_periods = gauge.allowance == Some(gauge.allowance_for_periods());
-        gauge.period_s = self.period_s.or(gauge.period_s);
-        gauge.kinds = self.kinds.clone().unwrap_or(gauge.kinds.clone());
-        let derived = follows_periods.then(|| gauge.allowance_for_periods());
-        gauge.allowance = self.allowance.or(derived).or(gauge.allowance);
+        self.facts.apply(gauge);
         Ok(())
     }
 }
