@@ -71,7 +71,7 @@ One program ran both ways in turns, three times, under `benchmarks/many_gauges.p
 
 So the folder costs about a fifth more processor time, and some 15 ms. Memory is the same, at 78 kB a gauge. The gain is one session at the broker, and a start that does not open 4,000.
 
-Offered 10,000 readings a second for 5 s, 4,000 devices had 3,760 and 3,060 saved a second, and 200 devices 2,870 in one run. With a connection each, 4,000 had 2,530 in one run. What limits that was not traced: the publisher waits for each
+Offered 10,000 readings a second for 5 s, 4,000 devices had 3,760 and 3,060 saved a second, and 200 devices 2,870 in one run. With a connection each, 4,000 had 2,530 in one run. One more run of each way ran out of its time slot. What limits that was not traced: the publisher waits for each
 acknowledgement, and builds shared the disk. It is over 500 times what 4,000 devices send at one uplink in 15 minutes. Making 4,000 keys took 19 s on that disk, and 0.2 s when they were there.
 
 ## What is left
