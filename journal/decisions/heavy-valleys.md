@@ -22,7 +22,7 @@ With the trial's switches, 16 nodes kept 150 at 0.34 and 0.37 s, in two runs. Si
 
 ## Each change
 
-These are single runs of four nodes of two cores behind gateways, with two valleys side by side. `ffb2547f`, on a side branch, has the switches.
+These are single runs of four nodes of two cores behind gateways, with two valleys side by side. The switches were never merged, and their code is lost.
 
 | Change | Without | With | Kept |
 |---|--:|--:|---|
@@ -61,7 +61,7 @@ An author still keeps its gauges in its own lane. To pass them on would cost a d
 | Bursts of datagrams | 265 |
 | Both, with offers due later | 262 |
 
-None was kept. `50c29bb1`, on a side branch, has them. We expected a tenth from each, and did not trace why the hashes gained nothing. No part is large, so the next design is a pipeline, in which ordering and appending have a thread of their own.
+None was kept, and their code is lost too. We expected a tenth from each, and did not trace why the hashes gained nothing. No part is large, so the next design is a pipeline, in which ordering and appending have a thread of their own.
 
 ## Wrong guesses
 
