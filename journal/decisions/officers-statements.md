@@ -48,7 +48,20 @@ A second, light follower for the officers alone would have been simpler, but eve
 [The performance page](../../docs/performance.md#officers) has the times. In one earlier run with 103,000 entries, an alert's check took 0.1 s over evidence of 1.6 MB, and up to 1.9 s over the whole log.
 About 3091 lines of source came and 353 went.
 
+## An independent trial
+
+A script ran seven nodes and four followers, light and whole, each with Modbus and a webhook that refused a fifth of its posts. Every 5 to 10 s it killed two nodes and a follower, and sometimes deleted that follower's cache. For 50 s of a flood, which fell to between `clear` and `above` and then drowned two gauges, a thief made 38 statements at random. No register said `clear` in 11,748 answers. A revoked key, an unknown one and the replay of every suspension changed nothing. Through six versions all four followers switched at the same indices, and wrote and posted the same 35 documents.
+
+But `verify` called 20 of those 35 unverified, with the nodes or without. We had thought that a corner, and it is every document after a threshold has moved across the river's level.
+
+| Fault | Chosen | Not chosen |
+|---|---|---|
+| A document that rests on an earlier version | `verify` runs every version of the rule side by side, and has each take over at its approval, by the follower's own function | Starting each version empty needs no replay, but gives a standing alert no all-clear |
+| Further documents after a slow reading back | The stand-in serves the state after 3 s as before, and its documents are held for 30 s. The rebuilt rule takes over from what was told at the switch, and they are dropped. The bookmark on the disk has them, so a crash loses none | Holding the head for 30 s would close every gate and delay the unchanged rules. Holding documents for ever would let a slow link hide a flood from people |
+| A silence could not be verified offline | `evidence` adds a proof of time for each step of log time from the last reading to the alert. Those were in the format already, so old verifiers read the file | The hole in a gauge's entries alone would blame the gauge for the valley's outage. A field for bare marks would be a third of the size, and a new format |
+
+The held documents replaced the stretches that stand-ins used to put off.
+
 ## What is left
 
-An alert that stood through a change of its rule has an all-clear that no replay gives, so `verify` calls it unverified, as after an edit of a file. The log now has all that is needed to replay the switch itself.
-A follower whose reading back takes over 3 s lets its stand-in go on, and can then have further documents. Every command reads all statements that were ever made, which a book under a seal would spare.
+A follower whose reading back takes over 30 s, or 131,072 entries, can still have further documents, which `verify` calls unverified. Every command reads all statements that were ever made, which a book under a seal would spare.

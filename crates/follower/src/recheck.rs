@@ -6,16 +6,19 @@
 //!
 //! A document names the index from which these rules give it, and is then either theirs or false. One that names none
 //! rests on what its follower had told before an edit or an upgrade, so the log can belie it, but need not give it.
+//! It does give it if that edit is a change of the log's own rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Book, Dated, Entry, Evidence, Extract, LogTime, Payload, Receipt, Roster, SensorId};
+use tidewatch_proof::{Book, Entry, Evidence, LogTime, Payload, Receipt, Roster, SensorId};
 use tidewatch_rules::{Alert, Answer, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
 use crate::cap::{Draft, NAMESPACE, Received};
 use crate::dating::{Dater, Stretch};
+use crate::evident;
 use crate::pages::Pages;
+use crate::succession::Lineage;
 use crate::xml::{self, Element};
 
 /// How an alert departs from what the rules give.
@@ -82,6 +85,8 @@ struct Run {
     disordered: BTreeSet<SensorId>,
     /// By the places that documents name.
     found: BTreeMap<(u64, u8), Option<Found>>,
+    /// The rule's versions in the log, and their documents at those places.
+    lineage: Option<(Lineage, Vec<Alert>)>,
 }
 
 /// How a rule stood after one reading.
@@ -215,6 +220,7 @@ impl Replay {
                 latest: BTreeMap::new(),
                 disordered: BTreeSet::new(),
                 found: BTreeMap::new(),
+                lineage: None,
             });
             run.found.extend(
                 claim.clears.iter().chain(&claim.updates).chain([&claim.at]).map(|at| (at.place(), None)),
@@ -223,31 +229,44 @@ impl Replay {
         Self { dater: Dater::new(runs.keys().map(|(.., start)| *start).min().unwrap_or(from)), from, runs }
     }
 
+    /// Takes the log's versions of the rules up to the documents' own, each with the first index that it serves.
+    #[must_use]
+    pub fn through(mut self, versions: &[(u64, Rules)]) -> Self {
+        for ((name, start), run) in self.runs.iter_mut().filter(|(key, _)| key.1 == self.from) {
+            let own = |(start, all): &'_ (u64, Rules)| {
+                Some((*start, all.rules.iter().find(|it| it.name == *name)?.clone()))
+            };
+            let own = Vec::from_iter(versions.iter().filter_map(own));
+            run.lineage = (own.len() > 1).then(|| (Lineage::new(own, *start), Vec::new()));
+        }
+        self
+    }
+
     /// Takes the suspensions that the followers knew of.
     #[must_use]
     pub fn heeding(mut self, book: &Book) -> Self {
-        self.runs.values_mut().for_each(|run| run.watch.heed(book));
+        for run in self.runs.values_mut() {
+            run.watch.heed(book);
+            run.lineage.iter_mut().for_each(|(lineage, _)| lineage.heed(book));
+        }
         self
     }
 
     /// Takes verified evidence in place of the log, if that has the rules' gauges. Returns the index from which it has them all.
     pub fn take_evidence(&mut self, evidence: &Evidence) -> Option<u64> {
-        let gauges = BTreeSet::from_iter(self.runs.values().flat_map(|run| run.watch.rule().gauges.keys()));
-        let stretch =
-            |gauge: &SensorId| match &evidence.histories.iter().find(|it| it.sensor == *gauge)?.stretches[..]
-            {
-                [only] => Some(only),
-                _ => None,
-            };
-        let all = gauges.into_iter().map(stretch).collect::<Option<Vec<_>>>()?;
-        let from = all.iter().map(|it| it.indices().start).max()?;
-        let end = &all.iter().map(|it| &it.end).min_by_key(|it| it.mark.index)?;
-        let mut entries = Vec::from_iter(all.iter().flat_map(|it| &it.entries).cloned());
-        entries.retain(|it| (from..end.mark.index).contains(&it.index));
-        entries.sort_by_key(|it| it.index);
-        entries.push(Dated { index: end.mark.index, time: end.time(), entry: end.mark.entry.clone() });
-        self.run(Stretch::all_in(Extract { from, time_before: LogTime::NONE, entries }));
+        let own = |gauge: &SensorId| evidence.histories.iter().any(|it| it.sensor == *gauge);
+        for run in self.runs.values_mut() {
+            run.lineage.take_if(|(lineage, _)| !lineage.gauges().all(own));
+        }
+        let extract = evident::extract(evidence, self.gauges().into_iter())?;
+        let from = extract.from;
+        self.run(Stretch::all_in(extract));
         Some(from)
+    }
+
+    fn gauges(&self) -> BTreeSet<SensorId> {
+        let earlier = self.runs.values().flat_map(|run| &run.lineage).flat_map(|(it, _)| it.gauges());
+        self.runs.values().flat_map(|run| run.watch.rule().gauges.keys()).chain(earlier).copied().collect()
     }
 
     /// Reads the log up to `end`, which is a seal's size. Every entry is checked against a seal, so the nodes can
@@ -270,7 +289,11 @@ impl Replay {
 
     fn run(&mut self, stretches: Vec<Stretch>) {
         for stretch in stretches {
-            for ((.., start), Run { watch, latest, disordered, found }) in &mut self.runs {
+            for ((.., start), Run { watch, latest, disordered, found, lineage }) in &mut self.runs {
+                if let Some((lineage, documents)) = lineage {
+                    let all = lineage.take(stretch.clone());
+                    documents.extend(all.into_iter().filter(|it| found.contains_key(&it.at.place())));
+                }
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
                     let (rule, sensor) = (watch.rule(), record.sensor());
                     let Payload::Reading(reading) = record.payload else { return };
@@ -304,8 +327,11 @@ impl Replay {
 
     /// Whether more of the log would change nothing. An all-clear waits for log time to move on.
     pub fn is_through(&self) -> bool {
-        let is_open =
-            |run: &Run, index: u64| index >= self.dater.dated_until() || run.watch.is_pending(index);
+        let is_open = |run: &Run, index: u64| {
+            index >= self.dater.dated_until()
+                || run.watch.is_pending(index)
+                || run.lineage.as_ref().is_some_and(|(it, _)| it.is_pending(index))
+        };
         self.runs.values().all(|run| !run.found.keys().any(|(index, _)| is_open(run, *index)))
     }
 
@@ -318,6 +344,10 @@ impl Replay {
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
+        let mut inherited = run.lineage.iter().flat_map(|(_, all)| all).filter(|_| claim.from().is_none());
+        if inherited.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
+            return Ok(Support::Whole);
+        }
         let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
         let waiting = run.watch.ending_at(index).filter(|it| is_all_clear && it.at.row == claim.at.row);

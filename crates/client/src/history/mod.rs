@@ -90,6 +90,11 @@ impl Reader {
         let sample = own.iter().rev().step_by(own.len().div_ceil(TIME_PROOFS_MAX).max(1)).map(|it| it.index);
         let indices =
             BTreeSet::from_iter(sample.chain(span.crests(history.entries()).iter().map(|it| it.index)));
+        self.add_times_at(history, indices).await
+    }
+
+    /// Adds such proofs for these indices of the log, as far as log time has moved on from them.
+    pub async fn add_times_at(&self, history: &mut History, indices: BTreeSet<u64>) -> Result<(), ReadError> {
         let Some(last) = history.stretches.last() else { return Ok(()) };
         let tied = self.tied_to(last.end.mark.seal.head);
         let other = tied.clone().asking_the_next();

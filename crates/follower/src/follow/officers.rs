@@ -114,6 +114,7 @@ impl Following {
 
     /// Puts the book's rules to work at `next`. Watches `go_on` if their conditions are the same.
     pub(super) fn begin_anew(&mut self, roster: &Roster, next: u64, go_on: bool) -> Behind {
+        self.post_provisional();
         if self.takes_logged_rules {
             let rules = rules_in(&self.desk.book.borrow(), roster, &self.outputs.notify);
             let unpublished = self.outputs.unpublished.drafts();

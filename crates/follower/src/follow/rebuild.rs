@@ -3,12 +3,12 @@
 //! No flood may wait long for that. So a stand-in, which knows only what the bookmark says, serves the log's head once the
 //! rebuild has had its head start. It can alert later than other followers, so the rebuild then adds the documents that they have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
-use tidewatch_proof::{Book, Entry, LogTime, Payload, SensorId};
-use tidewatch_rules::{Alert, Record, Rule, Standing, Vote, Watch};
+use tidewatch_proof::{Book, Entry, LogTime, Payload};
+use tidewatch_rules::{Record, Rule, Standing, Vote, Watch};
 use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
 
@@ -16,6 +16,7 @@ use super::officers::{self, Scope};
 use super::outputs::{RETRY_AFTER, give_way};
 use crate::dating::{Dater, Stretch};
 use crate::pages::Pages;
+use crate::succession::Raised;
 
 /// So many entries are read at the least, for the sake of loggers that send old readings again.
 const ENTRIES_MIN: u64 = 50_000;
@@ -28,10 +29,7 @@ const CITED_AT_ONCE: usize = 8;
 /// What one watch has raised.
 #[derive(Default)]
 pub(super) struct Found {
-    /// Each subject's last document.
-    pub(super) last: BTreeMap<Option<SensorId>, Alert>,
-    /// All those in the stand-in's part of the log.
-    pub(super) since_start: Vec<Alert>,
+    pub(super) raised: Raised,
     pub(super) cited: Cited,
 }
 
@@ -121,7 +119,7 @@ impl Rebuild {
         let begin = |(rule, told)| {
             (Watch::new(rule, from), Found { cited: Cited::new(&told, from), ..Found::default() })
         };
-        let rest = (end < *source.head.borrow()).then(Vec::new);
+        let rest = Some(Vec::new());
         Box::new(Self { next: from, watches: rules.into_iter().map(begin).collect(), rest, source })
     }
 
@@ -166,7 +164,7 @@ impl Rebuild {
         match self.rest.as_mut().filter(|_| stretch.end() > start) {
             Some(rest) => {
                 let mut before = stretch.clone();
-                rest.push(before.split_off(start.max(stretch.from)));
+                rest.push(before.split_off(start.max(self.next).clamp(stretch.from, stretch.end())));
                 if stretch.from < start {
                     self.run(&before, self.next);
                 }
@@ -189,10 +187,10 @@ impl Rebuild {
             for alert in
                 stretch.run_and_look(watch, from, |it, record| found.cited.look_at(it.rule(), record))
             {
-                if alert.at.index >= self.source.start && found.since_start.len() < MISSED_MAX {
-                    found.since_start.push(alert.clone());
+                if alert.at.index >= self.source.start && found.raised.since_start.len() < MISSED_MAX {
+                    found.raised.since_start.push(alert.clone());
                 }
-                found.last.insert(alert.gauge, alert);
+                found.raised.last.insert(alert.gauge, alert);
             }
         }
     }

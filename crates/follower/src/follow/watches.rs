@@ -1,18 +1,21 @@
 //! The rules at the log's head.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::{Book, Cursor, LogTime, Roster};
-use tidewatch_rules::{Alert, Rule, Standing, Take, Watch};
+use tidewatch_rules::{Alert, Rule, Standing, Watch};
 
 use super::bookmark::{Bookmark, Told};
 use super::cache::Cache;
 use super::outbox::Outbox;
 use super::rebuild::{Found, Rebuild};
 use crate::dating::Stretch;
+use crate::succession::succeed;
 
 /// The newest entries that are kept for a rebuild. Pages alone would always be a step behind a log that grows.
 const RECENT_MAX: u64 = 1 << 15;
+/// So many are kept while the rules can still take over at a switch.
+const SINCE_SWITCH_MAX: u64 = 1 << 17;
 
 #[derive(Default)]
 pub(super) struct Watches {
@@ -22,10 +25,18 @@ pub(super) struct Watches {
     /// Those among them whose rebuild goes on from the cache.
     cached: Vec<String>,
     recent: VecDeque<Stretch>,
-    /// What the stand-ins are to take only if their rebuild is late.
-    deferred: Vec<Stretch>,
+    switch: Option<Switch>,
     /// The log time at the head. A light rebuild may have passed over the mark that brought it.
     pub(super) time: LogTime,
+}
+
+/// How things stood where the log's rules changed. Rules that take over from there give every follower the same documents,
+/// however long each has read back. So until then the stand-ins serve only the state.
+struct Switch {
+    start: u64,
+    time: LogTime,
+    /// By the stand-ins' names.
+    told: BTreeMap<String, Standing>,
 }
 
 /// The rules that must read the log again.
@@ -96,30 +107,37 @@ impl Watches {
         !self.stand_ins.is_empty()
     }
 
+    /// Notes that the stand-ins begin at a switch of the rules, with this log time.
+    pub(super) fn note_switch(&mut self, start: u64, time: LogTime) {
+        let stand_ins = self.all.iter().filter(|it| self.stand_ins.contains(&it.rule().name));
+        let told = stand_ins.map(|it| (it.rule().name.clone(), it.standing())).collect();
+        self.switch = self.is_rebuilding().then_some(Switch { start, time, told });
+    }
+
+    /// Whether this rule's documents are a stand-in's, which a take-over at the switch would replace.
+    pub(super) fn is_provisional(&self, rule: &str) -> bool {
+        self.switch.as_ref().is_some_and(|it| it.told.contains_key(rule))
+    }
+
+    /// Whether a take-over at the switch would need too much of the log in memory, with the head at `next`.
+    pub(super) fn is_far_from_switch(&self, next: u64) -> bool {
+        self.switch.as_ref().is_some_and(|it| next > it.start + SINCE_SWITCH_MAX)
+    }
+
+    /// Takes word that the stand-ins' documents count.
+    pub(super) fn forget_switch(&mut self) {
+        self.switch = None;
+    }
+
     pub(super) fn take(&mut self, stretch: &Stretch, mut raise: impl FnMut(&Rule, Alert)) {
-        let deferred = std::mem::take(&mut self.deferred);
-        for watch in self.all.iter_mut().filter(|it| self.stand_ins.contains(&it.rule().name)) {
-            for stretch in deferred.iter().chain([stretch]) {
-                stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
-            }
-        }
-        self.take_settled(stretch, raise);
-    }
-
-    /// The same for entries that cannot wait for a rebuild's head start, since it has yet to begin. A stand-in that took them
-    /// would raise alerts which other followers lack.
-    pub(super) fn defer(&mut self, stretch: &Stretch, raise: impl FnMut(&Rule, Alert)) {
-        self.deferred.push(stretch.clone());
-        self.take_settled(stretch, raise);
-    }
-
-    fn take_settled(&mut self, stretch: &Stretch, mut raise: impl FnMut(&Rule, Alert)) {
-        for watch in self.all.iter_mut().filter(|it| !self.stand_ins.contains(&it.rule().name)) {
+        for watch in &mut self.all {
             stretch.run(watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
         }
         self.time = self.time.max(stretch.time);
         if self.is_rebuilding() {
             self.recent.push_back(stretch.clone());
+        }
+        if self.switch.is_none() {
             self.recent.drain(..self.recent.partition_point(|it| it.end() + RECENT_MAX < stretch.end()));
         }
     }
@@ -129,50 +147,34 @@ impl Watches {
         self.recent.front().is_none_or(|oldest| oldest.from <= rebuild.next)
     }
 
-    /// The only documents that follow are those that the stand-ins have missed, and those that put right which alerts stand.
-    /// None takes an identifier that the `outbox` has used, since receivers would drop it as a repeat.
+    /// Puts a rebuild's watches in the place of their stand-ins.
     pub(super) fn give_way_to(
         &mut self,
         mut rebuild: Rebuild,
         outbox: &Outbox,
         mut raise: impl FnMut(&Rule, Alert),
     ) {
-        if self.deferred.is_empty() {
+        let mut switch = self.switch.take();
+        if switch.is_none() {
             rebuild.take_rest();
         }
-        let rest = rebuild.rest.take().unwrap_or_default();
-        let time = self.deferred.first().filter(|_| !rest.is_empty()).map_or(self.time, |it| it.time);
         let seen = self.recent.partition_point(|it| it.end() <= rebuild.next);
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
-        for (mut watch, Found { mut last, mut since_start, cited }) in rebuild.watches {
-            if time != LogTime::NONE {
-                last.extend(watch.pass(time).into_iter().map(|alert| (alert.gauge, alert)));
-            }
-            // A silence shares its place with the all-clear before it, under another identifier.
-            let (name, is_silence) = (watch.rule().name.clone(), watch.rule().take == Take::Silence);
-            let is_used = |alert: &Alert| !is_silence && outbox.has_used(&name, alert);
-            // An alert whose all-clear has gone out under the stand-in's name would never end.
-            let ended = since_start.iter().chain(last.values()).filter(|it| is_used(it));
-            let ended = BTreeSet::from_iter(ended.flat_map(|it| &it.clears).map(|at| at.place()));
-            since_start.retain(|it| !is_silence && !ended.contains(&it.at.place()));
+        let (rest, time) =
+            (rebuild.rest.unwrap_or_default(), switch.as_ref().map_or(self.time, |it| it.time));
+        for (mut watch, Found { raised, cited }) in rebuild.watches {
+            let name = watch.rule().name.clone();
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
-            let mut told = stand_in.standing();
+            let told = switch.as_mut().and_then(|it| it.told.remove(&name));
+            let mut told = told.unwrap_or_else(|| stand_in.standing());
             told.high.retain(|_, it| !cited.belies(it));
-            for alert in since_start.iter().chain(last.values().filter(|it| it.is_all_clear())) {
-                if !is_used(alert) && told.add(alert) {
-                    raise(watch.rule(), alert.clone());
-                }
+            let mut documents = succeed(&mut watch, raised, (told, time), |it| outbox.has_used(&name, it));
+            documents.extend(rest.iter().flat_map(|stretch| stretch.run(&mut watch, 0)));
+            if self.time > time {
+                documents.extend(watch.pass(self.time));
             }
-            for alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
-                if is_used(&alert) { watch.withdraw(&alert) } else { raise(watch.rule(), alert) }
-            }
-            Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
-                .iter()
-                .for_each(|it| watch.withdraw(it));
-            for stretch in &rest {
-                stretch.run(&mut watch, 0).into_iter().for_each(|alert| raise(watch.rule(), alert));
-            }
+            documents.into_iter().for_each(|alert| raise(watch.rule(), alert));
             *stand_in = watch;
             self.stand_ins.retain(|it| *it != name);
         }

@@ -42,9 +42,11 @@ pub(super) struct Sources<'a> {
 }
 
 /// Checks each as far as it can, and fails if any is false. Without the officers' `book`, it has why that was not read.
+/// If the rules are the log's, they are the last of its `versions`, each of which has the first index that it serves.
 pub(super) async fn recheck(
     alerts: Vec<&mut Alert>,
     (roster, rules, book): (&Arc<Roster>, &Rules, Result<&Book, &String>),
+    versions: &[(u64, Rules)],
     Sources { reader, evidence, from }: &Sources<'_>,
 ) -> anyhow::Result<()> {
     let (reader, mut tipped) =
@@ -62,7 +64,7 @@ pub(super) async fn recheck(
         let case = Case::new(roster, rules, received, tipping).with_context(why)?;
         let is_alone = case.alone().with_context(why)? == Support::Whole;
         let by_evidence = |evidence: &&Evidence| {
-            let mut replay = Replay::new(&[case], *from).heeding(book.ok()?);
+            let mut replay = Replay::new(&[case], *from).through(versions).heeding(book.ok()?);
             replay.take_evidence(evidence).filter(|_| replay.judge(&case) == Ok(Support::Whole))
         };
         if let Some(start) = evidence.iter().find_map(by_evidence) {
@@ -75,7 +77,7 @@ pub(super) async fn recheck(
             sealed = sealed.max(tipping.seal.head.size);
         }
     }
-    let mut replay = Replay::new(&cases, *from).heeding(book.unwrap_or(&Book::default()));
+    let mut replay = Replay::new(&cases, *from).through(versions).heeding(book.unwrap_or(&Book::default()));
     let read = async {
         let reader = reader.and_then(|it| book.map(|_| it).map_err(Clone::clone))?;
         read(&mut replay, reader, sealed).await.map_err(|it| it.to_string())

@@ -23,21 +23,24 @@ pub(super) async fn check(
         entries.as_ref().map(|all| Book::of(roster, all.iter().take_while(|it| it.index < index)).0)
     };
     if let Some(rules) = file {
-        return recheck(alerts, (roster, rules, book_at(last).as_ref().map_err(|why| *why)), sources).await;
+        return recheck(alerts, (roster, rules, book_at(last).as_ref().map_err(|why| *why)), &[], sources)
+            .await;
     }
     let (_, acts) = Book::of(roster, entries.iter().flatten());
-    let versions = Vec::from_iter(acts.iter().filter(|it| it.rules().is_some()));
+    // No follower can have run a version that cannot be read.
+    let version = |act: &Act| Some((act.index + 1, Rules::from_toml(act.rules()?, roster).ok()?));
+    let versions = Vec::from_iter(acts.iter().filter_map(version));
     for alert in alerts.iter_mut().filter(|it| !it.received.claim.is_of_earlier_rules()) {
         let index = alert.received.claim.at.index;
         // A new version reads the recent log again, and so can raise an alert at a reading from before it.
-        let first = versions.partition_point(|it| it.index < index).saturating_sub(1);
-        let (book, mut refusal) = (book_at(index), entries.as_ref().err().cloned());
-        for act in &versions[first..] {
-            match under(alert, roster, act, book.as_ref().map_err(|why| *why), sources).await {
+        let first = versions.partition_point(|(start, _)| *start <= index).saturating_sub(1);
+        let mut refusal = entries.as_ref().err().cloned();
+        for (place, &(start, ref rules)) in versions.iter().enumerate().skip(first) {
+            let book = book_at(index.max(start));
+            let under = (roster, rules, book.as_ref().map_err(|why| *why));
+            match recheck(vec![alert], under, &versions[..=place], sources).await {
                 Ok(()) if alert.under.is_some() && !alert.is_verified() => {}
-                Ok(()) => {
-                    alert.under = book_at(act.index + 1).ok().map(|it| origin(roster, &it, act.index > index))
-                }
+                Ok(()) => alert.under = book_at(start).ok().map(|it| origin(roster, &it, start > index)),
                 Err(why) => _ = refusal.get_or_insert(format!("{:#}", why.root_cause())),
             }
             if alert.is_verified() {
@@ -49,17 +52,6 @@ pub(super) async fn check(
         }
     }
     Ok(())
-}
-
-async fn under(
-    alert: &mut Alert,
-    roster: &Arc<Roster>,
-    version: &Act,
-    book: Result<&Book, &String>,
-    sources: &Sources<'_>,
-) -> anyhow::Result<()> {
-    let rules = Rules::from_toml(version.rules().unwrap_or_default(), roster)?;
-    recheck(vec![alert], (roster, &rules, book), sources).await
 }
 
 fn origin(roster: &Roster, book: &Book, is_later: bool) -> String {

@@ -3,9 +3,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use tidewatch_client::{Answered, Keep};
+use tidewatch_client::{Answered, Keep, Reader};
+use tidewatch_follower::evident::marks_of_silences;
 use tidewatch_proof::{Evidence, Roster, SensorId};
-use tidewatch_rules::Rules;
+use tidewatch_rules::{Rule, Rules, Take};
 
 use super::report::Report;
 use super::{Question, exit_unless_current};
@@ -39,11 +40,12 @@ impl Args {
             bail!("{} exists, and may be earlier evidence: give another --out, or remove it", path.display());
         }
         block_on(async {
-            let question = self.question.with_gauges_of_rules().await?;
+            let (question, rules) = self.question.with_gauges_of_rules().await?;
             let (reader, Answered { mut evidence, is_current, is_whole }) = question.ask(Keep::Proof).await?;
             for history in &mut evidence.histories {
                 reader.add_times(history, &evidence.span).await.context("cannot prove when it was logged")?;
             }
+            prove_silences(&reader, &mut evidence, &rules).await?;
             if !self.no_statements && reader.roster().officers().next().is_some() {
                 let statements = reader.statements_as_of(evidence.as_of.clone()).await;
                 evidence
@@ -72,25 +74,39 @@ impl Args {
     }
 }
 
+/// Adds the marks which show that the valley was at work while these rules' gauges were silent.
+async fn prove_silences(reader: &Reader, evidence: &mut Evidence, rules: &[Rule]) -> anyhow::Result<()> {
+    let mut marks = BTreeSet::new();
+    for rule in rules.iter().filter(|it| it.take == Take::Silence) {
+        let book = reader.book().await.context("cannot read the officers' statements")?;
+        let own = marks_of_silences(reader, evidence, rule, &book).await;
+        marks.extend(
+            own.context("no node gives the log's marks: try again, or name the gauges in place of the rule")?,
+        );
+    }
+    let Some(history) = evidence.histories.first_mut() else { return Ok(()) };
+    reader.add_times_at(history, marks).await.context("cannot prove that the valley was at work")
+}
+
 impl Question {
-    /// A name that is no gauge's may be that of a rule, in any version that the log has had.
-    async fn with_gauges_of_rules(mut self) -> anyhow::Result<Self> {
+    /// A name that is no gauge's may be that of a rule, in any version that the log has had. Those rules are returned too.
+    async fn with_gauges_of_rules(mut self) -> anyhow::Result<(Self, Vec<Rule>)> {
         let is_gauge = |roster: &Roster, name: &String| {
             roster.gauges().any(|(id, it)| it.name == *name || id.to_string() == *name)
         };
         let roster = self.connect.roster()?;
         if self.gauges.iter().all(|name| is_gauge(&roster, name)) {
-            return Ok(self);
+            return Ok((self, Vec::new()));
         }
         let reader = self.connect.reader(self.connect.newest_roster(roster).await, None)?;
         if reader.roster().officers().next().is_none() {
-            return Ok(self);
+            return Ok((self, Vec::new()));
         }
         let statements = reader.statements().await.context("cannot read the log's rules")?;
         let roster = reader.roster();
         let (_, acts) = statements.read(&roster, u64::MAX);
         let versions = acts.iter().filter_map(|act| Rules::from_toml(act.rules()?, &roster).ok());
-        let rules = Vec::from_iter(
+        let mut rules = Vec::from_iter(
             versions
                 .flat_map(|it| it.rules)
                 .filter(|it| self.gauges.contains(&it.name) && !is_gauge(&roster, &it.name)),
@@ -105,7 +121,9 @@ impl Question {
             rules.iter().flat_map(|it| it.gauges.keys().copied()).filter(|id| !is_named(id)),
         );
         self.gauges.extend(more.iter().map(SensorId::to_string));
-        Ok(self)
+        rules.sort_by_cached_key(Rule::condition);
+        rules.dedup_by_key(|it| it.condition());
+        Ok((self, rules))
     }
 }
 

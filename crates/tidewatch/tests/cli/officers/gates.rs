@@ -3,11 +3,13 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use tidewatch_proof::Roster;
 
 use super::{decide, enrol, say, staffed};
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
+use crate::liar::{Liars, Lie};
 
 /// Has two officers sign one rule called `r`, with these keys. Returns the index after which it holds.
 pub(super) fn adopt(site: &Site, keys: &str) -> u64 {
@@ -200,4 +202,39 @@ fn the_all_clear_that_a_higher_threshold_brings_is_at_the_first_reading_after_it
     for name in ["light", "whole"] {
         assert!(documents(&site, name, 2)[1].ends_with(&format!("-{first}-r.xml")), "{name}");
     }
+}
+
+#[test]
+fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_others_documents_or_at_a_stop_its_own()
+ {
+    let mut site = staffed();
+    adopt(&site, &level(0, 3));
+    site.submit(0, "level=2.5");
+    site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).unwrap();
+    let _fronts = Liars::start(&site, 4, Lie::CrawlsOverThePast);
+    let (fronts, mut roster) =
+        (Roster::from_toml(&site.read("lying.toml")).unwrap(), site.read("roster.toml"));
+    for (node, front) in site.valley.roster.nodes().iter().zip(fronts.nodes()) {
+        roster = roster.replace(&format!("{}\"", node.http), &format!("{}\"", front.http));
+    }
+    site.write("lying.toml", &roster);
+    let [slow, mut stopped] =
+        ["slow", "stopped"].map(|it| follow(&site, it, "--logged-rules --roster lying.toml"));
+    let _quick = follow(&site, "quick", "--logged-rules --whole-log");
+    expect(&site, &["slow", "stopped", "quick"], CLEAR, "");
+
+    let index = adopt(&site, &level(0, 2));
+    site.submit(0, "level=2.6");
+    expect(&site, &["stopped"], ALERT, "gauge-0");
+    stopped.stop();
+    let _stopped = follow(&site, "stopped", "--logged-rules");
+    assert_eq!(documents(&site, "stopped", 1).len(), 1);
+    let has_read_back = |line: &String| {
+        line.split_once("have read the log again, up to ")
+            .is_some_and(|(_, end)| end.parse::<u64>().unwrap() > index)
+    };
+    eventually(|| "the rules to have read back".into(), || slow.lines().into_iter().find(has_read_back));
+    site.submit(0, "level=1");
+    expect(&site, &["slow", "quick"], CLEAR, "");
+    assert_eq!(documents(&site, "slow", 2), documents(&site, "quick", 2));
 }

@@ -151,3 +151,58 @@ fn a_correction_takes_two_officers_keeps_the_raw_values_and_moves_no_gate() {
     expect_on_the_page(&site, 3, "clear");
     assert_eq!(documents(&site, "gate", 0), [""; 0]);
 }
+
+#[test]
+fn documents_that_rest_on_an_earlier_version_of_their_rule_verify_and_one_that_is_moved_does_not() {
+    let site = staffed();
+    let rule = |above| {
+        format!("gauges = {{ gauge-0 = 0, gauge-1 = 1 }}; agree = 2; kind = 'level'; above = {above}")
+    };
+    let report = |level: f64| [0, 1].map(|gauge| site.submit(gauge, &format!("level={level}")));
+    adopt(&site, &rule(2));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    report(2.5);
+    for (count, above) in (1..).zip([3, 2]) {
+        documents(&site, "gate", count);
+        adopt(&site, &rule(above));
+        report(2.5);
+    }
+    let all = Vec::from_iter(documents(&site, "gate", 3).iter().map(|it| format!("gate/{it}")));
+    site.run("evidence r --out night.json", "");
+    for sources in ["verify", "verify --offline night.json"] {
+        let said = site.run(&format!("{sources} {}", all.join(" ")), "");
+        assert!(said.contains("gives this very all-clear") && said.contains("version 3"), "{said}");
+    }
+
+    // A follower that had its file edited later than the log's rules has a document which the log does not give.
+    site.write("own.toml", &site.read("next.toml"));
+    let mut own = follow(&site, "own", "--rules own.toml");
+    documents(&site, "own", 1);
+    adopt(&site, &rule(3));
+    report(2.5);
+    own.stop();
+    site.write("own.toml", &site.read("next.toml"));
+    let _own = follow(&site, "own", "--rules own.toml");
+    report(2.5);
+    let moved = format!("verify own/{}", documents(&site, "own", 2)[1]);
+    assert_eq!(site.output(&moved, "").status.code(), Some(3));
+}
+
+#[test]
+fn a_silence_verifies_offline_by_the_marks_that_show_the_valley_at_work() {
+    let mut site = staffed();
+    let rule = "name = 'r'\ngauges = { gauge-0 = 0 }\nkind = 'level'\ntake = 'silence'\nabove = 1\nsilent_after = '65s'";
+    site.write("next.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}"));
+    decide(&site, "propose next.toml");
+    let mut follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=1");
+    std::thread::sleep(std::time::Duration::from_secs(60));
+    follower.wait_for("ALERT");
+    site.submit(0, "level=1");
+    let all = Vec::from_iter(documents(&site, "gate", 2).iter().map(|it| format!("gate/{it}"))).join(" ");
+    site.run("evidence r --out night.json", "");
+    site.run("evidence gauge-0 --out bare.json", "");
+    site.nodes.clear();
+    site.run(&format!("verify --offline night.json {all}"), "");
+    assert_eq!(site.output(&format!("verify --offline bare.json {all}"), "").status.code(), Some(3));
+}

@@ -1,0 +1,120 @@
+//! How a rule that has read the log again takes over from its earlier version. Followers do that, and `verify` does it again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewatch_proof::{Book, LogTime, SensorId};
+use tidewatch_rules::{Alert, Rule, Standing, Take, Watch};
+
+use crate::dating::Stretch;
+
+/// What a watch has raised while it read the log again.
+#[derive(Default)]
+pub(crate) struct Raised {
+    /// Each subject's last document.
+    pub(crate) last: BTreeMap<Option<SensorId>, Alert>,
+    /// All those in the part of the log that a stand-in has served.
+    pub(crate) since_start: Vec<Alert>,
+}
+
+/// One rule through the log's versions of it, each of which takes over at its own index.
+pub(crate) struct Lineage {
+    in_force: Option<Watch>,
+    /// Each with the first index that it serves.
+    coming: VecDeque<(u64, Watch, Raised)>,
+    /// The subjects and places of the documents so far.
+    used: BTreeSet<(Option<SensorId>, (u64, u8))>,
+}
+
+/// As much of what a rule on this `measure` has told as concerns the rule as it now is. No edit of its numbers lowers a gauge:
+/// only readings do.
+pub(crate) fn inherited(mut told: Standing, measure: (u8, u8), rule: &Rule) -> Standing {
+    told.high.retain(|gauge, _| measure == rule.measure() && rule.watches(*gauge));
+    told.raised.retain(|gauge, _| has_subject(rule, *gauge));
+    told
+}
+
+pub(crate) fn has_subject(rule: &Rule, gauge: Option<SensorId>) -> bool {
+    gauge.is_none() == rule.agree.is_some() && gauge.is_none_or(|it| rule.watches(it))
+}
+
+/// Has a watch go on from what was `told` by this log time. The only documents that follow are those that were missed, and
+/// those that put right which alerts stand. None takes an identifier that is used, since receivers would drop it as a repeat.
+pub(crate) fn succeed(
+    watch: &mut Watch,
+    Raised { mut last, mut since_start }: Raised,
+    (mut told, time): (Standing, LogTime),
+    is_used: impl Fn(&Alert) -> bool,
+) -> Vec<Alert> {
+    if time != LogTime::NONE {
+        last.extend(watch.pass(time).into_iter().map(|alert| (alert.gauge, alert)));
+    }
+    // A silence shares its place with the all-clear before it, under another identifier.
+    let is_silence = watch.rule().take == Take::Silence;
+    let is_used = |alert: &Alert| !is_silence && is_used(alert);
+    // An alert whose all-clear has gone out under the stand-in's name would never end.
+    let ended = since_start.iter().chain(last.values()).filter(|it| is_used(it));
+    let ended = BTreeSet::from_iter(ended.flat_map(|it| &it.clears).map(|at| at.place()));
+    since_start.retain(|it| !is_silence && !ended.contains(&it.at.place()));
+    let missed = since_start.iter().chain(last.values().filter(|it| it.is_all_clear()));
+    let mut documents = Vec::from_iter(missed.filter(|it| !is_used(it) && told.add(it)).cloned());
+    for alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
+        if is_used(&alert) { watch.withdraw(&alert) } else { documents.push(alert) }
+    }
+    Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
+        .iter()
+        .for_each(|it| watch.withdraw(it));
+    documents
+}
+
+impl Lineage {
+    /// For the log from `from` on. Each version comes with the first index that it serves.
+    pub(crate) fn new(mut versions: Vec<(u64, Rule)>, from: u64) -> Self {
+        versions.dedup_by_key(|(_, rule)| rule.condition());
+        let begin = |(start, rule): (u64, Rule)| (start, Watch::new(rule, from), Raised::default());
+        Self { in_force: None, coming: versions.into_iter().map(begin).collect(), used: BTreeSet::new() }
+    }
+
+    /// Those of the versions that have yet to take over.
+    pub(crate) fn gauges(&self) -> impl Iterator<Item = &SensorId> {
+        self.coming.iter().flat_map(|(_, watch, _)| watch.rule().gauges.keys())
+    }
+
+    pub(crate) fn heed(&mut self, book: &Book) {
+        self.in_force
+            .iter_mut()
+            .chain(self.coming.iter_mut().map(|it| &mut it.1))
+            .for_each(|it| it.heed(book));
+    }
+
+    /// Whether its last version may yet give a document at this index, which it has read.
+    pub(crate) fn is_pending(&self, index: u64) -> bool {
+        !self.coming.is_empty() || self.in_force.as_ref().is_some_and(|it| it.is_pending(index))
+    }
+
+    /// Returns the documents of its last version.
+    pub(crate) fn take(&mut self, mut stretch: Stretch) -> Vec<Alert> {
+        let mut documents = Vec::new();
+        while let Some(start) = self.coming.front().map(|it| it.0).filter(|start| *start <= stretch.end()) {
+            let rest = stretch.split_off(start.max(stretch.from));
+            self.run(&std::mem::replace(&mut stretch, rest));
+            let (_, mut watch, raised) = self.coming.pop_front().expect("one is due");
+            let told =
+                self.in_force.take().map(|it| inherited(it.standing(), it.rule().measure(), watch.rule()));
+            let is_used = |it: &Alert| self.used.contains(&(it.gauge, it.at.place()));
+            documents = succeed(&mut watch, raised, (told.unwrap_or_default(), stretch.time), is_used);
+            self.used.extend(documents.iter().map(|it| (it.gauge, it.at.place())));
+            self.in_force = Some(watch);
+        }
+        documents.extend(self.run(&stretch));
+        if self.coming.is_empty() { documents } else { Vec::new() }
+    }
+
+    fn run(&mut self, stretch: &Stretch) -> Vec<Alert> {
+        for (_, watch, raised) in &mut self.coming {
+            raised.last.extend(stretch.run(watch, 0).into_iter().map(|it| (it.gauge, it)));
+        }
+        let documents = self.in_force.as_mut().map(|it| stretch.run(it, 0)).unwrap_or_default();
+        self.used.extend(documents.iter().map(|it| (it.gauge, it.at.place())));
+        documents
+    }
+}
