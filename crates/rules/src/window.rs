@@ -264,10 +264,12 @@ impl Window<'_> {
     }
 }
 
-/// Makes room for one more. Doubling would leave half of a large rule's memory unused.
+/// Makes room for one more. Up to a window's size it doubles, since the gaps that small steps leave in the heap come to half
+/// as much again. Beyond that, doubling would leave half of a large rule's memory unused.
 pub(crate) fn grow<T>(items: &mut VecDeque<T>) -> &mut VecDeque<T> {
     if items.len() == items.capacity() {
-        items.reserve_exact(1 + items.len() / 32);
+        let doubled = (items.len() + 1).next_power_of_two() - items.len();
+        items.reserve_exact(if items.len() < BUCKETS { doubled } else { 1 + items.len() / 32 });
     }
     items
 }
