@@ -448,6 +448,14 @@ pub(crate) fn identifier(roster: &Roster, rule: &Rule, at: Moment, is_alert: boo
     format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
 }
 
+/// The rule and the index that an identifier of this valley names.
+pub fn named_by<'a>(roster: &Roster, identifier: &'a str) -> Option<(&'a str, u64)> {
+    let own =
+        identifier.strip_prefix(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))?;
+    let (place, rule) = own.split_once('-')?;
+    Some((rule.strip_suffix(".silent").unwrap_or(rule), place.split('.').next()?.parse().ok()?))
+}
+
 fn headline(rule: &Rule, cleared: bool) -> String {
     let headline = rule.headline.as_deref().unwrap_or(&rule.name);
     if cleared { format!("All clear: {headline}") } else { headline.into() }

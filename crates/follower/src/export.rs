@@ -296,10 +296,16 @@ pub(crate) fn gauge_name(roster: &Roster, sensor: SensorId) -> &str {
     roster.sensor(sensor).map_or("unknown", |record| &record.name)
 }
 
-/// A name for a cell of CSV, with a quote before it if a spreadsheet would run it as a formula.
-pub fn as_cell(name: &str) -> String {
-    let guard = if name.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
-    format!("{guard}{name}")
+/// Text for a cell of CSV, with a quote wherever a spreadsheet would begin a formula. One that expects semicolons or tabs
+/// begins a cell after each of those, and after each end of a line.
+pub fn as_cell(text: &str) -> String {
+    let guarded = |part: &'_ str| {
+        let is_formula = part
+            .trim_start_matches(|it: char| it.is_whitespace() || it == '"')
+            .starts_with(['=', '+', '-', '@']);
+        format!("{}{part}", if is_formula { "'" } else { "" })
+    };
+    String::from_iter(text.split_inclusive([';', '\t', '\r', '\n']).map(guarded))
 }
 
 /// RFC 3339, in UTC, to the millisecond. A time that has no such form is given as its milliseconds since 1970.

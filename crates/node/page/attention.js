@@ -40,6 +40,7 @@ function concerns({ status: { protocol, disk, margin, counts, weak_points: weak 
     listed("warn", gaugesThatAre("silent"), "gauge", "silent"),
     listed("warn", gaugesThatAre("late"), "gauge", "late"),
     listed("warn", gaugesThatAre("unheard"), "gauge", "never heard"),
+    ...(river?.rules ?? []).filter((rule) => rule.answer === "unknown" && rule.why).map((rule) => ["", `The rule ${rule.name} cannot tell`, rule.why]),
     counts.relayed_peers > 0 && ["", `${plural(counts.relayed_peers, "node")} reached only through others`, "Unless the mesh is built so, a link is dead."],
     listed("", gaugesThatAre("revoked"), "gauge", "with a revoked key"),
     listed("", nodes.filter((node) => !node.isFounder).map((node) => `node ${nodeName(node)}`), "node", "new since the first roster"),

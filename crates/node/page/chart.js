@@ -1,37 +1,43 @@
 // One gauge's hydrograph, with its warning level and its crest. The line breaks where readings are missing.
 
 import { colour, dot, easel, grid, label, line, pointAt, scale, ticks } from "./canvas.js";
-import { $, arrange, duration, freeboard, joined, metres, reporting, write } from "./words.js";
+import { download, downloadReceipt } from "./fetch.js";
+import { endOf, startOf } from "./span.js";
+import { $, arrange, dayOf, distrust, duration, freeboard, hourOf, joined, metres, momentOf, reporting, write } from "./words.js";
 
 const [LEFT, RIGHT, TOP, BOTTOM] = [56, 12, 12, 20];
-const LEVEL = 1;
+const [LEVEL, RAIN] = [1, 2];
 /** The kinds of docs/formats.md, from code 1 on. */
 const KINDS = [["level", "m"], ["rain", "mm"], ["flow", "m³/s"], ["battery", "V"], ["temperature", "°C"], ["velocity", "m/s"]];
 /** The least range that the chart shows, so that a ripple does not look like a flood. */
 const RANGE_MIN = 0.5;
 const TREND_MS = 900_000;
-const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880];
+const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880, 10_080, 20_160, 80_640, 161_280];
+/** A CSV has a row for each of the gauge's periods, or longer steps if those would be more than this. */
+const ROWS_MAX = 100_000;
 /** A reading that is dated further ahead is from a wrong clock. */
 const AHEAD_MS = 60_000;
 
 const kindOf = (code) => KINDS[code - 1] ?? [`kind${code}`, ""];
-const format = (options) => new Intl.DateTimeFormat("en-GB", options).format;
-const HOURS = { hour: "2-digit", minute: "2-digit" };
-const [hourOf, dayOf] = [format(HOURS), format({ weekday: "short", day: "numeric" })];
-const momentOf = format({ weekday: "short", ...HOURS, second: "2-digit", timeZoneName: "short" });
 
-export function chart(view, choose) {
-  const [canvas, kinds, spans] = [$("#chart"), $("#kind"), $("#spans").querySelectorAll("button")];
+export function chart(view) {
+  const [canvas, kinds, slider] = [$("#chart"), $("#kind"), $("#moment")];
   let [points, unit, warning, periodS, x] = [[], "", null, 0, null];
+  /** The reading that the viewer has picked, and on which curve. Until then it is the newest. */
+  let picked = {};
+  let charted = null;
+  const end = () => endOf(view.curve.span, view.now);
+  const place = () => (picked.curve === view.curve ? Math.max(points.findLastIndex(isUpToPicked), 0) : points.length - 1);
+  const isUpToPicked = ({ time, order }) => time < picked.time || (time === picked.time && order <= picked.order);
 
   const repaint = easel(canvas, (pen, width, height) => {
     if (!points.length) return;
     const least = points.reduce((least, point) => Math.min(least, point.value), warning ?? Infinity);
     const most = Math.max(crest().value, warning ?? -Infinity);
     const spare = Math.max((most - least) * 0.1, (RANGE_MIN - most + least) / 2);
-    const [start, bed] = [Math.min(points[0].time, view.now - 60_000), height - BOTTOM];
+    const [start, bed] = [view.curve.span.untilMs ? startOf(view.curve.span) : Math.min(points[0].time, view.now - 60_000), height - BOTTOM];
     const y = scale(least - spare, most + spare, bed, TOP);
-    x = scale(start, Math.max(view.now, points.at(-1).time), LEFT, width - RIGHT);
+    x = scale(start, Math.max(end(), points.at(-1).time), LEFT, width - RIGHT);
     grid(pen, ticks(least - spare, most + spare, height / 35), y, LEFT, width - RIGHT, unit);
     markTimes(pen, start, width, height);
     drawWater(pen, y, bed, colour.water);
@@ -46,12 +52,16 @@ export function chart(view, choose) {
       label(pen, `warning level ${metres(warning)}`, LEFT + 6, y(warning) - 8, "left", colour.text);
     }
     dot(pen, x(crest().time), y(crest().value), 4, colour.text);
+    if (picked.curve !== view.curve) return;
+    const { time, value } = points[place()];
+    line(pen, [[x(time), TOP], [x(time), bed]], colour.crest);
+    dot(pen, x(time), y(value), 5, colour.night, colour.crest);
   });
 
   const crest = () => points.reduce((a, b) => (b.value > a.value ? b : a));
 
   function drawWater(pen, y, bed, shade) {
-    const [stretches, gapMs] = [[], Math.max(2500 * periodS, 2 * view.curve.spanS, 15_000)];
+    const [stretches, gapMs] = [[], Math.max(2500 * periodS, 2 * view.curve.span.seconds, 15_000)];
     points.forEach(({ time, value }, at) => {
       if (at === 0 || time - points[at - 1].time > gapMs) stretches.push([]);
       stretches.at(-1).push([x(time), y(value)]);
@@ -67,10 +77,10 @@ export function chart(view, choose) {
 
   /** Round times of the viewer's own zone. */
   function markTimes(pen, start, width, height) {
-    const fits = (minutes) => (view.now - start) / (60_000 * minutes) <= (width - LEFT) / 70;
+    const fits = (minutes) => (end() - start) / (60_000 * minutes) <= (width - LEFT) / 70;
     const step = 60_000 * (TICK_MINUTES.find(fits) ?? TICK_MINUTES.at(-1));
     const offset = (time) => 60_000 * new Date(time).getTimezoneOffset();
-    for (let local = Math.ceil((start - offset(start)) / step) * step; local + offset(local) < view.now; local += step) {
+    for (let local = Math.ceil((start - offset(start)) / step) * step; local + offset(local) < end(); local += step) {
       const time = local + offset(local);
       line(pen, [[x(time), TOP], [x(time), height - BOTTOM]], `${colour.line}66`);
       label(pen, local % 86_400_000 ? hourOf(time) : dayOf(time), Math.min(x(time), width - 20), height - 7);
@@ -80,7 +90,7 @@ export function chart(view, choose) {
   function trend() {
     const last = points.at(-1);
     const before = points.findLast((point) => point.time <= last.time - TREND_MS) ?? points[0];
-    if (before === last || view.chosen.state !== "on_time") return "";
+    if (before === last || view.curve.span.untilMs || view.chosen.state !== "on_time") return "";
     const change = Number((last.value - before.value).toFixed(2));
     return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
   }
@@ -97,25 +107,51 @@ export function chart(view, choose) {
     const { chosen, curve } = view;
     if (!chosen) return;
     write("#gauge-name", chosen.name);
-    const now = view.river ? [chosen.level !== null && metres(chosen.level), freeboard(chosen), reporting(chosen)] : [];
+    const now = view.river ? [chosen.level !== null && metres(chosen.level), freeboard(chosen), reporting(chosen), distrust(chosen)] : [];
     write("#gauge-now", joined(now));
     $("#gauge-now").dataset.tone = chosen.isOver ? "bad" : chosen.isOverdue ? "warn" : "";
-    for (const button of spans) button.ariaPressed = Number(button.value) === curve.spanS;
 
     const codes = [...new Set(curve.points.map(([code]) => code))].sort((a, b) => a - b);
     arrange(kinds, codes, (code) => new Option(kindOf(code)[0], code));
     kinds.hidden = codes.length < 2;
     const shown = Number(kinds.value);
     const own = curve.points.filter(([code, time]) => code === shown && time < view.now + AHEAD_MS);
-    points = own.map(([, time, value]) => ({ time, value })).sort((a, b) => a.time - b.time);
+    points = own.map(([, time, value, index], order) => ({ time, value, index, order })).sort((a, b) => a.time - b.time);
     [unit, warning, periodS] = [kindOf(shown)[1], shown === LEVEL ? chosen.warning : null, curve.periodsS[shown]];
     write("#crest", summarise());
+    const point = points[place()];
+    const words = point ? `${point.value} ${unit} at ${momentOf(point.time)}` : "";
+    $("#reading").hidden = !point;
+    Object.assign(slider, { max: points.length - 1, value: place(), ariaValueText: words });
+    write("#value", words);
+    if (charted !== curve) write("#saving", "");
+    charted = curve;
     repaint();
   }
 
   const pointNear = (at) => x && points.reduce((a, b) => (Math.abs(x(b.time) - at) < Math.abs(x(a.time) - at) ? b : a), points[0]);
-  pointAt(canvas, pointNear, (point) => `${point.value} ${unit}\n${momentOf(point.time)}`);
-  for (const button of spans) button.addEventListener("click", () => view.chosen && choose(view.chosen, Number(button.value)));
+  function pick(point) {
+    if (!point) return;
+    [picked, view.hasChosen] = [{ ...point, curve: view.curve }, true];
+    show();
+  }
+  pointAt(canvas, pointNear, (point) => `${point.value} ${unit}\n${momentOf(point.time)}`, pick);
+  canvas.addEventListener("pointermove", ({ buttons, offsetX }) => buttons && pick(pointNear(offsetX)));
+  slider.addEventListener("input", () => pick(points[slider.value]));
+  $("#receipt").addEventListener("click", () => downloadReceipt(points[place()].index, "#saving"));
+
+  /** Raw, as the chart is. It is there without a chart too, since it reaches into the archives. */
+  function downloadTable() {
+    const { chosen, curve: { span }, now } = view;
+    const code = Number(kinds.value) || LEVEL;
+    const [[kind], period] = [kindOf(code), periodS || chosen.periodS || 1];
+    const stepMs = 1000 * period * Math.ceil(span.seconds / period / ROWS_MAX);
+    const start = span.untilMs ? startOf(span) : Math.floor(startOf(span, now) / stepMs) * stepMs;
+    const [since, until] = [start, end()].map((ms) => new Date(ms).toISOString());
+    const asked = { gauges: chosen.id, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw: true };
+    download(`v1/series?${new URLSearchParams(asked)}`, `${chosen.name}-${kind}-${since.slice(0, 10)}.csv`, "#saving");
+  }
+  $("#table").addEventListener("click", () => view.chosen && downloadTable());
   kinds.addEventListener("change", show);
   return show;
 }

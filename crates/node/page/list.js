@@ -1,6 +1,6 @@
 // The gauges as a list, those that need a look first. Only a screenful or two are in the document.
 
-import { $, arrange, count, freeboard, make, metres, reporting, write } from "./words.js";
+import { $, aimedAt, arrange, count, distrust, freeboard, joined, make, metres, reporting, write } from "./words.js";
 
 const ROWS_STEP = 40;
 const FILTERS = {
@@ -11,14 +11,18 @@ const FILTERS = {
 };
 const RANKS = { silent: 1, late: 2, revoked: 3, unseen: 4, on_time: 4, unheard: 5 };
 
-const rank = (gauge) => (gauge.isOver ? 0 : RANKS[gauge.state]);
+const rank = (gauge) => (gauge.isOver ? 0 : Math.min(RANKS[gauge.state], gauge.suspension ? RANKS.revoked : Infinity));
+/** A name without its case, accents, spaces and punctuation. */
+const plain = (name) => name.normalize("NFD").replace(/[\p{M}\p{P}\s]/gu, "").toLowerCase();
 
 export function list(view, choose) {
   const [rows, find, buttons] = [$("#rows"), $("#find"), [...$("#filters").children]];
   let [filter, room, found] = ["all", ROWS_STEP, []];
+  const [isAimedAt, names] = [aimedAt(rows), view.sensors.map(({ name }) => plain(name))];
 
   function narrow(name) {
     [filter, room, rows.scrollTop] = [name, ROWS_STEP, 0];
+    found = [];
     show();
   }
   for (const button of buttons) {
@@ -57,17 +61,21 @@ export function list(view, choose) {
       write(button.firstChild, count(length));
       button.classList.toggle("zero", length === 0);
     }
-    const sought = find.value.trim().toLowerCase();
-    const isExact = (gauge) => sought !== "" && gauge.name.toLowerCase() === sought;
-    found = view.gauges.filter((gauge) => FILTERS[filter](gauge) && gauge.name.toLowerCase().includes(sought));
-    found.sort((a, b) => isExact(b) - isExact(a) || rank(a) - rank(b) || b.excess - a.excess || b.level - a.level);
+    for (const button of buttons) button.ariaPressed = button.name === filter;
+    const sought = plain(find.value);
+    const isExact = (gauge) => sought !== "" && names[gauge.id] === sought;
+    const now = view.gauges.filter((gauge) => FILTERS[filter](gauge) && names[gauge.id].includes(sought));
+    now.sort((a, b) => isExact(b) - isExact(a) || rank(a) - rank(b) || b.excess - a.excess || b.level - a.level);
+    // The rows keep their places under the viewer's hand, and so do those of the alerts above them.
+    found = isAimedAt() ? [...new Set([...found, ...now])] : now;
+    $("#alerts").style.height = isAimedAt() ? `${$("#alerts").getBoundingClientRect().height}px` : "";
     for (const { key: gauge, firstChild: button } of arrange(rows, found.slice(0, room), row)) {
       const [, level, age, margin] = button.children;
       button.ariaPressed = gauge === view.chosen;
       write(level, gauge.level === null ? "–" : metres(gauge.level));
-      write(age, view.river ? reporting(gauge) : "unknown");
+      write(age, view.river ? joined([reporting(gauge), distrust(gauge)]) : "unknown");
       write(margin, freeboard(gauge));
-      age.dataset.tone = gauge.isOverdue ? "warn" : gauge.state === "revoked" ? "lie" : "";
+      age.dataset.tone = gauge.isLiar || gauge.state === "revoked" ? "lie" : gauge.isOverdue || gauge.suspension ? "warn" : "";
       for (const cell of [level, margin]) cell.dataset.tone = gauge.isOver ? "bad" : "";
     }
     markStop();

@@ -2,14 +2,18 @@
 //
 // The page believes its node, and checks no signature. It is for watching: what acts should follow the log.
 
-import { showAlerts, showVerdict } from "./alerts.js";
+import { alarm } from "./alarm.js";
+import { alerts, showVerdict } from "./alerts.js";
 import { showConcerns } from "./attention.js";
 import { chart } from "./chart.js";
 import { dag } from "./dag.js";
+import { get } from "./fetch.js";
 import { list } from "./list.js";
 import { map } from "./map.js";
 import { nodes } from "./nodes.js";
 import { profile } from "./profile.js";
+import { shift } from "./shift.js";
+import { HOUR, linkedSpan, spanQuery, spans, startOf } from "./span.js";
 import { showBanner, summary } from "./summary.js";
 import { $ } from "./words.js";
 
@@ -17,25 +21,18 @@ const STATUS_EVERY_MS = 1000;
 const READINGS_EVERY_MS = 2000;
 /** With the pause before the question, as long as a node goes without a seal before it calls its log stale. */
 const UNREACHABLE_MS = 4000;
-const REQUEST_MS_MAX = 15_000;
 const HISTORY_MAX = 300;
 /** With no news of the river for this long, the page no longer says how it stands. */
 const RIVER_OLD_MS = 10_000;
-const SPANS_S = [3600, 86_400, 604_800];
+/** The chart turns to a gauge that is so many metres further over its level, and so not back and forth. */
+const WORSE_BY = 0.1;
+const VIEWS = ["river", "shift", "equipment"];
 
 const isOverdue = (state) => state === "silent" || state === "late";
 const view = { status: null, heardAt: performance.now(), history: [], river: null, chosen: null, curve: null };
 let parts = [];
 /** Since when the node has owed an answer. A browser that puts the page to sleep is not the node's silence. */
 let owedSince = null;
-
-async function get(path) {
-  // In an outage old readings are all there is, and the banner says so.
-  const headers = { "Cache-Control": "max-stale" };
-  const answer = await fetch(path, { cache: "no-store", headers, signal: AbortSignal.timeout(REQUEST_MS_MAX) });
-  if (!answer.ok) throw new Error(`${path}: ${answer.status}`);
-  return answer.json();
-}
 
 /** One request at a time, so a slow node is asked less often. A failure shows as old news, in `show`. */
 async function poll(ms, ask) {
@@ -75,11 +72,26 @@ async function askRiver() {
     const isJudged = gauge.level !== null && gauge.warning !== null && gauge.state !== "revoked";
     gauge.excess = isJudged ? gauge.level - gauge.warning : -Number.MAX_VALUE;
     gauge.isOver = gauge.excess > 0;
+    gauge.suspension = null;
   }
-  // Until the viewer chooses, the chart is of a gauge that is over its level, if any is.
+  for (const [id, officer, untilMs, reason] of river.suspended.filter(([id]) => view.sensors[id])) {
+    view.sensors[id].suspension = { officer: view.sensors[officer]?.name, untilMs, reason, seenMs: view.now };
+  }
+  chartTheWorst();
+}
+
+/** Until the viewer chooses. */
+function chartTheWorst() {
   const measured = view.gauges.filter((gauge) => gauge.level !== null);
   const worst = measured.reduce((a, b) => ((b.excess - a.excess || b.level - a.level) > 0 ? b : a), measured[0]);
-  if (worst && (!view.chosen || (!view.hasChosen && worst.isOver && !view.chosen.isOver))) plot(worst, SPANS_S[0]);
+  const isWorse = (other) => (worst.isOver && !other.isOver) || worst.excess > other.excess + WORSE_BY;
+  if (worst && (!view.chosen || (!view.hasChosen && isWorse(view.chosen)))) plot(worst, HOUR);
+}
+
+async function askShift() {
+  if ($("#shift-view").hidden || document.hidden) return;
+  const answer = await get("page/shift.json").catch(() => null);
+  Object.assign(view, { shift: answer ?? view.shift, hasShiftFailed: !answer });
 }
 
 /** A chart comes in parts, oldest first. Once it is whole, only its new readings are asked for. */
@@ -89,10 +101,10 @@ async function askCurve() {
   curve.isAsking = true;
   do {
     const from = curve.next === null ? "" : `&from=${curve.next}`;
-    const part = await get(`page/hydrograph.json?sensor=${curve.id}&span_s=${curve.spanS}${from}`).catch(() => null);
+    const part = await get(`page/hydrograph.json?sensor=${curve.id}&${spanQuery(curve.span, "span_s")}${from}`).catch(() => null);
     curve.hasFailed = !part;
     if (!part) break;
-    const points = curve.points.concat(part.points).filter(([, time]) => time >= view.now - 1000 * curve.spanS);
+    const points = curve.points.concat(part.points).filter(([, time]) => time >= startOf(curve.span, view.now));
     Object.assign(curve.periodsS, part.periods_s);
     curve.isCut ||= part.is_cut;
     Object.assign(curve, { points, next: part.next, isWhole: part.is_whole });
@@ -101,23 +113,36 @@ async function askCurve() {
   curve.isAsking = false;
 }
 
-function plot(gauge, spanS) {
-  Object.assign(view, { chosen: gauge, curve: { id: gauge.id, spanS, next: null, points: [], periodsS: {} } });
+function plot(gauge, span) {
+  Object.assign(view, { chosen: gauge, curve: { id: gauge.id, span, next: null, points: [], periodsS: {} } });
   queueMicrotask(show);
   askCurve().then(show);
 }
 
-/** The choice is kept in the address, so that it can be sent to a colleague. */
-function choose(gauge, spanS = view.curve?.spanS ?? SPANS_S[0]) {
-  view.hasChosen = true;
-  history.replaceState(null, "", `?gauge=${gauge.id}&span=${spanS}${location.hash}`);
-  plot(gauge, spanS);
+/** The choice is kept in the address, so that it can be sent to a colleague, and Back undoes it. */
+function choose(gauge, span = view.curve?.span ?? HOUR, hash = location.hash) {
+  const address = `?gauge=${gauge.id}&${spanQuery(span, "span")}${hash}`;
+  if (address !== location.search + location.hash) history.pushState(null, "", address);
+  followAddress();
 }
 
 /** On a phone the chart is far from the lists. */
-function reveal(gauge) {
-  choose(gauge);
+function reveal(gauge, span) {
+  choose(gauge, span, "");
   $("#gauge").scrollIntoView({ block: "nearest" });
+}
+
+function followAddress() {
+  turnToView();
+  if (!view.gauges) return;
+  const asked = new URLSearchParams(location.search);
+  const [gauge, span] = [view.gauges.find(({ id }) => id === Number.parseInt(asked.get("gauge"), 10)), linkedSpan(asked)];
+  const isShown = gauge === view.chosen && spanQuery(span) === spanQuery(view.curve.span);
+  if (!gauge && view.hasChosen) view.chosen = null;
+  view.hasChosen = Boolean(gauge);
+  if (gauge && !isShown) plot(gauge, span);
+  if (!gauge && !view.chosen && view.river) chartTheWorst();
+  askShift().then(show);
 }
 
 function begin(roster) {
@@ -125,28 +150,31 @@ function begin(roster) {
   view.nodes = roster.nodes.map(([url, km, isFounder, name], id) => ({ id, name, url, km, isFounder }));
   view.sensors = roster.sensors.map(([name, km, latitude, longitude], id) => ({ id, name, km, latitude, longitude, ...unknown }));
   view.gauges = view.sensors.filter(({ id }) => !roster.officers.includes(id));
+  view.hasOfficers = roster.officers.length > 0;
   parts = [
-    () => showAlerts(view, reveal),
+    alerts(view, reveal),
+    alarm(view),
+    shift(view, reveal),
     list(view, reveal),
     map(view, choose),
     profile(view, choose),
-    chart(view, choose),
+    spans(view, choose),
+    chart(view),
     summary(view),
     nodes(view),
     dag(view),
     () => showConcerns(view),
   ];
-  const asked = new URLSearchParams(location.search);
-  const linked = view.gauges.find(({ id }) => id === Number.parseInt(asked.get("gauge"), 10));
-  if (linked) choose(linked, SPANS_S.find((span) => span === Number(asked.get("span"))));
+  followAddress();
   poll(READINGS_EVERY_MS, askRiver);
   poll(READINGS_EVERY_MS, askCurve);
+  poll(READINGS_EVERY_MS, askShift);
 }
 
 function turnToView() {
-  const wanted = location.hash === "#equipment" ? "equipment" : "river";
+  const wanted = VIEWS.find((name) => location.hash === `#${name}`) ?? "river";
   $("#condition").hidden = wanted === "river";
-  for (const name of ["river", "equipment"]) {
+  for (const name of VIEWS) {
     $(`#${name}-view`).hidden = name !== wanted;
     $(`#to-${name}`).ariaCurrent = name === wanted ? "page" : null;
   }
@@ -162,9 +190,10 @@ function show() {
   if (!view.status) return;
 
   view.now = view.status.time_ms + view.unheardMs;
-  const sinceSurvey = performance.now() - view.riverAt;
+  const [sinceSurvey, liars] = [performance.now() - view.riverAt, new Set(view.status.protocol.equivocating_sensors)];
   for (const gauge of view.gauges) {
     gauge.age = 1000 * gauge.ageS + sinceSurvey;
+    [gauge.heardMs, gauge.isLiar] = [view.now - gauge.age, liars.has(gauge.id)];
     // While nothing is saved, every gauge falls silent. Only those that were overdue before are to blame.
     const isCutOff = view.isStale && isOverdue(gauge.stateNow);
     gauge.state = !isCutOff ? gauge.stateNow : isOverdue(gauge.stateWhenLogged) ? gauge.stateWhenLogged : "unseen";
@@ -184,7 +213,7 @@ function show() {
 }
 
 turnToView();
-addEventListener("hashchange", turnToView);
+addEventListener("popstate", followAddress);
 poll(STATUS_EVERY_MS, askStatus);
 // A request that hangs must not hold back the banner.
 setInterval(() => performance.now() - view.heardAt > 2 * STATUS_EVERY_MS && show(), STATUS_EVERY_MS);

@@ -1,7 +1,7 @@
 // Who signs and who is silent: a dot for each node, from upstream to downstream.
 
 import { colour, dot, easel, label, pointAt } from "./canvas.js";
-import { $, count, nodeName, write } from "./words.js";
+import { $, count, nodeName, visit, write } from "./words.js";
 
 const [LEFT, RIGHT] = [44, 8];
 const CELL_PX_MAX = 40;
@@ -43,9 +43,6 @@ export function nodes(view) {
   function describe({ id, name, km, state }) {
     const hint = id === view.status.node ? "This page is its view" : "Click to see its page";
     return `Node ${nodeName({ id, name })}, km ${km}, ${STATES[state].words}\n${hint}`;
-  }
-  function visit({ id, url }) {
-    if (dispatchEvent(new CustomEvent("visit-node", { detail: id, cancelable: true }))) location.assign(url);
   }
   pointAt(canvas, nodeAt, describe, visit);
 

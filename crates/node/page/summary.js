@@ -1,10 +1,11 @@
 // What must be read at a glance: the banner, the header, and the nodes' three figures.
 
 import { colour, easel, line, scale } from "./canvas.js";
-import { $, ago, count, duration, nodeName, write } from "./words.js";
+import { $, ago, arrange, count, duration, make, nodeName, visit, write } from "./words.js";
 
 /** The promise on the 99th percentile. */
 const WAIT_MS_MAX = 3000;
+const OTHERS_MAX = 3;
 const CONDITIONS = {
   healthy: ["", ""],
   stale: ["bad", "The log is stale"],
@@ -18,13 +19,16 @@ const CONDITIONS = {
   left: ["warn", "This node has left the valley"],
 };
 
-export function showBanner({ condition, status, unheardMs }) {
+export function showBanner({ condition, status, unheardMs, nodes = [] }) {
   const [tone, title] = CONDITIONS[condition] ?? ["bad", condition];
   const unheard = `Nothing for ${duration(unheardMs)}. What you see is old. Try another node's page.`;
   $("#banner").hidden = condition === "healthy";
   $("#banner").dataset.tone = tone;
   write("#banner-title", title);
   write("#banner-text", condition === "unreachable" ? unheard : status.summary.replace(`${title}: n`, "N").replace(`${title}: `, ""));
+  // The next nodes in turn, since this one's word on which of them are well is what is in doubt.
+  const others = [...nodes.slice(status?.node + 1), ...nodes].filter(({ id }) => id !== status.node);
+  arrange($("#others"), [...new Set(others)].slice(0, OTHERS_MAX), (node) => make("button", { onclick: () => visit(node) }, `Try node ${nodeName(node)}`));
   const { log_size, sealed_size } = status?.protocol ?? {};
   Object.assign($("#catch-up"), { hidden: condition !== "catching_up", max: sealed_size || 1, value: log_size ?? 0 });
 }

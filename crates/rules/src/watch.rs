@@ -335,6 +335,23 @@ impl Watch {
         RuleState { answer, high, not_saved: BTreeMap::new(), why, changes: self.known.changes }
     }
 
+    /// The gauges that it has in doubt.
+    pub fn doubted(&self, now: LogTime) -> impl Iterator<Item = SensorId> {
+        let is_doubted =
+            move |id: &SensorId| !self.known.high.contains_key(id) && self.doubt(*id, now).is_some();
+        self.expected().map(|(id, _)| id).filter(is_doubted)
+    }
+
+    /// The subjects for which it holds, each with the reading that has raised it, unless that was taken over.
+    pub fn alerts(&self) -> Vec<(Option<SensorId>, Option<Moment>)> {
+        let raised =
+            |subject| (subject, self.known.raised.get(&subject).and_then(|all| all.first().copied()));
+        match self.rule.agree {
+            Some(agree) => Vec::from_iter((self.known.high.len() >= agree).then(|| raised(None))),
+            None => self.known.high.keys().map(|id| raised(Some(*id))).collect(),
+        }
+    }
+
     /// What the readings show of this gauge's own alert, or of the agreement, however old they are.
     pub fn answer_for(&self, sensor: SensorId) -> Answer {
         let concerned = || self.rule.gauges.keys().filter(|id| self.subject(**id) == self.subject(sensor));

@@ -13,23 +13,28 @@ use axum::{Json, Router};
 use serde::Serialize;
 
 use super::river;
+use crate::river::surveyor::View;
 use crate::service::Api;
 
 /// The page itself, for the path `/`.
 pub const INDEX: &str = include_str!("../../page/index.html");
 
-const FILES: [(&str, &str); 14] = [
+const FILES: [(&str, &str); 18] = [
+    ("/page/alarm.js", include_str!("../../page/alarm.js")),
     ("/page/alerts.js", include_str!("../../page/alerts.js")),
     ("/page/attention.js", include_str!("../../page/attention.js")),
     ("/page/canvas.js", include_str!("../../page/canvas.js")),
     ("/page/chart.js", include_str!("../../page/chart.js")),
     ("/page/dag.js", include_str!("../../page/dag.js")),
+    ("/page/fetch.js", include_str!("../../page/fetch.js")),
     ("/page/icon.svg", include_str!("../../page/icon.svg")),
     ("/page/list.js", include_str!("../../page/list.js")),
     ("/page/main.js", include_str!("../../page/main.js")),
     ("/page/map.js", include_str!("../../page/map.js")),
     ("/page/nodes.js", include_str!("../../page/nodes.js")),
     ("/page/profile.js", include_str!("../../page/profile.js")),
+    ("/page/shift.js", include_str!("../../page/shift.js")),
+    ("/page/span.js", include_str!("../../page/span.js")),
     ("/page/style.css", include_str!("../../page/style.css")),
     ("/page/summary.js", include_str!("../../page/summary.js")),
     ("/page/words.js", include_str!("../../page/words.js")),
@@ -74,7 +79,9 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     files()
         .route("/", get(async || file("index.html", INDEX)))
         .route("/page/valley.json", get(valley))
-        .route("/page/river.json", get(river::overview))
+        .route("/page/river.json", river::for_the_page(View::Overview))
+        .route("/page/shift.json", river::for_the_page(View::Shift { as_csv: false }))
+        .route("/page/shift.csv", river::for_the_page(View::Shift { as_csv: true }))
         .route("/page/hydrograph.json", get(super::hydrograph::hydrograph))
 }
 

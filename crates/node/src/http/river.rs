@@ -6,6 +6,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
 use tidewatch_client::api::{Gauges, GaugesQuery, Problem, Readings, path};
 use tokio::time::timeout;
 
@@ -61,19 +62,22 @@ pub(super) async fn river_metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Re
     api.survey(Form::Survey(View::Metrics { is_current })).await
 }
 
-pub(super) async fn overview(State(api): State<Arc<Api>>, recency: Recency) -> Result<Response, Failure> {
-    api.end(recency).await?;
-    api.survey(Form::Survey(View::Overview)).await
+/// One of the page's documents.
+pub(super) fn for_the_page(view: View) -> MethodRouter<Arc<Api>> {
+    get(async move |State(api): State<Arc<Api>>, recency: Recency| {
+        api.end(recency).await?;
+        api.survey(Form::Survey(view)).await
+    })
 }
 
 impl Api {
     async fn survey(&self, form: Form) -> Result<Response, Failure> {
         let asking = timeout(self.disk_wait(), self.surveyor.ask(form));
         let body = asking.await.map_err(|_| Failure::slow_disk())?.ok_or_else(Failure::busy)??;
-        let media_type = if matches!(form, Form::Survey(View::Metrics { .. })) {
-            OPEN_METRICS
-        } else {
-            "application/json"
+        let media_type = match form {
+            Form::Survey(View::Metrics { .. }) => OPEN_METRICS,
+            Form::Survey(View::Shift { as_csv: true }) => "text/csv; charset=utf-8",
+            _ => "application/json",
         };
         // The answer is copied, so that its memory is charged to the client.
         Ok(([(CONTENT_TYPE, media_type)], body.to_string()).into_response())

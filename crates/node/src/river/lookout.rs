@@ -19,6 +19,7 @@ use tidewatch_store::newest::Newest;
 use tidewatch_store::{ReadError, Reader};
 use tokio::runtime::Handle;
 
+use super::alerts::Alerts;
 use super::floods::Floods;
 use super::minutes::Minutes;
 use crate::{Config, heap};
@@ -26,6 +27,8 @@ use crate::{Config, heap};
 /// How far from the log's end a rule begins, and how many times further back each further run does.
 const NEAR_ENTRIES: u64 = 16_000;
 const DEEPER_BY: u64 = 8;
+/// If more rules than this watch the average gauge, they begin nearer in proportion, and so reach the newest entry as soon.
+const NEAR_RULES: usize = 4;
 /// A run begins no further batch after this, since requests wait for it.
 const STEP_TIME: Duration = Duration::from_millis(200);
 const BATCH_ENTRIES: u64 = 512;
@@ -33,6 +36,8 @@ const BATCH_ENTRIES: u64 = 512;
 const KEEP_EVERY: Duration = Duration::from_secs(600);
 /// What the survey may hold even if the rest of the node leaves it nothing.
 const ROOM_BYTES_MIN: usize = 12 << 20;
+/// How far the process may pass its limit, for its code and the gaps between blocks. By default that makes 122 MB.
+const OVER_LIMIT_BYTES_MAX: usize = 36 << 20;
 /// Once the rules have run out of memory, those with windows do not read back for this long.
 const SHORT_FOR: Duration = Duration::from_secs(300);
 
@@ -48,7 +53,8 @@ pub(crate) struct Setting {
 pub(crate) struct Lookout {
     setting: Setting,
     log: Reader,
-    minutes: Minutes,
+    pub(crate) minutes: Minutes,
+    pub(crate) alerts: Alerts,
     /// The file as the runs know it.
     text: Option<String>,
     pub(crate) status: Status,
@@ -87,9 +93,12 @@ impl Setting {
         self.cache.exists()
     }
 
-    /// Whether the survey holds more than the rest of the node leaves it.
+    /// Whether the survey holds more than the rest of the node leaves it. The gaps between its blocks can come to half as much
+    /// again, so the kernel's figure counts too.
     fn is_short(&self) -> bool {
-        heap::bytes_beside() > self.memory_bytes.saturating_sub(heap::bytes()).max(ROOM_BYTES_MIN)
+        let most = self.memory_bytes.saturating_add(OVER_LIMIT_BYTES_MAX);
+        heap::bytes_beside() > ROOM_BYTES_MIN
+            && (heap::bytes_beside() + heap::bytes() > most || heap::Trimmer::new().whole_stays_over(most))
     }
 }
 
@@ -97,6 +106,7 @@ impl Lookout {
     pub(crate) fn new(setting: Setting, log: Reader, runtime: Handle) -> Self {
         Self {
             minutes: Minutes::new(runtime),
+            alerts: Alerts::at(setting.cache.with_extension("alerts"), log.clone()),
             floods: Floods::at(setting.cache.with_extension("high")),
             is_heir: false,
             heirs: BTreeSet::new(),
@@ -138,9 +148,12 @@ impl Lookout {
         for run in [&mut self.head].into_iter().chain(&mut self.back) {
             run.watches.iter_mut().for_each(|(_, watch)| watch.follow(roster));
         }
-        let has_caught_up = self.head.step(&self.log, &self.minutes.book, size, &self.setting);
+        let has_caught_up =
+            self.head.step((&self.log, &self.minutes.book, &self.setting), size, &mut self.alerts);
         if has_caught_up == Ok(true) {
             self.keep_floods();
+            let watches = self.head.watches.iter().map(|(_, watch)| watch);
+            self.alerts.agree_with(watches, self.head.dater.dated_until(), self.head.time);
         } else {
             self.fault.get_or_insert("The rules are behind the log, or cannot read it.".into());
         }
@@ -158,7 +171,7 @@ impl Lookout {
         if self.is_heir {
             return false;
         } else if let Some(back) = &mut self.back {
-            match back.step(&self.log, &self.minutes.book, end, &self.setting) {
+            match back.step((&self.log, &self.minutes.book, &self.setting), end, &mut self.alerts) {
                 Ok(true) => self.take_back(),
                 Err(_) if back.dater.end() < self.log.floor() => self.begin_back_anew(),
                 outcome => return outcome.is_ok(),
@@ -203,6 +216,11 @@ impl Lookout {
         self.head.watches.iter().map(|(_, watch)| (watch, state(watch))).collect()
     }
 
+    /// The version of the log's rules, if it runs those.
+    pub(crate) fn version(&self) -> Option<u32> {
+        Some(self.minutes.book.version()).filter(|version| *version > 0 && self.setting.rules.is_none())
+    }
+
     /// The lowest level above which some rule takes this gauge for high, in metres.
     pub(crate) fn warning_level(&self, sensor: SensorId) -> Option<f64> {
         self.rules()
@@ -225,7 +243,11 @@ impl Lookout {
         if self.back.is_none() {
             self.keep();
         }
-        let near = size.saturating_sub(NEAR_ENTRIES).max(self.log.floor());
+        let watching = rules.iter().map(|it| it.gauges.len()).sum::<usize>() / roster.gauges().count().max(1);
+        let near = (NEAR_ENTRIES * NEAR_RULES as u64 / watching.max(NEAR_RULES) as u64).max(BATCH_ENTRIES);
+        let near = size.saturating_sub(near).max(self.log.floor());
+        let decided = self.version().and(self.minutes.book.rules()).map(|(_, it)| it.index);
+        self.alerts.take_rules(&rules, decided, near, roster.params().restored_at);
         (self.head, self.back) = (Run::new(near, Vec::new()), None);
         let cache = Cache::read(&self.setting.cache, &rules).unwrap_or_default();
         let is_dropped = cache.next <= self.log.floor() && cache.next > 0;
@@ -266,6 +288,8 @@ impl Lookout {
         if self.head.watches.iter().any(|(from, _)| *from > next) {
             return;
         }
+        // No later start reads what the cache has.
+        self.alerts.keep(self.head.time);
         let all = self.head.watches.iter().map(|(_, watch)| watch);
         let watches = all.filter(|it| !self.shallow.contains_key(&it.rule().name)).cloned().collect();
         if let Err(error) = (Cache { id, next, watches }).write(&self.setting.cache) {
@@ -299,13 +323,26 @@ impl Lookout {
             self.shallow.remove(&watch.rule().name);
             self.kept_at = None;
         }
-        let from = end.saturating_sub(DEEPER_BY * (end - reached).max(NEAR_ENTRIES)).max(floor);
+        let from = end.saturating_sub(DEEPER_BY * (end - reached).max(NEAR_ENTRIES));
+        let from = rules.iter().map(|rule| self.widened(from, rule)).fold(from, u64::min).max(floor);
         self.shallow.extend(rules.iter().map(|rule| (rule.name.clone(), from)));
         let watches = Vec::from_iter(rules.into_iter().map(|rule| (from, Watch::new(rule, from))));
         self.back = (!watches.is_empty()).then(|| Run::new(from, watches));
     }
 
-    fn time_at(&self, now_ms: u64) -> LogTime {
+    /// Where a run should begin that would otherwise begin at `from`. One that fills much of a window, and not all, would be
+    /// held beside the next, which doubles the rule's memory.
+    fn widened(&self, from: u64, rule: &Rule) -> u64 {
+        let index_before = |ms: i64| {
+            let seconds = self.head.time.seconds()?.saturating_sub(ms.unsigned_abs() / 1_000).max(1);
+            self.log.index_at(LogTime::new(self.head.time.era(), seconds)?).ok()
+        };
+        let fills_much = rule.window_ms > 0 && Some(from) < index_before(rule.window_ms / DEEPER_BY as i64);
+        let whole_ms = rule.reach_ms().min(2 * (rule.window_ms + rule.hold_ms));
+        fills_much.then(|| index_before(whole_ms)).flatten().unwrap_or(from)
+    }
+
+    pub(crate) fn time_at(&self, now_ms: u64) -> LogTime {
         let time = self.head.time;
         time.seconds().and(LogTime::new(time.era(), now_ms.div_ceil(1_000))).unwrap_or_default()
     }
@@ -364,7 +401,12 @@ impl Run {
     }
 
     /// Reads for a moment, and tells whether it has reached `end`.
-    fn step(&mut self, log: &Reader, book: &Book, end: u64, setting: &Setting) -> Result<bool, ReadError> {
+    fn step(
+        &mut self,
+        (log, book, setting): (&Reader, &Book, &Setting),
+        end: u64,
+        alerts: &mut Alerts,
+    ) -> Result<bool, ReadError> {
         let began = Instant::now();
         for (from, watch) in &mut self.watches {
             watch.heed(book);
@@ -375,7 +417,8 @@ impl Run {
             let ends_round = self.dater.end() + entries.len() as u64 == end;
             for stretch in self.dater.push(entries, ends_round) {
                 for (from, watch) in self.watches.iter_mut().filter(|(from, _)| *from < stretch.end()) {
-                    stretch.run(watch, *from);
+                    let documents = stretch.run(watch, *from);
+                    alerts.take(watch.rule(), documents, &stretch);
                 }
                 self.time = stretch.time;
             }

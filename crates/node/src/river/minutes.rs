@@ -1,28 +1,40 @@
 //! What officers have decided, as this node's log shows it. Only their own entries are read.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
 
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Book, NodeId, Roster, epoch_of};
+use tidewatch_proof::{Act, Book, Effect, NodeId, Roster, SensorId, Statement, epoch_of};
 use tidewatch_store::Reader;
 use tokio::runtime::Handle;
 
+use super::said::Said;
+
 const RUN_ENTRIES: usize = 4_096;
+/// So many of each officer's newest statements are remembered. One stolen key then hides no other's.
+const SAID_MAX: usize = 500;
+
+/// The book at an index, and all that has gone into it.
+type Fetched = (u64, (Book, Vec<Act>));
 
 pub(crate) struct Minutes {
     pub(crate) book: Book,
+    said: BTreeMap<SensorId, VecDeque<Said>>,
+    /// Why each gauge was last suspended.
+    pub(crate) reasons: BTreeMap<SensorId, String>,
     /// The first index that the book has not had.
     next: u64,
     runtime: Handle,
     /// Brings the book up to an index below which the node has dropped its log.
-    fetch: Option<mpsc::Receiver<Result<(u64, Book), String>>>,
+    fetch: Option<mpsc::Receiver<Result<Fetched, String>>>,
     /// Why the last one failed.
     failure: Option<String>,
 }
 
 impl Minutes {
     pub(crate) fn new(runtime: Handle) -> Self {
-        Self { book: Book::default(), next: 0, runtime, fetch: None, failure: None }
+        let (book, said, reasons) = Default::default();
+        Self { book, said, reasons, next: 0, runtime, fetch: None, failure: None }
     }
 
     /// Brings the book up to a seal's size, or says why it cannot yet.
@@ -34,7 +46,10 @@ impl Minutes {
         }
         let has_news = |book: &Book, id| log.last_number(id) > book.last_number(id);
         if self.next < log.floor() && officers.iter().any(|id| has_news(&self.book, *id)) {
-            (self.next, self.book) = self.fetch(roster, log.floor())?;
+            let acts;
+            (self.next, (self.book, acts)) = self.fetch(roster, log.floor())?;
+            self.said.clear();
+            acts.iter().for_each(|act| self.note(act, roster, log));
         }
         let mut entries = Vec::new();
         for officer in officers.into_iter().filter(|id| has_news(&self.book, *id)) {
@@ -46,13 +61,29 @@ impl Minutes {
             }
         }
         entries.sort_by_key(|it| it.index);
-        entries.iter().for_each(|dated| _ = self.book.take(roster, dated));
+        for dated in &entries {
+            self.book.take(roster, dated).inspect(|act| self.note(act, roster, log));
+        }
         self.next = self.next.max(size);
         Ok(())
     }
 
+    pub(crate) fn said(&self) -> impl Iterator<Item = &Said> {
+        self.said.values().flatten()
+    }
+
+    fn note(&mut self, act: &Act, roster: &Roster, log: &Reader) {
+        let said = Said::of(act, roster, log);
+        if let (Some(Statement::Suspension { gauge, .. }), Effect::Holds) = (&act.statement, &act.effect) {
+            self.reasons.insert(*gauge, said.words.clone());
+        }
+        let own = self.said.entry(act.officer).or_default();
+        own.drain(..own.len().saturating_sub(SAID_MAX - 1));
+        own.push_back(said);
+    }
+
     /// It asks as any client does, since an archive's word alone could leave a statement out.
-    fn fetch(&mut self, roster: &Roster, end: u64) -> Result<(u64, Book), String> {
+    fn fetch(&mut self, roster: &Roster, end: u64) -> Result<Fetched, String> {
         let fetch = self.fetch.get_or_insert_with(|| {
             let (roster, (reply, answer)) = (Arc::new(roster.clone()), mpsc::channel());
             self.runtime.spawn(async move {
@@ -63,7 +94,7 @@ impl Minutes {
                     first,
                 );
                 let statements = reader.statements_before(end).await.map_err(|error| error.to_string());
-                reply.send(statements.map(|it| (end, it.read(&reader.roster(), end).0)))
+                reply.send(statements.map(|it| (end, it.read(&reader.roster(), end))))
             });
             answer
         });

@@ -1,11 +1,15 @@
 //! What the page shows of the river, in a fraction of the bytes that the API's list takes.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use tidewatch_client::api::{Gauge, Gauges, Reporting};
-use tidewatch_proof::{Kind, SensorId};
+use tidewatch_proof::{Kind, LogTime, SensorId};
 use tidewatch_rules::{Answer, Rule, RuleState, Severity, Status, Take, Watch};
 
 use super::lookout::{Lookout, level_above};
+use super::said::span;
+use super::shift::{Shift, Standing};
 
 /// A gauge's state, age, period, level and warning level, the kinds that it is overdue with, and its state when the log last
 /// moved. In an outage, only that one tells of the gauge.
@@ -15,6 +19,10 @@ type Row<'a> = (Reporting, Option<i64>, u32, Option<f64>, Option<f64>, &'a [Stri
 pub(crate) struct Overview<'a> {
     gauges: Vec<Row<'a>>,
     rules: Vec<Shown<'a>>,
+    /// That of the log's rules, if the node runs those.
+    version: Option<u32>,
+    /// Each such gauge, with the officer, the end and the reason.
+    suspended: Vec<(SensorId, SensorId, Option<u64>, &'a str)>,
     status: Status,
     fault: Option<&'a str>,
     is_reading_back: bool,
@@ -34,6 +42,8 @@ struct Shown<'a> {
     answer: Answer,
     why: Option<String>,
     high: Vec<SensorId>,
+    doubted: Vec<SensorId>,
+    standing: Standing<'a>,
 }
 
 pub(crate) fn of<'a>(
@@ -47,17 +57,30 @@ pub(crate) fn of<'a>(
         let (level, warning) = (it.values.get(&level).copied(), lookout.warning_level(it.sensor));
         (it.state, it.age_s, it.period_s, level, warning, &it.overdue[..], then.state)
     };
+    let (now, minutes) = (lookout.time_at(survey.time_ms), &lookout.minutes);
+    let shift = Shift::of(&lookout.alerts, minutes, survey.time_ms);
+    let last = BTreeMap::from_iter(minutes.book.suspensions(0).map(|it| (it.gauge, it)));
+    let reason = |gauge| minutes.reasons.get(gauge).map_or("", |it| it);
+    let suspended = last.into_values().filter(|it| now < it.until);
     Overview {
+        version: lookout.version(),
+        suspended: suspended
+            .map(|it| (it.gauge, it.officer, it.until.unix_ms(), reason(&it.gauge)))
+            .collect(),
         gauges: survey.gauges.iter().zip(&when_logged.gauges).map(row).collect(),
         // The page learns from the status whether the log is current.
-        rules: lookout.states(survey.time_ms, true).into_iter().map(shown).collect(),
+        rules: lookout.states(survey.time_ms, true).into_iter().map(|it| shown(it, &shift, now)).collect(),
         status: lookout.status,
         fault: lookout.fault.as_deref(),
         is_reading_back: is_seeking || lookout.is_reading_back(),
     }
 }
 
-fn shown((watch, RuleState { answer, high, why, .. }): (&Watch, RuleState)) -> Shown<'_> {
+fn shown<'a>(
+    (watch, RuleState { answer, high, why, .. }): (&'a Watch, RuleState),
+    shift: &Shift<'a>,
+    now: LogTime,
+) -> Shown<'a> {
     let rule = watch.rule();
     Shown {
         name: &rule.name,
@@ -69,7 +92,9 @@ fn shown((watch, RuleState { answer, high, why, .. }): (&Watch, RuleState)) -> S
         area: rule.area.as_deref(),
         severity: rule.severity,
         answer,
+        doubted: if why.is_some() { watch.doubted(now).collect() } else { Vec::new() },
         why,
+        standing: shift.standing(&rule.name),
         high: high.into_values().collect(),
     }
 }
@@ -79,11 +104,7 @@ fn in_words(rule @ Rule { kind, take, window_ms, agree, .. }: &Rule) -> String {
         Some(limits) => (rule.signed(limits.above).to_string(), kind.unit().unwrap_or_default()),
         None => ("its gauge's".into(), "threshold"),
     };
-    let window = match window_ms / 1_000 {
-        seconds if seconds % 3_600 == 0 => format!("{} h", seconds / 3_600),
-        seconds if seconds % 60 == 0 => format!("{} min", seconds / 60),
-        seconds => format!("{seconds} s"),
-    };
+    let window = span(window_ms.unsigned_abs() / 1_000);
     let test = match take {
         Take::Latest if rule.is_below() => format!("{kind} under {above} {unit}"),
         Take::Latest => format!("{kind} over {above} {unit}"),

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::lookout::{Lookout, Setting};
 use super::seeker::Seeker;
-use super::{gauges, metrics, overview};
+use super::{gauges, metrics, overview, shift};
 use crate::archives::Archives;
 use crate::bridge::Bridge;
 use crate::{Clock, Node, heap};
@@ -46,6 +46,7 @@ pub(crate) enum Form {
 pub(crate) enum View {
     List { overdue: bool },
     Overview,
+    Shift { as_csv: bool },
     Metrics { is_current: bool },
 }
 
@@ -189,7 +190,7 @@ impl Shift {
         let sought_for = self.seeking_since.map_or(Duration::MAX, |since| since.elapsed());
         let due = self.waiting.extract_if(.., |request| match request.form {
             Form::Readings => false,
-            Form::Survey(View::Overview) => sought_for > PAGE_PATIENCE,
+            Form::Survey(View::Overview | View::Shift { .. }) => sought_for > PAGE_PATIENCE,
             Form::Survey(_) => sought_for > SEARCH_PATIENCE,
         });
         let survey = LazyCell::new(|| gauges::survey(newest, roster, now_ms));
@@ -205,6 +206,10 @@ impl Shift {
                     self.seeking_since.is_some() || !newest.gauges().iter().all(Gauge::is_settled);
                 json(&overview::of(&survey, &when_logged, &self.lookout, is_seeking))
             }
+            View::Shift { as_csv } => {
+                let shift = shift::Shift::of(&self.lookout.alerts, &self.lookout.minutes, now_ms);
+                if as_csv { shift.to_csv(roster) } else { json(&shift.for_the_page()) }
+            }
             View::Metrics { is_current } => metrics::of(&survey, &self.lookout, is_current),
         };
         let mut documents = BTreeMap::<_, Arc<str>>::new();
@@ -217,7 +222,7 @@ impl Shift {
 
 impl Form {
     fn shows_rules(self) -> bool {
-        matches!(self, Self::Survey(View::Overview | View::Metrics { .. }))
+        matches!(self, Self::Survey(View::Overview | View::Shift { .. } | View::Metrics { .. }))
     }
 }
 

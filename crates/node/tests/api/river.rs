@@ -45,6 +45,13 @@ fn listed(rig: &Rig, field: &str) -> Value {
     json!([0, 1, 2].map(|it| &all["gauges"][it][field]))
 }
 
+/// The index of the entry that holds a gauge's reading of this number.
+fn index_of(rig: &Rig, sensor: u32, number: u64) -> u64 {
+    let (_, recent) = decode::<Value>(rig.get(&format!("/v1/sensors/{sensor}/readings")));
+    let own = recent["readings"].as_array().unwrap().iter().find(|it| it["reading"]["number"] == number);
+    own.unwrap()["index"].as_u64().unwrap()
+}
+
 fn now_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
@@ -173,7 +180,7 @@ fn an_import_is_charted_and_is_no_present_level_or_sign_of_life() {
     assert_eq!(listed(&rig, "state"), json!(["unheard", "silent", "unheard"]));
     assert_eq!(listed(&rig, "values"), json!([{}, { "level": 1.0 }, {}]));
     let (_, chart) = decode::<Value>(rig.get("/page/hydrograph.json?sensor=2&span_s=3600&from=0"));
-    assert_eq!(chart["points"], json!([[1, 1_000 * now, 5.0]]));
+    assert_eq!(chart["points"], json!([[1, 1_000 * now, 5.0, index_of(&rig, 2, 1)]]));
 }
 
 #[test]
@@ -220,10 +227,13 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
         });
         points
     };
-    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, 1_000 * now, value])));
+    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, 1_000 * now, value, index_of(&rig, 1, 2)])));
     report(&rig, 1, 6, now + 1, "level=-7999");
     report(&rig, 1, 7, now + 2, "level=2.5");
-    assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5])]);
+    assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, index_of(&rig, 1, 7)])]);
+
+    let (_, past) = decode::<Value>(rig.get(&format!("{path}&until_ms={}", 1_000 * (now - 50_000))));
+    assert_eq!(past["points"], json!([[1, 1_000 * (now - 100_000), 9.0, index_of(&rig, 1, 1)]]));
 }
 
 #[test]

@@ -24,13 +24,14 @@ def browser():
 
 
 @pytest.fixture
-def page(browser):
+def page(browser, request):
     """A tab that fails its test if a script throws, or if anything is asked of another host."""
-    page, faults = browser.new_page(viewport={"width": 1440, "height": 900}), []
+    options = {"viewport": {"width": 1440, "height": 900}} | getattr(request, "param", {})
+    page, faults = browser.new_page(**options), []
     page.set_default_timeout(PATIENCE_S * 1000)
     page.on("pageerror", lambda error: faults.append(error.stack))
     page.on("console", lambda line: "Content Security Policy" in line.text and faults.append(line.text))
-    page.on("request", lambda asked: asked.url.startswith("http://127.0.0.1:") or faults.append(asked.url))
+    page.on("request", lambda asked: asked.url.removeprefix("blob:").startswith("http://127.0.0.1:") or faults.append(asked.url))
     yield page
     page.unroute_all(behavior="ignoreErrors")
     page.close()

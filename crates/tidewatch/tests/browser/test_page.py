@@ -102,7 +102,8 @@ def calm_river() -> dict[str, Any]:
     now = time.time()
     gauges = [["on_time", 1, 2, round(1.9 + math.sin(id / 300 - now / 3), 3), 3, [], "on_time"] for id in range(GAUGES)]
     rule = {"name": "banks", "condition": "level over 3 m", "severity": "Severe", "answer": "clear", "high": []}
-    return {"gauges": gauges, "rules": [rule], "status": "Actual", "fault": None, "is_reading_back": False}
+    rule |= {"doubted": [], "standing": {"responses": []}}
+    return {"gauges": gauges, "rules": [rule], "suspended": [], "status": "Actual", "fault": None, "is_reading_back": False}
 
 
 def serve_flood(route: Route) -> None:
@@ -170,6 +171,7 @@ def test_a_node_that_hangs_raises_the_banner(flood):
     held = []
     flood.route("**/v1/status", lambda route: held.append(route))
     expect(flood.locator("#banner")).to_contain_text("No answer from the node")
+    expect(flood.locator("#banner button")).to_have_count(3)
     expect(flood.locator("#margin b")).to_have_text("?")
     expect(flood.locator("#verdict")).to_contain_text("This view is not current")
     for route in held:
@@ -212,6 +214,8 @@ def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
         ({"gauges": [["silent", 9000, 2, 4.2, 3], *others]}, "High water", "bad"),
         ({"gauges": [["silent", 9000, 2, 1.2, 3], *others]}, "Not all clear", "warn"),
         ({"gauges": [["unheard", None, 2, None, 3], *others]}, "Not all clear", "warn"),
+        ({"suspended": [[0, 1, 2e12, "lifted"]]}, "Not all clear", "warn"),
+        ({"suspended": [[0, 1, 2e12, "lifted"]], "gauges": [["on_time", 1, 2, 4.2, 3], *others]}, "High water", "bad"),
         ({"rules": []}, "No warning levels", ""),
         ({"rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
         ({"is_reading_back": True}, "No alerts so far", ""),
@@ -252,6 +256,41 @@ def test_the_counts_and_the_figures_of_a_flood_add_up(flood: Page) -> None:
     expect(flood.locator("#rules")).to_contain_text("2 gauges now · 1 back under, but not yet clear")
     expect(flood.locator("#rows li").nth(1)).to_contain_text("just over")
     expect(flood.locator("#rows li").nth(3)).to_contain_text(re.compile(r"0\.93 m.*2\.07 m under"))
+
+
+def serve_levels(page: Page, levels: list[float]) -> None:
+    river = calm_river()
+    for gauge, level in zip(river["gauges"], [*levels, *[1] * GAUGES], strict=False):
+        gauge[3] = level
+    page.route("**/page/river.json", lambda route: route.fulfill(json=river))
+
+
+def test_the_list_keeps_still_under_the_pointer_and_the_chart_follows_the_worst_until_one_is_chosen(flood: Page) -> None:
+    first, name = flood.locator("#rows button").first, flood.locator("#gauge-name")
+    serve_levels(flood, [5, 4])
+    expect(name).to_have_text("gauge-0")
+    first.hover()
+    box = first.bounding_box()
+    serve_levels(flood, [4, 5])
+    eventually(lambda: first.dispatch_event("pointermove") or name.inner_text() == "gauge-1")
+    expect(first).to_contain_text("gauge-04.00 m")
+    assert first.bounding_box() == box
+    first.click()
+    flood.mouse.move(0, 0)
+    expect(first).to_contain_text("gauge-1")
+    expect(name).to_have_text("gauge-0")
+    flood.go_back()
+    expect(name).to_have_text("gauge-1")
+
+
+def test_a_gauge_is_found_however_it_is_spelled_and_its_row_says_what_is_wrong(flood: Page) -> None:
+    rows, pressed = flood.locator("#rows li"), flood.locator("#filters [aria-pressed=true]")
+    flood.click("#filters [name=silent]")
+    expect(pressed).to_have_attribute("name", "silent")
+    expect(rows).to_contain_text([re.compile(r"silent, 60 min ago at .*\d\d:\d\d")])
+    flood.fill("#find", "Gauge 2000")
+    expect(pressed).to_have_attribute("name", "all")
+    expect(rows).to_contain_text(["caught lying"])
 
 
 def test_a_week_of_a_gauge_is_reached_by_keyboard_on_a_phone_and_has_a_link(flood: Page) -> None:

@@ -3,6 +3,7 @@
 mod gates;
 mod old_history;
 mod proofs;
+mod shift;
 
 use serde_json::Value;
 

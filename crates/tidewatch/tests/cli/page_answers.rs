@@ -134,8 +134,8 @@ fn chart(site: &Site, span_s: u64) -> Vec<Point> {
     let (mut points, mut from) = (BTreeSet::new(), String::new());
     loop {
         let part = site.get(0, &format!("/page/hydrograph.json?sensor=1&span_s={span_s}{from}"));
-        let some: Vec<(u8, u64, f64)> = serde_json::from_value(part["points"].clone()).expect("points");
-        points.extend(some.into_iter().map(|(_, date, level)| (date, (1e3 * level).round() as i64)));
+        let some: Vec<(u8, u64, f64, u64)> = serde_json::from_value(part["points"].clone()).expect("points");
+        points.extend(some.into_iter().map(|(_, date, level, _)| (date, (1e3 * level).round() as i64)));
         if part["is_whole"] == true {
             return points.into_iter().collect();
         }

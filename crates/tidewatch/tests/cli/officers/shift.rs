@@ -1,0 +1,68 @@
+//! The shift's alerts, and who has answered them, as the page is given them.
+
+use serde_json::{Value, json};
+
+use super::gates::{adopt, documents, expect_on_the_page, follow, level};
+use super::{say, staffed};
+use crate::harness::{Site, eventually};
+
+/// Each alert's gauge, whether it stands, and whether it is acknowledged. Those that stand come first, and then the newest.
+fn expect_alerts(site: &Site, expected: &Value) {
+    let alerts = || {
+        let shift = site.get(0, "/page/shift.json");
+        let row = |it: &Value| json!([it["gauge"], it["is_standing"], it["is_acknowledged"]]);
+        Value::from_iter(shift["alerts"].as_array().into_iter().flatten().map(row))
+    };
+    eventually(|| format!("{expected}, not {}", alerts()), || (alerts() == *expected).then_some(()));
+}
+
+#[test]
+fn an_acknowledgement_answers_only_its_own_flood_and_the_shift_outlasts_a_restart() {
+    let mut site = staffed();
+    adopt(&site, "gauges = { gauge-0 = 0, gauge-1 = 1 }; kind = 'level'; above = 3");
+    let _follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=4");
+    site.submit(1, "level=4");
+    let first = documents(&site, "gate", 2).remove(0);
+    let ann = &say(&site, "ann", &format!("ack {first}"))["sensor"];
+    expect_alerts(&site, &json!([[1, true, false], [0, true, true]]));
+    let standing = &site.get(0, "/page/river.json")["rules"][0]["standing"];
+    assert_eq!((&standing["unacknowledged"], &standing["responses"][0]["officer"]), (&json!(1), ann));
+
+    say(&site, "bob", "ack r");
+    site.submit(0, "level=1");
+    documents(&site, "gate", 3);
+    site.submit(0, "level=5");
+    say(&site, "bob", &format!("ack {first}"));
+    say(&site, "bob", "gate sluice closed --alert r");
+    let all = json!([[0, true, false], [1, true, true], [0, false, true]]);
+    expect_alerts(&site, &all);
+
+    site.node(0).kill();
+    site.start_node(0);
+    site.wait_until_serving();
+    expect_alerts(&site, &all);
+
+    // A gauge that is high again after its suspension has had no all-clear, and needs to be seen again.
+    say(&site, "ann", "suspend gauge-1 --for 1h --reason lifted");
+    let suspended = || site.get(0, "/page/river.json")["suspended"][0].take();
+    let suspension = eventually(|| "a suspension".into(), || Some(suspended()).filter(Value::is_array));
+    assert_eq!(json!([suspension[0], suspension[1], suspension[3]]), json!([1, ann, "lifted"]));
+    say(&site, "ann", "resume gauge-1 --reason back");
+    site.submit(1, "level=6");
+    expect_alerts(&site, &json!([[1, true, false], [0, true, false], [1, false, true], [0, false, true]]));
+}
+
+#[test]
+fn new_rules_add_no_alerts_to_the_past_and_raise_and_end_those_of_the_present() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    for level in [2.5, 1.0, 2.5] {
+        site.submit(0, &format!("level={level}"));
+    }
+    expect_on_the_page(&site, 0, "clear");
+    adopt(&site, &level(0, 2));
+    expect_alerts(&site, &json!([[0, true, false]]));
+    adopt(&site, &level(0, 3));
+    expect_alerts(&site, &json!([[0, false, false]]));
+}
