@@ -2,7 +2,7 @@
 
 import { $, aimedAt, arrange, count, distrust, freeboard, joined, make, metres, reporting, write } from "./words.js";
 
-const ROWS_STEP = 40;
+const ROWS_STEP = 30;
 const FILTERS = {
   over: (gauge) => gauge.isOver,
   silent: (gauge) => gauge.state === "silent" || gauge.state === "unheard",

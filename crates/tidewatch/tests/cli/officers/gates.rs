@@ -1,6 +1,7 @@
 //! Gates and the page under rules and suspensions that officers put in the log.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 
 use serde_json::{Value, json};
 use tidewatch_proof::Roster;
@@ -211,22 +212,24 @@ fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_other
     adopt(&site, &level(0, 3));
     site.submit(0, "level=2.5");
     site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).unwrap();
-    let _fronts = Liars::start(&site, 4, Lie::CrawlsOverThePast);
+    let liars = Liars::start(&site, 4, Lie::WithholdsPages);
     let (fronts, mut roster) =
         (Roster::from_toml(&site.read("lying.toml")).unwrap(), site.read("roster.toml"));
     for (node, front) in site.valley.roster.nodes().iter().zip(fronts.nodes()) {
         roster = roster.replace(&format!("{}\"", node.http), &format!("{}\"", front.http));
     }
     site.write("lying.toml", &roster);
-    let [slow, mut stopped] =
-        ["slow", "stopped"].map(|it| follow(&site, it, "--logged-rules --roster lying.toml"));
-    let _quick = follow(&site, "quick", "--logged-rules --whole-log");
+    let [slow, mut stopped] = ["slow", "stopped"]
+        .map(|it| follow(&site, it, "--logged-rules --whole-log --roster lying.toml --trust-roster"));
+    let _quick = follow(&site, "quick", "--logged-rules");
     expect(&site, &["slow", "stopped", "quick"], CLEAR, "");
 
+    liars.withholds.store(true, Ordering::Relaxed);
     let index = adopt(&site, &level(0, 2));
     site.submit(0, "level=2.6");
-    expect(&site, &["stopped"], ALERT, "gauge-0");
+    expect(&site, &["slow", "stopped"], ALERT, "gauge-0");
     stopped.stop();
+    liars.withholds.store(false, Ordering::Relaxed);
     let _stopped = follow(&site, "stopped", "--logged-rules");
     assert_eq!(documents(&site, "stopped", 1).len(), 1);
     let has_read_back = |line: &String| {
