@@ -186,3 +186,4 @@ In the order of their writing: the later ones revise the earlier.
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
 | [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |
 | [streams](streams.md) | Should readings travel outside the slots? |
+| [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |

@@ -323,23 +323,10 @@ impl Lookout {
             self.shallow.remove(&watch.rule().name);
             self.kept_at = None;
         }
-        let from = end.saturating_sub(DEEPER_BY * (end - reached).max(NEAR_ENTRIES));
-        let from = rules.iter().map(|rule| self.widened(from, rule)).fold(from, u64::min).max(floor);
+        let from = end.saturating_sub(DEEPER_BY * (end - reached).max(NEAR_ENTRIES)).max(floor);
         self.shallow.extend(rules.iter().map(|rule| (rule.name.clone(), from)));
         let watches = Vec::from_iter(rules.into_iter().map(|rule| (from, Watch::new(rule, from))));
         self.back = (!watches.is_empty()).then(|| Run::new(from, watches));
-    }
-
-    /// Where a run should begin that would otherwise begin at `from`. One that fills much of a window, and not all, would be
-    /// held beside the next, which doubles the rule's memory.
-    fn widened(&self, from: u64, rule: &Rule) -> u64 {
-        let index_before = |ms: i64| {
-            let seconds = self.head.time.seconds()?.saturating_sub(ms.unsigned_abs() / 1_000).max(1);
-            self.log.index_at(LogTime::new(self.head.time.era(), seconds)?).ok()
-        };
-        let fills_much = rule.window_ms > 0 && Some(from) < index_before(rule.window_ms / DEEPER_BY as i64);
-        let whole_ms = rule.reach_ms().min(2 * (rule.window_ms + rule.hold_ms));
-        fills_much.then(|| index_before(whole_ms)).flatten().unwrap_or(from)
     }
 
     pub(crate) fn time_at(&self, now_ms: u64) -> LogTime {

@@ -163,10 +163,10 @@ fn floods_that_only_the_archives_hold_are_found_from_any_start() {
     guided.follow("Bounding the nodes' disks");
     guided.wait_for_floors(0..4, log.size() - 2_500);
     name_gauges(&guided.site, [1, 2]);
-    let mut followers =
+    let followers =
         [0, 5_000].map(|from| guided.site.spawn(&format!("follow --rules named.toml --from {from}")));
     let [first, second] = floods.map(|index| format!("-{index}-ford"));
-    followers.iter_mut().for_each(|follower| _ = [&second, "fresh:"].map(|text| follower.wait_for(text)));
+    followers.iter().for_each(|follower| _ = [&second, "fresh:"].map(|text| follower.wait_until_said(text)));
     assert_eq!(followers.map(|follower| follower.has_said(&first)), [true, false]);
 }
 
