@@ -1,5 +1,8 @@
 //! What nodes send each other, and how it is encoded.
 
+mod bits;
+mod bytewise;
+mod cipher;
 pub mod coding;
 mod delta;
 pub mod envelope;
