@@ -84,7 +84,7 @@ impl Layout {
         }
         // With several sites, each group costs the links between them its own copies, so groups are few.
         let groups_in = |nodes: usize| match count {
-            1 => (nodes / GROUP_NODES_MIN).clamp(1, nodes.isqrt()),
+            1 => (nodes / crate::wire::coding::trial("TRIAL_GROUP").map_or(GROUP_NODES_MIN, |it| it as usize)).clamp(1, nodes.isqrt()),
             _ => nodes.div_ceil(ONE_HOP_NODES_MAX),
         };
         let groups = homes.iter().map(|home| groups_in(home.len())).collect();
