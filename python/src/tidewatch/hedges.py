@@ -80,7 +80,7 @@ class Hedge:
         return self.score <= _LEFT
 
     def _vote(self, waited: float, lag: float) -> int:
-        return 1 if waited < lag + self._head_start else 0 if waited <= 2 * lag else -2
+        return 1 if waited < min(lag, _TIMEOUT_MAX) + self._head_start else 0 if waited <= 2 * lag else -2
 
     def _is_spent(self, liars: int, held: int) -> bool:
         return self._owed + held >= _budget(liars) + _OVERDRAFT * (held < _OVERDRAFT)
@@ -184,9 +184,10 @@ class Race:
             nonlocal lines
             now, lines = time.monotonic(), lines + 1
             lag = max(lag, now - self._asked_at[node]) if lines == 1 else lag
-            if age is not None and not is_full and (lag <= _SLOW_LAG or now - self._began >= 1.5 * lag):
+            is_taken = not is_full and (lag <= _SLOW_LAG or now - self._began >= 1.5 * lag)
+            if age is not None and is_taken:
                 self._takers.add(node)
-            self._lags[node] = lag, now + lag / 2 if lines == 1 and lag > _SLOW_LAG else inf
+            self._lags[node] = lag, inf if is_taken or lines > 1 or lag <= _SLOW_LAG else now + lag / 2
             self._forecasts.setdefault(node, now + lag)
 
         def work() -> None:

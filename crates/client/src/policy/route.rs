@@ -93,9 +93,9 @@ impl Route {
     }
 
     /// What was held back while the node did not answer goes now, unless this answer covers it.
-    pub(super) fn heard(&mut self, now: Duration, lag: Option<Duration>, is_first: bool) {
-        // A stall soon outgrows what was said of it. A later line gives the lag by which the node found the entry overdue.
-        let holds_until = |lag| if is_first && lag > SLOW_LAG { now + lag / 2 } else { Duration::MAX };
+    pub(super) fn heard(&mut self, now: Duration, lag: Option<Duration>, is_overdue: bool) {
+        // A stall soon outgrows what was said of it. But the lag by which a node found the entry overdue stands.
+        let holds_until = |lag| if is_overdue || lag <= SLOW_LAG { Duration::MAX } else { now + lag / 2 };
         (self.lag, self.is_alive) = (lag.map(|lag| (lag, holds_until(lag))).or(self.lag), true);
         self.forecast = self.forecast.or(lag.map(|lag| now + lag));
         if std::mem::take(&mut self.misses) > 1 {
