@@ -25,6 +25,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use self::reading::Reading;
 use crate::pack::Rows;
 use crate::params::tagged;
+use crate::sha256::{self, Message};
 use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, Sheet, hex_list, mark, merkle};
 
 const READING: u8 = 1;
@@ -367,6 +368,13 @@ impl Entry {
     /// Its hash as a leaf of the log.
     pub fn leaf(&self) -> Hash {
         merkle::leaf_hash(self.bytes())
+    }
+
+    /// The [`Entry::leaf`] of each, which is quicker than one by one.
+    pub fn leaves(entries: &[Self]) -> Vec<Hash> {
+        let mut leaves = Vec::with_capacity(entries.len());
+        sha256::each(entries, |entry| Message::new(0, [entry.bytes()]), |_, leaf| leaves.push(leaf));
+        leaves
     }
 
     fn rows(&self) -> Rows<'_> {

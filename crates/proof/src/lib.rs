@@ -31,6 +31,7 @@ mod roster;
 mod roster_file;
 mod seal;
 pub mod secret_file;
+mod sha256;
 mod signers;
 mod sites;
 mod snapshot;

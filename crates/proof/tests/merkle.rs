@@ -67,6 +67,16 @@ fn published_roots_and_proofs_match() {
 }
 
 #[test]
+fn a_frontier_that_takes_many_leaves_at_once_ends_the_same() {
+    let leaves = leaves(70);
+    for (start, end) in (0..70).flat_map(|start| (start..70).map(move |end| (start, end))) {
+        let mut frontier = Frontier::at(start, stored(&leaves)).unwrap();
+        frontier.extend(slice(&leaves, start..end));
+        assert_eq!(Some(frontier), Frontier::at(end, stored(&leaves)));
+    }
+}
+
+#[test]
 fn a_frontier_follows_the_tree() {
     let (leaves, mut frontier) = (leaves(130), Frontier::default());
     for size in 0..130 {

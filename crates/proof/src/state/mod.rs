@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 pub use self::log::LogState;
 pub use self::tree::StateTree;
+use crate::sha256::{self, Message};
 use crate::{Dated, Entry, Error, Hash, LogTime, Mark, Receipt, Result, Roster, SensorId, hex_list};
 
 const PAYLOAD_CHAIN: u8 = 2;
@@ -42,16 +42,12 @@ impl SensorState {
     /// The state after one more entry of this sensor.
     #[must_use]
     pub fn after(&self, index: u64, time: LogTime, entry: &Entry) -> Self {
-        let link = |tag: u8, chain: &Hash, place: &[u8]| -> Hash {
-            let start = Sha256::new().chain_update([tag]).chain_update(chain).chain_update(place);
-            start.chain_update(entry.payload_bytes()).finalize().into()
-        };
-        Self {
-            last: entry.number(),
-            index,
-            chain: link(CHAIN, &self.chain, [index, time.to_bits()].map(u64::to_le_bytes).as_flattened()),
-            payload_chain: link(PAYLOAD_CHAIN, &self.payload_chain, &[]),
-        }
+        let (place, payload) = ([index, time.to_bits()].map(u64::to_le_bytes), entry.payload_bytes());
+        let [chain, payload_chain] = sha256::pair(&[
+            Message::new(CHAIN, [&self.chain, place.as_flattened(), payload]),
+            Message::new(PAYLOAD_CHAIN, [&self.payload_chain, payload]),
+        ]);
+        Self { last: entry.number(), index, chain, payload_chain }
     }
 
     /// The state after what a node gives as all of this sensor's entries among some indices. If a mark at their end holds
@@ -65,12 +61,13 @@ impl SensorState {
 
     /// Its hash in the [`StateTree`].
     pub fn leaf(&self) -> Hash {
-        if *self == Self::default() {
-            return tree::EMPTY;
-        }
+        if *self == Self::default() { tree::EMPTY } else { self.message().hash() }
+    }
+
+    #[inline(always)]
+    fn message(&self) -> Message {
         let numbers = [self.last, self.index].map(u64::to_le_bytes);
-        let start = Sha256::new().chain_update([0]).chain_update(numbers.as_flattened());
-        start.chain_update(self.chain).chain_update(self.payload_chain).finalize().into()
+        Message::new(0, [numbers.as_flattened(), &self.chain, &self.payload_chain])
     }
 }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::SensorState;
-use crate::{Hash, Params, SensorId, merkle};
+use crate::{Hash, Params, SensorId, merkle, sha256};
 
 pub(super) const EMPTY: Hash = [0; 32];
 const HEIGHT: u32 = Params::SENSORS_MAX.ilog2();
@@ -170,39 +170,49 @@ impl Subtree {
                 *self = if level == 0 { Self::Leaves(Arc::default()) } else { Self::Inner(Arc::default()) };
                 self.update(level, items, fold);
             }
-            Self::Leaves(block) => Arc::make_mut(block).update(level, items, |state, items| {
-                *state = items.iter().fold(*state, |state, (_, item)| fold(state, item));
-                state.leaf()
-            }),
-            Self::Inner(block) => Arc::make_mut(block).update(level, items, |child, items| {
-                child.update(level - BLOCK_HEIGHT, items, fold);
-                child.hashes()[1]
-            }),
+            Self::Leaves(block) => {
+                let (Block { children, hashes }, mut changed) = (Arc::make_mut(block), 0);
+                for (sensor, item) in items {
+                    let place = place(*sensor, level);
+                    children[place] = fold(children[place], item);
+                    changed |= 1 << place;
+                }
+                // No entry leaves a state at its default, so none of these is empty.
+                sha256::each(
+                    ones(changed),
+                    |at| children[at].message(),
+                    |at, hash| hashes[WIDTH + at] = hash,
+                );
+                hash_above(hashes, changed);
+            }
+            Self::Inner(block) => {
+                let (Block { children, hashes }, mut changed) = (Arc::make_mut(block), 0);
+                for run in items.chunk_by(|a, b| place(a.0, level) == place(b.0, level)) {
+                    let place = place(run[0].0, level);
+                    children[place].update(level - BLOCK_HEIGHT, run, fold);
+                    hashes[WIDTH + place] = children[place].hashes()[1];
+                    changed |= 1 << place;
+                }
+                hash_above(hashes, changed);
+            }
         }
     }
 }
 
-impl<C> Block<C> {
-    /// Gives each child that has items to `change`, which returns its new hash, and then hashes all above those.
-    fn update<T>(
-        &mut self,
-        level: u32,
-        items: &[(SensorId, T)],
-        change: impl Fn(&mut C, &[(SensorId, T)]) -> Hash,
-    ) {
-        let mut is_stale = [false; WIDTH];
-        for run in items.chunk_by(|a, b| place(a.0, level) == place(b.0, level)) {
-            let place = place(run[0].0, level);
-            self.hashes[WIDTH + place] = change(&mut self.children[place], run);
-            is_stale[(WIDTH + place) >> 1] = true;
-        }
-        for at in (1..WIDTH).rev() {
-            if is_stale[at] {
-                self.hashes[at] = join(&self.hashes[2 * at], &self.hashes[2 * at + 1]);
-                is_stale[at >> 1] = true;
-            }
-        }
+/// Hashes all of a block above the children whose bits are set, none of which is empty.
+fn hash_above(hashes: &mut [Hash; 2 * WIDTH], mut changed: u32) {
+    for width in (0..BLOCK_HEIGHT).rev().map(|level| 1 << level) {
+        changed = ones(changed).fold(0, |parents, at| parents | 1 << (at / 2));
+        let (above, below) = hashes.split_at_mut(2 * width);
+        let message = |at: usize| merkle::node_message(&below[2 * at], &below[2 * at + 1]);
+        sha256::each(ones(changed), message, |at, hash| above[width + at] = hash);
     }
+}
+
+/// The places of the bits that are set.
+fn ones(bits: u32) -> impl Iterator<Item = usize> {
+    let rests = std::iter::successors(Some(bits), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
 /// Joins the nodes at these rising positions up to the root, and asks for each sibling that is not among them.

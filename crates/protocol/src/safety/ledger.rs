@@ -313,8 +313,8 @@ impl Ledger {
         } else {
             state.extend(frontier.size(), &entries);
         }
-        let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
-        leaves.iter().for_each(|&leaf| frontier.push(leaf));
+        let leaves = Entry::leaves(&entries);
+        frontier.extend(&leaves);
         let head = Head { round, size: frontier.size(), root: frontier.root() };
         // Entries that the log cannot take are padding, and excuse nothing.
         let (bytes, least) = (carried_bytes(&entries), crowded_bytes(params));
