@@ -37,7 +37,7 @@ pub struct Params {
 
 impl Params {
     /// The newest protocol, which new valleys begin with.
-    pub const PROTOCOL: u16 = 2;
+    pub const PROTOCOL: u16 = 3;
     /// The most lanes that a round may have.
     pub const LANES_MAX: u8 = 16;
     /// The fewest nodes that can bear one liar.

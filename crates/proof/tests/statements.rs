@@ -21,8 +21,10 @@ struct Room {
 
 impl Room {
     fn new() -> Self {
-        let valley =
-            Valley::with([7; 32], 4, 3, |file| file.sensors[1..].iter_mut().for_each(|it| it.officer = true));
+        let valley = Valley::with([7; 32], 4, 3, |file| {
+            file.protocol = 2;
+            file.sensors[1..].iter_mut().for_each(|it| it.officer = true)
+        });
         let valley = valley.and_then(|it| it.with_authority(&[8; 32], 1, None)).expect("a sound valley");
         Self { valley, log: Vec::new(), book: Book::default(), now_s: START_S }
     }

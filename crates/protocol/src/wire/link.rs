@@ -30,7 +30,7 @@ pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 
 /// The version of the wire. Nodes of different versions do not work together. Version 0 stands for all programs from
 /// before there were versions.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// Earlier versions sent the payload as it is.
 const FIRST_ENCRYPTED: u8 = 3;

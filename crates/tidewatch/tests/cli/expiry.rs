@@ -98,7 +98,7 @@ fn carried_by_one_author(
 ) {
     let mut site = Site::laid_out();
     if has_protocol_1 {
-        let text = site.read("roster.toml").replace("protocol = 2", "protocol = 1");
+        let text = site.read("roster.toml").replace("protocol = 3", "protocol = 1");
         site.valley.roster = Roster::from_toml(&text).expect("a sound roster");
     }
     site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");

@@ -121,7 +121,7 @@ fn new_rosters_that_differ_in_what_nodes_act_on_are_never_one_network() {
     let (text, made) = (site.read("new/roster.toml"), network(&site, "new/roster.toml"));
     for (old, new, is_same) in [
         ("threshold = 2", "threshold = 1", false),
-        ("protocol = 2", "protocol = 1", false),
+        ("protocol = 3", "protocol = 1", false),
         ("[[sensor]]", "[[sensor]]\nallowance = 60", false),
         ("[[sensor]]", "[[sensor]]\nstatus = 'revoked'", false),
         ("gauge-0", "weir", true),
@@ -197,7 +197,7 @@ fn the_status_fails_while_rosters_with_no_salt_differ_in_their_allowances() {
 #[test]
 fn the_status_fails_until_a_valley_has_left_protocol_1() {
     let mut site = Site::laid_out();
-    site.write("roster.toml", &site.read("roster.toml").replace("protocol = 2", "protocol = 1"));
+    site.write("roster.toml", &site.read("roster.toml").replace("protocol = 3", "protocol = 1"));
     crate::changes::follow_guide(&mut site, "A valley that has no authority", 0);
     site.start_all();
     (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::Healthy));

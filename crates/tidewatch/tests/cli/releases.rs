@@ -28,10 +28,10 @@ fn nodes_restart_one_by_one_under_load_and_every_reading_is_logged_once() {
     stream.check(&site);
 }
 
-/// It speaks protocol 3, in a wire version of its own.
+/// It speaks protocol 4, in a wire version of its own.
 fn run_later_release(config: &Path) {
     let mut node = Node::load(config).expect("a config");
-    node.release = Release { protocols: 3..=3, wire: node.release.wire + 1 };
+    node.release = Release { protocols: 4..=4, wire: node.release.wire + 1 };
     let (engine, log) = node.start(node.disk().expect("its folder")).expect("it starts");
     let parts = Parts::new(Box::new(node.bind().expect("its port")), engine, log);
     println!("{SAID}");
@@ -42,7 +42,7 @@ fn run_later_release(config: &Path) {
 fn install_later_release(path: &Path) {
     let (test, name) = (env::current_exe().expect("a path"), std::thread::current().name().map(String::from));
     let script = format!(
-        "#!/bin/sh\n[ $1 = protocol ] && exec echo 3\n{LATER_CONFIG}=$3 exec {test:?} --nocapture --exact {}\n",
+        "#!/bin/sh\n[ $1 = protocol ] && exec echo 4\n{LATER_CONFIG}=$3 exec {test:?} --nocapture --exact {}\n",
         name.expect("a test's thread has its name")
     );
     fs::write(path, script).expect("room on the disk");
@@ -60,7 +60,7 @@ fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
         return run_later_release(config.as_ref());
     }
     let (mut site, bin) = (pilot(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder"));
-    let (old, new) = (bin.path().join("tidewatch"), bin.path().join("tidewatch-protocol-3"));
+    let (old, new) = (bin.path().join("tidewatch"), bin.path().join("tidewatch-protocol-4"));
     fs::hard_link(env!("CARGO_BIN_EXE_tidewatch"), &old).expect("a link");
     let folder = site.path("");
     let start = |node| start_with(&old, &folder, node);
@@ -68,7 +68,7 @@ fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
     site.nodes.extend((0..4).map(start));
     let (stream, mut receipts) = (Stream::start(&site, 0), vec![site.submit(1, "level=1.0")]);
 
-    site.run("roster set-protocol 3 --change early.toml", "");
+    site.run("roster set-protocol 4 --change early.toml", "");
     site.run("roster sign early.toml --key holder-0.key --yes", "");
     fs::hard_link(&old, &new).expect("a link");
     let refusal = site.fail("roster apply early.toml --timeout 2s", "");
@@ -79,7 +79,7 @@ fn the_protocol_changes_at_an_edge_once_the_nodes_have_its_program() {
 
     fs::remove_file(&new).expect("it is there");
     install_later_release(&new);
-    assert!(follow_guide(&mut site, "A new protocol", 0).contains("protocol from 2 to 3"));
+    assert!(follow_guide(&mut site, "A new protocol", 0).contains("protocol from 3 to 4"));
     receipts.push(site.submit(1, "level=1.1"));
     (0..4).for_each(|node| _ = site.node(node).wait_for(SAID));
 
@@ -106,7 +106,7 @@ fn known_issue_a_change_to_another_program_pauses_the_log_for_a_second_at_most()
     let (mut site, bin) = (pilot(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder"));
     let (old, folder) = (bin.path().join("tidewatch"), site.path(""));
     fs::hard_link(env!("CARGO_BIN_EXE_tidewatch"), &old).expect("a link");
-    install_later_release(&bin.path().join("tidewatch-protocol-3"));
+    install_later_release(&bin.path().join("tidewatch-protocol-4"));
     site.nodes.clear();
     site.nodes.extend((0..4).map(|node| start_with(&old, &folder, node)));
     let stream = Stream::start(&site, 0);

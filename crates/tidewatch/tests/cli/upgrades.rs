@@ -97,6 +97,11 @@ fn a_valley_of_a5c118f0_that_was_killed_under_load_opens_whole_and_goes_on() {
     go_on_after_a_kill("a5c118f0");
 }
 
+#[test]
+fn a_valley_of_8bd0aed1_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("8bd0aed1");
+}
+
 /// `fixtures/record-kill` made these. Node 3 has the longest log, and stays away until the others have gone on.
 #[cfg(test)]
 fn go_on_after_a_kill(release: &str) {
@@ -105,6 +110,10 @@ fn go_on_after_a_kill(release: &str) {
         for config in (0..4).map(|node| format!("node-{node}/node.toml")) {
             site.write(&config, site.read(&config).split("[limits]").next().unwrap());
         }
+    }
+    if release == "8bd0aed1" {
+        // Its folders have stamps, by which they would be known for copies.
+        (0..4).for_each(|node| _ = site.run(&format!("accept-move --config node-{node}/node.toml"), ""));
     }
     (0..3).for_each(|node| site.start_node(node));
     site.run("gauge --key sensors/0.key --spool spool", "0.5\n");
