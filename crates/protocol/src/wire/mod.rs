@@ -1,5 +1,7 @@
 //! What nodes send each other, and how it is encoded.
 
+mod bits;
+mod bytewise;
 pub mod coding;
 mod delta;
 pub mod envelope;
