@@ -4,8 +4,8 @@
 //! With sites, the author has one first relay in each reach, which serves that reach's groups. So a link between sites
 //! carries a shard about √s times at most, and since each shard has other relays, no site stands between two others.
 //!
-//! The header and the Merkle path are a quarter of a shard's datagram, and serve only to find a forger. So most shards make
-//! their last hop *bare*, until the valley turns [wary](crate::peers::wariness).
+//! The header and the Merkle path are a quarter of a shard's datagram, and the path serves only to find a forger. So shards make
+//! their last hop *bare*, until the valley turns [wary](crate::peers::wariness), and only a few of them bring the header.
 
 use tidewatch_proof::NodeId;
 
@@ -17,6 +17,7 @@ use crate::peers::wariness::Check;
 use crate::tuning::{
     DOUBLED_SHARDS_MAX, FIRST_RELAY_CANDIDATES, HEADERS_AMPLE, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX,
 };
+use crate::wire::coding::Shard;
 use crate::wire::message::{Bare, Hop, Message};
 use crate::wire::vertex::Header;
 
@@ -146,11 +147,12 @@ fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<Nod
     let Some(shard) = assembly.shard(index).filter(|_| !cx.is_sync_only) else { return };
     let Header { slot, shape, .. } = assembly.signed.header;
     // The first few shards, and ever fewer of the rest, bring the header. Relays always get the proof, so they push no forgery.
-    let brings_header =
-        (index + 1).is_power_of_two() || shape.needed == 1 || index < HEADERS_AMPLE && cx.needs_the_unlucky();
-    let message = match hop == Hop::Push && !brings_header && cx.wariness.check(cx.now) == Check::Unverified {
-        true => Message::Bare(Bare { slot, tag: assembly.tag(), index, data: shard.data }),
-        false => Message::Shard(hop, assembly.signed.clone(), shard),
+    let brings_header = (index + 1).is_power_of_two() || index < HEADERS_AMPLE && cx.needs_the_unlucky();
+    let is_bare = hop == Hop::Push && shape.needed > 1 && cx.wariness.check(cx.now) == Check::Unverified;
+    let message = match (is_bare, brings_header) {
+        (true, false) => Message::Bare(Bare { slot, tag: assembly.tag(), index, data: shard.data }),
+        (true, true) => Message::Shard(hop, assembly.signed.clone(), Shard { path: Vec::new(), ..shard }),
+        (false, _) => Message::Shard(hop, assembly.signed.clone(), shard),
     };
     cx.outbox.send_all(to, &message);
 }
