@@ -1,11 +1,8 @@
 //! Who sent a datagram: `version and sender (u16: 4 and 12 bits) | tag (16 bytes) | encrypted payload`.
 //!
-//! The tag is a keyed BLAKE3 hash of the payload. Each pair of nodes derives one key for each
-//! direction from the roster, so there is no handshake, and a datagram cannot be reflected, passed
-//! to a third node or carried into another network. It can be replayed: payloads must bear that.
-//!
-//! The payload is encrypted with BLAKE3's stream for the tag, under a second key. That is the SIV construction
-//! (RFC 5297 has it for AES). It adds no byte, and has no counter that a restart or a twin could repeat.
+//! Each pair of nodes derives the [keys](super::cipher) for each direction from the roster, so there is no handshake, and a
+//! datagram cannot be reflected, passed to a third node or carried into another network. It can be replayed: payloads must
+//! bear that.
 //!
 //! A node of the first roster signs as its place there, and a later one as 12 bits of its key. So a node can be reached
 //! whichever roster it has. Several may sign alike, and the tag tells them apart.
@@ -20,6 +17,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Directory, NodeId, NodePublic, NodeSecret, Params, Roster};
 
 use crate::Rejected;
+use crate::wire::cipher::{OneWay, TAG_BYTES};
 use crate::wire::envelope::is_timeless;
 
 /// What goes before the engine's payload in a frame's datagram.
@@ -32,10 +30,6 @@ pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 /// before there were versions.
 pub const VERSION: u8 = 4;
 
-/// Earlier versions sent the payload as it is.
-const FIRST_ENCRYPTED: u8 = 3;
-
-const TAG_BYTES: usize = 16;
 const SENDER_BITS: u32 = 12;
 const _: () = assert!(Params::NODES_MAX <= 1 << SENDER_BITS);
 
@@ -85,50 +79,6 @@ struct LinkKeys {
     inward: OneWay,
     /// What the inward key of each version is derived from.
     inward_root: [u8; 32],
-}
-
-/// The keys for one direction in one version.
-#[derive(Clone, Copy)]
-struct OneWay {
-    tag: [u8; 32],
-    cipher: Option<[u8; 32]>,
-}
-
-impl OneWay {
-    /// Each version has its own keys, so nobody can pass a datagram off as one of another.
-    fn new(root: [u8; 32], version: u8) -> Self {
-        let derive = |purpose| blake3::derive_key(purpose, &[&root[..], &[version]].concat());
-        Self {
-            tag: if version == 0 { root } else { derive("tidewatch/1/link-version") },
-            cipher: (version >= FIRST_ENCRYPTED).then(|| derive("tidewatch/3/link-cipher")),
-        }
-    }
-
-    /// Appends the tag and the encrypted payload.
-    fn seal(&self, payload: &[u8], datagram: &mut Vec<u8>) {
-        let tag = tag(&self.tag, payload).to_le_bytes();
-        datagram.extend_from_slice(&tag);
-        self.append_flipped(&tag, payload, datagram);
-    }
-
-    /// Decrypts into `payload`, and returns whether that is authentic.
-    fn open(&self, claimed: &[u8; TAG_BYTES], sealed: &[u8], payload: &mut Vec<u8>) -> bool {
-        payload.clear();
-        self.append_flipped(claimed, sealed, payload);
-        // Compared as one integer, so that timing does not tell how many bytes were right.
-        tag(&self.tag, payload) == u128::from_le_bytes(*claimed)
-    }
-
-    fn append_flipped(&self, tag: &[u8; TAG_BYTES], bytes: &[u8], out: &mut Vec<u8>) {
-        let start = out.len();
-        // Whole blocks are made side by side.
-        out.resize(start + bytes.len().next_multiple_of(blake3::BLOCK_LEN), 0);
-        if let Some(key) = &self.cipher {
-            blake3::Hasher::new_keyed(key).update(tag).finalize_xof().fill(&mut out[start..]);
-        }
-        out.truncate(start + bytes.len());
-        out[start..].iter_mut().zip(bytes).for_each(|(stream, byte)| *stream ^= byte);
-    }
 }
 
 impl Links {
@@ -190,7 +140,7 @@ impl Links {
         let has_tagged = |&peer: &NodeId| {
             let keys = self.keys(peer);
             let key =
-                if version == self.version { keys.inward } else { OneWay::new(keys.inward_root, version) };
+                if version == self.version { &keys.inward } else { &OneWay::new(keys.inward_root, version) };
             key.open(claimed, sealed, payload)
         };
         let namesakes = self.senders.range((from, NodeId(0))..=(from, NodeId(u16::MAX)));
@@ -242,11 +192,11 @@ impl Keyring for Links {
     }
 
     fn outward_code(&self, to: NodeId, bytes: &[u8]) -> u32 {
-        tag(&self.keys(to).outward.tag, bytes) as u32
+        self.keys(to).outward.code(bytes)
     }
 
     fn inward_code(&self, from: NodeId, bytes: &[u8]) -> u32 {
-        tag(&self.keys(from).inward.tag, bytes) as u32
+        self.keys(from).inward.code(bytes)
     }
 }
 
@@ -262,12 +212,6 @@ fn version_and_sender(bytes: [u8; 2]) -> (u8, NodeId) {
     ((both >> SENDER_BITS) as u8, NodeId(both % (1 << SENDER_BITS)))
 }
 
-fn tag(key: &[u8; 32], payload: &[u8]) -> u128 {
-    let mut tag = [0; TAG_BYTES];
-    tag.copy_from_slice(&blake3::keyed_hash(key, payload).as_bytes()[..TAG_BYTES]);
-    u128::from_le_bytes(tag)
-}
-
 #[cfg(test)]
 mod tests {
     use tidewatch_proof::{NodeRecord, Valley};
@@ -281,10 +225,14 @@ mod tests {
 
     #[test]
     fn a_datagram_opens_only_unchanged_and_where_it_was_sent() {
+        [&b"hello"[..], &[7; 257], &[7; 1001]].into_iter().for_each(check_that_it_opens_only_so);
+    }
+
+    fn check_that_it_opens_only_so(payload: &[u8]) {
         let mut datagram = Vec::new();
-        links("here", 0).wrap(NodeId(1), b"hello", &mut datagram);
+        links("here", 0).wrap(NodeId(1), payload, &mut datagram);
         let receiver = links("here", 1);
-        assert_eq!(receiver.unwrap(&datagram, &mut Vec::new()), Ok((NodeId(0), &b"hello"[..])));
+        assert_eq!(receiver.unwrap(&datagram, &mut Vec::new()), Ok((NodeId(0), payload)));
         assert_eq!(links("here", 2).unwrap(&datagram, &mut Vec::new()), Err(Rejected::Unauthentic));
         assert_eq!(links("there", 1).unwrap(&datagram, &mut Vec::new()), Err(Rejected::Unauthentic));
         for at in 0..datagram.len() {

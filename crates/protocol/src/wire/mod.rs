@@ -2,6 +2,7 @@
 
 mod bits;
 mod bytewise;
+mod cipher;
 pub mod coding;
 mod delta;
 pub mod envelope;
