@@ -98,7 +98,7 @@ impl Keys for SharedKeys {
     }
 
     fn begin_check(&self, entries: Vec<Entry>) -> Verdict {
-        if entries.len() < checkers::BATCH_ENTRIES_MIN {
+        if entries.len() < tidewatch_protocol::knob!("INLINE", checkers::BATCH_ENTRIES_MIN) as usize {
             return Arc::new(self.check_entries(&entries).into());
         }
         let (keys, bell) = (self.keys.clone(), self.bell.clone());

@@ -37,7 +37,7 @@ impl Pressure {
 
     /// From 0, for full speed, to 1.
     pub(crate) fn slowdown(&self) -> f64 {
-        self.slowdown.max(0.0)
+        self.slowdown.max(tidewatch_protocol::knob!("SLOW", 0))
     }
 
     /// Looks again if it is time to.
@@ -49,7 +49,7 @@ impl Pressure {
 
     fn note(&mut self, now: Time, waited: Duration) {
         let Some((at, before)) = self.last.replace((now, waited)) else { return };
-        let excess = waited.saturating_sub(before).as_secs_f64() - (now - at).as_secs_f64() * WAITING_SHARE;
+        let excess = waited.saturating_sub(before).as_secs_f64() - (now - at).as_secs_f64() * tidewatch_protocol::knob!("SHARE", WAITING_SHARE);
         let rate = if excess > 0.0 { RISE } else { FALL };
         self.slowdown = (self.slowdown + excess * rate).clamp(-RESERVE, 1.0);
     }

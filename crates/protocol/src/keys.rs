@@ -49,14 +49,17 @@ impl RosterKeys {
 
 impl Keys for RosterKeys {
     fn sign_vote(&self, message: &[u8]) -> VoteSignature {
+        crate::trial::count("signs", 1);
         self.secret.sign_vote(message)
     }
 
     fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        crate::trial::count("summed", parts.len() as u64);
         VoteSignature::sum(parts)
     }
 
     fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        crate::trial::count("pairings", 1);
         self.roster.check_votes(signers, message, signature)
     }
 
@@ -69,6 +72,8 @@ impl Keys for RosterKeys {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
+        crate::trial::count("checked", entries.len() as u64);
+        crate::trial::count("batches", 1);
         self.roster.check_entries(entries)
     }
 }

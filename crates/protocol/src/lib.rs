@@ -14,6 +14,8 @@
 //! and how fast. [`mesh`] forwards through peers. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
+#[macro_use]
+pub mod trial;
 mod aggregation;
 mod broadcast;
 mod clock;

@@ -69,10 +69,6 @@ pub struct Options {
     pub freeze: Option<Duration>,
     /// Trace the messages, so that the report can split the readings' waits by cause. It changes nothing in the run.
     pub breakdown: bool,
-    /// Let nodes [skim](tidewatch_protocol::Engine::skim) datagrams, as real ones do. `tidewatch sim FILE` does. It is off in
-    /// tests whose seeds were chosen with a step for every datagram, and new tests should turn it on: see
-    /// `journal/decisions/skimming.md`.
-    pub skims: bool,
 }
 
 impl Default for Options {
@@ -88,7 +84,6 @@ impl Default for Options {
             warm_up: Duration::from_secs(6),
             freeze: None,
             breakdown: false,
-            skims: false,
         }
     }
 }
@@ -143,6 +138,10 @@ pub fn run(
     on_second: &mut dyn FnMut(Scene),
 ) -> Result<Outcome, SetupError> {
     let mut world = World::new(scenario, options)?;
+    if std::env::var_os("REBOOT").is_some() {
+        while world.load_time() < Duration::from_millis(6_500) && world.advance() {}
+        world.sites[..2].iter_mut().for_each(|site| site.host.is_rebooted = true);
+    }
     while world.advance() {
         if world.is_on_the_second() {
             on_second(Scene(&world));

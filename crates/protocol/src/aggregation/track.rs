@@ -122,6 +122,9 @@ impl Track {
         let aggregators = self.route.aggregators(cx.me, self.attempts);
         let mut aggregators =
             Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
+        if self.attempts == 0 {
+            aggregators.truncate(knob!("AGG", 99) as usize);
+        }
         if cx.has_sites() && self.attempts == 0 {
             let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
             aggregators = carriers.take(AGGREGATORS_OF_SITES).collect();
@@ -232,6 +235,9 @@ impl Track {
             peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
+        if attempt == 0 && self.route.is_one_group() {
+            peers.truncate(knob!("AGG", 99) as usize);
+        }
         let message = match check {
             Check::Verified => Message::Aggregate(aggregate),
             Check::Unverified => Message::UnverifiedAggregate(aggregate),

@@ -34,6 +34,12 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
         && shape.needed <= DOUBLED_SHARDS_MAX
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
+        if knob!("DIRECT", 0) > 0.0 && layout.groups().len() > 1 && layout.groups().len() <= 5 {
+            let relay = |group: Group| group.relay(slot, index, |it| it != cx.me && cx.is_carrier(it));
+            let relays = Vec::from_iter(layout.groups().into_iter().map(relay));
+            send(cx, assembly, index, Hop::GroupRelay, relays.repeat(knob!("DIRECT", 0) as usize));
+            continue;
+        }
         let groups = layout.first_groups(&mut cx.rng);
         let relays =
             groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_carrier(it)));

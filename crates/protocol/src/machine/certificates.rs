@@ -65,6 +65,7 @@ impl Machine {
                 self.demand.sealed(&cx.params, head);
             }
             &Statement::Timeout { lane, term, round } if self.dag.election(lane).is_news(term, round) => {
+                crate::trial::count("dismissals", 1);
                 let office = self.dag.office(lane);
                 if let Some(author) = office.author.filter(|_| office.term == term) {
                     cx.peers.dismissed(author, cx.now);

@@ -19,6 +19,11 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+            crate::trial::count("rounds", 1);
+            crate::trial::count("slackSum", self.cx.timers.slack.as_millis() as u64);
+            crate::trial::count("tripSum", self.cx.timers.round_trip().as_millis() as u64);
+            crate::trial::count("lagSum", self.lag.at(self.cx.now).as_millis() as u64);
+            crate::trial::count("overloaded", self.cx.is_overloaded().into());
             self.lag.entered(round, self.cx.now);
             let closed = self.dag.slots(round.saturating_sub(OVERLAP));
             let bytes =

@@ -37,6 +37,8 @@ impl Machine {
 
     fn accept(&mut self, vertex: Vertex) {
         self.agenda.press();
+        crate::trial::count("carried", vertex.body.entries.len() as u64);
+        crate::trial::count("full", vertex.body.is_full.into());
         self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
         if let Some(at) = self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at) {
             self.blame.time(&self.cx, &self.dag, vertex.header(), at, self.prober.quick_at());

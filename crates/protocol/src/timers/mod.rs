@@ -108,7 +108,7 @@ impl Timers {
 
     /// Until a vote or a request is repeated. Slow seals do not lengthen it, since it times the work that they wait for.
     pub(crate) fn retry(&self) -> Time {
-        retry_for(self.trip.usual())
+        retry_for(self.trip.usual()) + self.slack.mul_f64(knob!("RETRY", 0))
     }
 
     /// From a round's start until a node votes to dismiss an author that shows no sign of life.
