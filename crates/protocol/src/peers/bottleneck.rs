@@ -93,7 +93,7 @@ impl Place {
 
 impl Bottleneck {
     pub(crate) fn new(params: &Params, sites: &Sites) -> Self {
-        let is_flat = sites.count() == 1;
+        let is_flat = sites.count() == 1 || is_stamped(params.nodes);
         let place_of = (0..params.nodes).map(|at| if is_flat { at } else { sites.of(NodeId(at as u16)) });
         let size = if is_flat { 1 } else { params.nodes };
         let places = (0..sites.count()).flat_map(|site| sites.members(site).chunks(size));
@@ -165,21 +165,24 @@ impl Bottleneck {
     }
 
     /// Notes the first reply to one.
-    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, now: Time) {
+    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, trip: Time, now: Time) {
         while self.replies.pop_front_if(|(at, _)| *at + SAMPLE_LIFE < now).is_some() {}
         let quickest = |span: RangeInclusive<Time>| {
             self.replies.iter().filter(|(at, _)| span.contains(at)).map(|&(_, trip)| trip).min()
         };
-        let [before, after] =
-            [sent_at.saturating_sub(PROBE_PAUSE * 3)..=sent_at, sent_at..=now].map(quickest);
-        let (trip, place) = (now - sent_at, &mut self.places[self.place_of[peer.index()]]);
+        let [before, after] = match trip > SPELL_MIN {
+            true => [sent_at.saturating_sub(PROBE_PAUSE * 3)..=sent_at, now - trip..=now].map(quickest),
+            false => [Some(trip); 2],
+        };
+        let place = &mut self.places[self.place_of[peer.index()]];
         let is_held = before.zip(after).map(|(before, after)| trip > before.max(after) * 3 + SPELL_MIN);
         let speaks_for_all = place.members.len() == 1 || self.surveys.contains(&sent_at);
         self.replies.push_back((sent_at, trip));
         place.unanswered.iter().position(|&at| at == sent_at).map(|at| place.unanswered.remove(at));
         // A queue lets other datagrams through meanwhile. A peer that was paused sends none.
         let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
-        if is_held == Some(true) && place.members.len() == 1 && silent > trip * 2 / 3 {
+ let is_probe = sent_at + trip == now;
+        if is_held == Some(true) && place.members.len() == 1 && (is_probe || knob("SIL",1)==1) && silent > trip * 2 / 3 {
             return;
         }
         // A place's first reply may have waited too.
@@ -292,7 +295,7 @@ mod tests {
             replies.iter().for_each(|&(_, peer)| self.bottleneck.asked(peer, self.now));
             let found = replies.into_iter().filter_map(|(trip_ms, peer)| {
                 let now = self.now + Time::from_millis(trip_ms?);
-                self.bottleneck.answered(peer, self.now, now);
+                self.bottleneck.answered(peer, self.now, now - self.now, now);
                 self.bottleneck.find_queue(SHARED_QUEUE_MIN, now)
             });
             found.last().map(|wait| wait.as_millis())

@@ -9,6 +9,7 @@ pub(crate) mod inflow;
 pub(crate) mod outbox;
 pub mod schedule;
 pub(crate) mod shares;
+pub(crate) mod stamps;
 pub(crate) mod throttle;
 pub(crate) mod wariness;
 

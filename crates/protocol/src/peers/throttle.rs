@@ -12,6 +12,7 @@ pub(crate) struct Throttle {
     cut: Option<Cut>,
     /// The bytes a second that a lane has lately carried, and when that was last noted.
     carried: (f64, Time),
+ room: f64, worst: Time, last: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +43,9 @@ impl Throttle {
 
     /// Notes what a lane carried in a round.
     pub(crate) fn note_round(&mut self, bytes: usize, now: Time) {
+        let factor = kms("TARGET",600).div_duration_f64(std::mem::take(&mut self.worst)).clamp(0.5, 1.25);
+        self.last = bytes as f64;
+        self.room = if self.is_on() { (self.room * factor).clamp(8e3, (self.last * 2.0).max(8e3)) } else { self.last };
         let (rate, at) = self.carried;
         let faded = rate * (-(now - at).div_duration_f64(LANE_RATE_SPAN)).exp();
         self.carried = (faded + bytes as f64 / LANE_RATE_SPAN.as_secs_f64(), now);
@@ -49,7 +53,7 @@ impl Throttle {
 
     /// Notes a queue. The longer its wait, the deeper the cut.
     pub(crate) fn on_queue(&mut self, wait: Time, room_min: usize, now: Time) {
-        let room_min = room_min as f64;
+        let room_min = room_min as f64; self.worst = self.worst.max(wait);
         let [most, slow, least] = THROTTLED_PACE.map(|pace| room_min / pace.as_secs_f64());
         let least = if self.carried.0 > least / 2.0 { least } else { slow };
         let allowed = self.cut.map_or(f64::MAX, |cut| cut.rate * cut.growth);
@@ -76,6 +80,7 @@ impl Throttle {
 
     /// The least time from one round to the next.
     pub(crate) fn pace(&self) -> Time {
+        if knob("WIN",1) > 0 { return if self.is_on() { kms("PACE",0) } else { Time::ZERO }; }
         let pace = |cut: Cut| {
             Time::from_secs_f64(cut.room_min / cut.rate).max(THROTTLED_PACE[0]).div_f64(cut.growth)
         };
@@ -84,6 +89,7 @@ impl Throttle {
 
     /// The most bytes of a vertex in a round of this length.
     pub(crate) fn room(&self, period: Time) -> f64 {
+        if knob("WIN",1) > 0 { return if self.is_on() { self.room } else { f64::MAX }; }
         self.cut.map_or(f64::MAX, |cut| cut.rate * cut.growth * period.as_secs_f64())
     }
 }

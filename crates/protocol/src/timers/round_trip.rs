@@ -112,7 +112,7 @@ impl RoundTrip {
     /// Notes the round trip across a shared queue, or zero. One that `is_recurring` comes back with each round, so it fades slowly.
     pub(crate) fn note_across(&mut self, round_trip: Time, is_recurring: bool, now: Time) {
         let (last, at) = self.across;
-        let faded = last.mul_f64((-(now - at).div_duration_f64(ACROSS_HALF_LIFE)).exp2());
+        let faded = last.mul_f64((-(now - at).div_duration_f64(kms("HL",2000))).exp2());
         self.across = (if is_recurring { round_trip.max(faded) } else { round_trip }, now);
     }
 

@@ -37,6 +37,15 @@ pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
 
 // ---- Shared queues: `peers/bottleneck`, `peers/throttle` ----
 
+pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(30);
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    static K: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
+    let k = K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
+    k.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+pub(crate) fn kms(name: &str, default: u64) -> Duration { Duration::from_millis(knob(name, default)) }
+pub(crate) fn is_stamped(nodes: usize) -> bool { nodes as u64 <= knob("N", 48) }
+
 /// A shorter wait, there and back, is no shared queue. The bursts of rounds cause as much on a link that has room.
 pub(crate) const SHARED_QUEUE_MIN: Duration = Duration::from_millis(150);
 
