@@ -37,12 +37,6 @@ impl WeakPoints {
     }
 }
 
-/// Lowers a margin of voters to what is left once the worst relay is gone, and that relay.
-pub(super) fn margin_within(cuts: &[Cut], quorum: usize, margin: i64) -> i64 {
-    let of_nodes = cuts.iter().filter(|cut| cut.other_end.is_none());
-    of_nodes.map(|cut| (cut.voters_left + 1).saturating_sub(quorum) as i64).fold(margin, i64::min)
-}
-
 /// Says where a shared queue lies: on the way to which sites, or to which nodes if the roster names none.
 pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> Option<String> {
     let sites = Sites::new(roster.nodes());

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::intake::Waits;
-use super::links::{WeakPoints, margin_within, queue_alarm};
+use super::links::{WeakPoints, queue_alarm};
 use super::recency::Recency;
 use crate::archives::RetentionStatus;
 use crate::bridge::{ROLL_CALL_EVERY, Request, STUCK_AFTER, Snapshot, Viewer};
@@ -175,7 +175,7 @@ impl Api {
         summary.extend(snapshot.strangers.iter().map(|sentence| format!(" {sentence}")));
         let (health, retention) = (self.log.health(), self.archives.status());
         summary.extend(retention.iter().filter_map(RetentionStatus::alarm).map(|alarm| format!(" {alarm}")));
-        let weak_points = WeakPoints::among(&snapshot.cuts, params.quorum());
+        let weak_points = WeakPoints::among(&snapshot.frailty.cuts, params.quorum());
         let roster = &snapshot.place.standing.roster;
         let queue = protocol.shared_queue.as_ref().and_then(|queue| queue_alarm(queue, roster));
         summary.extend(weak_points.alarm().into_iter().chain(queue).map(|alarm| format!(" {alarm}")));
@@ -205,7 +205,7 @@ impl Api {
             epoch: params.epoch,
             nodes: params.nodes,
             quorum: params.quorum(),
-            margin: margin_within(&snapshot.cuts, params.quorum(), margin(&protocol, &params)),
+            margin: margin(&protocol, &params).min(snapshot.frailty.spare_nodes.map_or(i64::MAX, |it| it as i64)),
             weak_points,
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,

@@ -2,7 +2,7 @@
 
 use tidewatch_proof::NodeId;
 
-use super::Mesh;
+use super::{Mesh, spare};
 use crate::Time;
 use crate::tuning::{CHARTING_TIME, RELAYING_FOR, TRIAL_TICKS};
 
@@ -17,9 +17,18 @@ pub struct Cut {
     pub voters_left: usize,
 }
 
+/// What the links between the voters can bear.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Frailty {
+    /// The single nodes and links that hold them together.
+    pub cuts: Vec<Cut>,
+    /// How many nodes can be lost, whichever they are, with a quorum still joined. It is `None` if all hear each other.
+    pub spare_nodes: Option<usize>,
+}
+
 impl Mesh {
     /// Asks for all maps anew, since they are otherwise kept fresh only while a peer is missing. Returns whether
-    /// [`Mesh::cuts`] had better wait for them.
+    /// [`Mesh::frailty`] had better wait for them.
     pub fn refresh(&mut self, now: Time) -> bool {
         if !self.is_sparse(now) {
             return false;
@@ -32,9 +41,9 @@ impl Mesh {
         now < began + CHARTING_TIME
     }
 
-    /// The cuts between these voters. A node that neither needs a relay nor is one knows of none.
-    pub fn cuts(&self, voters: &[NodeId], now: Time) -> Vec<Cut> {
-        let Some(me) = self.me.filter(|_| self.is_sparse(now)) else { return Vec::new() };
+    /// What joins these voters. A node that neither needs a relay nor is one knows of no missing link.
+    pub fn frailty(&self, voters: &[NodeId], quorum: usize, now: Time) -> Frailty {
+        let Some(me) = self.me.filter(|_| self.is_sparse(now)) else { return Frailty::default() };
         let seated = self.directory.iter().filter_map(|(number, peer)| Some((number, peer.seat?)));
         let mut nodes = Vec::from_iter(seated.filter(|&(it, _)| it == me || self.standing(it).is_in_reach));
         nodes.sort_by_key(|&(number, _)| number != me);
@@ -48,9 +57,10 @@ impl Mesh {
             let (a, b) = (nodes[a].1, b.map(|b| nodes[b].1));
             Cut { node: b.map_or(a, |b| a.min(b)), other_end: b.map(|b| a.max(b)), voters_left }
         };
-        let mut cuts = Vec::from_iter(find(&votes, |a, b| hears(a, b) && hears(b, a)).into_iter().map(cut));
+        let is_linked = |a, b| hears(a, b) && hears(b, a);
+        let mut cuts = Vec::from_iter(find(&votes, is_linked).into_iter().map(cut));
         cuts.sort_unstable();
-        cuts
+        Frailty { cuts, spare_nodes: Some(spare::count(&votes, quorum, is_linked)) }
     }
 
     fn is_sparse(&self, now: Time) -> bool {

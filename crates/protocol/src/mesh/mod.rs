@@ -19,6 +19,7 @@ mod frames;
 mod neighbours;
 mod notes;
 mod routes;
+mod spare;
 #[cfg(test)]
 mod tests;
 mod toll;
@@ -32,7 +33,7 @@ use tidewatch_proof::{Directory, NodeId, NodePublic};
 
 use self::chart::{Chart, Tree};
 use self::contact::Contact;
-pub use self::cuts::Cut;
+pub use self::cuts::{Cut, Frailty};
 use self::neighbours::Neighbours;
 use self::toll::Rate;
 use crate::tuning::{TICK_MIN, TICK_PER_NODE, TRIAL_TICKS};

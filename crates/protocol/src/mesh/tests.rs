@@ -515,7 +515,7 @@ fn each_node_knows_what_holds_a_chain_together_until_it_becomes_a_ring() {
         assert!((0..7).all(|node| net.mesh(node).refresh(now)));
         net.run(300);
         let now = net.now;
-        BTreeSet::from_iter((0..7).map(|node| net.mesh(node).cuts(&voters, now)))
+        BTreeSet::from_iter((0..7).map(|node| net.mesh(node).frailty(&voters, 5, now)))
     };
     net.run(4000);
     let node = |node: usize| Cut { node: id(node), other_end: None, voters_left: node.max(6 - node) };
@@ -525,11 +525,11 @@ fn each_node_knows_what_holds_a_chain_together_until_it_becomes_a_ring() {
         voters_left: (node + 1).max(6 - node),
     };
     let expected = BTreeSet::from_iter((1..6).map(node).chain((0..6).map(link)));
-    assert_eq!(cuts(&mut net), BTreeSet::from([Vec::from_iter(expected)]));
+    assert_eq!(cuts(&mut net), BTreeSet::from([Frailty { cuts: Vec::from_iter(expected), spare_nodes: Some(0) }]));
 
     net.is_linked = Box::new(|a, b| [1, 6].contains(&a.abs_diff(b)));
     net.run(5000);
-    assert_eq!(cuts(&mut net), BTreeSet::from([Vec::new()]));
+    assert_eq!(cuts(&mut net), BTreeSet::from([Frailty { cuts: Vec::new(), spare_nodes: Some(1) }]));
 }
 
 #[test]
@@ -540,10 +540,10 @@ fn a_hub_knows_that_all_hang_on_it_and_a_full_mesh_asks_for_no_maps() {
     let now = star.now;
     star.mesh(0).refresh(now);
     star.run(300);
-    assert!(star.mesh(0).cuts(&voters, now).contains(&Cut { node: id(0), other_end: None, voters_left: 1 }));
+    assert!(star.mesh(0).frailty(&voters, 3, now).cuts.contains(&Cut { node: id(0), other_end: None, voters_left: 1 }));
 
     let mut full = Net::new(4, 1, |_, _| true);
     full.run(1000);
     let now = full.now;
-    assert!(!full.mesh(0).refresh(now) && full.mesh(0).cuts(&voters, now).is_empty());
+    assert!(!full.mesh(0).refresh(now) && full.mesh(0).frailty(&voters, 3, now) == Frailty::default());
 }
