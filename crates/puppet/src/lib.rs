@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::stamp::Stamp;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
 use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View};
 
@@ -242,7 +243,9 @@ impl Puppet {
                         assert_eq!(first, choice, "two {stage:?} votes in round {round}, lane {lane}");
                     }
                 }
-                self.said.push((to, message));
+                if Stamp::of(&message).is_none() {
+                    self.said.push((to, message));
+                }
             }
         }
     }

@@ -10,8 +10,7 @@ use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
     BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
-    unsealed_rounds_max,
-};
+    unsealed_rounds_max};
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
 
@@ -24,7 +23,7 @@ impl Machine {
             let bytes =
                 closed.filter_map(|slot| self.dag.certified_vertex(slot)).map(|it| it.header().entry_bytes);
             let of_lane = bytes.sum::<u32>() / u32::from(self.cx.params.lanes);
-            self.cx.congestion.throttle.note_round(of_lane as usize, self.cx.now);
+            self.cx.congestion.throttle.note_round(of_lane as usize, crowded_bytes(&self.cx.params));
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
             for (_, own) in last.filter(|(_, vertex)| vertex.header().author == self.cx.me) {

@@ -165,7 +165,8 @@ impl Bottleneck {
     }
 
     /// Notes the first reply to one.
-    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, trip: Time, now: Time) {
+    pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, stamped: Option<Time>, now: Time) {
+        let (trip, is_probe) = (stamped.unwrap_or(now - sent_at), stamped.is_none());
         while self.replies.pop_front_if(|(at, _)| *at + SAMPLE_LIFE < now).is_some() {}
         let quickest = |span: RangeInclusive<Time>| {
             self.replies.iter().filter(|(at, _)| span.contains(at)).map(|&(_, trip)| trip).min()
@@ -181,8 +182,7 @@ impl Bottleneck {
         place.unanswered.iter().position(|&at| at == sent_at).map(|at| place.unanswered.remove(at));
         // A queue lets other datagrams through meanwhile. A peer that was paused sends none.
         let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
- let is_probe = sent_at + trip == now;
-        if is_held == Some(true) && place.members.len() == 1 && (is_probe || knob("SIL",1)==1) && silent > trip * 2 / 3 {
+        if is_held == Some(true) && place.members.len() == 1 && is_probe && silent > trip * 2 / 3 {
             return;
         }
         // A place's first reply may have waited too.
@@ -226,6 +226,20 @@ impl Bottleneck {
             }
             wait
         })
+    }
+
+    /// Whether these peers, most of whose datagrams are lost, are more than f.
+    pub(crate) fn find_overflow(&mut self, nodes: Vec<NodeId>, now: Time) -> bool {
+        let is_found = nodes.len() > self.faults;
+        if is_found && now > self.drained_at + SAMPLE_LIFE {
+            self.found = SharedQueue { wait_ms: 0, nodes };
+        }
+        is_found
+    }
+
+    /// Whether what holds peers up has had time to show itself a longer path.
+    pub(crate) fn is_settled(&self, now: Time) -> bool {
+        self.held(now).all(|place| place.steady.is_none_or(|(_, since)| now >= since + THROTTLED_SURVEY_EVERY))
     }
 
     pub(crate) fn last_found(&self) -> &SharedQueue {
@@ -295,7 +309,7 @@ mod tests {
             replies.iter().for_each(|&(_, peer)| self.bottleneck.asked(peer, self.now));
             let found = replies.into_iter().filter_map(|(trip_ms, peer)| {
                 let now = self.now + Time::from_millis(trip_ms?);
-                self.bottleneck.answered(peer, self.now, now - self.now, now);
+                self.bottleneck.answered(peer, self.now, None, now);
                 self.bottleneck.find_queue(SHARED_QUEUE_MIN, now)
             });
             found.last().map(|wait| wait.as_millis())

@@ -23,8 +23,6 @@ pub(crate) struct Timers {
     pub(crate) has_direct_ways: bool,
     /// How much longer the host wants rounds to be, for lack of processor time. A dismissal would only add to its work.
     pub(crate) slack: Time,
-    /// The pace to which the node is throttled. An author may have been cut deeper, and so begin that much later.
-    pub(crate) throttled_pace: Time,
     pub(crate) trip: RoundTrip,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
@@ -49,7 +47,6 @@ impl Timers {
             pace: Time::from_millis(params.pace_ms.into()),
             has_direct_ways: params.nodes <= SHORTCUT_NODES_MAX,
             slack: Time::ZERO,
-            throttled_pace: Time::ZERO,
             trip: RoundTrip::new(),
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
@@ -125,7 +122,7 @@ impl Timers {
 
     /// Time for a late start, for writing, and for three hops.
     fn first_shard(&self) -> Time {
-        WRITING_TIME + self.slack + self.throttled_pace / 2 + self.pace / 4 + self.trip.common() * 2
+        WRITING_TIME + self.slack + self.pace / 4 + self.trip.common() * 2
     }
 
     /// What full processors and links add to a vertex's way. A median round trip shows neither.

@@ -123,6 +123,11 @@ impl RoundTrip {
         }
     }
 
+    /// Whether what is read now may have waited out a pause of this node's own.
+    pub(crate) fn has_just_resumed(&self, now: Time) -> bool {
+        now < self.resumed_at + SPELL_MIN
+    }
+
     /// Notes a peer's reply to a probe.
     pub(crate) fn measured(
         &mut self,

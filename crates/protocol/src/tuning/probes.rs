@@ -37,7 +37,8 @@ pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
 
 // ---- Shared queues: `peers/bottleneck`, `peers/throttle` ----
 
-pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(30);
+pub(crate) const STAMPS_MISSED_MAX: u8 = 16;
+pub(crate) const ROUND_WAIT: Duration = Duration::from_millis(600);
 pub(crate) fn knob(name: &str, default: u64) -> u64 {
     static K: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
     let k = K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
@@ -71,19 +72,5 @@ pub(crate) const THROTTLED_SURVEY_EVERY: Duration = Duration::from_secs(2);
 /// A node goes on leaving out copies for this long after a shared queue.
 pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
 
-/// The pace after a first cut; the slowest while vertices have room, since a reading takes about three of these; and the
-/// slowest of all.
-pub(crate) const THROTTLED_PACE: [Duration; 3] =
-    [Duration::from_millis(400), Duration::from_millis(800), Duration::from_millis(2000)];
-
 /// The round trip across the queue is forgotten at this pace, since each round's burst fills the queue again.
 pub(crate) const ACROSS_HALF_LIFE: Duration = Duration::from_secs(2);
-
-/// A wait this long or longer halves a lane's rate.
-pub(crate) const HALVING_WAIT: Duration = Duration::from_secs(1);
-
-/// The rate has doubled this long after a cut, and is sixteen times as high after twice as long.
-pub(crate) const REGROWTH: Duration = Duration::from_secs(10);
-
-/// The time over which a lane's rate is measured.
-pub(crate) const LANE_RATE_SPAN: Duration = Duration::from_secs(2);
