@@ -50,7 +50,7 @@ tests:
     input_series:
       - { series: 'tidewatch_weak_points{job="tidewatch", instance="a"}', values: "3x30" }
       - { series: 'tidewatch_weak_points{job="tidewatch", instance="b"}', values: "0x14 3x15" }
-      - { series: 'tidewatch_shared_queue_seconds{job="tidewatch", instance="a"}', values: "0x5 0.3x1 0x10 0.4x12" }
+      - { series: 'tidewatch_throttled{job="tidewatch", instance="a"}', values: "0x5 1x1 0x10 1x12" }
     alert_rule_test:
       - { alertname: QuorumHangsOnOneRelay, eval_time: 12m, exp_alerts: [] }
       - { alertname: BackhaulFull, eval_time: 12m, exp_alerts: [] }

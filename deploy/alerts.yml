@@ -59,7 +59,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The loss of one node or link would cut off the quorum. The nodes' status names it." }
       - alert: BackhaulFull
-        expr: max by (job) (avg_over_time((tidewatch_shared_queue_seconds > bool 0)[10m:])) > 0.5
+        expr: max by (job) (avg_over_time(tidewatch_throttled[10m])) > 0.5
         labels: { severity: ticket }
         annotations: { summary: "A backhaul or a relay is full, and the log runs slower. The nodes' status says where." }
       - alert: NodeCaughtForging

@@ -7,6 +7,7 @@
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Time;
 use tidewatch_protocol::message::{Hop, Message};
+use tidewatch_protocol::stamp::Stamp;
 
 use super::{Kit, Trick};
 
@@ -17,6 +18,11 @@ pub(super) struct Drag;
 
 impl Trick for Drag {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
+        // Its stamps come late, seem mostly lost, and tell of a queue.
+        if let Some(stamp) = Stamp::of(&message) {
+            let stamp = Stamp { number: stamp.number.wrapping_mul(4), is_queued: true, ..stamp };
+            return kit.send_at(kit.now + Time::from_millis(BATCH_MS), to, &stamp.message());
+        }
         let at = match &message {
             Message::Shard(Hop::GroupRelay | Hop::Push, ..) | Message::Bare(_) => return kit.lied(),
             Message::Probed { .. } | Message::Shard(Hop::Repair, ..) => {

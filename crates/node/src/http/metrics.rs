@@ -103,9 +103,11 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     );
     let weak_points = status.weak_points.nodes.len() + status.weak_points.links.len();
     gauge("weak_points", "Nodes and links whose loss alone would cut off the quorum", weak_points as f64);
+    let is_throttled = protocol.shared_queue.is_some();
+    gauge("throttled", "Whether the node slows the log for a full backhaul or relay", is_throttled.into());
     gauge(
         "shared_queue_seconds",
-        "The wait at a full backhaul or relay for which the node slows the log, or 0",
+        "The wait that it has lately measured there, or 0",
         protocol.shared_queue.as_ref().map_or(0.0, |queue| queue.wait_ms as f64 / 1e3),
     );
     gauge("banned_nodes", "Peers caught forging", protocol.banned.len() as f64);

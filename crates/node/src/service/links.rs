@@ -47,10 +47,13 @@ pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> Option<String
     let mut names =
         Vec::from_iter(queue.nodes.iter().filter(|it| it.index() < roster.nodes().len()).map(name));
     names.dedup();
+    let sign = match queue.wait_ms {
+        0 => String::new(),
+        ms => format!(": datagrams have lately waited {ms} ms there"),
+    };
     Some(format!(
-        "A backhaul or a relay is full on the way to {}: datagrams have lately waited {} ms there, so the log runs slower.",
-        some(names, "and")?,
-        queue.wait_ms
+        "A backhaul or a relay is full on the way to {}{sign}, so the log runs slower.",
+        some(names, "and")?
     ))
 }
 

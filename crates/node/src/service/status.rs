@@ -205,7 +205,8 @@ impl Api {
             epoch: params.epoch,
             nodes: params.nodes,
             quorum: params.quorum(),
-            margin: margin(&protocol, &params).min(snapshot.frailty.spare_nodes.map_or(i64::MAX, |it| it as i64)),
+            margin: margin(&protocol, &params)
+                .min(snapshot.frailty.spare_nodes.map_or(i64::MAX, |it| it as i64)),
             weak_points,
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,

@@ -10,7 +10,8 @@ use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
     BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
-    unsealed_rounds_max};
+    unsealed_rounds_max,
+};
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
 

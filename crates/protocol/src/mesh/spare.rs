@@ -84,17 +84,19 @@ mod tests {
             let (nodes, density) = (rng.random_range(4..11), rng.random_range(0.2..0.9));
             let votes = Vec::from_iter((0..nodes).map(|_| rng.random_bool(0.9)));
             let links = Vec::from_iter((0..nodes * nodes).map(|_| rng.random_bool(density)));
-            let (quorum, is_linked) = (nodes / 2 + 1, |a: usize, b: usize| links[a.min(b) * nodes + a.max(b)]);
+            let (quorum, is_linked) =
+                (nodes / 2 + 1, |a: usize, b: usize| links[a.min(b) * nodes + a.max(b)]);
             let voters_with = |first: usize, lost: u32| {
                 let mut joined = vec![first];
-                while let Some(next) = (0..nodes)
-                    .find(|&b| lost >> b & 1 == 0 && !joined.contains(&b) && joined.iter().any(|&a| is_linked(a, b)))
-                {
+                while let Some(next) = (0..nodes).find(|&b| {
+                    lost >> b & 1 == 0 && !joined.contains(&b) && joined.iter().any(|&a| is_linked(a, b))
+                }) {
                     joined.push(next);
                 }
                 joined.into_iter().filter(|&node| votes[node]).count()
             };
-            let stops = |&lost: &u32| (0..nodes).all(|it| lost >> it & 1 == 1 || voters_with(it, lost) < quorum);
+            let stops =
+                |&lost: &u32| (0..nodes).all(|it| lost >> it & 1 == 1 || voters_with(it, lost) < quorum);
             let fewest = (0..1 << nodes).filter(stops).map(u32::count_ones).min().unwrap();
             assert_eq!(count(&votes, quorum, is_linked), fewest.saturating_sub(1) as usize, "seed {seed}");
         }

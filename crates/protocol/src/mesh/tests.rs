@@ -525,7 +525,10 @@ fn each_node_knows_what_holds_a_chain_together_until_it_becomes_a_ring() {
         voters_left: (node + 1).max(6 - node),
     };
     let expected = BTreeSet::from_iter((1..6).map(node).chain((0..6).map(link)));
-    assert_eq!(cuts(&mut net), BTreeSet::from([Frailty { cuts: Vec::from_iter(expected), spare_nodes: Some(0) }]));
+    assert_eq!(
+        cuts(&mut net),
+        BTreeSet::from([Frailty { cuts: Vec::from_iter(expected), spare_nodes: Some(0) }])
+    );
 
     net.is_linked = Box::new(|a, b| [1, 6].contains(&a.abs_diff(b)));
     net.run(5000);
@@ -540,7 +543,11 @@ fn a_hub_knows_that_all_hang_on_it_and_a_full_mesh_asks_for_no_maps() {
     let now = star.now;
     star.mesh(0).refresh(now);
     star.run(300);
-    assert!(star.mesh(0).frailty(&voters, 3, now).cuts.contains(&Cut { node: id(0), other_end: None, voters_left: 1 }));
+    assert!(star.mesh(0).frailty(&voters, 3, now).cuts.contains(&Cut {
+        node: id(0),
+        other_end: None,
+        voters_left: 1
+    }));
 
     let mut full = Net::new(4, 1, |_, _| true);
     full.run(1000);

@@ -4,7 +4,8 @@
 //! its reply takes several times as long as the quickest just before it and just after. That counts once it is true of more
 //! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all.
 //!
-//! Each peer speaks for itself. If the roster names sites, a *wide* survey asks a few members of each, and a site's first
+//! Each peer speaks for itself, and in a small valley [stamps](crate::peers::stamps) time the way to it far more often than
+//! probes do. In a large valley whose roster names sites, a *wide* survey asks a few members of each, and a site's first
 //! reply counts for all its nodes: a liar can answer late, but no sooner than the path allows.
 
 use std::collections::VecDeque;
@@ -18,7 +19,7 @@ use crate::tuning::*;
 use crate::{SharedQueue, Time};
 
 pub(crate) struct Bottleneck {
-    /// The sites, or the nodes of a valley that has none.
+    /// The sites, or the nodes of a valley that is small or has none.
     places: Vec<Place>,
     place_of: Vec<usize>,
     faults: usize,
@@ -93,7 +94,7 @@ impl Place {
 
 impl Bottleneck {
     pub(crate) fn new(params: &Params, sites: &Sites) -> Self {
-        let is_flat = sites.count() == 1 || is_stamped(params.nodes);
+        let is_flat = sites.count() == 1 || params.nodes <= STAMPED_NODES_MAX;
         let place_of = (0..params.nodes).map(|at| if is_flat { at } else { sites.of(NodeId(at as u16)) });
         let size = if is_flat { 1 } else { params.nodes };
         let places = (0..sites.count()).flat_map(|site| sites.members(site).chunks(size));
@@ -164,7 +165,7 @@ impl Bottleneck {
         self.places[self.place_of[peer.index()]].ask(now);
     }
 
-    /// Notes the first reply to one.
+    /// Notes the first reply to one, or the return of a stamp with the round trip that it shows.
     pub(crate) fn answered(&mut self, peer: NodeId, sent_at: Time, stamped: Option<Time>, now: Time) {
         let (trip, is_probe) = (stamped.unwrap_or(now - sent_at), stamped.is_none());
         while self.replies.pop_front_if(|(at, _)| *at + SAMPLE_LIFE < now).is_some() {}
@@ -180,7 +181,7 @@ impl Bottleneck {
         let speaks_for_all = place.members.len() == 1 || self.surveys.contains(&sent_at);
         self.replies.push_back((sent_at, trip));
         place.unanswered.iter().position(|&at| at == sent_at).map(|at| place.unanswered.remove(at));
-        // A queue lets other datagrams through meanwhile. A peer that was paused sends none.
+        // A queue lets other datagrams through meanwhile. A peer that was paused sends none, and returns no stamp that has waited.
         let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
         if is_held == Some(true) && place.members.len() == 1 && is_probe && silent > trip * 2 / 3 {
             return;
@@ -228,7 +229,7 @@ impl Bottleneck {
         })
     }
 
-    /// Whether these peers, most of whose datagrams are lost, are more than f.
+    /// Whether these peers, whose stamps are lost or tell of a queue, are more than f.
     pub(crate) fn find_overflow(&mut self, nodes: Vec<NodeId>, now: Time) -> bool {
         let is_found = nodes.len() > self.faults;
         if is_found && now > self.drained_at + SAMPLE_LIFE {
@@ -239,7 +240,8 @@ impl Bottleneck {
 
     /// Whether what holds peers up has had time to show itself a longer path.
     pub(crate) fn is_settled(&self, now: Time) -> bool {
-        self.held(now).all(|place| place.steady.is_none_or(|(_, since)| now >= since + THROTTLED_SURVEY_EVERY))
+        self.held(now)
+            .all(|place| place.steady.is_none_or(|(_, since)| now >= since + THROTTLED_SURVEY_EVERY))
     }
 
     pub(crate) fn last_found(&self) -> &SharedQueue {

@@ -11,9 +11,9 @@ use crate::wire::stamp::{HELD_UNIT, Stamp};
 
 #[derive(Default)]
 pub(crate) struct Stamps {
- peers: Vec<Exchange>,
- /// Until when its stamps say that it has found a queue.
- queued_until: Time,
+    peers: Vec<Exchange>,
+    /// Until when its stamps say that it has found a queue.
+    queued_until: Time,
 }
 
 #[derive(Clone, Default)]
@@ -35,40 +35,52 @@ struct Exchange {
 impl Stamps {
     /// For a valley of so many nodes. A large one has none.
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { peers: vec![Exchange::default(); if is_stamped(nodes) { nodes } else { 0 }], queued_until: Time::ZERO }
+        Self {
+            peers: vec![Exchange::default(); if nodes <= STAMPED_NODES_MAX { nodes } else { 0 }],
+            queued_until: Time::ZERO,
+        }
+    }
+
+    pub(crate) fn are_used(&self) -> bool {
+        !self.peers.is_empty()
     }
 
     /// The stamp for a datagram that leaves now, if one is due.
     pub(crate) fn make(&mut self, to: NodeId, now: Time) -> Option<Stamp> {
-        let exchange = self.peers.get_mut(to.index()).filter(|it| it.sent.0 + kms("SP", 30) <= now)?;
+        let exchange = self.peers.get_mut(to.index()).filter(|it| it.sent.0 + STAMP_PAUSE <= now)?;
         let number = exchange.sent.1.wrapping_add(1);
         exchange.sent = (now, number);
         let held = |(clock_ms, at): (u16, Time)| {
             Some((clock_ms, ((now - at).as_millis() / HELD_UNIT.as_millis()).try_into().ok()?))
         };
         let returned = exchange.owed.take().and_then(held);
-Some(Stamp { number, clock_ms: now.as_millis() as u16, returned, is_queued: now < self.queued_until })
+        Some(Stamp { number, clock_ms: now.as_millis() as u16, returned, is_queued: now < self.queued_until })
     }
 
-    /// Takes a peer's stamp. If that returns one, the result is when this node sent it, and its time on the way there and back.
-    pub(crate) fn take(&mut self, from: NodeId, stamp: Stamp, now: Time) -> Option<(Time, Time)> {
-        let exchange = self.peers.get_mut(from.index())?;
-        let (missed, is_recent) =
-            (stamp.number.wrapping_sub(exchange.heard.0).wrapping_sub(1), now < exchange.heard.1 + SAMPLE_LIFE);
-        if missed as i8 <= -1 && is_recent {
-            return None;
+    /// Counts a peer's stamp, and those that it shows to be lost. Returns whether it is new.
+    pub(crate) fn count(&mut self, from: NodeId, stamp: Stamp, now: Time) -> bool {
+        let Some(exchange) = self.peers.get_mut(from.index()) else { return false };
+        let missed = stamp.number.wrapping_sub(exchange.heard.0).wrapping_sub(1).cast_signed();
+        // It is a copy, or has been overtaken. A peer that has restarted is believed again after a silence.
+        if missed < 0 && now < exchange.heard.1 + SURVEY_EVERY {
+            return false;
         }
-        // A longer gap is an outage or a restart.
-        let missed = if missed < STAMPS_MISSED_MAX && is_recent { missed } else { 0 };
+        // One outage must not pass for an overflow.
+        let missed = missed.clamp(0, STAMPS_LOST[0] as i8 / 2);
         exchange.lost = ((exchange.lost << missed) | ((1 << missed) - 1)) << 1;
-        exchange.is_queued = stamp.is_queued;
-        (exchange.heard, exchange.owed) = ((stamp.number, now), Some((stamp.clock_ms, now)));
+        (exchange.heard, exchange.is_queued) = ((stamp.number, now), stamp.is_queued);
+        true
+    }
 
+    /// Keeps a new stamp to return it. If it returns one itself, the result is when this node sent that, and its time on the way there and back.
+    pub(crate) fn time(&mut self, from: NodeId, stamp: Stamp, now: Time) -> Option<(Time, Time)> {
+        let exchange = self.peers.get_mut(from.index())?;
+        exchange.owed = Some((stamp.clock_ms, now));
         let ((clock_ms, held), now_ms) = (stamp.returned?, now.as_millis() as u64);
         let sent_at = Time::from_millis(now_ms.checked_sub((now_ms as u16).wrapping_sub(clock_ms).into())?);
         let trip = (now - sent_at).checked_sub(HELD_UNIT * held.into())?;
         // Anything else is a replay, or is from before a restart.
-        let is_new = (exchange.returned_at + kms("SP", 30) - Time::from_millis(1)..=exchange.sent.0).contains(&sent_at);
+        let is_new = (exchange.returned_at + STAMP_PAUSE / 2..=exchange.sent.0).contains(&sent_at);
         (is_new && trip < SAMPLE_LIFE * 2).then(|| {
             exchange.returned_at = sent_at;
             (sent_at, trip)
@@ -82,17 +94,56 @@ Some(Stamp { number, clock_ms: now.as_millis() as u16, returned, is_queued: now 
 
     /// The peers that tell of one.
     pub(crate) fn witnesses(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.heard(now).filter(|(it, _)| it.is_queued && knob("SAY", 1) == 1).map(|(_, peer)| peer)
+        self.heard(now).filter(|(it, _)| it.is_queued).map(|(_, peer)| peer)
     }
 
     fn heard(&self, now: Time) -> impl Iterator<Item = (&Exchange, NodeId)> {
-        self.peers.iter().zip((0..).map(NodeId)).filter(move |(it, _)| now < it.heard.1 + SURVEY_EVERY)
+        self.peers.iter().zip((0..).map(NodeId)).filter(move |(it, _)| now < it.heard.1 + SURVEY_EVERY * 2)
     }
 
     /// The peers of whose stamps more are lost than any promise allows for, while some other peer's arrive.
     pub(crate) fn dropped(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let is_shared = self.heard(now).any(|(it, _)| it.lost.count_ones() < knob("CLEAN", 20) as u32);
-        let dropped = self.heard(now).filter(move |(it, _)| is_shared && it.lost.count_ones() > knob("LOST", 38) as u32);
+        let is_shared = self.heard(now).any(|(it, _)| it.lost.count_ones() < STAMPS_LOST[0]);
+        let dropped =
+            self.heard(now).filter(move |(it, _)| is_shared && it.lost.count_ones() > STAMPS_LOST[1]);
         dropped.map(|(_, peer)| peer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ME: NodeId = NodeId(0);
+    const PEER: NodeId = NodeId(1);
+
+    #[test]
+    fn a_round_trip_leaves_out_the_time_that_the_peer_held_the_stamp_and_counts_once() {
+        // The clock wraps meanwhile, and the peer's has another start.
+        let (at, theirs) = (|ms: u64| Time::from_millis(65_500 + ms), |ms: u64| Time::from_millis(900 + ms));
+        let (mut mine, mut peers) = (Stamps::new(4), Stamps::new(4));
+        let there = mine.make(PEER, at(0)).unwrap();
+        assert_eq!((mine.make(PEER, at(1)), peers.time(ME, there, theirs(100))), (None, None));
+        let back = peers.make(ME, theirs(400)).unwrap();
+        assert_eq!(mine.time(PEER, back, at(450)), Some((at(0), Time::from_millis(150))));
+        assert_eq!([500, 2000].map(|ms| mine.time(PEER, back, at(ms))), [None; 2]);
+        assert_eq!(Stamps::new(4).time(PEER, back, at(450)), None, "it has restarted");
+    }
+
+    #[test]
+    fn loss_is_an_overflow_only_if_it_lasts_and_spares_some_peer() {
+        let dropped = |arrives: [fn(u32) -> bool; 2]| {
+            let (mut mine, mut peers) = (Stamps::new(4), [Stamps::new(4), Stamps::new(4)]);
+            for turn in 1..=100 {
+                for (at, peer) in peers.iter_mut().enumerate() {
+                    let stamp = peer.make(ME, STAMP_PAUSE * turn).unwrap();
+                    arrives[at](turn).then(|| mine.count(NodeId(at as u16 + 1), stamp, STAMP_PAUSE * turn));
+                }
+            }
+            Vec::from_iter(mine.dropped(STAMP_PAUSE * 100))
+        };
+        assert_eq!(dropped([|turn| turn % 4 == 0, |turn| turn % 5 != 0]), [PEER]);
+        assert_eq!(dropped([|turn| turn % 4 == 0, |turn| turn % 4 == 0]), []);
+        assert_eq!(dropped([|turn| !(20..95).contains(&turn), |_| true]), []);
     }
 }

@@ -20,11 +20,11 @@ pub(crate) struct Throttle {
 impl Throttle {
     /// Whether there has lately been a queue.
     pub(crate) fn is_on(&self) -> bool {
-        self.queued_at.is_some() || knob("ON", 0) == 1
+        self.queued_at.is_some()
     }
 
     pub(crate) fn step(&mut self, now: Time) {
-        self.queued_at.take_if(|at| now > *at + kms("FOR", 30000));
+        self.queued_at.take_if(|at| now > *at + THROTTLED_FOR);
     }
 
     pub(crate) fn on_queue(&mut self, wait: Time, now: Time) {
@@ -33,7 +33,7 @@ impl Throttle {
 
     /// Notes that a round begins, and what a lane has lately carried in one. Room that is not used does not grow.
     pub(crate) fn note_round(&mut self, carried: usize, room_min: usize) {
-        let growth = kms("TARGET", 600).div_duration_f64(std::mem::take(&mut self.wait)).clamp(0.5, 1.25);
+        let growth = ROUND_WAIT.div_duration_f64(std::mem::take(&mut self.wait)).clamp(0.5, 1.25);
         let room = if self.is_on() { (self.room * growth).min(2.0 * carried as f64) } else { carried as f64 };
         self.room = room.max(room_min as f64);
     }

@@ -112,7 +112,7 @@ impl RoundTrip {
     /// Notes the round trip across a shared queue, or zero. One that `is_recurring` comes back with each round, so it fades slowly.
     pub(crate) fn note_across(&mut self, round_trip: Time, is_recurring: bool, now: Time) {
         let (last, at) = self.across;
-        let faded = last.mul_f64((-(now - at).div_duration_f64(kms("HL",2000))).exp2());
+        let faded = last.mul_f64((-(now - at).div_duration_f64(ACROSS_HALF_LIFE)).exp2());
         self.across = (if is_recurring { round_trip.max(faded) } else { round_trip }, now);
     }
 
@@ -121,11 +121,6 @@ impl RoundTrip {
         if now.saturating_sub(due_at) > SPELL_MIN {
             self.resumed_at = now;
         }
-    }
-
-    /// Whether what is read now may have waited out a pause of this node's own.
-    pub(crate) fn has_just_resumed(&self, now: Time) -> bool {
-        now < self.resumed_at + SPELL_MIN
     }
 
     /// Notes a peer's reply to a probe.

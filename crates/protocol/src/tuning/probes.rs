@@ -35,20 +35,23 @@ pub(crate) const DOUBT_MAX: Duration = Duration::from_secs(1);
 /// The least time from one survey of the whole panel to the next, since a survey adds to the queue that it measures.
 pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
 
-// ---- Shared queues: `peers/bottleneck`, `peers/throttle` ----
-
-pub(crate) const STAMPS_MISSED_MAX: u8 = 16;
-pub(crate) const ROUND_WAIT: Duration = Duration::from_millis(600);
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
-    let k = K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    k.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
-pub(crate) fn kms(name: &str, default: u64) -> Duration { Duration::from_millis(knob(name, default)) }
-pub(crate) fn is_stamped(nodes: usize) -> bool { nodes as u64 <= knob("N", 48) }
+// ---- Shared queues: `peers/stamps`, `peers/bottleneck`, `peers/throttle` ----
 
 /// A shorter wait, there and back, is no shared queue. The bursts of rounds cause as much on a link that has room.
 pub(crate) const SHARED_QUEUE_MIN: Duration = Duration::from_millis(150);
+
+/// The same for stamps, which leave out waits for a processor. A queue that cannot hold this much shows in their losses.
+pub(crate) const STAMPED_QUEUE_MIN: Duration = Duration::from_millis(100);
+
+/// In a larger valley two nodes exchange too few datagrams for stamps, and wide surveys look for the queue.
+pub(crate) const STAMPED_NODES_MAX: usize = 48;
+
+/// The least time between two stamps for one peer.
+pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(40);
+
+/// A way that loses more of 64 stamps than the second of these overflows, if another way loses fewer than the first. The
+/// promises allow for 13.
+pub(crate) const STAMPS_LOST: [u32; 2] = [20, 35];
 
 /// Each finding takes one of so many parts of a wait for the path's own delay. With fewer, a standing queue would soon pass
 /// for a long path.
@@ -69,8 +72,14 @@ pub(crate) const WIDE_SURVEY_PER_NODE: Duration = Duration::from_millis(30);
 /// The pause between two surveys while the log is throttled, since they add to the queue.
 pub(crate) const THROTTLED_SURVEY_EVERY: Duration = Duration::from_secs(2);
 
-/// A node goes on leaving out copies for this long after a shared queue.
+/// A node stays throttled for this long after a shared queue.
 pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
+
+/// A throttled round begins after this long, even if the last is not sealed.
+pub(crate) const THROTTLED_PERIOD_MAX: Duration = Duration::from_secs(1);
+
+/// Vertices grow or shrink until a throttled round waits this long in the queue. Shorter rounds leave the link idle for more of the time.
+pub(crate) const ROUND_WAIT: Duration = Duration::from_millis(600);
 
 /// The round trip across the queue is forgotten at this pace, since each round's burst fills the queue again.
 pub(crate) const ACROSS_HALF_LIFE: Duration = Duration::from_secs(2);

@@ -35,7 +35,7 @@ impl Stamp {
         let [number, a, b, c, d, held, first, last] = token.to_le_bytes();
         let returned = (last & 1 == 1).then_some((u16::from_le_bytes([c, d]), held));
         let stamp = Self { number, clock_ms: u16::from_le_bytes([a, b]), returned, is_queued: last & 2 == 2 };
-([first, last & !3] == MARK).then_some(stamp)
+        ([first, last & !3] == MARK).then_some(stamp)
     }
 
     /// The same as a message.

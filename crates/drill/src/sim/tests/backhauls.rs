@@ -24,6 +24,27 @@ fn nodes_slow_down_for_a_shared_queue_though_the_roster_names_no_sites() {
     }
 }
 
+/// No datagram waits long in it, and nodes went on offering six times what it carried.
+#[test]
+fn nodes_slow_down_for_a_queue_so_short_that_it_only_drops() {
+    let mut scenario = Scenario { named_share: Some(0.0), ..shipped("mesh/thin-backhaul") };
+    scenario.network.backhaul_queue_ms = 20.0;
+    let (report, throttled) = watched(&scenario);
+    assert!(report.passed && report.backhaul_mbit_max < Some(1.8) && throttled > 200, "{throttled} {report}");
+}
+
+/// It found every peer slow, took that for no shared queue, and ran two rounds ahead of the rest.
+#[test]
+fn the_middle_of_a_thin_chain_slows_down_with_the_others() {
+    let mut scenario = Scenario { seconds: 10.0, ..shipped("mesh/chain") };
+    scenario.network.uplink_mbit = 2.0;
+    let mut most = 0;
+    let mut note =
+        |scene: Scene| most = scene.statuses().filter(|(_, it)| it.shared_queue.is_some()).count().max(most);
+    let report = run(&scenario, &Options::default(), &mut note).unwrap().report;
+    assert!(most == 7 && report.saved_ms.p50 < 1500, "{most} {report}");
+}
+
 #[test]
 fn a_backhaul_that_cannot_carry_the_load_slows_the_log_and_does_not_stop_it() {
     let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";

@@ -46,11 +46,11 @@ fn a_run_with_backhauls_does_not_depend_on_its_threads() {
     assert_eq!(alone, simulate(&scenario, &Options { threads: 3, ..Options::default() }));
 }
 
-/// They do slow down, but in about half of the seeds the queue has filled by then.
+/// The queue had filled before nodes saw it, and filled again each time that their pace had grown back.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_nodes_slow_down_for_a_thin_backhaul_with_a_long_queue() {
+fn nodes_slow_down_for_a_thin_backhaul_with_a_long_queue() {
     let mut scenario = shipped("mesh/thin-backhaul");
     scenario.network.backhaul_queue_ms = 1000.0;
     assert_timely_with(&scenario, &Options::default(), 15);
+    assert_timely_with(&Scenario { named_share: Some(0.0), ..scenario }, &Options::default(), 4);
 }
