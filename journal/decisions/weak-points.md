@@ -12,3 +12,17 @@ In a chain of seven the margin said 2, while the loss of the middle node left th
 The search is tested against taking out each node and link in turn, on 300 random graphs. The alarm needs two nodes to agree, and a liar can hide only its own links.
 
 The source grew by about 230 lines.
+
+## Several losses together
+
+The ring's wrong margin was later mended. Four ways were weighed, and the first three only on paper.
+
+| Way | Why not |
+|---|---|
+| Try every set of nodes, up to some size | It proves a margin of 2 or 3 at most, and 100 nodes with one dead link have 33 |
+| The vertex connectivity, less one | One node on a spur makes it 0, though the log does not need that node |
+| Route all pairs, and count those that the busiest relays could part | It is never too high, but gives 1 for six gateways with a node behind each, where 2 is true |
+| **Branch on the nodes of a backbone** | Taken |
+
+A backbone is a small connected set of nodes that reaches enough voters. Any losses that stop the log must take one of its nodes, so the search tries only those, and ends early where there are more separate backbones than losses.
+It agrees with trying every set on 300 random graphs. It is also exact for a ring of 7, lines of 31 and 100 nodes, ten sites behind gateways, and 1,000 nodes with a dead link each. Its work is limited, and it then gives what it has proved.

@@ -2,7 +2,8 @@
 //!
 //! Whatever delays all [probes](crate::sync::probe) is this node's own link, or a slow spell. So a peer is *held up* only if
 //! its reply takes several times as long as the quickest just before it and just after. That counts once it is true of more
-//! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all.
+//! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all. Nodes that were
+//! silent in a stall count among them until they speak, since the quorum then has fewer to spare.
 //!
 //! Each peer speaks for itself, and in a small valley [stamps](crate::peers::stamps) time the way to it far more often than
 //! probes do. In a large valley whose roster names sites, a *wide* survey asks a few members of each, and a site's first
@@ -23,6 +24,8 @@ pub(crate) struct Bottleneck {
     places: Vec<Place>,
     place_of: Vec<usize>,
     faults: usize,
+    /// The nodes of the places that are absent.
+    absent: usize,
     /// When the latest wide surveys were sent, oldest first.
     surveys: Vec<Time>,
     /// When the probes were sent that have lately been answered, and their round trips.
@@ -47,6 +50,10 @@ struct Place {
     /// When it last sent anything, and its last long silence.
     heard_at: Time,
     silence: Range<Time>,
+    /// Whether it has been silent ever since a stall.
+    is_absent: bool,
+    /// Whether more of its stamps are lost than a lossy link explains.
+    loses_stamps: bool,
     /// Whether more of them were lost before that one than a lossy link explains.
     is_dropping: bool,
     /// The round trip with which it began to be held up, and when, while all later ones have been the same.
@@ -62,7 +69,7 @@ impl Place {
     /// it is full, and then it drops probes. A queue that passed for a path would never be found again, so doubt goes against that.
     fn note(&mut self, held: Time, sent_at: Time) {
         let lost = self.unanswered.iter().filter(|&at| (self.asked_at..sent_at).contains(at)).count();
-        self.is_dropping = lost > self.members.len().min(WIDE_SURVEY_PEERS / 2) / 3;
+        self.is_dropping = self.loses_stamps || lost > self.members.len().min(WIDE_SURVEY_PEERS / 2) / 3;
         self.steady.take_if(|(first, _)| self.is_dropping || held.abs_diff(*first) > held / 16);
         if self.held.is_zero() {
             self.steady = Some((held, sent_at));
@@ -106,6 +113,8 @@ impl Bottleneck {
             unanswered: Vec::new(),
             heard_at: Time::ZERO,
             silence: Range::default(),
+            is_absent: false,
+            loses_stamps: false,
             is_dropping: false,
             steady: None,
             is_lengthened: false,
@@ -114,6 +123,7 @@ impl Bottleneck {
             places: places.map(place).collect(),
             place_of: place_of.collect(),
             faults: params.faults(),
+            absent: 0,
             surveys: Vec::new(),
             replies: VecDeque::new(),
             found: SharedQueue::default(),
@@ -155,9 +165,29 @@ impl Bottleneck {
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
         let place = &mut self.places[self.place_of[peer.index()]];
         let last = std::mem::replace(&mut place.heard_at, now);
+        self.absent -= if std::mem::take(&mut place.is_absent) { place.members.len() } else { 0 };
         if now >= last + SHARED_QUEUE_MIN / 2 {
             place.silence = last..now;
         }
+    }
+
+    /// Notes that the log has stalled, and which peers are alive.
+    pub(crate) fn stalled(&mut self, is_live: impl Fn(NodeId) -> bool) {
+        for place in
+            self.places.iter_mut().filter(|it| !it.is_absent && !it.members.iter().any(|&it| is_live(it)))
+        {
+            (place.is_absent, place.held) = (true, Time::ZERO);
+            self.absent += place.members.len();
+        }
+    }
+
+    /// How many nodes a quorum can do without. If too many are absent for any quorum, that says nothing of the others.
+    fn spare(&self) -> usize {
+        self.faults.checked_sub(self.absent).unwrap_or(self.faults)
+    }
+
+    pub(crate) fn note_stamps(&mut self, peer: NodeId, are_lost: bool) {
+        self.places[self.place_of[peer.index()]].loses_stamps = are_lost;
     }
 
     /// Notes a probe to a peer that is alive.
@@ -217,7 +247,7 @@ impl Bottleneck {
         let wait = self
             .beyond_faults(now, |it| if it.asked_at >= self.drained_at { waited(it) } else { Time::ZERO });
         (wait >= queue_min).then(|| {
-            let beyond = self.held(now).filter(|place| waited(place) >= queue_min);
+            let beyond = self.held(now).filter(|place| !waited(place).is_zero());
             let nodes = beyond.flat_map(|place| place.members.iter().copied()).collect();
             self.found = SharedQueue { wait_ms: wait.as_millis() as u64, nodes };
             self.drained_at = now + wait;
@@ -231,7 +261,7 @@ impl Bottleneck {
 
     /// Whether these peers, whose stamps are lost or tell of a queue, are more than f.
     pub(crate) fn find_overflow(&mut self, nodes: Vec<NodeId>, now: Time) -> bool {
-        let is_found = nodes.len() > self.faults;
+        let is_found = nodes.len() > self.spare();
         if is_found && now > self.drained_at + SAMPLE_LIFE {
             self.found = SharedQueue { wait_ms: 0, nodes };
         }
@@ -251,7 +281,7 @@ impl Bottleneck {
     /// Whether what was last found has turned out to be a longer path, for more than f nodes.
     pub(crate) fn was_path(&self) -> bool {
         let places = self.places.iter().filter(|place| place.is_lengthened);
-        places.map(|place| place.members.len()).sum::<usize>() > self.faults
+        places.map(|place| place.members.len()).sum::<usize>() > self.spare()
     }
 
     fn pause(&self) -> Time {
@@ -270,7 +300,7 @@ impl Bottleneck {
         let mut nodes = 0;
         let is_beyond = |&(_, more): &(Time, usize)| {
             nodes += more;
-            nodes > self.faults
+            nodes > self.spare()
         };
         times.into_iter().rev().find(is_beyond).map_or(Time::ZERO, |(time, _)| time)
     }
@@ -329,6 +359,19 @@ mod tests {
             let of_f = first + if sites == 1 { 1 } else { 10 };
             assert_eq!(Surveyor::new(nodes, sites).survey(beyond(of_f, 520)), None);
         }
+    }
+
+    #[test]
+    fn fewer_will_do_while_others_have_been_silent_since_a_stall() {
+        let found = |silent: u16, has_returned: bool| {
+            let mut surveyor = Surveyor::new(10, 1);
+            surveyor.bottleneck.stalled(|peer| !(1..=silent).contains(&peer.0));
+            if has_returned {
+                surveyor.bottleneck.heard(NodeId(1), surveyor.now);
+            }
+            surveyor.survey(beyond(7, 520))
+        };
+        assert_eq!([found(1, false), found(1, true), found(4, false)], [Some(500), None, None]);
     }
 
     #[test]

@@ -87,6 +87,11 @@ impl Stamps {
         })
     }
 
+    /// Whether more of a peer's stamps are lost than a lossy link explains.
+    pub(crate) fn are_lost(&self, peer: NodeId) -> bool {
+        self.peers.get(peer.index()).is_some_and(|it| it.lost.count_ones() >= STAMPS_LOST[0])
+    }
+
     /// Has the next stamps tell of a queue that this node has found itself. Hearsay is not passed on, or it would never end.
     pub(crate) fn tell_of_queue(&mut self, now: Time) {
         self.queued_until = now + SURVEY_EVERY * 2;

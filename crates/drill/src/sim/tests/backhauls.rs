@@ -45,6 +45,17 @@ fn the_middle_of_a_thin_chain_slows_down_with_the_others() {
     assert!(most == 7 && report.saved_ms.p50 < 1500, "{most} {report}");
 }
 
+/// Only f nodes lay beyond it, so the others went on filling it with repeats, and nothing was saved again.
+#[test]
+fn a_full_backhaul_does_not_stop_the_log_once_the_quorum_needs_the_few_nodes_beyond_it() {
+    let rest = "site_shares = [7, 3]\nload = { sensors = 6, period_ms = 500 }\nevent = [{ at = 10, do = 'kill', nodes = 'reach:0-0.1' }]
+        network = { loss = 0.15, sites = 2, backhaul_mbit = 0.5, backhaul_queue_ms = 1000 }";
+    for named_share in [Some(0.0), None] {
+        let (report, _) = watched(&Scenario { named_share, ..scenario(10, 60, rest) });
+        assert!(report.saved_ms.p50 < 2000 && report.saved_ms.p99 < 20_000, "{report}");
+    }
+}
+
 #[test]
 fn a_backhaul_that_cannot_carry_the_load_slows_the_log_and_does_not_stop_it() {
     let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";
